@@ -1,0 +1,3 @@
+module tideline
+
+go 1.26
