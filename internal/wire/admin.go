@@ -1,0 +1,78 @@
+package wire
+
+// StatusRequest asks a replica about itself.
+type StatusRequest struct{ ID RequestID }
+
+// Status is one replica's view of itself and of the cluster.
+type Status struct {
+	ID       RequestID
+	Cluster  ClusterID
+	Node     NodeID
+	Role     Role
+	Standing Standing
+	Term     Term
+	Leader   NodeID
+	Members  []Member
+
+	Entries Index    // How many committed entries this replica knows of.
+	Commit  Position // Where they end.
+	Durable Position // How far its own disk has come.
+	Streams uint64
+	Clients uint64
+
+	MissingBytes uint64  // About how much older log it has yet to fill in or repair.
+	FirstLocal   Segment // It has dropped the segments before this.
+	Archived     Segment // The archive holds the segments before this.
+	DiskFull     bool
+	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
+}
+
+// HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
+type HandoverRequest struct {
+	Route
+	To NodeID // 0 lets the leader choose.
+}
+
+// MemberRequest changes the membership. Asking for what is already so succeeds, which makes it safe to retry.
+//
+// With Add, the replica joins as a learner and the request is answered. The leader gives it a vote once it has caught
+// up, and removes Add.Replaces, if that is set, just before. With Remove, the replica leaves at once.
+type MemberRequest struct {
+	Route
+	Add    Member
+	Remove NodeID
+}
+
+func (r *StatusRequest) Fields(c *Codec) { Uint(c, &r.ID) }
+
+func (s *Status) Fields(c *Codec) {
+	Uint(c, &s.ID)
+	Uint(c, &s.Cluster)
+	Uint(c, &s.Node)
+	Uint(c, &s.Role)
+	Uint(c, &s.Standing)
+	Uint(c, &s.Term)
+	Uint(c, &s.Leader)
+	List(c, &s.Members)
+	Uint(c, &s.Entries)
+	Uint(c, &s.Commit)
+	Uint(c, &s.Durable)
+	Uint(c, &s.Streams)
+	Uint(c, &s.Clients)
+	Uint(c, &s.MissingBytes)
+	Uint(c, &s.FirstLocal)
+	Uint(c, &s.Archived)
+	c.Bool(&s.DiskFull)
+	Uint(c, &s.Unconfirmed)
+}
+
+func (r *HandoverRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.To)
+}
+
+func (r *MemberRequest) Fields(c *Codec) {
+	r.code(c)
+	r.Add.Fields(c)
+	Uint(c, &r.Remove)
+}

@@ -1,0 +1,113 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Batch is a Kafka v2 record batch: some entries of one stream. Its numbers are big-endian.
+//
+//	0        8        12      16      17    21           23            27
+//	+--------+--------+-------+-------+-----+------------+-------------+
+//	| offset | length | term  | magic | CRC | attributes | count - 1   |
+//	+--------+--------+-------+-------+-----+------------+-------------+
+//	27           35         43         51      53         57      61
+//	+------------+----------+----------+-------+----------+-------+---------
+//	| first time | max time | producer | epoch | sequence | count | records
+//	+------------+----------+----------+-------+----------+-------+---------
+//
+// The CRC covers everything after itself, so the leader can fill in the offset and term without touching it.
+type Batch []byte
+
+// BatchHeaderBytes is the size of an empty batch.
+const BatchHeaderBytes = 61
+
+const (
+	batchLengthAt     = 8
+	batchTermAt       = 12
+	batchMagicAt      = 16
+	batchChecksumAt   = 17
+	batchAttributesAt = 21
+	batchLastDeltaAt  = 23
+	batchFirstTimeAt  = 27
+	batchMaxTimeAt    = 35
+	batchProducerAt   = 43
+	batchCountAt      = 57
+
+	batchMagic = 2
+)
+
+// NewBatch encodes the records, of which there must be at least one.
+func NewBatch(records ...Record) Batch {
+	size, maxTime := BatchHeaderBytes, records[0].Time
+	for i := range records {
+		size += records[i].Size() + recordFramingEstimate
+		maxTime = max(maxTime, records[i].Time)
+	}
+	batch := make(Batch, BatchHeaderBytes, size)
+	for i := range records {
+		batch = records[i].appendTo(batch, records[0].Time, i)
+	}
+	binary.BigEndian.PutUint32(batch[batchLengthAt:], uint32(len(batch)-batchTermAt))
+	batch[batchMagicAt] = batchMagic
+	binary.BigEndian.PutUint32(batch[batchLastDeltaAt:], uint32(len(records)-1))
+	binary.BigEndian.PutUint64(batch[batchFirstTimeAt:], uint64(records[0].Time))
+	binary.BigEndian.PutUint64(batch[batchMaxTimeAt:], uint64(maxTime))
+	for at := batchProducerAt; at < batchCountAt; at++ {
+		batch[at] = 0xff // Kafka's way to say that there is no idempotent producer.
+	}
+	binary.BigEndian.PutUint32(batch[batchCountAt:], uint32(len(records)))
+	binary.BigEndian.PutUint32(batch[batchChecksumAt:], Checksum(batch[batchAttributesAt:]))
+	return batch
+}
+
+// Offset is the first record's place in its stream, once the batch is in the log.
+func (b Batch) Offset() Offset { return Offset(binary.BigEndian.Uint64(b)) }
+
+// Count is the number of records.
+func (b Batch) Count() int { return int(binary.BigEndian.Uint32(b[batchCountAt:])) }
+
+// MaxTime is the latest of the records' times.
+func (b Batch) MaxTime() int64 { return int64(binary.BigEndian.Uint64(b[batchMaxTimeAt:])) }
+
+// Place gives the batch its offset and the term that saves it.
+func (b Batch) Place(offset Offset, term Term) {
+	binary.BigEndian.PutUint64(b, uint64(offset))
+	binary.BigEndian.PutUint32(b[batchTermAt:], uint32(term))
+}
+
+// Digest identifies the whole batch cheaply: it covers the fields that the batch's own CRC leaves out, and that CRC.
+func (b Batch) Digest() uint32 { return Checksum(b[:batchAttributesAt]) }
+
+// Intact reports whether the batch has a header, the length that it claims, and a matching CRC.
+func (b Batch) Intact() bool {
+	return len(b) >= BatchHeaderBytes &&
+		int64(binary.BigEndian.Uint32(b[batchLengthAt:])) == int64(len(b)-batchTermAt) &&
+		b[batchMagicAt] == batchMagic &&
+		binary.BigEndian.Uint32(b[batchChecksumAt:]) == Checksum(b[batchAttributesAt:])
+}
+
+// Records calls visit for each record of an intact batch, in order. The record is only valid during the call,
+// though the bytes that it points to belong to the batch.
+func (b Batch) Records(visit func(*Record)) error {
+	if attributes := binary.BigEndian.Uint16(b[batchAttributesAt:]); attributes != 0 {
+		return fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
+	}
+	count := b.Count()
+	if count < 1 || int(binary.BigEndian.Uint32(b[batchLastDeltaAt:])) != count-1 {
+		return fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
+	}
+	firstTime := int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:]))
+	c := Codec{data: b[BatchHeaderBytes:], decoding: true}
+	var record Record
+	for delta := range count {
+		if record.readFrom(&c, firstTime, delta); c.failed {
+			return fmt.Errorf("%w: record %d of the batch does not parse", ErrMalformed, delta)
+		}
+		visit(&record)
+	}
+	if c.remaining() != 0 {
+		return fmt.Errorf("%w: bytes follow the batch's last record", ErrMalformed)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+)
+
+// ErrMalformed reports bytes that do not follow their format.
+var ErrMalformed = errors.New("malformed bytes")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum is the CRC-32C that every Tideline format uses.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// A Value lists its fields once. The same list then encodes and decodes it, so the two cannot drift apart.
+type Value interface {
+	Fields(*Codec)
+}
+
+// Codec moves fields to or from bytes. Encoding only reads the fields, so it is safe on shared values. After the
+// first error decoding yields zeros, which lets a field list ignore errors.
+type Codec struct {
+	data     []byte
+	at       int
+	decoding bool
+	failed   bool
+}
+
+// Marshal appends the value's encoding to buffer.
+func Marshal(buffer []byte, value Value) []byte {
+	c := Codec{data: buffer}
+	value.Fields(&c)
+	return c.data
+}
+
+// Unmarshal fills the value from data, all of which must be used.
+func Unmarshal(data []byte, value Value) error {
+	c := Codec{data: data, decoding: true}
+	value.Fields(&c)
+	if c.failed || c.remaining() != 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Decoding reports the codec's direction, for the few field lists that must allocate as they go.
+func (c *Codec) Decoding() bool { return c.decoding }
+
+// Require makes decoding fail unless the condition holds.
+func (c *Codec) Require(condition bool) {
+	if c.decoding && !condition {
+		c.failed, c.at = true, len(c.data)
+	}
+}
+
+func (c *Codec) remaining() int { return len(c.data) - c.at }
+
+func (c *Codec) take(length int) []byte {
+	if c.Require(length >= 0 && length <= c.remaining()); c.failed {
+		return nil
+	}
+	c.at += length
+	return c.data[c.at-length : c.at : c.at]
+}
+
+// Uint codes an unsigned number as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
+	if !c.decoding {
+		c.data = binary.AppendUvarint(c.data, uint64(*field))
+		return
+	}
+	value, length := binary.Uvarint(c.data[c.at:])
+	if c.Require(length > 0 && uint64(T(value)) == value); c.failed {
+		value, length = 0, 0
+	}
+	c.at += length
+	*field = T(value)
+}
+
+// Int codes a signed number as a zigzag varint.
+func Int[T ~int | ~int64](c *Codec, field *T) {
+	zigzag := uint64(*field)<<1 ^ uint64(int64(*field)>>63)
+	if Uint(c, &zigzag); c.decoding {
+		*field = T(int64(zigzag>>1) ^ -int64(zigzag&1))
+	}
+}
+
+// Bool codes a flag as one byte.
+func (c *Codec) Bool(field *bool) {
+	var value uint8
+	if *field {
+		value = 1
+	}
+	if Uint(c, &value); c.decoding {
+		c.Require(value <= 1)
+		*field = value == 1
+	}
+}
+
+// Count codes how many things follow. Each takes at least a byte, which bounds what a hostile count can allocate.
+func (c *Codec) Count(count int) int {
+	value := uint32(count)
+	Uint(c, &value)
+	if c.Require(int64(value) <= int64(c.remaining())); c.failed {
+		return 0
+	}
+	return int(value)
+}
+
+// Bytes codes a length and that many bytes.
+func (c *Codec) Bytes(field *[]byte) {
+	if length := c.Count(len(*field)); c.decoding {
+		*field = c.take(length)
+	} else {
+		c.data = append(c.data, *field...)
+	}
+}
+
+// Text codes a string as Bytes does.
+func (c *Codec) Text(field *string) {
+	if length := c.Count(len(*field)); c.decoding {
+		*field = string(c.take(length))
+	} else {
+		c.data = append(c.data, *field...)
+	}
+}
+
+// Each codes a count and then each element. A decoded slice grows as elements arrive, not as the count claims.
+func Each[T any](c *Codec, field *[]T, element func(*Codec, *T)) {
+	count := c.Count(len(*field))
+	if c.decoding {
+		*field = (*field)[:0]
+	}
+	for i := 0; i < count && !c.failed; i++ {
+		if c.decoding {
+			*field = append(*field, *new(T))
+		}
+		element(c, &(*field)[i])
+	}
+}
+
+// List is Each for elements that list their own fields.
+func List[T any, P interface {
+	*T
+	Value
+}](c *Codec, field *[]T) {
+	Each(c, field, func(c *Codec, element *T) { P(element).Fields(c) })
+}
+
+// tagged codes one of several types: a tag byte, and then the fields of the type that fresh makes for it.
+func tagged[T interface {
+	Value
+	comparable
+}](c *Codec, field *T, tagOf func(T) uint8, fresh func(uint8) T) {
+	var tag uint8
+	if !c.decoding {
+		tag = tagOf(*field)
+	}
+	if Uint(c, &tag); c.decoding {
+		*field = fresh(tag)
+		if c.Require(*field != *new(T)); c.failed {
+			return
+		}
+	}
+	(*field).Fields(c)
+}

@@ -1,0 +1,144 @@
+package wire
+
+// The bodies in this file belong to package raft, which explains how they are used.
+
+// Pulse goes from every replica to every other a few times a second, whoever leads.
+type Pulse struct {
+	Last      Mark // The end of the sender's log.
+	HearsYou  bool
+	DiskFull  bool
+	Sightings []Sighting
+}
+
+// Sighting is evidence of how far a replica's disk once came: in Reached.Term it acknowledged Reached.End.
+type Sighting struct {
+	Node    NodeID
+	Reached Mark
+}
+
+// VoteRequest asks for a vote in a term.
+type VoteRequest struct {
+	Term     Term
+	Last     Mark
+	Trial    bool // A pre-vote: would you? It changes nothing.
+	Transfer bool // The leader asked for this election, so loyalty to it is no reason to refuse.
+}
+
+// Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
+type Ballot struct {
+	Term    Term
+	Trial   bool
+	Granted bool
+	Waited  bool // The voter has given any replica with a better log its grace period to come forward.
+}
+
+// Replicate extends a follower's log. With no frames it only asks whether the log passes through After.
+type Replicate struct {
+	Attempt uint64
+	After   Mark
+	Commit  Position
+	Frames  []Frame
+}
+
+// Ack says that the follower's log matches the leader's, on disk, up to a position.
+type Ack struct{ Match Position }
+
+// Reject says that the follower's log does not pass through a Replicate's After.
+type Reject struct {
+	Attempt uint64
+	Last    Mark
+	Commit  Mark
+}
+
+// Heartbeat keeps followers loyal and tells them what is committed.
+type Heartbeat struct {
+	Commit      Position
+	Round       uint64 // If not 0, the follower replies. Replies confirm leadership for reads.
+	Established bool   // The leader has committed a frame of its own term.
+	Admit       bool   // The receiver has caught up enough to become Proven.
+	Reached     Mark   // The leader's sighting of the receiver.
+}
+
+// HeartbeatReply echoes a heartbeat's round.
+type HeartbeatReply struct{ Round uint64 }
+
+// TakeOver tells a follower that has the whole log to start an election at once.
+type TakeOver struct{}
+
+// ReadQuery asks the leader how far the log must be read to be current.
+type ReadQuery struct{ Number uint64 }
+
+// ReadAnswer answers a ReadQuery after a majority has confirmed the leader.
+type ReadAnswer struct {
+	Number uint64
+	Commit Position
+}
+
+// Expel tells a replica to stop: it was removed, or else it holds committed entries that the cluster has lost.
+type Expel struct{ Removed bool }
+
+func (p *Pulse) Fields(c *Codec) {
+	p.Last.Fields(c)
+	c.Bool(&p.HearsYou)
+	c.Bool(&p.DiskFull)
+	List(c, &p.Sightings)
+}
+
+func (s *Sighting) Fields(c *Codec) {
+	Uint(c, &s.Node)
+	s.Reached.Fields(c)
+}
+
+func (r *VoteRequest) Fields(c *Codec) {
+	Uint(c, &r.Term)
+	r.Last.Fields(c)
+	c.Bool(&r.Trial)
+	c.Bool(&r.Transfer)
+}
+
+func (b *Ballot) Fields(c *Codec) {
+	Uint(c, &b.Term)
+	c.Bool(&b.Trial)
+	c.Bool(&b.Granted)
+	c.Bool(&b.Waited)
+}
+
+func (r *Replicate) Fields(c *Codec) {
+	Uint(c, &r.Attempt)
+	r.After.Fields(c)
+	Uint(c, &r.Commit)
+	Each(c, &r.Frames, codeFrame)
+}
+
+// codeFrame verifies a frame as it is decoded, so that every Frame in memory has passed its checksum.
+func codeFrame(c *Codec, frame *Frame) {
+	if c.Bytes((*[]byte)(frame)); c.decoding {
+		parsed, err := ParseFrame(*frame)
+		c.Require(err == nil && len(parsed) == len(*frame))
+	}
+}
+
+func (r *Reject) Fields(c *Codec) {
+	Uint(c, &r.Attempt)
+	r.Last.Fields(c)
+	r.Commit.Fields(c)
+}
+
+func (h *Heartbeat) Fields(c *Codec) {
+	Uint(c, &h.Commit)
+	Uint(c, &h.Round)
+	c.Bool(&h.Established)
+	c.Bool(&h.Admit)
+	h.Reached.Fields(c)
+}
+
+func (a *ReadAnswer) Fields(c *Codec) {
+	Uint(c, &a.Number)
+	Uint(c, &a.Commit)
+}
+
+func (a *Ack) Fields(c *Codec)            { Uint(c, &a.Match) }
+func (r *HeartbeatReply) Fields(c *Codec) { Uint(c, &r.Round) }
+func (*TakeOver) Fields(*Codec)           {}
+func (q *ReadQuery) Fields(c *Codec)      { Uint(c, &q.Number) }
+func (e *Expel) Fields(c *Codec)          { c.Bool(&e.Removed) }

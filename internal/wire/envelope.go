@@ -1,0 +1,166 @@
+package wire
+
+// Lane is one of the connections from a replica to a peer, so that control never queues behind data. Any lane may
+// lose, repeat or reorder envelopes without harm, though the data lane is only fast when it does not.
+type Lane uint8
+
+// The lanes.
+const (
+	ControlLane Lane = iota // Votes, heartbeats and acknowledgements.
+	DataLane                // The live tail of the log.
+	BulkLane                // Snapshots and old segments.
+	LaneCount
+)
+
+// Envelope carries a Body from one run of a replica to one run of another.
+type Envelope struct {
+	From     NodeID
+	FromBoot Boot
+	To       NodeID
+	ToBoot   Boot // Only a Pulse may be addressed to a run that has ended, or to none.
+	Term     Term
+	Standing Standing // The sender's.
+	Body     Body
+}
+
+// Body is what replicas say to each other.
+type Body interface {
+	Value
+	bodyTag() uint8
+}
+
+// Lane is the connection that the envelope belongs on.
+func (e *Envelope) Lane() Lane {
+	switch e.Body.(type) {
+	case *Replicate, *Forward, *Forwarded:
+		return DataLane
+	case *SnapshotChunk, *Fetched:
+		return BulkLane
+	}
+	return ControlLane
+}
+
+// EstimateSize is about how much memory the envelope holds, for bounding queues.
+func (e *Envelope) EstimateSize() int {
+	size := 128
+	switch body := e.Body.(type) {
+	case *Replicate:
+		size += totalLength(body.Frames)
+	case *Fetched:
+		size += totalLength(body.Frames)
+	case *SnapshotChunk:
+		size += len(body.Data)
+	case *Forward:
+		if request, ok := body.Request.(*AppendRequest); ok {
+			size += EstimateSize(&request.Append)
+		}
+	}
+	return size
+}
+
+func totalLength(frames []Frame) (total int) {
+	for _, frame := range frames {
+		total += len(frame)
+	}
+	return total
+}
+
+func (e *Envelope) Fields(c *Codec) {
+	Uint(c, &e.From)
+	Uint(c, &e.FromBoot)
+	Uint(c, &e.To)
+	Uint(c, &e.ToBoot)
+	Uint(c, &e.Term)
+	Uint(c, &e.Standing)
+	tagged(c, &e.Body, Body.bodyTag, freshBody)
+}
+
+const (
+	tagPulse = iota + 1
+	tagVoteRequest
+	tagBallot
+	tagReplicate
+	tagAck
+	tagReject
+	tagHeartbeat
+	tagHeartbeatReply
+	tagTakeOver
+	tagReadQuery
+	tagReadAnswer
+	tagExpel
+	tagSnapshotChunk
+	tagSnapshotAck
+	tagFetch
+	tagFetched
+	tagForward
+	tagForwarded
+	tagArchiveOrder
+	tagArchiveReport
+)
+
+func freshBody(tag uint8) Body {
+	switch tag {
+	case tagPulse:
+		return new(Pulse)
+	case tagVoteRequest:
+		return new(VoteRequest)
+	case tagBallot:
+		return new(Ballot)
+	case tagReplicate:
+		return new(Replicate)
+	case tagAck:
+		return new(Ack)
+	case tagReject:
+		return new(Reject)
+	case tagHeartbeat:
+		return new(Heartbeat)
+	case tagHeartbeatReply:
+		return new(HeartbeatReply)
+	case tagTakeOver:
+		return new(TakeOver)
+	case tagReadQuery:
+		return new(ReadQuery)
+	case tagReadAnswer:
+		return new(ReadAnswer)
+	case tagExpel:
+		return new(Expel)
+	case tagSnapshotChunk:
+		return new(SnapshotChunk)
+	case tagSnapshotAck:
+		return new(SnapshotAck)
+	case tagFetch:
+		return new(Fetch)
+	case tagFetched:
+		return new(Fetched)
+	case tagForward:
+		return new(Forward)
+	case tagForwarded:
+		return new(Forwarded)
+	case tagArchiveOrder:
+		return new(ArchiveOrder)
+	case tagArchiveReport:
+		return new(ArchiveReport)
+	}
+	return nil
+}
+
+func (*Pulse) bodyTag() uint8          { return tagPulse }
+func (*VoteRequest) bodyTag() uint8    { return tagVoteRequest }
+func (*Ballot) bodyTag() uint8         { return tagBallot }
+func (*Replicate) bodyTag() uint8      { return tagReplicate }
+func (*Ack) bodyTag() uint8            { return tagAck }
+func (*Reject) bodyTag() uint8         { return tagReject }
+func (*Heartbeat) bodyTag() uint8      { return tagHeartbeat }
+func (*HeartbeatReply) bodyTag() uint8 { return tagHeartbeatReply }
+func (*TakeOver) bodyTag() uint8       { return tagTakeOver }
+func (*ReadQuery) bodyTag() uint8      { return tagReadQuery }
+func (*ReadAnswer) bodyTag() uint8     { return tagReadAnswer }
+func (*Expel) bodyTag() uint8          { return tagExpel }
+func (*SnapshotChunk) bodyTag() uint8  { return tagSnapshotChunk }
+func (*SnapshotAck) bodyTag() uint8    { return tagSnapshotAck }
+func (*Fetch) bodyTag() uint8          { return tagFetch }
+func (*Fetched) bodyTag() uint8        { return tagFetched }
+func (*Forward) bodyTag() uint8        { return tagForward }
+func (*Forwarded) bodyTag() uint8      { return tagForwarded }
+func (*ArchiveOrder) bodyTag() uint8   { return tagArchiveOrder }
+func (*ArchiveReport) bodyTag() uint8  { return tagArchiveReport }

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The limits that every door enforces.
+const (
+	// MaxEntryBytes bounds one entry's key, value and headers together.
+	MaxEntryBytes = 1 << 20
+	// MaxAppendBytes bounds the keys, values and headers of one append.
+	MaxAppendBytes = 8 << 20
+	// MaxEncodedAppendBytes bounds the same append with its framing, which matters when entries are tiny.
+	MaxEncodedAppendBytes = 10 << 20
+	// MaxMessageBytes bounds any message, and so any frame.
+	MaxMessageBytes = 16 << 20
+	// MaxNameBytes bounds a stream's name and a client ID.
+	MaxNameBytes = 255
+	// MaxStreamsPerRead bounds how many streams one read may name.
+	MaxStreamsPerRead = 1024
+	// MinKeep and MaxKeep bound how many of a client's latest results the log remembers.
+	MinKeep, MaxKeep = 5, 4096
+	// MaxMembers bounds the replicas of one cluster, learners included.
+	MaxMembers = 16
+)
+
+// IssuedPrefix starts every client ID that the log hands out. Callers cannot invent such an ID.
+const IssuedPrefix = "~"
+
+// IsIssued tells a client ID that the log handed out from one that a caller named.
+func IsIssued(client string) bool { return strings.HasPrefix(client, IssuedPrefix) }
+
+// CheckName says what is wrong with a stream's name or a client ID, if anything.
+func CheckName(name string) error {
+	switch {
+	case name == "":
+		return errors.New("a name cannot be empty")
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("a name has at most %d bytes, and this one has %d", MaxNameBytes, len(name))
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return fmt.Errorf("a name must be UTF-8 without control characters, unlike %q", name)
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// Message is anything sent over a connection. Its header is little-endian:
+//
+//	0        4               8             12
+//	+--------+---------------+-------------+-----+--------
+//	| length | CRC of length | CRC of body | tag | fields
+//	+--------+---------------+-------------+-----+--------
+//
+// The length has a checksum of its own so that a flipped bit cannot leave the reader waiting for bytes that will
+// never come. A message is never changed after it has been handed to another component.
+type Message interface {
+	Value
+	messageTag() uint8
+}
+
+const (
+	// ProtocolVersion is the version of all messages. A connection's first message states it.
+	ProtocolVersion = 1
+	// MessageHeaderBytes is the size of the header before a message's body.
+	MessageHeaderBytes = 12
+)
+
+// ErrTooLarge reports a message over MaxMessageBytes.
+var ErrTooLarge = errors.New("message too large")
+
+const (
+	tagHello = iota + 1
+	tagWelcome
+	tagPeerHello
+	tagEnvelope
+	tagPing
+	tagPong
+	tagResult
+	tagAppendRequest
+	tagClientRequest
+	tagReadRequest
+	tagCredit
+	tagCancel
+	tagEntries
+	tagEndRequest
+	tagEnd
+	tagStatusRequest
+	tagStatus
+	tagHandoverRequest
+	tagMemberRequest
+)
+
+func freshMessage(tag uint8) Message {
+	switch tag {
+	case tagHello:
+		return new(Hello)
+	case tagWelcome:
+		return new(Welcome)
+	case tagPeerHello:
+		return new(PeerHello)
+	case tagEnvelope:
+		return new(Envelope)
+	case tagPing:
+		return new(Ping)
+	case tagPong:
+		return new(Pong)
+	case tagResult:
+		return new(Result)
+	case tagAppendRequest:
+		return new(AppendRequest)
+	case tagClientRequest:
+		return new(ClientRequest)
+	case tagReadRequest:
+		return new(ReadRequest)
+	case tagCredit:
+		return new(Credit)
+	case tagCancel:
+		return new(Cancel)
+	case tagEntries:
+		return new(Entries)
+	case tagEndRequest:
+		return new(EndRequest)
+	case tagEnd:
+		return new(End)
+	case tagStatusRequest:
+		return new(StatusRequest)
+	case tagStatus:
+		return new(Status)
+	case tagHandoverRequest:
+		return new(HandoverRequest)
+	case tagMemberRequest:
+		return new(MemberRequest)
+	}
+	return nil
+}
+
+func (*Hello) messageTag() uint8           { return tagHello }
+func (*Welcome) messageTag() uint8         { return tagWelcome }
+func (*PeerHello) messageTag() uint8       { return tagPeerHello }
+func (*Envelope) messageTag() uint8        { return tagEnvelope }
+func (*Ping) messageTag() uint8            { return tagPing }
+func (*Pong) messageTag() uint8            { return tagPong }
+func (*Result) messageTag() uint8          { return tagResult }
+func (*AppendRequest) messageTag() uint8   { return tagAppendRequest }
+func (*ClientRequest) messageTag() uint8   { return tagClientRequest }
+func (*ReadRequest) messageTag() uint8     { return tagReadRequest }
+func (*Credit) messageTag() uint8          { return tagCredit }
+func (*Cancel) messageTag() uint8          { return tagCancel }
+func (*Entries) messageTag() uint8         { return tagEntries }
+func (*EndRequest) messageTag() uint8      { return tagEndRequest }
+func (*End) messageTag() uint8             { return tagEnd }
+func (*StatusRequest) messageTag() uint8   { return tagStatusRequest }
+func (*Status) messageTag() uint8          { return tagStatus }
+func (*HandoverRequest) messageTag() uint8 { return tagHandoverRequest }
+func (*MemberRequest) messageTag() uint8   { return tagMemberRequest }
+
+type body struct{ message Message }
+
+func (b *body) Fields(c *Codec) { tagged(c, &b.message, Message.messageTag, freshMessage) }
+
+// Encode appends the message, with its header, to buffer.
+func Encode(buffer []byte, message Message) []byte {
+	start := len(buffer)
+	buffer = Marshal(append(buffer, make([]byte, MessageHeaderBytes)...), &body{message})
+	header, encoded := buffer[start:], buffer[start+MessageHeaderBytes:]
+	binary.LittleEndian.PutUint32(header, uint32(len(encoded)))
+	binary.LittleEndian.PutUint32(header[4:], Checksum(header[:4]))
+	binary.LittleEndian.PutUint32(header[8:], Checksum(encoded))
+	return buffer
+}
+
+// MessageLength reads a message's whole length, header included, from its first MessageHeaderBytes.
+func MessageLength(header []byte) (int, error) {
+	if len(header) < MessageHeaderBytes || binary.LittleEndian.Uint32(header[4:]) != Checksum(header[:4]) {
+		return 0, fmt.Errorf("%w: not a Tideline message header", ErrMalformed)
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > MaxMessageBytes {
+		return 0, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, length, MaxMessageBytes)
+	}
+	return MessageHeaderBytes + int(length), nil
+}
+
+// Decode verifies and decodes exactly one message, header included. The message keeps data, so the caller must not
+// reuse it. After an error the connection cannot be trusted and should be closed.
+func Decode(data []byte) (Message, error) {
+	length, err := MessageLength(data)
+	if err != nil {
+		return nil, err
+	}
+	encoded := data[MessageHeaderBytes:]
+	if length != len(data) || binary.LittleEndian.Uint32(data[8:]) != Checksum(encoded) {
+		return nil, fmt.Errorf("%w: the message's checksum does not match", ErrMalformed)
+	}
+	var decoded body
+	if err := Unmarshal(encoded, &decoded); err != nil {
+		return nil, fmt.Errorf("%w: the message's fields do not parse", err)
+	}
+	return decoded.message, nil
+}

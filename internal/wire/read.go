@@ -1,0 +1,145 @@
+package wire
+
+// Origin says what a ReadRequest's From means.
+type Origin uint8
+
+const (
+	// FromIndex starts at the first matching entry whose index is at least From.
+	FromIndex Origin = iota
+	// FromEnd starts at the end of the log. From is ignored.
+	FromEnd
+	// FromOffset starts at an offset. The read must name exactly one stream.
+	FromOffset
+	// FromTime starts at the first batch by which an entry's time had reached From, in milliseconds since 1970.
+	// The read must name one stream, or none.
+	FromTime
+	// FromOldest starts at the oldest entry that has not been deleted. From is ignored.
+	FromOldest
+)
+
+// Forever, as a ReadRequest's Until, follows the log without end.
+const Forever = ^Index(0)
+
+// ReadRequest opens a read. The replica sends Entries for as long as it has credit, the first of them at once even
+// if it is empty. The read ends with an Entries that is Done, with a Result, or with a Cancel.
+type ReadRequest struct {
+	ID      RequestID
+	Streams []string // None means the whole log.
+	Origin  Origin
+	From    uint64
+	// Until is the index to stop before. Zero means the end of the log when the read begins.
+	Until Index
+	// Linearizable begins the read only once the replica has every append acknowledged before the request was sent.
+	Linearizable bool
+	// Credit is how many bytes of Entries.Data the reader will accept. One message may overdraw it.
+	Credit uint32
+}
+
+// Credit lets a read send that many more bytes.
+type Credit struct {
+	ID    RequestID
+	Bytes uint32
+}
+
+// Cancel ends a read. It gets no reply.
+type Cancel struct{ ID RequestID }
+
+// Entries carries committed batches in the log's order. It accounts for every index in [From, Next): an entry in
+// that range that is not here does not belong to the read's streams. Batches are never split, so the first and last
+// may hold entries outside the range, which the reader drops. Each message's From is the last one's Next.
+//
+// To resume on any replica, ask again with FromIndex, From = Next, and the Until given here.
+type Entries struct {
+	ID    RequestID
+	From  Index
+	Next  Index
+	Until Index
+	Data  []byte // Deliveries, one after another.
+}
+
+// Done reports whether this is the read's last message.
+func (e *Entries) Done() bool { return e.Next >= e.Until }
+
+// Delivery is a batch with its place in the log.
+type Delivery struct {
+	Stream string
+	Index  Index // Of the batch's first entry.
+	Batch  Batch
+}
+
+// AppendTo adds the delivery to the Data of an Entries.
+func (d Delivery) AppendTo(data []byte) []byte {
+	c := Codec{data: data}
+	d.code(&c)
+	return c.data
+}
+
+// Deliveries calls visit for each delivery, having checked its batch's checksum.
+func (e *Entries) Deliveries(visit func(Delivery)) error {
+	c := Codec{data: e.Data, decoding: true}
+	for c.remaining() > 0 {
+		var delivery Delivery
+		if delivery.code(&c); c.failed || !delivery.Batch.Intact() {
+			return ErrMalformed
+		}
+		visit(delivery)
+	}
+	return nil
+}
+
+// EndRequest asks where the log and some of its streams end.
+type EndRequest struct {
+	ID           RequestID
+	Streams      []string
+	Linearizable bool
+}
+
+// End answers an EndRequest with figures from one instant.
+type End struct {
+	ID      RequestID
+	Index   Index    // The number of entries in the log.
+	Offsets []Offset // The number of entries in each stream that was named.
+}
+
+func (d *Delivery) code(c *Codec) {
+	c.Text(&d.Stream)
+	Uint(c, &d.Index)
+	c.Bytes((*[]byte)(&d.Batch))
+}
+
+func (r *ReadRequest) Fields(c *Codec) {
+	Uint(c, &r.ID)
+	Each(c, &r.Streams, (*Codec).Text)
+	Uint(c, &r.Origin)
+	Uint(c, &r.From)
+	Uint(c, &r.Until)
+	c.Bool(&r.Linearizable)
+	Uint(c, &r.Credit)
+}
+
+func (credit *Credit) Fields(c *Codec) {
+	Uint(c, &credit.ID)
+	Uint(c, &credit.Bytes)
+}
+
+func (cancel *Cancel) Fields(c *Codec) { Uint(c, &cancel.ID) }
+
+func (e *Entries) Fields(c *Codec) {
+	Uint(c, &e.ID)
+	Uint(c, &e.From)
+	Uint(c, &e.Next)
+	Uint(c, &e.Until)
+	c.Bytes(&e.Data)
+}
+
+func (r *EndRequest) Fields(c *Codec) {
+	Uint(c, &r.ID)
+	Each(c, &r.Streams, (*Codec).Text)
+	c.Bool(&r.Linearizable)
+}
+
+func (e *End) Fields(c *Codec) {
+	Uint(c, &e.ID)
+	Uint(c, &e.Index)
+	Each(c, &e.Offsets, Uint)
+}

@@ -1,0 +1,81 @@
+package wire
+
+// Code says how one try of a request ended. For a write, OK and Duplicate mean saved, Unknown means unknown, and
+// every other code means refused: this try put nothing in the log and never will. A refusal says nothing about
+// earlier tries.
+type Code uint8
+
+const (
+	// OK is success.
+	OK Code = iota
+	// Duplicate is success for a retry so old that its index is no longer remembered.
+	Duplicate
+	// Unknown means that the leader lost its place while the write was in flight. It may yet commit.
+	Unknown
+	// NotLeader asks the client to try the leader, which the result names if the replica knows it.
+	NotLeader
+	// Busy asks the client to try again later.
+	Busy
+	// Unavailable asks the client to try another replica: this one is catching up, or cannot read that data now.
+	Unavailable
+	// DiskFull lasts until a majority has room again.
+	DiskFull
+	// SequenceGap refuses a sequence number that skips ahead. Result.Sequence is the last one saved.
+	SequenceGap
+	// ClientRetired refuses a client ID that was retired, has expired, or was never handed out.
+	ClientRetired
+	// ConditionFailed refuses a conditional append. Result.Stream and Result.Offset give the true next offset.
+	ConditionFailed
+	// TooLarge refuses an entry, append or message over its limit.
+	TooLarge
+	// Invalid refuses a request that makes no sense.
+	Invalid
+	// BeyondEnd refuses a read that starts after the end. Result.Index is the end of the log.
+	BeyondEnd
+	// Gone refuses a read of entries that the operator's retention rule has deleted.
+	Gone
+	// WrongCluster turns away a client that has seen another history.
+	WrongCluster
+	// WrongVersion turns away a client that speaks another version of the protocol.
+	WrongVersion
+	// Unsafe refuses a handover or membership change that the cluster could not carry out now.
+	Unsafe
+)
+
+func (c Code) String() string {
+	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
+		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
+		"wrong version", "unsafe")
+}
+
+// Saved reports whether a write with this code is in the log.
+func (c Code) Saved() bool { return c == OK || c == Duplicate }
+
+// Result answers a write or an operator's request, and ends any other request that fails.
+// Results need not come in the order of their requests.
+type Result struct {
+	ID       RequestID
+	Code     Code
+	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
+	Offset   Offset   // Of that same entry.
+	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble.
+	Client   string   // A newly issued client ID.
+	Stream   string
+	Detail   string // For people: what happened and what to do.
+
+	Leader     NodeID // With NotLeader, Unknown, a handover and any forwarded result, if known.
+	LeaderAddr string
+}
+
+func (r *Result) Fields(c *Codec) {
+	Uint(c, &r.ID)
+	Uint(c, &r.Code)
+	Uint(c, &r.Index)
+	Uint(c, &r.Offset)
+	Uint(c, &r.Sequence)
+	c.Text(&r.Client)
+	c.Text(&r.Stream)
+	c.Text(&r.Detail)
+	Uint(c, &r.Leader)
+	c.Text(&r.LeaderAddr)
+}

@@ -1,0 +1,72 @@
+package wire
+
+// RequestID pairs a reply with its request. The client chooses it, and does not reuse it on a connection.
+// A Result with ID 0 is about the connection itself, which then closes.
+type RequestID uint64
+
+// Hello is a client's first message. It may send more without waiting for the Welcome.
+type Hello struct {
+	Version uint32
+	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
+}
+
+// Welcome accepts a Hello.
+type Welcome struct {
+	Cluster ClusterID
+	Node    NodeID
+	Leader  NodeID
+	Members []Member
+}
+
+// PeerHello is the first message on a connection from one replica to another.
+type PeerHello struct {
+	Version uint32
+	Cluster ClusterID
+	From    NodeID
+	To      NodeID
+	Peer    string // Where to reach the sender, for a receiver whose membership is out of date.
+	Lane    Lane
+}
+
+// Ping asks whether a quiet replica is still there.
+type Ping struct{ ID RequestID }
+
+// Pong answers a Ping at once, ahead of any request that is waiting.
+type Pong struct {
+	ID         RequestID
+	Term       Term
+	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
+	LeaderAddr string
+	Reading    bool // Whether the replica answers readers.
+}
+
+func (h *Hello) Fields(c *Codec) {
+	Uint(c, &h.Version)
+	Uint(c, &h.Cluster)
+}
+
+func (w *Welcome) Fields(c *Codec) {
+	Uint(c, &w.Cluster)
+	Uint(c, &w.Node)
+	Uint(c, &w.Leader)
+	List(c, &w.Members)
+}
+
+func (h *PeerHello) Fields(c *Codec) {
+	Uint(c, &h.Version)
+	Uint(c, &h.Cluster)
+	Uint(c, &h.From)
+	Uint(c, &h.To)
+	c.Text(&h.Peer)
+	Uint(c, &h.Lane)
+}
+
+func (p *Ping) Fields(c *Codec) { Uint(c, &p.ID) }
+
+func (p *Pong) Fields(c *Codec) {
+	Uint(c, &p.ID)
+	Uint(c, &p.Term)
+	Uint(c, &p.Leader)
+	c.Text(&p.LeaderAddr)
+	c.Bool(&p.Reading)
+}
