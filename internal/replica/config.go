@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// Config is what an operator decides about one replica.
+type Config struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
+	Seeds []wire.NodeID
+	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
+	StrictRecovery bool
+	// HasArchive says that jobs will be given an archive.
+	HasArchive bool
+	// RetainBytes is about how much of the newest log to keep on this disk; 0 keeps everything. Older segments are
+	// dropped once they are archived, or with DeleteOld, given up for good.
+	RetainBytes int64
+	DeleteOld   bool
+
+	Limits Limits
+	Timing Timing
+}
+
+// Limits are the sizes of things. The simulator shrinks them so that every boundary is met often.
+type Limits struct {
+	SegmentBytes     int // A segment ends with the frame that reaches this size.
+	FrameBytes       int // A frame ends with the command that reaches this size.
+	FramesInFlight   int // With this many uncommitted frames, only a full one is sealed.
+	UncommittedBytes int // The leader seals nothing beyond this, nor beyond this much unsynced.
+	WindowBytes      int // Unacknowledged bytes sent to one follower.
+	CacheBytes       int // Recent log kept in memory. A follower further behind joins by snapshot.
+	QueueBytes       int // Requests waiting for the leader. Beyond this they are refused as busy.
+	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
+	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
+	IndexFanout      int // Postings in one block of a stream's index.
+	LoosePostings    int // Postings of all streams held in memory before they are written out early.
+	IssuedClients    int // Issued client IDs kept before the least recently used expire.
+}
+
+// Timing is how long things take. Promise 5 holds with the defaults.
+type Timing struct {
+	Heartbeat       time.Duration // Between a leader's heartbeats.
+	ElectionTimeout time.Duration // Silence before a follower stands, plus up to two thirds as much again.
+	Grace           time.Duration // How long a better log is waited for before resuming unconfirmed.
+	DeliveryPause   time.Duration // Least time between messages to a reader that is keeping up.
+	Checkpoint      time.Duration // A quiet log is checkpointed this long after it last was.
+	ScrubPause      time.Duration // Between chunks that the scrub checks.
+	ClientIdle      time.Duration // An issued client ID expires after this long unused.
+}
+
+// DefaultLimits suit a production machine.
+func DefaultLimits() Limits {
+	return Limits{
+		SegmentBytes:     64 << 20,
+		FrameBytes:       1 << 20,
+		FramesInFlight:   3,
+		UncommittedBytes: 32 << 20,
+		WindowBytes:      16 << 20,
+		CacheBytes:       96 << 20,
+		QueueBytes:       128 << 20,
+		CheckpointBytes:  128 << 20,
+		ChunkBytes:       1 << 20,
+		IndexFanout:      128,
+		LoosePostings:    256 << 10,
+		IssuedClients:    1 << 20,
+	}
+}
+
+// DefaultTiming suits machines within a few milliseconds of each other.
+func DefaultTiming() Timing {
+	return Timing{
+		Heartbeat:       40 * time.Millisecond,
+		ElectionTimeout: 300 * time.Millisecond,
+		Grace:           1200 * time.Millisecond,
+		DeliveryPause:   10 * time.Millisecond,
+		Checkpoint:      10 * time.Second,
+		ScrubPause:      100 * time.Millisecond,
+		ClientIdle:      24 * time.Hour,
+	}
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// Now is what the driver's clocks say.
+type Now struct {
+	// Steady measures time since any fixed moment. It may drift or leap forward, but never goes back.
+	Steady time.Duration
+	// Wall is milliseconds since 1970. It may be wrong in any way: it only dates frames and ages idle client IDs.
+	Wall int64
+}
+
+// Connection names a client's connection. The driver numbers them from 1 and never reuses a number.
+type Connection uint64
+
+// Event is something that happened to the replica. Time passing is not an event: every call carries it.
+type Event interface{ isEvent() }
+
+// FromPeer is an envelope from another replica.
+type FromPeer struct{ Envelope *wire.Envelope }
+
+// FromClient is a client's message. The first on each connection must be a wire.Hello. The replica takes the message
+// over, and may change it.
+type FromClient struct {
+	Connection Connection
+	Message    wire.Message
+}
+
+// ClientGone says that a connection has closed.
+type ClientGone struct{ Connection Connection }
+
+// PeerGone is a hint that a replica's process has died: its machine refused a connection. It only saves time.
+type PeerGone struct{ Node wire.NodeID }
+
+// JobDone hands back a job that has run.
+type JobDone struct{ Job *store.Job }
+
+// Shutdown asks the replica to hand over if it leads, finish its writes, and halt with ErrShutDown.
+type Shutdown struct{}
+
+func (FromPeer) isEvent()   {}
+func (FromClient) isEvent() {}
+func (ClientGone) isEvent() {}
+func (PeerGone) isEvent()   {}
+func (JobDone) isEvent()    {}
+func (Shutdown) isEvent()   {}
+
+// Effects is what the replica wants done. Everything in it may be done at once, in any order, except that messages
+// for one connection or lane keep theirs. The slices are valid until the next Step or Flush; what they point to
+// never changes.
+type Effects struct {
+	ToPeers   []*wire.Envelope
+	ToClients []ToClient
+	Jobs      []*store.Job
+	Notices   []notice.Notice
+	// Members is not nil when the membership has changed, and in the first Effects of a replica that knows any.
+	Members []wire.Member
+	// WakeAt is when to call Flush again if nothing else happens first.
+	WakeAt time.Duration
+	// Halt, if set, is why the replica has stopped. It will do nothing more, and the process should exit.
+	Halt error
+}
+
+// ToClient is a message for a connection. It is dropped if the connection has gone.
+type ToClient struct {
+	Connection Connection
+	Message    wire.Message
+	Close      bool // Close the connection after sending the message.
+}

@@ -1,0 +1,104 @@
+package store
+
+import "errors"
+
+// Errors that a Disk or an Archive wraps so that the store can tell them from a broken device.
+var (
+	ErrNotFound = errors.New("no such file")
+	ErrNoSpace  = errors.New("no space left on the disk")
+)
+
+// Disk is one flat directory: the store's whole seam to the machine. Jobs call it concurrently.
+//
+// Nothing is durable until it is synced. A power loss may keep, drop or garble any unsynced block, and undo any
+// creation or removal since the last SyncDirectory, but it never harms a block that was not being written.
+type Disk interface {
+	// Allocate creates the file if need be, and reserves room so that writes below size cannot run out of space.
+	// It never shrinks a file or changes bytes in it.
+	Allocate(name string, size int64) error
+	// Write stores the parts one after another in an existing file. The offset and the total length are whole blocks.
+	Write(name string, offset int64, parts ...[]byte) error
+	// Read returns fresh memory, at any alignment. It is short, without an error, at the end of the file.
+	Read(name string, offset int64, length int) ([]byte, error)
+	// Sync makes the file's size and every write that has returned durable, those of an earlier process too. Once it
+	// succeeds, Read shows nothing that is only in a cache. Once it has failed, it fails until the process ends.
+	Sync(name string) error
+	// Remove deletes a file. It succeeds if there is none.
+	Remove(name string) error
+	// SyncDirectory makes creations and removals durable.
+	SyncDirectory() error
+	// List names the files, in order.
+	List() ([]string, error)
+	// Identity is a number that stays the same for as long as the file exists, and differs for any copy of it.
+	Identity(name string) (uint64, error)
+}
+
+// Archive is a store of whole objects that all replicas share. It may be slow, down, or return wrong bytes.
+// Names contain slashes. Jobs call it concurrently.
+type Archive interface {
+	// Put stores an object durably and atomically, replacing any of that name.
+	Put(name string, data []byte) error
+	// Get reads part of an object, as Disk.Read does.
+	Get(name string, offset int64, length int) ([]byte, error)
+	// List names the objects that start with the prefix, in order.
+	List(prefix string) ([]string, error)
+}
+
+// Devices is what a job may touch.
+type Devices struct {
+	Disk    Disk
+	Archive Archive // Nil if the cluster has none.
+}
+
+// JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.
+type JobKind uint8
+
+// The kinds of job. At most one JobFlush runs at a time, and every append waits for it.
+const (
+	JobFlush JobKind = iota
+	JobPrepare
+	JobCheckpoint
+	JobSnapshot
+	JobRead
+	JobFill
+	JobScrub
+	JobArchive
+	JobRemove
+)
+
+func (k JobKind) String() string {
+	return [...]string{"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove"}[k]
+}
+
+// Job is an effect that may block: a short, straight-line program against the devices. It is as deterministic as
+// the rest of the core. The driver calls Run away from the replica's thread, and then hands the job back as an event.
+type Job struct {
+	Kind JobKind
+	// Run shares no mutable memory with the replica.
+	Run func(Devices)
+	// Finish is called by the replica, on its own thread, when the job comes back.
+	Finish func()
+}
+
+// Jobs collects the jobs that the replica wants started.
+type Jobs struct{ started []*Job }
+
+// Start asks for run to be called elsewhere, and then for finish to be called here with its results.
+func Start[T any](jobs *Jobs, kind JobKind, run func(Devices) (T, error), finish func(T, error)) {
+	var (
+		result T
+		err    error
+	)
+	jobs.started = append(jobs.started, &Job{
+		Kind:   kind,
+		Run:    func(devices Devices) { result, err = run(devices) },
+		Finish: func() { finish(result, err) },
+	})
+}
+
+// Take returns the jobs started since the last call.
+func (j *Jobs) Take() []*Job {
+	started := j.started
+	j.started = nil
+	return started
+}
