@@ -1,0 +1,48 @@
+// Command tideline is the one program: a replica, its operator's tools, the benchmark and the simulator.
+//
+// Each command is one file with a constructor, listed below. A command's context ends at the first Ctrl-C or SIGTERM,
+// and the error that it returns decides the exit code, as exit.go describes.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tideline",
+		Short: "One ordered, replicated, append-only log",
+		Long: "Tideline is one ordered, replicated, append-only log.\n\n" +
+			"Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 unknown.",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(
+		newVersionCommand(),
+	)
+	classifyErrors(root)
+	return root
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+
+	command, err := newRootCommand().ExecuteContextC(ctx)
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "tideline:", err)
+	code := exitCodeOf(err)
+	if code == exitUsage {
+		fmt.Fprintf(os.Stderr, "See '%s --help'.\n", command.CommandPath())
+	}
+	os.Exit(int(code))
+}

@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/wire"
+)
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this program and of its protocol",
+		Args:  cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			version := "unknown"
+			if build, ok := debug.ReadBuildInfo(); ok {
+				version = build.Main.Version
+			}
+			fmt.Fprintf(command.OutOrStdout(), "tideline %s, protocol %d, %s %s/%s\n",
+				version, wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}
