@@ -1,0 +1,85 @@
+package disk
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"tideline/internal/store"
+)
+
+// Archive is a simulated object store. It implements store.Archive.
+type Archive struct {
+	Hooks
+	// WrongPercent is how often a Get returns, without an error, bytes that are flipped, short or from elsewhere.
+	WrongPercent int
+
+	random  *rand.Rand
+	objects map[string][]byte
+}
+
+// NewArchive returns an empty archive. The seed decides what its failures do.
+func NewArchive(seed uint64) *Archive {
+	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}}
+}
+
+// Put implements store.Archive.
+func (a *Archive) Put(name string, data []byte) error {
+	operation := Operation{Verb: Put, Name: name, Length: len(data)}
+	failure := a.before(operation)
+	defer a.after(operation)
+	if failure == nil || a.random.IntN(2) == 0 {
+		a.objects[name] = slices.Clone(data)
+	}
+	return failure
+}
+
+// Get implements store.Archive.
+func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
+	operation := Operation{Verb: Get, Name: name, Offset: offset, Length: length}
+	if err := a.before(operation); err != nil {
+		return nil, err
+	}
+	defer a.after(operation)
+	if _, found := a.objects[name]; !found {
+		return nil, fmt.Errorf("%s: %w", name, store.ErrNotFound)
+	}
+	data := a.Stored(name, offset, length)
+	if len(data) == 0 || a.random.IntN(100) >= a.WrongPercent {
+		return data, nil
+	}
+	switch at := a.random.IntN(len(data)); a.random.IntN(3) {
+	case 0:
+		data[at] ^= 1 << a.random.IntN(8)
+	case 1:
+		data = data[:at]
+	case 2:
+		names := a.Names()
+		data = a.Stored(names[a.random.IntN(len(names))], offset, length)
+	}
+	return data, nil
+}
+
+// List implements store.Archive.
+func (a *Archive) List(prefix string) ([]string, error) {
+	operation := Operation{Verb: ListObjects, Name: prefix}
+	if err := a.before(operation); err != nil {
+		return nil, err
+	}
+	defer a.after(operation)
+	return slices.DeleteFunc(a.Names(), func(name string) bool { return !strings.HasPrefix(name, prefix) }), nil
+}
+
+// Names lists every object, without the hooks.
+func (a *Archive) Names() []string { return sortedKeys(a.objects) }
+
+// Stored is Get without the hooks or the wrong bytes.
+func (a *Archive) Stored(name string, offset int64, length int) []byte {
+	object := a.objects[name]
+	object = object[min(offset, int64(len(object))):]
+	return slices.Clone(object[:min(length, len(object))])
+}
+
+// FlipBit damages one bit, from 0 to 7, of a byte in an existing object.
+func (a *Archive) FlipBit(name string, offset int64, bit int) { a.objects[name][offset] ^= 1 << bit }

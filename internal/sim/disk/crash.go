@@ -1,0 +1,81 @@
+package disk
+
+import "maps"
+
+// Crash ends the process. The machine's cache survives, so what was unsynced stays visible and stays unsynced.
+func (d *Disk) Crash() {
+	for _, name := range d.Names() {
+		d.files[name].failed = false
+	}
+}
+
+// PowerLoss ends the process and the cache. Each unsynced block is kept, dropped or torn, and each unsynced creation
+// or removal is kept or undone. How harshly is drawn for each file, since a harsh loss can mask a mild one.
+func (d *Disk) PowerLoss() { d.cutPower(d.drawSeverity) }
+
+// LoseUnsynced is the power loss in which nothing unsynced survives.
+func (d *Disk) LoseUnsynced() { d.cutPower(func() severity { return severity{} }) }
+
+// severity gives the odds, in eighths, that an unsynced change is kept whole or torn. Otherwise it is dropped.
+type severity struct{ kept, torn int }
+
+func (d *Disk) drawSeverity() severity {
+	choices := [...]severity{{0, 0}, {0, 0}, {8, 0}, {4, 0}, {7, 0}, {7, 1}, {3, 3}, {0, 8}}
+	return choices[d.random.IntN(len(choices))]
+}
+
+func (d *Disk) cutPower(draw func() severity) {
+	odds := draw()
+	for _, change := range d.unsynced {
+		if d.random.IntN(8) < odds.kept {
+			d.saveLink(change)
+		}
+	}
+	d.files, d.unsynced = maps.Clone(d.durable), nil
+	for _, name := range d.Names() {
+		f := d.files[name]
+		d.settle(f, draw())
+		f.failed = false
+		f.dropCache()
+	}
+}
+
+// settle decides the fate of every unsynced write to the file.
+func (d *Disk) settle(f *file, odds severity) {
+	if d.random.IntN(8) < odds.kept {
+		f.durable.size = max(f.durable.size, f.visible.size)
+	}
+	for _, waiting := range f.unsynced {
+		switch fate := d.random.IntN(8); {
+		case fate < odds.kept:
+			f.save(waiting.number, waiting.data)
+		case fate < odds.kept+odds.torn:
+			f.save(waiting.number, d.tear(f.durable.get(waiting.number), waiting.data))
+		}
+	}
+	f.unsynced = nil
+}
+
+// tear mixes a block's old and new contents: by sectors, at any byte, or with noise.
+func (d *Disk) tear(old, fresh block) block {
+	torn, written := old.whole(), fresh.whole()
+	cut := d.random.IntN(max(len(fresh), 1))
+	switch d.random.IntN(4) {
+	case 0:
+		for at := 0; at < blockBytes; at += sectorBytes {
+			if d.random.IntN(2) == 0 {
+				copy(torn[at:at+sectorBytes], written[at:])
+			}
+		}
+	case 1:
+		copy(torn[:cut], written)
+	case 2:
+		copy(torn[cut:], written[cut:])
+	case 3:
+		copy(torn[:cut], written)
+		for at := cut; at < (cut/sectorBytes+1)*sectorBytes; at++ {
+			torn[at] = byte(d.random.Uint32())
+		}
+	}
+	return newBlock(torn)
+}

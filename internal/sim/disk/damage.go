@@ -1,0 +1,77 @@
+package disk
+
+import (
+	"maps"
+	"slices"
+)
+
+// Written lists the offsets of the file's durable blocks that are not all zeros: the places where damage can matter.
+func (d *Disk) Written(name string) (offsets []int64) {
+	if f := d.files[name]; f != nil {
+		for number, data := range f.durable.blocks {
+			if len(data) > 0 {
+				offsets = append(offsets, int64(number)*blockBytes)
+			}
+		}
+	}
+	return offsets
+}
+
+// FlipBit damages one bit, from 0 to 7, of a byte in an existing file.
+func (d *Disk) FlipBit(name string, offset int64, bit int) {
+	f, number := d.files[name], int(offset/blockBytes)
+	data := f.durable.get(number).whole()
+	data[offset%blockBytes] ^= 1 << bit
+	f.damage(number, newBlock(data))
+}
+
+// Stale returns the block at an offset to what it held before it was last written, as if that write had been lost.
+func (d *Disk) Stale(name string, offset int64) {
+	f, number := d.files[name], int(offset/blockBytes)
+	f.damage(number, f.earlier.get(number))
+}
+
+// Misdirect overwrites one block with a copy of another, as if a write had gone to the wrong place.
+func (d *Disk) Misdirect(name string, offset int64, sourceName string, sourceOffset int64) {
+	d.files[name].damage(int(offset/blockBytes), d.files[sourceName].durable.get(int(sourceOffset/blockBytes)))
+}
+
+// damage changes a durable block. A write to it that is still on its way hides the damage, and will repair it.
+func (f *file) damage(number int, data block) {
+	f.durable.set(number, data)
+	if !slices.ContainsFunc(f.unsynced, func(waiting write) bool { return waiting.number == number }) {
+		f.visible.set(number, data)
+	}
+}
+
+// Image is a disk's durable contents at one moment.
+type Image struct{ files map[string]*file }
+
+// Image captures what is durable now.
+func (d *Disk) Image() Image { return Image{files: cloneFiles(d.durable)} }
+
+// RollBack restores an image block for block, so that the files keep the identities they had.
+func (d *Disk) RollBack(image Image) {
+	d.files, d.unsynced = cloneFiles(image.files), nil
+	d.durable = maps.Clone(d.files)
+}
+
+// CopyFrom replaces the directory with a file-level copy of an image, so that every file has a new identity.
+func (d *Disk) CopyFrom(image Image) {
+	d.RollBack(image)
+	for _, name := range d.Names() {
+		d.files[name].identity += d.next() << 32
+	}
+}
+
+// Wipe leaves the directory empty.
+func (d *Disk) Wipe() { d.RollBack(Image{}) }
+
+func cloneFiles(files map[string]*file) map[string]*file {
+	clones := make(map[string]*file, len(files))
+	for _, name := range sortedKeys(files) {
+		f := files[name]
+		clones[name] = &file{identity: f.identity, visible: f.durable.clone(), durable: f.durable.clone()}
+	}
+	return clones
+}

@@ -1,0 +1,271 @@
+package disk
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"tideline/internal/assert"
+	"tideline/internal/store"
+)
+
+// Disk is a simulated directory. It implements store.Disk.
+type Disk struct {
+	Hooks
+	// Capacity is how many bytes the files may take in all; 0 is no limit.
+	Capacity int64
+
+	random   *rand.Rand
+	files    map[string]*file // What the running process sees.
+	durable  map[string]*file
+	unsynced []link
+	serial   uint64 // Numbers files and changes, so that a sync saves only what came before it was called.
+}
+
+// link is a creation or a removal that is not yet durable.
+type link struct {
+	serial  uint64
+	name    string
+	file    *file
+	removed bool
+}
+
+type file struct {
+	identity uint64
+	visible  content
+	durable  content
+	earlier  content // What each durable block held before it was last written.
+	unsynced []write
+	failed   bool // A sync has failed in this process.
+	ghosts   bool // The cache shows writes that a failed sync gave up on.
+}
+
+// write is one block that is not yet durable.
+type write struct {
+	serial uint64
+	number int
+	data   block
+}
+
+// New returns an empty disk. The seed decides what its failures do.
+func New(seed uint64) *Disk {
+	return &Disk{random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*file{}, durable: map[string]*file{}}
+}
+
+func (d *Disk) next() uint64 {
+	d.serial++
+	return d.serial
+}
+
+func (d *Disk) open(operation Operation) (*file, error) {
+	if err := d.before(operation); err != nil {
+		return nil, err
+	}
+	return d.find(operation.Name)
+}
+
+func (d *Disk) find(name string) (*file, error) {
+	if f := d.files[name]; f != nil {
+		return f, nil
+	}
+	return nil, fmt.Errorf("%s: %w", name, store.ErrNotFound)
+}
+
+// Used is how many bytes the files take.
+func (d *Disk) Used() (total int64) {
+	for _, name := range d.Names() {
+		total += d.files[name].visible.size
+	}
+	return total
+}
+
+func (d *Disk) makeRoom(name string, f *file, size int64) error {
+	if more := size - f.visible.size; more > 0 && d.Capacity > 0 && d.Used()+more > d.Capacity {
+		return fmt.Errorf("%s: %w", name, store.ErrNoSpace)
+	}
+	return nil
+}
+
+// Allocate implements store.Disk. When there is no room it leaves a new file behind, empty, as a real one may.
+func (d *Disk) Allocate(name string, size int64) error {
+	operation := Operation{Verb: Allocate, Name: name, Length: int(size)}
+	if err := d.before(operation); err != nil {
+		return err
+	}
+	defer d.after(operation)
+	f := d.files[name]
+	if f == nil {
+		f = &file{identity: d.next()}
+		d.files[name] = f
+		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f})
+	}
+	if err := d.makeRoom(name, f, size); err != nil {
+		return err
+	}
+	f.visible.size = max(f.visible.size, size)
+	return nil
+}
+
+// Write implements store.Disk.
+func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
+	operation := Operation{Verb: Write, Name: name, Offset: offset}
+	for _, part := range parts {
+		operation.Length += len(part)
+	}
+	assert.That(offset >= 0 && offset%blockBytes == 0 && operation.Length%blockBytes == 0, "a write is whole blocks")
+	failure := d.before(operation)
+	defer d.after(operation)
+	f, err := d.find(name)
+	if err != nil {
+		return err
+	}
+	if err := d.makeRoom(name, f, offset+int64(operation.Length)); err != nil {
+		return err
+	}
+	blocks := split(parts, operation.Length)
+	if failure != nil {
+		blocks = blocks[:d.random.IntN(len(blocks)+1)]
+	}
+	for i, data := range blocks {
+		number := int(offset/blockBytes) + i
+		f.visible.set(number, data)
+		f.unsynced = append(f.unsynced, write{serial: d.next(), number: number, data: data})
+	}
+	return failure
+}
+
+// Read implements store.Disk.
+func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
+	assert.That(offset >= 0 && length >= 0, "a read has no negative offset or length")
+	operation := Operation{Verb: Read, Name: name, Offset: offset, Length: length}
+	f, err := d.open(operation)
+	defer d.after(operation)
+	if err != nil {
+		return nil, err
+	}
+	return f.visible.read(offset, length), nil
+}
+
+// Sync implements store.Disk. It saves nothing that was written while it waited in Before.
+func (d *Disk) Sync(name string) error {
+	operation, called, size := Operation{Verb: Sync, Name: name}, d.next(), d.Size(name)
+	failure := d.before(operation)
+	defer d.after(operation)
+	f, err := d.find(name)
+	switch {
+	case err != nil:
+		return err
+	case f.failed:
+		return fmt.Errorf("sync %s: %w", name, ErrDevice)
+	case failure != nil:
+		// Linux marks the pages clean, so they can still be read but will never be written.
+		d.settle(f, d.drawSeverity())
+		f.failed, f.ghosts = true, true
+		return failure
+	}
+	saved := 0
+	for ; saved < len(f.unsynced) && f.unsynced[saved].serial < called; saved++ {
+		f.save(f.unsynced[saved].number, f.unsynced[saved].data)
+	}
+	f.unsynced = slices.Delete(f.unsynced, 0, saved)
+	f.durable.size = max(f.durable.size, min(size, f.visible.size))
+	if f.ghosts {
+		f.dropCache()
+	}
+	return nil
+}
+
+func (f *file) save(number int, data block) {
+	if old := f.durable.get(number); old != nil {
+		f.earlier.set(number, old)
+	}
+	f.durable.set(number, data)
+}
+
+// dropCache leaves visible only what is durable or still on its way.
+func (f *file) dropCache() {
+	f.visible, f.ghosts = f.durable.clone(), false
+	for _, waiting := range f.unsynced {
+		f.visible.set(waiting.number, waiting.data)
+	}
+}
+
+// Remove implements store.Disk.
+func (d *Disk) Remove(name string) error {
+	operation := Operation{Verb: Remove, Name: name}
+	if err := d.before(operation); err != nil {
+		return err
+	}
+	defer d.after(operation)
+	if f := d.files[name]; f != nil {
+		delete(d.files, name)
+		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, removed: true})
+	}
+	return nil
+}
+
+// SyncDirectory implements store.Disk. It saves nothing that changed while it waited in Before.
+func (d *Disk) SyncDirectory() error {
+	operation, called := Operation{Verb: SyncDirectory}, d.next()
+	if err := d.before(operation); err != nil {
+		return err
+	}
+	defer d.after(operation)
+	saved := 0
+	for ; saved < len(d.unsynced) && d.unsynced[saved].serial < called; saved++ {
+		d.saveLink(d.unsynced[saved])
+	}
+	d.unsynced = slices.Delete(d.unsynced, 0, saved)
+	return nil
+}
+
+func (d *Disk) saveLink(change link) {
+	if change.removed {
+		delete(d.durable, change.name)
+	} else {
+		d.durable[change.name] = change.file
+	}
+}
+
+// List implements store.Disk.
+func (d *Disk) List() ([]string, error) {
+	operation := Operation{Verb: List}
+	if err := d.before(operation); err != nil {
+		return nil, err
+	}
+	defer d.after(operation)
+	return d.Names(), nil
+}
+
+// Identity implements store.Disk.
+func (d *Disk) Identity(name string) (uint64, error) {
+	operation := Operation{Verb: Identity, Name: name}
+	f, err := d.open(operation)
+	defer d.after(operation)
+	if err != nil {
+		return 0, err
+	}
+	return f.identity, nil
+}
+
+// Names is List without the hooks.
+func (d *Disk) Names() []string { return sortedKeys(d.files) }
+
+// Size is the file's length, or 0 if there is no such file.
+func (d *Disk) Size(name string) int64 {
+	if f := d.files[name]; f != nil {
+		return f.visible.size
+	}
+	return 0
+}
+
+// Durable reads what has been synced, of a file whose name has been synced. It calls no hook.
+func (d *Disk) Durable(name string, offset int64, length int) []byte {
+	if f := d.files[name]; f != nil && d.durable[name] == f {
+		return f.durable.read(offset, length)
+	}
+	return nil
+}
+
+func sortedKeys[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }
