@@ -1,0 +1,150 @@
+package caller
+
+import (
+	"tideline/internal/wire"
+)
+
+// appends is the pipeline. The log takes a client's numbers only in order, and answers a number that it has seen as
+// saved, whatever the request holds. Three rules follow:
+//
+//  1. After any answer but success, nothing is sent until every try is answered or lost. Then the pipeline regroups.
+//  2. A refused append frees its number, and those behind it move up, provided that none of their tries is in doubt.
+//  3. A number with a try in doubt belongs to that append for good, since the try may land at any time. The append is
+//     retried until it is saved, even after its user has been told Unknown.
+//
+// When an append in doubt cannot be saved, because it is now refused or because a freed number lies before it, the
+// client ID is spent. An issued ID is swapped for a fresh one. With a named ID, every later append is refused.
+//
+// Numbers that the user chose are never changed, so only the first rule applies to them.
+type appends struct {
+	queue    queue[*Call] // In the order submitted. The first is unsettled.
+	sent     int          // How many at the front have been sent since the last regrouping.
+	inFlight int
+	halted   bool
+	bytes    int
+
+	numbering numbering
+	client    string
+	next      wire.Sequence // Zero until the ID is open.
+	lastSaved wire.Sequence
+	opening   *Call        // The errand that asks for an ID, or for a named one's last number.
+	spent     *wire.Result // Why no more numbers may be given out under this ID.
+}
+
+// numbering is who chooses sequence numbers. The first append decides.
+type numbering uint8
+
+const (
+	undecided numbering = iota
+	byCaller
+	byUser
+)
+
+// callBytes is about what a call costs beyond its entries, so that tiny appends are bounded too.
+const callBytes = 256
+
+func sizeOf(request *wire.AppendRequest) int { return callBytes + wire.EstimateSize(&request.Append) }
+
+// HasRoom reports whether the append fits within Config.BufferBytes now. A driver makes its user wait until it does.
+// An append larger than the whole buffer fits when the buffer is empty.
+func (c *Caller) HasRoom(request *wire.AppendRequest) bool {
+	return c.stopped || c.appends.bytes == 0 || c.appends.bytes+sizeOf(request) <= c.config.BufferBytes
+}
+
+func (c *Caller) submitAppend(call *Call) {
+	a, request := &c.appends, call.Request.(*wire.AppendRequest)
+	if refusal := c.checkAppend(request); refusal != nil {
+		c.fail(call, Answered, refusal)
+		return
+	}
+	call.write.size, call.write.sequence = sizeOf(request), request.Sequence
+	a.bytes += call.write.size
+	a.queue.push(call)
+}
+
+// checkAppend refuses here what the leader would, since a refusal in mid-pipeline is costly.
+func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
+	a, wanted := &c.appends, byCaller
+	probe := wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions}
+	if request.Sequence != 0 {
+		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence
+	}
+	if refusal := probe.Check(); refusal != nil {
+		return refusal
+	}
+	if a.numbering != undecided && a.numbering != wanted {
+		return &wire.Result{Code: wire.Invalid, Detail: "a client must give a sequence number to every append or to none"}
+	}
+	a.numbering = wanted
+	return nil
+}
+
+// settle takes an append out of the pipeline.
+func (c *Caller) settle(call *Call) {
+	a := &c.appends
+	call.write.settled = true
+	a.bytes -= call.write.size
+	if call.write.sequence > a.lastSaved {
+		a.halted = true
+	}
+	for a.queue.len() > 0 && a.queue.items()[0].write.settled {
+		a.queue.pop()
+		a.sent = max(a.sent-1, 0)
+	}
+}
+
+func (c *Caller) sendAppends() {
+	a := &c.appends
+	window := wire.MaxKeep
+	if c.route.pause != 0 {
+		window = 1 // Until the leader takes one, sending the rest would only add to its trouble.
+	}
+	for ; !a.halted && a.sent < min(a.queue.len(), window); a.sent++ {
+		call := a.queue.items()[a.sent]
+		if call.write.settled {
+			continue
+		}
+		if call.write.sequence == 0 {
+			if a.next == 0 || a.spent != nil {
+				return
+			}
+			call.write.sequence = a.next
+			a.next++
+		}
+		original := call.Request.(*wire.AppendRequest)
+		keep := min(max(a.sent+1, c.config.Keep, wire.MinKeep), wire.MaxKeep)
+		call.write.first = a.sent == 0
+		a.inFlight++
+		request := &wire.AppendRequest{Append: original.Append, Conditions: original.Conditions}
+		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
+		c.sendTry(call, request)
+	}
+}
+
+func (c *Caller) appendAnswered(call *Call, result *wire.Result, again bool) {
+	a := &c.appends
+	a.inFlight--
+	switch {
+	case again || (result.Code == wire.SequenceGap && !c.gapIsReal(call)):
+		a.halted = true
+	case a.numbering == byCaller && unexpected(call, result):
+		c.spend(call, result)
+	case result.Code.Saved():
+		a.lastSaved = max(a.lastSaved, call.write.sequence)
+		c.end(call, Outcome{Verdict: Succeeded, Result: result})
+		c.settle(call)
+	default:
+		if a.numbering == byCaller && call.write.inDoubt {
+			a.spent = result
+		}
+		c.fail(call, Answered, result)
+		c.settle(call)
+	}
+}
+
+// gapIsReal tells a number that skips ahead from one that only arrived before, or without, its predecessor.
+func (c *Caller) gapIsReal(call *Call) bool {
+	a := &c.appends
+	return call.write.first ||
+		(a.numbering == byUser && call == a.queue.items()[0] && call.write.sequence != a.lastSaved+1)
+}

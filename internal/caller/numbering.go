@@ -1,0 +1,132 @@
+package caller
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline/internal/wire"
+)
+
+// tidyAppends regroups a halted pipeline, and sees that waiting appends get a client ID that they can use.
+func (c *Caller) tidyAppends() {
+	a := &c.appends
+	if a.halted && a.inFlight == 0 {
+		c.regroup()
+	}
+	if a.spent != nil && !a.halted && a.queue.len() > 0 && a.queue.items()[0].write.sequence == 0 {
+		if c.config.ClientID == "" {
+			a.client, a.next, a.lastSaved, a.spent = "", 0, 0, nil
+		} else {
+			c.refuseWaiting(c.strandedBy(a.spent))
+		}
+	}
+	switch wanted := a.numbering == byCaller && a.next == 0 && a.queue.len() > 0; {
+	case wanted && a.opening == nil:
+		request := &wire.ClientRequest{Action: wire.OpenID}
+		if a.client != "" {
+			request = &wire.ClientRequest{Action: wire.LastSequence, Client: a.client}
+		}
+		a.opening = &Call{Request: request, deadline: Never}
+		c.errands = append(c.errands, a.opening)
+	case !wanted && a.opening != nil:
+		c.stopOpening()
+	}
+}
+
+// stopOpening ends the errand without a word to the driver, which never knew of it.
+func (c *Caller) stopOpening() {
+	c.appends.opening.Outcome.Verdict = Refused
+	c.appends.opening = nil
+}
+
+func (c *Caller) opened(result *wire.Result) {
+	a := &c.appends
+	c.stopOpening()
+	switch {
+	case !result.Code.Saved():
+		c.refuseWaiting(Answered, result)
+	case a.client == "":
+		a.client, a.next = result.Client, 1
+	default:
+		a.lastSaved, a.next = result.Sequence, result.Sequence+1
+	}
+}
+
+// refuseWaiting refuses the whole queue, none of which holds a number.
+func (c *Caller) refuseWaiting(cause Cause, result *wire.Result) {
+	for _, call := range slices.Clone(c.appends.queue.items()) {
+		c.abort(call, cause, result)
+	}
+}
+
+// regroup prepares to send the queue again from its front. It runs only with no try in flight.
+func (c *Caller) regroup() {
+	a := &c.appends
+	if a.numbering == byCaller && a.next != 0 {
+		c.renumber()
+	}
+	a.queue.truncate(len(slices.DeleteFunc(a.queue.items(), func(call *Call) bool { return call.write.settled })))
+	a.halted, a.sent = false, 0
+}
+
+// renumber leaves their numbers to the appends that follow the last saved one without a gap, and takes them from the
+// rest. One of those that is in doubt cannot give its number up, and cannot be saved under it either.
+func (c *Caller) renumber() {
+	a := &c.appends
+	a.next = a.lastSaved + 1
+	var stranded []*Call
+	for _, call := range a.queue.items() {
+		switch state := &call.write; {
+		case state.settled || state.sequence < a.next:
+		case state.sequence == a.next:
+			a.next++
+		case state.inDoubt:
+			stranded = append(stranded, call)
+		default:
+			state.sequence = 0
+		}
+	}
+	for _, call := range stranded {
+		if a.spent == nil {
+			detail := fmt.Sprintf("append %d is in doubt, and append %d before it failed", call.write.sequence, a.next)
+			a.spent = &wire.Result{Code: wire.SequenceGap, Sequence: a.lastSaved, Detail: detail}
+		}
+		cause, result := c.strandedBy(a.spent)
+		c.fail(call, cause, result)
+		c.settle(call)
+	}
+}
+
+// unexpected reports whether an answer shows that the log's record of the ID is not what this client made it: the
+// ID is gone, appends that were saved are missing, or somebody else has used the number.
+func unexpected(call *Call, result *wire.Result) bool {
+	return result.Code == wire.ClientRetired || result.Code == wire.SequenceGap ||
+		(result.Code == wire.Duplicate && !call.write.inDoubt)
+}
+
+// spend gives up the ID after an unexpected answer. An append that is not in doubt waits for the next ID, if any.
+func (c *Caller) spend(call *Call, result *wire.Result) {
+	a := &c.appends
+	if result.Code.Saved() {
+		detail := fmt.Sprintf("another process has used number %d", call.write.sequence)
+		result = &wire.Result{Code: wire.Invalid, Detail: detail}
+	}
+	a.spent, a.halted = result, true
+	if call.write.inDoubt || c.config.ClientID != "" {
+		cause, result := c.strandedBy(result)
+		c.fail(call, cause, result)
+		c.settle(call)
+	} else {
+		call.write.sequence = 0
+	}
+}
+
+// strandedBy explains the end of an append whose client ID was spent by this answer.
+func (c *Caller) strandedBy(result *wire.Result) (Cause, *wire.Result) {
+	if result.Code == wire.ClientRetired {
+		return Answered, result
+	}
+	detail := fmt.Sprintf("client ID %q cannot safely number any more appends (%v: %s)",
+		c.appends.client, result.Code, result.Detail)
+	return Stranded, &wire.Result{Code: wire.SequenceGap, Sequence: c.appends.lastSaved, Detail: detail}
+}

@@ -1,0 +1,246 @@
+package caller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+const longAgo = -Never / 2
+
+// peer is an address at which a replica may be found, and the connection to it if there is one.
+type peer struct {
+	addr string
+	node wire.NodeID // Zero until somebody says.
+
+	link    Link
+	view    *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
+	asking  bool          // A ping is unanswered.
+	askedAt time.Duration // When it was last pinged.
+	heardAt time.Duration
+	usedAt  time.Duration
+
+	failure      string       // Why the last link broke, until another one works.
+	rejection    *wire.Result // Set if that was because of its cluster or version.
+	demotedUntil time.Duration
+}
+
+func (p *peer) leads() bool { return p.view != nil && p.view.Leader == p.node }
+
+func (p *peer) silentSince() time.Duration { return max(p.askedAt, p.heardAt) }
+
+// responsive reports whether the replica has answered, and has not ignored a ping since.
+func (c *Caller) responsive(p *peer) bool {
+	return p.view != nil && !(p.asking && c.due(p.silentSince()+suspectAfter))
+}
+
+func (c *Caller) peerOn(link Link) *peer {
+	for _, p := range c.peers {
+		if p.link == link {
+			return p
+		}
+	}
+	return nil
+}
+
+// reach returns a connected peer that is this replica. Failing that, it calls on each address that might be.
+func (c *Caller) reach(node wire.NodeID) *peer {
+	if p := c.connectedTo(node); p != nil {
+		return p
+	}
+	for _, p := range c.peers {
+		if p.node == node {
+			c.visit(p)
+		}
+	}
+	return nil
+}
+
+func (c *Caller) connectedTo(node wire.NodeID) *peer {
+	for _, p := range c.peers {
+		if p.node == node && p.view != nil {
+			return p
+		}
+	}
+	return nil
+}
+
+// learn notes a replica's address. A new one takes a random place in the order, which is what spreads readers.
+func (c *Caller) learn(node wire.NodeID, addr string) {
+	known := false
+	for _, p := range c.peers {
+		if p.addr == addr && p.link == 0 {
+			p.node = node
+		}
+		known = known || p.addr == addr || (p.link != 0 && p.node == node)
+	}
+	if !known && addr != "" {
+		fresh := &peer{addr: addr, node: node, askedAt: longAgo, demotedUntil: longAgo}
+		c.peers = slices.Insert(c.peers, c.random.IntN(len(c.peers)+1), fresh)
+	}
+}
+
+// passOver moves a peer to the end of the order.
+func (c *Caller) passOver(p *peer) {
+	at := slices.Index(c.peers, p)
+	c.peers = append(slices.Delete(c.peers, at, at+1), p)
+}
+
+// visit asks for a fresh view, dialling if need be, unless it has only just done so.
+func (c *Caller) visit(p *peer) {
+	p.usedAt = c.now
+	if p.asking || !c.due(p.restsUntil()) {
+		return
+	}
+	if p.link == 0 {
+		c.lastLink++
+		p.link = c.lastLink
+		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})
+		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.config.Cluster})
+	}
+	p.asking, p.askedAt = true, c.now
+	c.send(p, &wire.Ping{ID: c.newRequestID()})
+}
+
+func (p *peer) restsUntil() time.Duration {
+	if p.failure != "" {
+		return p.askedAt + redialAfter
+	}
+	return p.askedAt + quickStep
+}
+
+// watch keeps an eye on a connected replica from which something is awaited.
+func (c *Caller) watch(p *peer) {
+	p.usedAt = c.now
+	if !p.asking && c.due(min(p.heardAt+pingWhenQuiet, p.askedAt+pingWhenStale)) {
+		c.visit(p)
+	}
+}
+
+// search visits the replica that was asked longest ago, at most once a step.
+func (c *Caller) search(step time.Duration) {
+	if !c.due(c.searchedAt + step) {
+		return
+	}
+	c.searchedAt = c.now
+	c.due(c.now + step)
+	var oldest *peer
+	for _, p := range c.peers {
+		if !p.asking && (oldest == nil || p.askedAt < oldest.askedAt) {
+			oldest = p
+		}
+	}
+	if oldest != nil {
+		c.visit(oldest)
+	}
+}
+
+// stepSince is the search's step for something that has had no replica to use since then.
+func (c *Caller) stepSince(since time.Duration) time.Duration {
+	if c.now-since < quickFor {
+		return quickStep
+	}
+	return slowStep
+}
+
+func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
+	if c.config.Cluster == 0 {
+		c.config.Cluster = welcome.Cluster
+	}
+	if welcome.Cluster != c.config.Cluster {
+		// Its Hello left before the first Welcome came, so the replica could not tell.
+		detail := fmt.Sprintf("it belongs to cluster %v, not %v", welcome.Cluster, c.config.Cluster)
+		c.turnedAway(p, &wire.Result{Code: wire.WrongCluster, Detail: detail})
+		return
+	}
+	p.node = welcome.Node
+	for _, member := range welcome.Members {
+		c.learn(member.ID, member.Addr)
+	}
+	if welcome.Leader == welcome.Node {
+		c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
+			return old.link == 0 && !slices.Contains(c.config.Seeds, old.addr) &&
+				!slices.ContainsFunc(welcome.Members, func(member wire.Member) bool { return member.Addr == old.addr })
+		})
+	}
+}
+
+func (c *Caller) ponged(p *peer, pong *wire.Pong) {
+	p.view, p.asking, p.failure, p.rejection = pong, false, "", nil
+	if pong.Leader != 0 {
+		c.learn(pong.Leader, pong.LeaderAddr)
+	}
+}
+
+// turnedAway handles a refusal of the connection itself. One stranger may be a stale address, but when most
+// addresses are strangers, waiting will not help.
+func (c *Caller) turnedAway(p *peer, result *wire.Result) {
+	c.lose(p, fmt.Sprintf("%v: %s", result.Code, result.Detail))
+	if result.Code != wire.WrongCluster && result.Code != wire.WrongVersion {
+		return
+	}
+	p.rejection = result
+	strangers := 0
+	for _, other := range c.peers {
+		if other.rejection != nil {
+			strangers++
+		}
+	}
+	if 2*strangers > len(c.peers) {
+		c.abortAll(Answered, result)
+	}
+}
+
+// lose gives up a link that has failed.
+func (c *Caller) lose(p *peer, reason string) {
+	c.hangUp(p)
+	p.failure, p.rejection = "no connection: "+reason, nil
+}
+
+// hangUp ends a link, and everything that was waiting on it.
+func (c *Caller) hangUp(p *peer) {
+	if p.link != 0 {
+		c.effects.Closes = append(c.effects.Closes, p.link)
+	}
+	p.link, p.view, p.asking = 0, nil, false
+	if c.route.peer == p {
+		c.loseRoute()
+	}
+	if c.source.peer == p {
+		c.source.peer = nil
+	}
+	for _, call := range c.queries {
+		if call.query.peer == p {
+			c.detach(call)
+		}
+	}
+}
+
+func (c *Caller) hangUpAt(p *peer) time.Duration {
+	if p == c.route.peer {
+		return p.silentSince() + hangUpAfter + time.Duration(c.route.largest)*timePerByte
+	}
+	return p.silentSince() + hangUpAfter
+}
+
+func (c *Caller) dropSilentLinks() {
+	for _, p := range c.peers {
+		if p.asking && c.now >= c.hangUpAt(p) {
+			c.lose(p, "it does not answer")
+		}
+	}
+}
+
+// tendLinks closes the links that nothing has used lately, and sets the alarm for the silent ones.
+func (c *Caller) tendLinks() {
+	for _, p := range c.peers {
+		if p.link != 0 && p != c.route.peer && p != c.source.peer && c.due(p.usedAt+linger) {
+			c.hangUp(p)
+		}
+		if p.asking {
+			c.due(c.hangUpAt(p))
+		}
+	}
+}

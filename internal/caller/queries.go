@@ -1,0 +1,173 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/wire"
+)
+
+// queryState is the progress of a read, or of an end or status request. These change nothing, so they are moved from
+// replica to replica freely.
+type queryState struct {
+	peer     *peer // Nil while it is not with any replica.
+	id       wire.RequestID
+	sentAt   time.Duration
+	patience time.Duration
+	pause    time.Duration
+	resumeAt time.Duration
+
+	// The rest is for reads.
+	open     bool // The present replica has sent its first Entries.
+	advanced bool // It has also moved the read forward.
+	begun    bool // Some replica has, so next and until are set.
+	next     wire.Index
+	until    wire.Index
+	confirm  bool // A replica said BeyondEnd, which only a linearizable read can confirm.
+	credit   int  // What the replica may still send.
+	held     int  // Delivered, and not yet consumed.
+}
+
+func (c *Caller) flushQueries() {
+	for _, call := range c.queries {
+		if !call.ended() && !call.query.open {
+			c.expireQuery(call)
+		}
+	}
+	c.queries = slices.DeleteFunc(c.queries, (*Call).ended)
+	if slices.ContainsFunc(c.queries, usesSource) {
+		c.chooseSource()
+	} else {
+		c.source.seeking = false
+	}
+	for _, call := range c.queries {
+		q, target := call.query, c.targetOf(call)
+		if target != nil && target != q.peer && c.due(q.resumeAt) {
+			c.withdraw(call)
+			c.ask(call, target)
+		}
+		if q.peer != nil {
+			c.watch(q.peer)
+			c.grantCredit(call)
+		}
+		if !q.open {
+			c.due(call.deadline)
+		}
+		if !q.open && q.peer != nil {
+			c.due(q.sentAt + q.patience)
+		}
+	}
+	if p := c.source.peer; p != nil && len(c.queries) > 0 {
+		c.responsive(p) // For the alarm: a ping may just have been sent.
+	}
+}
+
+func (c *Caller) expireQuery(call *Call) {
+	switch q := call.query; {
+	case c.now >= call.deadline:
+		c.abort(call, TimedOut, nil)
+	case q.peer != nil && c.now >= q.sentAt+q.patience:
+		q.patience = min(2*q.patience, longestReplyWithin)
+		c.demote(q.peer)
+		c.withdraw(call)
+	}
+}
+
+func usesSource(call *Call) bool {
+	_, isStatus := call.Request.(*wire.StatusRequest)
+	return call.Node == 0 && !isStatus
+}
+
+// targetOf is the replica that should have the query, or nil while one is being looked for.
+func (c *Caller) targetOf(call *Call) *peer {
+	switch {
+	case usesSource(call):
+		return c.source.peer
+	case call.query.peer != nil:
+		return call.query.peer
+	case call.Node != 0:
+		if p := c.reach(call.Node); p != nil {
+			return p
+		}
+	default:
+		if at := slices.IndexFunc(c.peers, c.responsive); at >= 0 {
+			return c.peers[at]
+		}
+	}
+	c.search(slowStep)
+	return nil
+}
+
+func (c *Caller) ask(call *Call, p *peer) {
+	q := call.query
+	q.peer, q.id, q.sentAt = p, c.newRequestID(), c.now
+	switch request := call.Request.(type) {
+	case *wire.ReadRequest:
+		c.send(p, c.nextRead(q, *request))
+	case *wire.EndRequest:
+		c.send(p, &wire.EndRequest{ID: q.id, Streams: request.Streams, Linearizable: request.Linearizable})
+	case *wire.StatusRequest:
+		c.send(p, &wire.StatusRequest{ID: q.id})
+	default:
+		panic(assert.Failure("a call's request is one that clients send"))
+	}
+}
+
+// withdraw takes a query back from its replica, if it has one.
+func (c *Caller) withdraw(call *Call) {
+	q := call.query
+	if q.peer == nil {
+		return
+	}
+	if _, isRead := call.Request.(*wire.ReadRequest); isRead {
+		c.send(q.peer, &wire.Cancel{ID: q.id})
+	}
+	c.detach(call)
+}
+
+// detach notes that a query's replica has no more to say. A read that was being served gets its full timeout again.
+// One that was opened only to be refused does not, or it would go round the replicas for ever.
+func (c *Caller) detach(call *Call) {
+	q := call.query
+	if q.advanced || (q.open && c.now-q.sentAt > replyWithin/2) {
+		c.restartClock(call)
+		q.pause, call.obstacle = 0, nil
+	}
+	q.peer, q.open, q.advanced = nil, false, false
+}
+
+func (c *Caller) queryOn(p *peer, id wire.RequestID) *Call {
+	for _, call := range c.queries {
+		if call.query.id == id && call.query.peer == p {
+			return call
+		}
+	}
+	return nil
+}
+
+func (c *Caller) queryAnswered(p *peer, id wire.RequestID, reply wire.Message) {
+	if call := c.queryOn(p, id); call != nil {
+		c.detach(call)
+		c.end(call, Outcome{Verdict: Succeeded, Reply: reply})
+	}
+}
+
+func (c *Caller) queryRefused(p *peer, result *wire.Result) {
+	call := c.queryOn(p, result.ID)
+	if call == nil {
+		return
+	}
+	c.detach(call)
+	q := call.query
+	switch read, isRead := call.Request.(*wire.ReadRequest); {
+	case passing(result.Code):
+		c.demote(p)
+		q.pause = c.longerPause(q.pause)
+		q.resumeAt, call.obstacle = c.now+q.pause, result
+	case isRead && result.Code == wire.BeyondEnd && !q.confirm && (q.begun || !read.Linearizable):
+		q.confirm, call.obstacle = true, result
+	default:
+		c.fail(call, Answered, result)
+	}
+}

@@ -1,0 +1,240 @@
+package caller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// route is the way that writes take to the leader. All tries in flight are on it, so it changes only once they have
+// been answered or given up.
+type route struct {
+	peer    *peer
+	forward bool
+
+	tries   queue[try] // In the order sent. The first is unanswered.
+	largest int        // The size of the largest append among them.
+
+	busy       bool          // There were writes to do at the last Flush.
+	progressAt time.Duration // When they began, or the oldest try last got a final answer.
+	pause      time.Duration // Not zero while the latest answer is a refusal that may pass.
+	resumeAt   time.Duration
+}
+
+type try struct {
+	id     wire.RequestID
+	call   *Call // Nil once answered.
+	sentAt time.Duration
+}
+
+// writeState is what is known of a write's tries.
+type writeState struct {
+	inFlight bool
+	inDoubt  bool
+
+	// The rest is for appends.
+	size     int
+	sequence wire.Sequence // Zero while it holds no number.
+	first    bool          // When it was last sent, no earlier append was unsettled.
+	settled  bool          // It will not be sent again.
+}
+
+func (c *Caller) flushWrites() {
+	r := &c.route
+	c.tidyAppends()
+	c.errands = slices.DeleteFunc(c.errands, (*Call).ended)
+	if c.appends.queue.len() == 0 && len(c.errands) == 0 {
+		r.busy, c.nextExpiry = false, Never
+		return
+	}
+	if !r.busy {
+		r.busy, r.progressAt = true, c.now
+	}
+	c.due(c.nextExpiry)
+	if !c.steer() || !c.due(r.resumeAt) {
+		return
+	}
+	c.tidyAppends() // Steering may have given up some tries.
+	c.sendErrands()
+	c.sendAppends()
+	if r.forward {
+		c.overdue(forwardAfter)
+	}
+}
+
+// steer keeps the route pointed at the leader, and reports whether tries may be sent on it.
+func (c *Caller) steer() bool {
+	r := &c.route
+	stalled := c.due(r.progressAt + stallAfter)
+	if r.peer != nil && r.peer.leads() && !r.forward && !stalled {
+		return true
+	}
+	if r.forward && c.overdue(forwardAfter) {
+		c.passOver(r.peer)
+		c.hangUp(r.peer)
+	}
+	best, forward := c.bestRoute()
+	if best != nil && (best != r.peer || forward != r.forward) && c.overdue(stallAfter) {
+		c.hangUp(r.peer)
+		best, forward = c.bestRoute()
+	}
+	if (best != r.peer || forward != r.forward) && r.tries.len() == 0 {
+		r.peer, r.forward, r.pause, r.resumeAt = best, forward, 0, 0
+	}
+	if r.peer != nil && stalled {
+		c.watch(r.peer)
+	}
+	switch {
+	case best == nil && !c.followHints():
+		c.search(c.stepSince(r.progressAt))
+	case best != nil && (stalled || forward):
+		best.usedAt = c.now
+		c.search(slowStep)
+	}
+	return best != nil && best == r.peer && forward == r.forward
+}
+
+// overdue reports whether the oldest try has waited this long with no progress ahead of it.
+func (c *Caller) overdue(wait time.Duration) bool {
+	r := &c.route
+	return r.tries.len() > 0 && c.due(max(r.progressAt, r.tries.items()[0].sentAt)+wait)
+}
+
+// latestTerm is the highest term for which some connected replica names a leader. It is not remembered beyond the
+// links that vouch for it, so that no single answer can mislead a client for long.
+func (c *Caller) latestTerm() (term wire.Term) {
+	for _, p := range c.peers {
+		if p.view != nil && p.view.Leader != 0 {
+			term = max(term, p.view.Term)
+		}
+	}
+	return term
+}
+
+func (p *peer) namesLeaderOf(term wire.Term) bool {
+	return p.view != nil && p.view.Leader != 0 && p.view.Term == term
+}
+
+// bestRoute is the latest leader, or a follower of it if it has long been out of this client's reach.
+func (c *Caller) bestRoute() (best *peer, forward bool) {
+	r, term := &c.route, c.latestTerm()
+	if r.peer != nil && r.peer.leads() && r.peer.view.Term == term {
+		return r.peer, false
+	}
+	for _, p := range c.peers {
+		switch {
+		case !p.namesLeaderOf(term):
+		case p.leads():
+			return p, false
+		case best == nil && c.connectedTo(p.view.Leader) == nil && c.responsive(p):
+			best = p
+		}
+	}
+	if best != nil && (r.forward || c.due(r.progressAt+forwardAfter)) {
+		return best, true
+	}
+	return nil, false
+}
+
+// followHints calls on whoever is said to lead, and reports whether an answer is worth a short wait.
+func (c *Caller) followHints() (hopeful bool) {
+	term := c.latestTerm()
+	for _, witness := range c.peers {
+		if !witness.namesLeaderOf(term) {
+			continue
+		}
+		for _, p := range c.peers {
+			if p.node == witness.view.Leader {
+				c.visit(p)
+				hopeful = hopeful || (p.asking && p.failure == "" && !c.due(p.askedAt+quickStep))
+			}
+		}
+	}
+	return hopeful
+}
+
+func (c *Caller) sendTry(call *Call, request wire.Write) {
+	r := &c.route
+	id := c.newRequestID()
+	*request.Routing() = wire.Route{ID: id, Forward: r.forward}
+	call.write.inFlight = true
+	r.tries.push(try{id, call, c.now})
+	r.largest = max(r.largest, call.write.size)
+	c.send(r.peer, request)
+}
+
+// loseRoute puts every try in flight in doubt.
+func (c *Caller) loseRoute() {
+	r := &c.route
+	for _, lost := range r.tries.items() {
+		if lost.call != nil {
+			lost.call.write.inFlight, lost.call.write.inDoubt = false, true
+		}
+	}
+	r.tries.truncate(0)
+	r.peer, r.forward, r.largest = nil, false, 0
+	c.appends.inFlight, c.appends.halted = 0, true
+}
+
+// writeAnswered reports whether the result belongs to a try in flight, and handles it if so.
+func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
+	r := &c.route
+	tries := r.tries.items()
+	at, found := 0, len(tries) > 0 && tries[0].id == result.ID
+	if !found {
+		at, found = slices.BinarySearchFunc(tries, result.ID, func(t try, id wire.RequestID) int {
+			return cmp.Compare(t.id, id)
+		})
+	}
+	if p != r.peer || !found || tries[at].call == nil {
+		return false
+	}
+	call := tries[at].call
+	tries[at].call = nil
+	for r.tries.len() > 0 && r.tries.items()[0].call == nil {
+		r.tries.pop()
+	}
+	if r.tries.len() == 0 {
+		r.largest = 0
+	}
+
+	call.write.inFlight = false
+	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
+	_, isAppend := call.Request.(*wire.AppendRequest)
+	// Refusing an append in doubt would spend its client ID, so that one waits for the disk to have room.
+	again := passing(result.Code) || (result.Code == wire.DiskFull && isAppend && call.write.inDoubt)
+	if again {
+		call.obstacle = result
+		c.setBack(result)
+	} else if at == 0 && result.Code != wire.SequenceGap {
+		r.progressAt, r.pause = c.now, 0
+	}
+	if isAppend {
+		c.appendAnswered(call, result, again)
+	} else if !again {
+		c.errandAnswered(call, result)
+	}
+	return true
+}
+
+// setBack reacts to an answer that calls for another try.
+func (c *Caller) setBack(result *wire.Result) {
+	r := &c.route
+	if c.now >= r.resumeAt {
+		r.pause = c.longerPause(r.pause)
+		r.resumeAt = c.now + r.pause
+	}
+	if r.forward && result.Code != wire.Busy {
+		c.passOver(r.peer)
+	}
+	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
+		view := *r.peer.view
+		view.Leader = result.Leader
+		r.peer.view = &view
+		if result.Leader != 0 {
+			c.learn(result.Leader, result.LeaderAddr)
+		}
+	}
+}

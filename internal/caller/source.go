@@ -1,0 +1,90 @@
+package caller
+
+import "time"
+
+// source is the replica that answers this client's reads, unless they name one.
+type source struct {
+	peer    *peer
+	seeking bool
+	since   time.Duration
+}
+
+// rank is how good a replica is to read from.
+type rank uint8
+
+const (
+	useless    rank = iota
+	outOfTouch      // Its copy is right, but may be falling behind.
+	demoted         // It turned a read away not long ago.
+	leading         // It has better things to do.
+	following
+)
+
+func (c *Caller) rank(p *peer) rank {
+	switch {
+	case p == nil || !c.responsive(p) || !p.view.Reading:
+		return useless
+	case p.view.Leader == 0:
+		return outOfTouch
+	case c.now < p.demotedUntil:
+		return demoted
+	case p.leads():
+		return leading
+	}
+	return following
+}
+
+// chooseSource stays with a healthy follower, and otherwise looks for something better than what it has.
+func (c *Caller) chooseSource() {
+	s := &c.source
+	if c.rank(s.peer) == following {
+		s.seeking = false
+		return
+	}
+	if !s.seeking {
+		s.seeking, s.since = true, c.now
+	}
+	best := s.peer
+	for _, p := range c.peers {
+		// Taking whoever answers first would crowd every reader onto the one address that they were all given.
+		if p.view == nil && p.failure == "" && !c.saidToLead(p) && !c.due(s.since+favouriteFor) {
+			c.visit(p)
+			return
+		}
+		if c.rank(p) > c.rank(best) {
+			best = p
+		}
+		if c.rank(best) == following {
+			break
+		}
+	}
+	s.peer = best
+	switch rank := c.rank(best); {
+	case rank == following:
+		s.seeking = false
+	case rank == useless:
+		c.search(c.stepSince(s.since))
+	case rank == outOfTouch || c.now-s.since < quickFor:
+		c.search(slowStep)
+	default:
+		c.search(idleStep)
+	}
+}
+
+func (c *Caller) saidToLead(p *peer) bool {
+	for _, witness := range c.peers {
+		if p.node != 0 && witness.view != nil && witness.view.Leader == p.node {
+			return true
+		}
+	}
+	return false
+}
+
+// demote sends readers elsewhere for a while, if there is anywhere else.
+func (c *Caller) demote(p *peer) {
+	p.demotedUntil = c.now + demoteFor
+	c.passOver(p)
+	if c.source.peer == p {
+		c.source = source{}
+	}
+}
