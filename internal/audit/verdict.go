@@ -33,7 +33,9 @@ type Violation struct {
 	Evidence string  `json:"evidence"`
 }
 
-func (v *Violation) Error() string { return fmt.Sprintf("broken promise %q: %s", v.Promise, v.Evidence) }
+func (v *Violation) Error() string {
+	return fmt.Sprintf("broken promise %q: %s", v.Promise, v.Evidence)
+}
 
 func violation(promise Promise, format string, arguments ...any) *Violation {
 	return &Violation{Promise: promise, Evidence: fmt.Sprintf(format, arguments...)}
