@@ -1,0 +1,223 @@
+// Package config is the file that describes one replica. docs/configuration.md explains each key.
+package config
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+
+	"tideline/internal/replica"
+	"tideline/internal/wire"
+)
+
+// Config is one replica's configuration file.
+type Config struct {
+	Cluster wire.ClusterID `toml:"cluster"`
+	Member
+	// Bind is the host to listen on, where that is not the one that others dial.
+	Bind    string `toml:"bind,omitempty"`
+	DataDir string `toml:"data_dir"`
+	PIDFile string `toml:"pid_file,omitempty"`
+
+	StrictRecovery bool  `toml:"strict_recovery"`
+	RetainMB       int64 `toml:"retain_mb"`
+	DeleteOld      bool  `toml:"delete_old"`
+	SegmentMB      int64 `toml:"segment_mb,omitempty"`
+	DirectIO       bool  `toml:"direct_io"`
+
+	Archive Archive `toml:"archive,omitempty"`
+	Testing Testing `toml:"testing,omitempty"`
+	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
+	Members []Member `toml:"members"`
+}
+
+// Member is a replica and the addresses, as host:port, at which others find it.
+type Member struct {
+	ID    wire.NodeID `toml:"id"`
+	Addr  string      `toml:"addr"`
+	Peer  string      `toml:"peer"`
+	Kafka string      `toml:"kafka,omitempty"`
+	HTTP  string      `toml:"http,omitempty"`
+}
+
+// Archive is where old segments go: a directory that all replicas share, a bucket, or nowhere.
+type Archive struct {
+	Dir string `toml:"dir,omitempty"`
+	S3  *S3    `toml:"s3,omitempty"`
+}
+
+// S3 is a bucket in any S3-compatible store.
+type S3 struct {
+	Endpoint string `toml:"endpoint"` // An http or https URL.
+	Region   string `toml:"region,omitempty"`
+	Bucket   string `toml:"bucket"`
+	Prefix   string `toml:"prefix,omitempty"`
+	// Without keys, credentials come from the environment, the AWS credentials file or the machine's role.
+	AccessKey string `toml:"access_key,omitempty"`
+	SecretKey string `toml:"secret_key,omitempty"`
+}
+
+// Testing holds what has no place in production.
+type Testing struct {
+	// FaultAddr is a loopback address at which anyone may cut the replica off or break its disk.
+	FaultAddr string `toml:"fault_addr,omitempty"`
+}
+
+const (
+	mebibyte         = 1 << 20
+	largestSegmentMB = 1024
+	largestRetainMB  = 1 << 40
+)
+
+// Default is a configuration in which only the keys that have no default are missing.
+func Default() Config { return Config{DirectIO: true} }
+
+// NewClusterID draws the ID of a new history.
+func NewClusterID() wire.ClusterID {
+	var random [8]byte
+	rand.Read(random[:])
+	return wire.ClusterID(max(binary.LittleEndian.Uint64(random[:]), 1))
+}
+
+// Wire is the member as the protocol describes it.
+func (m Member) Wire() wire.Member {
+	return wire.Member{ID: m.ID, Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP}
+}
+
+// WireMembers is Members as the protocol describes them.
+func (c Config) WireMembers() []wire.Member {
+	members := make([]wire.Member, len(c.Members))
+	for i, member := range c.Members {
+		members[i] = member.Wire()
+	}
+	return members
+}
+
+// Listening is where to listen so as to be found at the address.
+func (c Config) Listening(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && c.Bind != "" {
+		return net.JoinHostPort(c.Bind, port)
+	}
+	return address
+}
+
+// Replica is the part of the configuration that the pure core needs.
+func (c Config) Replica() replica.Config {
+	config := replica.Config{
+		Cluster:        c.Cluster,
+		Node:           c.ID,
+		StrictRecovery: c.StrictRecovery,
+		HasArchive:     c.Archive != Archive{},
+		RetainBytes:    c.RetainMB * mebibyte,
+		DeleteOld:      c.DeleteOld,
+		Limits:         replica.DefaultLimits(),
+		Timing:         replica.DefaultTiming(),
+	}
+	for _, member := range c.Members {
+		if member.ID != c.ID {
+			config.Seeds = append(config.Seeds, member.ID)
+		}
+	}
+	switch {
+	case c.SegmentMB > 0:
+		config.Limits.SegmentBytes = int(c.SegmentMB * mebibyte)
+	case c.RetainMB > 0:
+		// Segments are dropped whole, so they must be small beside what is kept.
+		config.Limits.SegmentBytes = int(min(max(c.RetainMB/8, 1)*mebibyte, int64(config.Limits.SegmentBytes)))
+	}
+	return config
+}
+
+// Check says what is wrong with the configuration, if anything.
+func (c Config) Check() error {
+	switch {
+	case c.Cluster == 0:
+		return fmt.Errorf("the key cluster is missing: give every replica of a new cluster the same random ID, such as %q",
+			NewClusterID())
+	case c.DataDir == "":
+		return errors.New("the key data_dir is missing")
+	case c.RetainMB < 0 || c.RetainMB > largestRetainMB:
+		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
+	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
+		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
+	case c.DeleteOld && c.RetainMB == 0:
+		return errors.New("delete_old needs retain_mb, to say what is old")
+	case c.RetainMB > 0 && !c.DeleteOld && c.Archive == Archive{}:
+		return errors.New("retain_mb needs an [archive] to move older entries to, or delete_old = true to lose them")
+	}
+	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check())
+}
+
+func (c Config) checkMembers() error {
+	if len(c.Members) == 0 || len(c.Members) > wire.MaxMembers {
+		return fmt.Errorf("list from 1 to %d replicas as [[members]], not %d", wire.MaxMembers, len(c.Members))
+	}
+	for i, member := range c.Members {
+		if err := member.check(); err != nil {
+			return fmt.Errorf("[[members]] number %d: %w", i+1, err)
+		}
+		if member.ID == c.ID && member != c.Member {
+			return fmt.Errorf("[[members]] gives replica %d other addresses than the top of the file does", c.ID)
+		}
+		for _, earlier := range c.Members[:i] {
+			if earlier.ID == member.ID || earlier.Addr == member.Addr || earlier.Peer == member.Peer {
+				return fmt.Errorf("[[members]] number %d repeats the id or an address of replica %d", i+1, earlier.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func (m Member) check() error {
+	if m.ID == 0 {
+		return errors.New("the key id is missing: replicas are numbered from 1")
+	}
+	problems := []error{checkAddress("addr", m.Addr), checkAddress("peer", m.Peer)}
+	if m.Kafka != "" {
+		problems = append(problems, checkAddress("kafka", m.Kafka))
+	}
+	if m.HTTP != "" {
+		problems = append(problems, checkAddress("http", m.HTTP))
+	}
+	return errors.Join(problems...)
+}
+
+func checkAddress(key, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 {
+		return fmt.Errorf("the key %s needs a host:port, not %q", key, address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s = %q must be an address that others can dial: use bind to listen more widely", key, address)
+	}
+	return nil
+}
+
+func (a Archive) check() error {
+	switch {
+	case a.S3 == nil:
+		return nil
+	case a.Dir != "":
+		return errors.New("the archive is either archive.dir or [archive.s3], not both")
+	case a.S3.Endpoint == "" || a.S3.Bucket == "":
+		return errors.New("[archive.s3] needs an endpoint and a bucket")
+	case (a.S3.AccessKey == "") != (a.S3.SecretKey == ""):
+		return errors.New("[archive.s3] needs both access_key and secret_key, or neither")
+	}
+	return nil
+}
+
+func (t Testing) check() error {
+	if t.FaultAddr == "" {
+		return nil
+	}
+	if address, err := netip.ParseAddrPort(t.FaultAddr); err != nil || !address.Addr().IsLoopback() {
+		return fmt.Errorf("testing.fault_addr must be a loopback address and port, not %q", t.FaultAddr)
+	}
+	return nil
+}

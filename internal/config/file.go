@@ -1,0 +1,62 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Load reads and checks a configuration file. Relative paths in it start from the file's own directory.
+func Load(path string) (Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	config := Default()
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, locate(err))
+	}
+	if err := config.Check(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, named := range []*string{&config.DataDir, &config.PIDFile, &config.Archive.Dir} {
+		if *named != "" && !filepath.IsAbs(*named) {
+			*named = filepath.Join(filepath.Dir(path), *named)
+		}
+	}
+	return config, nil
+}
+
+// locate adds the line and the key, which the decoder knows but leaves out of its short message.
+func locate(err error) error {
+	if strict, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var unknown []error
+		for _, missing := range strict.Errors {
+			line, _ := missing.Position()
+			unknown = append(unknown, fmt.Errorf("line %d: unknown key %q", line, strings.Join(missing.Key(), ".")))
+		}
+		return errors.Join(unknown...)
+	}
+	if decode, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decode.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// Save checks the configuration and writes it to a file that only its owner can read, since it may hold keys.
+func (c Config) Save(path string) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}

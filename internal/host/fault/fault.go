@@ -1,0 +1,84 @@
+// Package fault is for tests and benchmarks only. It lets another process cut a replica off or spoil its disk,
+// without root. It works by wrapping the replica's network and disk, and a replica whose configuration has no
+// testing.fault_addr runs none of it.
+package fault
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// Set is the faults in force. The zero Set is a healthy machine, which is how each process starts.
+type Set struct {
+	// Isolated silences all peer and client traffic, both ways, as a partition does.
+	Isolated bool `json:"isolated"`
+	// SyncDelay makes each sync finish this much later.
+	SyncDelay time.Duration `json:"sync_delay_ns"`
+	// SyncFails breaks the next sync and, as on a real disk, all after it.
+	SyncFails bool `json:"sync_fails"`
+	// DiskFull refuses to give any file more room.
+	DiskFull bool `json:"disk_full"`
+}
+
+// Injector holds one process's Set. It is the HTTP handler that Apply talks to.
+type Injector struct {
+	mutex  sync.Mutex
+	set    Set
+	healed chan struct{} // Not nil while isolated, and closed when that ends.
+}
+
+// Inject replaces the faults in force.
+func (i *Injector) Inject(set Set) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch {
+	case set.Isolated && !i.set.Isolated:
+		i.healed = make(chan struct{})
+	case !set.Isolated && i.set.Isolated:
+		close(i.healed)
+		i.healed = nil
+	}
+	i.set = set
+}
+
+func (i *Injector) current() (Set, <-chan struct{}) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.set, i.healed
+}
+
+func (i *Injector) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	var set Set
+	if err := json.NewDecoder(request.Body).Decode(&set); err != nil || request.Method != http.MethodPut {
+		http.Error(response, "PUT a set of faults as JSON", http.StatusBadRequest)
+		return
+	}
+	i.Inject(set)
+}
+
+// Apply replaces the faults of the replica with this fault_addr. They are in force when it returns.
+func Apply(ctx context.Context, address string, set Set) error {
+	body, err := json.Marshal(set)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+address, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Close = true // The next call may find another process there.
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s refused the faults: %s", address, response.Status)
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+// Package socket moves wire messages over connections, in batches and with little memory for an idle connection.
+package socket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+)
+
+// Network makes every connection of a replica. TLS and injected faults are Networks that wrap another.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	// Dial connects to another replica.
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// deadAfter is how long bytes sent to a replica may go unacknowledged by its kernel before the connection is given
+// up. Left to itself TCP doubles its pause between tries, and may stay silent for minutes after a partition heals.
+const deadAfter = time.Second
+
+// TCP is the real network.
+type TCP struct{}
+
+// Listen explains a busy port.
+func (TCP) Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("cannot listen on %s: %w: stop the program that has the port, or choose another",
+			address, syscall.EADDRINUSE)
+	}
+	return listener, err
+}
+
+// Dial makes a connection that breaks soon after the path does.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		var err error
+		controlErr := raw.Control(func(descriptor uintptr) { err = limitSilence(int(descriptor), deadAfter) })
+		return errors.Join(controlErr, err)
+	}}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Accept serves each connection on a goroutine of its own, and closes it afterwards. When the context ends it closes
+// the listener and the connections, and returns.
+func Accept(ctx context.Context, listener net.Listener, log *slog.Logger, serve func(net.Conn)) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for failing := false; ; {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			// Most likely the process is out of descriptors, which passes as other connections close.
+			if !failing {
+				log.Warn("cannot accept connections", "address", listener.Addr(), "error", err)
+			}
+			failing = true
+			time.Sleep(20 * time.Millisecond)
+			continue
+		}
+		failing = false
+		go func() {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { connection.Close() })()
+			serve(connection)
+		}()
+	}
+}

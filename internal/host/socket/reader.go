@@ -1,0 +1,111 @@
+package socket
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"tideline/internal/wire"
+)
+
+const (
+	quietBytes = 2 << 10  // The buffer that every connection keeps.
+	busyBytes  = 64 << 10 // The buffer that a connection borrows while its reads are large.
+)
+
+var busyBuffers = sync.Pool{New: func() any { return new([busyBytes]byte) }}
+
+// Reader decodes the messages on a connection. Each message gets memory of its own, so that whoever keeps one keeps
+// no more than its size.
+type Reader struct {
+	source    io.Reader
+	allowance *Allowance
+	unread    []byte
+	busy      bool // Whether the last read would have filled the quiet buffer.
+	borrowed  *[busyBytes]byte
+	quiet     [quietBytes]byte
+}
+
+// NewReader reads from a source. A nil allowance trusts the source to send what its headers announce.
+func NewReader(source io.Reader, allowance *Allowance) *Reader {
+	return &Reader{source: source, allowance: allowance}
+}
+
+// Ready reports whether Next can return without touching the connection.
+func (r *Reader) Ready() bool {
+	if len(r.unread) < wire.MessageHeaderBytes {
+		return false
+	}
+	length, err := wire.MessageLength(r.unread)
+	return err != nil || length <= len(r.unread)
+}
+
+// Length waits for the next message's header and returns the size of the message, which stays unread.
+func (r *Reader) Length() (int, error) {
+	if err := r.fill(wire.MessageHeaderBytes); err != nil {
+		return 0, err
+	}
+	return wire.MessageLength(r.unread)
+}
+
+// Next returns the next message.
+func (r *Reader) Next() (wire.Message, error) {
+	length, err := r.Length()
+	if err != nil {
+		return nil, err
+	}
+	if length > busyBytes {
+		return r.nextLarge(length)
+	}
+	if err := r.fill(length); err != nil {
+		return nil, err
+	}
+	data := bytes.Clone(r.unread[:length])
+	r.unread = r.unread[length:]
+	return wire.Decode(data)
+}
+
+// fill reads until at least need bytes are unread.
+func (r *Reader) fill(need int) error {
+	if len(r.unread) >= need {
+		return nil
+	}
+	buffer := r.quiet[:]
+	large := r.busy || need > quietBytes
+	if large {
+		if r.borrowed == nil {
+			r.borrowed = busyBuffers.Get().(*[busyBytes]byte)
+		}
+		buffer = r.borrowed[:]
+	}
+	kept := copy(buffer, r.unread)
+	if !large && r.borrowed != nil {
+		busyBuffers.Put(r.borrowed)
+		r.borrowed = nil
+	}
+	count, err := io.ReadAtLeast(r.source, buffer[kept:], need-kept)
+	r.unread, r.busy = buffer[:kept+count], kept+count >= quietBytes
+	return err
+}
+
+// nextLarge reads straight into the message's own memory. For a source that is not trusted, that memory grows only
+// as bytes arrive, so a header that promises much and delivers nothing costs little.
+func (r *Reader) nextLarge(length int) (wire.Message, error) {
+	claim := claim{allowance: r.allowance}
+	defer claim.release()
+	data := r.unread
+	r.unread, r.busy = nil, false
+	for len(data) < length {
+		size := length
+		if r.allowance != nil {
+			size = min(length, max(4*len(data), busyBytes))
+			claim.growTo(size)
+		}
+		grown := make([]byte, size)
+		if _, err := io.ReadFull(r.source, grown[copy(grown, data):]); err != nil {
+			return nil, err
+		}
+		data = grown
+	}
+	return wire.Decode(data)
+}

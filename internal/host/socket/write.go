@@ -1,0 +1,60 @@
+package socket
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+const (
+	// writeBytes is how much is encoded before it is written. More would save few system calls.
+	writeBytes = 256 << 10
+	// lingerFor is how long a connection that is being turned away has to take in the reason.
+	lingerFor = time.Second
+)
+
+// Buffers are borrowed for the length of one Write, so an idle connection has none.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write encodes the messages and sends them in few system calls.
+func Write[M wire.Message](destination io.Writer, messages ...M) error {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	for i, message := range messages {
+		*buffer = wire.Encode(*buffer, message)
+		if len(*buffer) < writeBytes && i < len(messages)-1 {
+			continue
+		}
+		if _, err := destination.Write(*buffer); err != nil {
+			return err
+		}
+		*buffer = (*buffer)[:0]
+	}
+	return nil
+}
+
+// Complaint is what to tell the sender about a Reader's error, or nil if it is the connection that failed.
+func Complaint(err error) *wire.Result {
+	switch {
+	case errors.Is(err, wire.ErrTooLarge):
+		return &wire.Result{Code: wire.TooLarge, Detail: err.Error()}
+	case errors.Is(err, wire.ErrMalformed):
+		return &wire.Result{Code: wire.Invalid, Detail: err.Error()}
+	}
+	return nil
+}
+
+// Linger ends the sending side and discards input for a moment. To close with input unread would reset the
+// connection, and a reset can destroy the last message before the other side has read it.
+func Linger(connection net.Conn) {
+	if half, ok := connection.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite()
+	}
+	connection.SetReadDeadline(time.Now().Add(lingerFor))
+	io.Copy(io.Discard, connection)
+}

@@ -1,0 +1,8 @@
+package local
+
+import "syscall"
+
+// ChildAttributes leaves the child in its parent's process group. On macOS nothing else ties their lives together.
+func ChildAttributes() *syscall.SysProcAttr { return nil }
+
+func measure(int) (Usage, bool) { return Usage{}, false }
