@@ -67,7 +67,7 @@ type Outcome struct {
 	Result *wire.Result
 	// Reply is the *wire.End or *wire.Status that was asked for.
 	Reply wire.Message
-	// Client and Sequence are what an append was last sent as, if it still holds that number.
+	// Client and Sequence identify an append, unless it was refused and its number has been freed.
 	Client   string
 	Sequence wire.Sequence
 }
@@ -79,7 +79,7 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 	if call.ended() {
 		return
 	}
-	if call.write.sequence != 0 {
+	if call.write.sequence != 0 && (outcome.Verdict != Refused || c.appends.numbering == byUser) {
 		outcome.Client, outcome.Sequence = c.appends.client, call.write.sequence
 	}
 	call.Outcome = outcome

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// LastSequence is the last sequence number saved under a client ID, or 0 if there is none. It is linearizable, but an
+// append that an earlier process left in flight may still be saved after it.
+func (c *Client) LastSequence(ctx context.Context, clientID string) (uint64, error) {
+	call := &caller.Call{Request: &wire.ClientRequest{Action: wire.LastSequence, Client: clientID}}
+	if err := c.do(ctx, call); err != nil {
+		return 0, err
+	}
+	return uint64(call.Outcome.Result.Sequence), nil
+}
+
+// Retire ends a client ID for ever: no append will be saved under it again.
+func (c *Client) Retire(ctx context.Context, clientID string) error {
+	return c.do(ctx, &caller.Call{Request: &wire.ClientRequest{Action: wire.RetireID, Client: clientID}})
+}
+
+// Handover moves leadership to a replica, or with 0 to one that the leader chooses, and returns the new leader.
+func (c *Client) Handover(ctx context.Context, to int) (leader int, err error) {
+	call := &caller.Call{Request: &wire.HandoverRequest{To: wire.NodeID(to)}}
+	if err := c.do(ctx, call); err != nil {
+		return 0, err
+	}
+	return int(call.Outcome.Result.Leader), nil
+}
+
+// Member is one replica and the addresses, as host:port, at which it is found.
+type Member struct {
+	ID    int
+	Addr  string // For this client.
+	Peer  string // For other replicas.
+	Kafka string
+	HTTP  string
+	// Learner marks a member that has no vote yet. Every new one starts so.
+	Learner bool
+	// Replaces, unless it is zero, is a voter that leaves when this learner is ready to vote.
+	Replaces int
+}
+
+// AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which
+// Status shows. Repeating the call does no harm.
+func (c *Client) AddMember(ctx context.Context, m Member) error {
+	return c.do(ctx, &caller.Call{Request: &wire.MemberRequest{Add: wire.Member{
+		ID: wire.NodeID(m.ID), Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP,
+		Learner: true, Replaces: wire.NodeID(m.Replaces),
+	}}})
+}
+
+// RemoveMember removes a replica for good. Its ID can never be used again.
+func (c *Client) RemoveMember(ctx context.Context, id int) error {
+	return c.do(ctx, &caller.Call{Request: &wire.MemberRequest{Remove: wire.NodeID(id)}})
+}

@@ -1,0 +1,240 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// DefaultTimeout limits a call whose context has no deadline.
+const DefaultTimeout = 30 * time.Second
+
+const maxBufferBytes = 1 << 30
+
+// Config describes a client. Only Addrs is required.
+type Config struct {
+	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
+	Addrs []string
+	// Dial opens connections, and is the place to add TLS. It must return once its context ends. The default is TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
+	// without a replica. The default is DefaultTimeout.
+	Timeout time.Duration
+
+	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one
+	// client at a time may append under it. By default the log hands out an ID, which lasts as long as this client.
+	ClientID string
+	// Remember is how many of the latest results the log should keep for the ID, up to MaxRemember, so that a later
+	// process that repeats those appends is told their indexes. By default it keeps what this client might still ask.
+	Remember int
+
+	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.
+	BufferBytes int
+	// ReadAheadBytes bounds what each read fetches before it is asked for. The default is 4 MiB.
+	ReadAheadBytes int
+}
+
+// The log's limits.
+const (
+	MaxEntryBytes  = wire.MaxEntryBytes  // The key, value and headers of one entry.
+	MaxAppendBytes = wire.MaxAppendBytes // The same, for all entries of one append.
+	MaxRemember    = wire.MaxKeep
+)
+
+func (config *Config) check() error {
+	switch {
+	case len(config.Addrs) == 0:
+		return errors.New("a client needs the address of at least one replica")
+	case config.Timeout < 0:
+		return errors.New("a client's timeout cannot be negative")
+	case min(config.BufferBytes, config.ReadAheadBytes) < 0 ||
+		max(config.BufferBytes, config.ReadAheadBytes) > maxBufferBytes:
+		return errors.New("a client's buffers must be between 0 and 1 GiB")
+	case wire.IsIssued(config.ClientID):
+		return fmt.Errorf("only the log hands out client IDs that start with %q", wire.IssuedPrefix)
+	}
+	for _, addr := range config.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("a replica's address is host:port, not %q", addr)
+		}
+	}
+	if err := wire.CheckName(config.ClientID); err != nil && config.ClientID != "" {
+		return fmt.Errorf("client ID: %w", err)
+	}
+	return nil
+}
+
+// Client is a connection to a cluster. It is safe for use by many goroutines, and cheap enough to have thousands of:
+// an idle one has no timer, and one socket for appends or one for reads.
+type Client struct {
+	dial    func(ctx context.Context, addr string) (net.Conn, error)
+	timeout time.Duration
+	born    time.Time
+	sockets sync.WaitGroup // The goroutines of all links.
+	turn    chan struct{}  // Held by the append that is next to get room.
+
+	mu     sync.Mutex
+	caller *caller.Caller
+	links  map[caller.Link]*link
+	timer  *time.Timer
+	wakeAt time.Duration
+
+	waiting int                 // Appends that want room.
+	blocked *wire.AppendRequest // The one whose turn it is.
+	roomy   chan struct{}       // Tells it that it fits.
+
+	finished    []*submission // Their callbacks have yet to run.
+	dispatching bool
+	unreported  int           // Submissions whose callbacks have yet to return.
+	drained     chan struct{} // Closed when that reaches zero, if anybody waits for it.
+}
+
+// New makes a client. It connects when it is first used, so it fails only if the configuration is wrong.
+func New(config Config) (*Client, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	c := &Client{
+		dial:    config.Dial,
+		timeout: cmp.Or(config.Timeout, DefaultTimeout),
+		born:    time.Now(),
+		turn:    make(chan struct{}, 1),
+		links:   map[caller.Link]*link{},
+		wakeAt:  caller.Never,
+		caller: caller.New(caller.Config{
+			Seeds:       slices.Clone(config.Addrs),
+			ClientID:    config.ClientID,
+			Keep:        config.Remember,
+			BufferBytes: config.BufferBytes,
+			WindowBytes: config.ReadAheadBytes,
+		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
+	}
+	if c.dial == nil {
+		c.dial = dialTCP
+	}
+	return c, nil
+}
+
+// Close ends every call at once, as refused or unknown, and returns when the last callback has. To let submitted
+// appends finish, call Flush first. The error is always nil.
+func (c *Client) Close() error {
+	c.step(c.caller.Shutdown)
+	c.sockets.Wait()
+	return c.Flush(context.Background())
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.born) }
+
+// step tells the caller something, and carries out what it decides.
+func (c *Client) step(event func(now time.Duration)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.now()
+	event(now)
+	c.carryOut(now)
+}
+
+// waiter is the Tag of every call. The client's lock is held, so it must not block.
+type waiter interface{ finish(*caller.Call) }
+
+// carryOut needs the lock, and never blocks.
+func (c *Client) carryOut(now time.Duration) {
+	effects := c.caller.Flush(now)
+	for _, dial := range effects.Dials {
+		c.links[dial.Link] = c.openLink(dial)
+	}
+	for _, send := range effects.Sends {
+		if link := c.links[send.Link]; link != nil {
+			link.enqueue(send.Message)
+		}
+	}
+	for _, id := range effects.Closes {
+		c.closeLink(id)
+	}
+	for _, delivery := range effects.Deliveries {
+		delivery.Call.Tag.(*Reader).deliver(delivery.Entries)
+	}
+	for _, call := range effects.Done {
+		call.Tag.(waiter).finish(call)
+	}
+	if c.blocked != nil && c.caller.HasRoom(c.blocked) {
+		c.blocked = nil
+		close(c.roomy)
+	}
+	c.setAlarm(now, effects.WakeAt)
+}
+
+// setAlarm leaves a timer that is too early alone: waking for nothing is cheaper than moving it for every append.
+func (c *Client) setAlarm(now, wakeAt time.Duration) {
+	switch {
+	case wakeAt >= c.wakeAt && len(c.links) > 0, wakeAt == c.wakeAt:
+		return
+	case wakeAt == caller.Never:
+		c.timer.Stop()
+	case c.timer == nil:
+		c.timer = time.AfterFunc(wakeAt-now, func() { c.step(func(time.Duration) { c.wakeAt = caller.Never }) })
+	default:
+		c.timer.Reset(wakeAt - now)
+	}
+	c.wakeAt = wakeAt
+}
+
+// timeLeft is a call's timeout, which is never zero, since that would mean none.
+func (c *Client) timeLeft(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return max(time.Until(deadline), 1)
+	}
+	return c.timeout
+}
+
+// signal is the waiter of a blocking call.
+type signal chan struct{}
+
+func (s signal) finish(*caller.Call) { close(s) }
+
+// do makes a call and waits for it.
+func (c *Client) do(ctx context.Context, call *caller.Call) error {
+	done := make(signal)
+	call.Tag = done
+	if err := c.start(ctx, call); err != nil {
+		return err
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		c.cancel(call)
+	}
+	return failure(ctx, &call.Outcome)
+}
+
+// start submits a call, once there is room for it. If it returns an error, the call was never submitted.
+func (c *Client) start(ctx context.Context, call *caller.Call) error {
+	if err := ctx.Err(); err != nil {
+		return &Error{Detail: "nothing was sent", cause: err}
+	}
+	call.Timeout = c.timeLeft(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if request, ok := call.Request.(*wire.AppendRequest); ok && (c.waiting > 0 || !c.caller.HasRoom(request)) {
+		if err := c.awaitRoom(ctx, call, request); err != nil {
+			return err
+		}
+	}
+	now := c.now()
+	c.caller.Submit(now, call)
+	c.carryOut(now)
+	return nil
+}
+
+func (c *Client) cancel(call *caller.Call) {
+	c.step(func(now time.Duration) { c.caller.Cancel(now, call) })
+}

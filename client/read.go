@@ -1,0 +1,249 @@
+package client
+
+import (
+	"context"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// Entry is a saved record. Its bytes are the reader's to keep, but they share memory with the entries that arrived
+// with them, so copy what is kept for long.
+type Entry struct {
+	Index  uint64 // Its place in the whole log, from 0.
+	Offset uint64 // Its place in its stream, from 0.
+	Record
+}
+
+// Query says what to read. The zero Query reads the whole log, from its oldest entry to its present end.
+type Query struct {
+	Streams []string // None means all. Entries always come in the log's order.
+	From    Start
+	// Follow waits for new entries instead of stopping at the end, and outlasts any outage.
+	Follow bool
+	// Until, unless it is zero, is the index to stop before, whether or not the log has come that far yet.
+	Until uint64
+	// Linearizable includes every append that was acknowledged before the read began. Otherwise the replica may be a
+	// little behind, or far behind if it is cut off and no other can be reached.
+	Linearizable bool
+	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers.
+	Node int
+}
+
+// Start is where a read begins. The zero Start is the oldest entry that has not been deleted.
+type Start struct {
+	given  bool
+	origin wire.Origin
+	from   uint64
+}
+
+// AtIndex starts at a place in the whole log.
+func AtIndex(index uint64) Start { return Start{true, wire.FromIndex, index} }
+
+// AtOffset starts at a place in a stream. The query must name exactly one.
+func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset} }
+
+// AtTime starts with the first append by which some entry's time had reached t. The query names one stream, or none.
+func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(max(t.UnixMilli(), 0))} }
+
+// AtEnd starts after the latest entry.
+func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
+
+func (q *Query) encode() *wire.ReadRequest {
+	request := &wire.ReadRequest{
+		Streams: slices.Clone(q.Streams), Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable,
+	}
+	if q.From.given {
+		request.Origin, request.From = q.From.origin, q.From.from
+	}
+	if q.Follow && q.Until == 0 {
+		request.Until = wire.Forever
+	}
+	return request
+}
+
+// Read yields the entries that the query asks for. An error, the context's included, is the last thing yielded.
+func (c *Client) Read(ctx context.Context, query Query) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		reader, err := c.Open(ctx, query)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		defer reader.Close()
+		reader.All(ctx)(yield)
+	}
+}
+
+// Reader is an open read. One goroutine at a time may take entries from it, and any may close it.
+type Reader struct {
+	client *Client
+	call   caller.Call
+	ready  chan struct{}
+	inbox  []*wire.Entries // Under the client's lock. Credit bounds it.
+
+	entries  []Entry // Of the message in hand.
+	taken    int
+	owed     int    // That message's size, which is given back as credit once its entries are taken.
+	position uint64 // Where that message ends.
+	damage   error
+}
+
+// Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
+// appended afterwards. The context limits only the opening. The reader must be closed.
+func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+	r := &Reader{client: c, ready: make(chan struct{}, 1)}
+	r.call = caller.Call{Request: query.encode(), Node: wire.NodeID(query.Node), Tag: r}
+	if !query.Follow {
+		r.call.Timeout = c.timeout
+	}
+	c.step(func(now time.Duration) { c.caller.Submit(now, &r.call) })
+	select {
+	case <-r.ready:
+	case <-ctx.Done():
+		c.cancel(&r.call)
+		if err := failure(ctx, &r.call.Outcome); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.refill(ctx); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Reader) deliver(entries *wire.Entries) {
+	r.inbox = append(r.inbox, entries)
+	nudge(r.ready)
+}
+
+func (r *Reader) finish(*caller.Call) { nudge(r.ready) }
+
+// Next waits for the next entry. It returns io.EOF at the end of the read. If the context ends first, it returns the
+// context's error and the reader can still be used.
+func (r *Reader) Next(ctx context.Context) (Entry, error) {
+	for r.taken == len(r.entries) {
+		if err := ctx.Err(); err != nil {
+			return Entry{}, &Error{cause: err}
+		}
+		if err := r.refill(ctx); err != nil {
+			return Entry{}, err
+		}
+	}
+	r.taken++
+	return r.entries[r.taken-1], nil
+}
+
+// All yields the remaining entries, as Client.Read does.
+func (r *Reader) All(ctx context.Context) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		for {
+			entry, err := r.Next(ctx)
+			if err == io.EOF || !yield(entry, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Position is the index at which another read would go on from this one. Every matching entry before it has been
+// returned. It may be well past the last of them, since the entries of other streams are skipped.
+func (r *Reader) Position() uint64 {
+	if r.taken < len(r.entries) {
+		return r.entries[r.taken].Index
+	}
+	return r.position
+}
+
+// Buffered is how many entries Next is sure to return without waiting. Zero is a good time to flush output.
+func (r *Reader) Buffered() int { return len(r.entries) - r.taken }
+
+// Close ends the read.
+func (r *Reader) Close() { r.client.cancel(&r.call) }
+
+// refill waits for the next message, and unpacks it on this goroutine, outside the client's lock.
+func (r *Reader) refill(ctx context.Context) error {
+	clear(r.entries)
+	r.entries, r.taken = r.entries[:0], 0
+	for r.damage == nil {
+		message, err := r.take()
+		if err != nil {
+			return err
+		}
+		if message != nil {
+			return r.unpack(message)
+		}
+		select {
+		case <-r.ready:
+		case <-ctx.Done():
+			return &Error{cause: ctx.Err()}
+		}
+	}
+	return r.damage
+}
+
+// take returns the next message, or why there will be none, or neither.
+func (r *Reader) take() (*wire.Entries, error) {
+	c := r.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.caller.Consumed(&r.call, r.owed) {
+		c.carryOut(c.now())
+	}
+	r.owed = 0
+	switch outcome := &r.call.Outcome; {
+	case outcome.Cause == caller.Cancelled:
+		return nil, &Error{cause: ErrClosed}
+	case len(r.inbox) > 0:
+		message := r.inbox[0]
+		r.inbox = slices.Delete(r.inbox, 0, 1)
+		return message, nil
+	case outcome.Verdict == caller.Pending:
+		return nil, nil
+	case outcome.Verdict == caller.Succeeded:
+		return nil, io.EOF
+	default:
+		return nil, failure(context.Background(), outcome)
+	}
+}
+
+func (r *Reader) unpack(message *wire.Entries) error {
+	err := caller.Unpack(message, func(entry caller.Entry) {
+		record := Record{Stream: entry.Stream, Key: entry.Key, Value: entry.Value, Time: time.UnixMilli(entry.Time)}
+		for _, header := range entry.Headers {
+			record.Headers = append(record.Headers, Header(header))
+		}
+		r.entries = append(r.entries, Entry{Index: uint64(entry.Index), Offset: uint64(entry.Offset), Record: record})
+	})
+	if err != nil {
+		r.entries, r.damage = nil, &Error{Detail: "a replica sent damaged entries: " + err.Error()}
+		return r.damage
+	}
+	r.owed, r.position = len(message.Data), uint64(message.Next)
+	return nil
+}
+
+// End is where the log and some of its streams ended at one instant.
+type End struct {
+	Index   uint64   // The number of entries in the log.
+	Offsets []uint64 // The number in each stream that was asked about, which is also its next offset.
+}
+
+// End asks where the log and the given streams end. The answer is linearizable.
+func (c *Client) End(ctx context.Context, streams ...string) (End, error) {
+	call := &caller.Call{Request: &wire.EndRequest{Streams: slices.Clone(streams), Linearizable: true}}
+	if err := c.do(ctx, call); err != nil {
+		return End{}, err
+	}
+	reply := call.Outcome.Reply.(*wire.End)
+	end := End{Index: uint64(reply.Index)}
+	for _, offset := range reply.Offsets {
+		end.Offsets = append(end.Offsets, uint64(offset))
+	}
+	return end, nil
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// statusPatience is how long Status waits for each replica.
+const statusPatience = time.Second
+
+// ReplicaStatus is one replica's view of itself and of the cluster.
+type ReplicaStatus struct {
+	Cluster  string
+	ID       int
+	Role     string // "leader", "follower", "candidate" or "learner".
+	Standing string // How far its disk is trusted: "proven", "unproven" or "lost".
+	Term     uint64
+	Leader   int // Zero if it is not in touch with one.
+	Members  []Member
+
+	Entries uint64 // How many committed entries it knows of.
+	Streams uint64
+	Clients uint64
+
+	MissingBytes uint64 // About how much older log it has yet to fill in or repair.
+	FirstLocal   uint64 // It has dropped the segments before this one.
+	Archived     uint64 // The archive holds the segments before this one.
+	DiskFull     bool
+	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
+}
+
+// ReplicaStatus asks one replica about itself, or with 0, whichever answers first.
+func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, error) {
+	call := &caller.Call{Request: &wire.StatusRequest{}, Node: wire.NodeID(id)}
+	if err := c.do(ctx, call); err != nil {
+		return nil, err
+	}
+	s := call.Outcome.Reply.(*wire.Status)
+	status := &ReplicaStatus{
+		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
+		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
+		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
+		DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed,
+	}
+	for _, m := range s.Members {
+		status.Members = append(status.Members, Member{
+			ID: int(m.ID), Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP,
+			Learner: m.Learner, Replaces: int(m.Replaces),
+		})
+	}
+	return status, nil
+}
+
+// Status is the whole cluster, as far as it could be reached.
+type Status struct {
+	Cluster string
+	Leader  int    // Zero if no replica that answered knows of one.
+	Nodes   []Node // In order of ID.
+}
+
+// Node is a member and what it said.
+type Node struct {
+	Member
+	Status *ReplicaStatus // Nil if it did not answer.
+	Err    error          // Why not.
+}
+
+// Status asks every replica about itself, and gives each a second to answer. It fails only if none does.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	first, err := c.ReplicaStatus(ctx, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	// The best informed replica says who the members are. Asking those may turn up one that is better informed still.
+	best, answers := first, map[int]Node{first.ID: {Status: first}}
+	for asked := (*ReplicaStatus)(nil); asked != best; {
+		asked = best
+		for _, node := range c.askMembers(ctx, asked.Members, answers) {
+			if answers[node.ID] = node; node.Status != nil && node.Status.knowsMoreThan(best) {
+				best = node.Status
+			}
+		}
+	}
+	status := Status{Cluster: best.Cluster, Leader: best.Leader}
+	for _, member := range best.Members {
+		node := answers[member.ID]
+		node.Member = member
+		status.Nodes = append(status.Nodes, node)
+	}
+	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
+	return status, nil
+}
+
+// askMembers asks, all at once, the members that have not been asked.
+func (c *Client) askMembers(ctx context.Context, members []Member, asked map[int]Node) []Node {
+	ctx, cancel := context.WithTimeout(ctx, statusPatience)
+	defer cancel()
+	var nodes []Node
+	for _, member := range members {
+		if _, done := asked[member.ID]; !done {
+			nodes = append(nodes, Node{Member: member})
+		}
+	}
+	var asking sync.WaitGroup
+	for i := range nodes {
+		asking.Go(func() { nodes[i].Status, nodes[i].Err = c.ReplicaStatus(ctx, nodes[i].ID) })
+	}
+	asking.Wait()
+	return nodes
+}
+
+func (s *ReplicaStatus) knowsMoreThan(other *ReplicaStatus) bool {
+	switch {
+	case (s.Leader == 0) != (other.Leader == 0):
+		return s.Leader != 0
+	case s.Term != other.Term:
+		return s.Term > other.Term
+	case (s.Leader == s.ID) != (other.Leader == other.ID):
+		return s.Leader == s.ID
+	}
+	return len(other.Members) == 0 && len(s.Members) > 0
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// Submit starts an append, and later calls done with its outcome, exactly once. It blocks only while the client's
+// buffer is full. The batch's memory is the caller's again when it returns.
+//
+// Appends that are saved are in the log in the order they were submitted. One that is refused does not stop those
+// after it; if it should, use conditions or sequence numbers.
+//
+// The context's deadline is the append's. Cancelling the context only stops the wait for room.
+//
+// A client's callbacks run one at a time, on a goroutine of its own, and should be brief. They may start other calls,
+// but must not call Flush or Close.
+func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, error)) {
+	s := &submission{client: c, done: done}
+	s.call.Request, s.call.Tag = batch.encode(), s
+	c.mu.Lock()
+	c.unreported++
+	c.mu.Unlock()
+	if err := c.start(ctx, &s.call); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		s.unsent = err
+		s.finish(&s.call)
+	}
+}
+
+// Flush waits until no submitted append is waiting for its callback. Its error is the context's, or nil.
+func (c *Client) Flush(ctx context.Context) error {
+	c.mu.Lock()
+	if c.unreported > 0 && c.drained == nil {
+		c.drained = make(chan struct{})
+	}
+	drained := c.drained
+	c.mu.Unlock()
+	if drained == nil {
+		return nil
+	}
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// submission is an append that ends in a callback.
+type submission struct {
+	call   caller.Call
+	client *Client
+	done   func(Receipt, error)
+	unsent error
+}
+
+// finish leaves the callback to another goroutine. On the one that reads the socket, a callback that waited for room
+// would be waiting for itself.
+func (s *submission) finish(*caller.Call) {
+	c := s.client
+	c.finished = append(c.finished, s)
+	if !c.dispatching {
+		c.dispatching = true
+		go c.dispatch()
+	}
+}
+
+func (s *submission) report() {
+	switch outcome := &s.call.Outcome; {
+	case s.unsent != nil:
+		s.done(Receipt{}, s.unsent)
+	case outcome.Verdict == caller.Succeeded:
+		s.done(receiptOf(outcome), nil)
+	default:
+		s.done(Receipt{}, failure(context.Background(), outcome))
+	}
+}
+
+func (c *Client) dispatch() {
+	c.mu.Lock()
+	for len(c.finished) > 0 {
+		ready := c.finished
+		c.finished = nil
+		c.mu.Unlock()
+		for _, s := range ready {
+			s.report()
+		}
+		clear(ready)
+		c.mu.Lock()
+		c.unreported -= len(ready)
+		if c.finished == nil {
+			c.finished = ready[:0]
+		}
+	}
+	c.dispatching = false
+	if c.unreported == 0 && c.drained != nil {
+		close(c.drained)
+		c.drained = nil
+	}
+	c.mu.Unlock()
+}
+
+// awaitRoom returns when the append fits, having taken the wait out of its timeout. Appends take turns, so that small
+// ones cannot starve a large one. It is called with the lock held, and lets go of it while it waits.
+func (c *Client) awaitRoom(ctx context.Context, call *caller.Call, request *wire.AppendRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, call.Timeout)
+	defer cancel()
+	c.waiting++
+	defer func() { c.waiting-- }()
+	full := func() error {
+		return &Error{Detail: "the client's buffer stayed full", reason: ErrUnavailable, cause: ctx.Err()}
+	}
+
+	c.mu.Unlock()
+	select {
+	case c.turn <- struct{}{}:
+		defer func() { <-c.turn }()
+		c.mu.Lock()
+	case <-ctx.Done():
+		c.mu.Lock()
+		return full()
+	}
+	if !c.caller.HasRoom(request) {
+		roomy := make(chan struct{})
+		c.blocked, c.roomy = request, roomy
+		c.mu.Unlock()
+		select {
+		case <-roomy:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+		c.blocked = nil
+	}
+	if ctx.Err() != nil {
+		return full()
+	}
+	call.Timeout = c.timeLeft(ctx)
+	return nil
+}
