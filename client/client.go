@@ -26,6 +26,8 @@ type Config struct {
 	Addrs []string
 	// Dial opens connections, and is the place to add TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first one that answers.
+	Cluster string
 	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
 	// without a replica. The default is DefaultTimeout.
 	Timeout time.Duration
@@ -103,6 +105,10 @@ func New(config Config) (*Client, error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
+	var cluster wire.ClusterID
+	if err := cluster.UnmarshalText([]byte(cmp.Or(config.Cluster, "0"))); err != nil {
+		return nil, err
+	}
 	c := &Client{
 		dial:    config.Dial,
 		timeout: cmp.Or(config.Timeout, DefaultTimeout),
@@ -112,6 +118,7 @@ func New(config Config) (*Client, error) {
 		wakeAt:  caller.Never,
 		caller: caller.New(caller.Config{
 			Seeds:       slices.Clone(config.Addrs),
+			Cluster:     cluster,
 			ClientID:    config.ClientID,
 			Keep:        config.Remember,
 			BufferBytes: config.BufferBytes,

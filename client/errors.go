@@ -29,7 +29,7 @@ var (
 	ErrInvalid         = errors.New("the request is invalid")
 	ErrBeyondEnd       = errors.New("the read starts beyond the end") // See Error.End.
 	ErrGone            = errors.New("the entries have been deleted")
-	ErrWrongCluster    = errors.New("the cluster is not the one that this client began with")
+	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")
 	ErrWrongVersion    = errors.New("the cluster speaks another version of the protocol")
 	ErrUnsafe          = errors.New("the cluster cannot do that safely now")
 	// ErrStranded means that an append under a named client ID has an unknown outcome that retrying cannot settle, or

@@ -1,27 +1,19 @@
 package client
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"tideline/internal/caller"
+	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
 
-const (
-	// readBufferBytes is small because there may be thousands. A larger message is read straight into its own memory.
-	readBufferBytes = 4 << 10
-	// chunkBytes is how much is gathered for one write, and how much of a long message counts as a sign of life.
-	chunkBytes = 256 << 10
-)
-
-// writeBuffers are shared, so that an idle link holds none.
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// signOfLifeBytes is how much of an unfinished message shows that its connection is slow rather than dead.
+const signOfLifeBytes = 64 << 10
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -92,7 +84,7 @@ func (l *link) run(ctx context.Context, addr string) error {
 		_ = conn.Close()
 	})
 	l.client.sockets.Go(func() { l.write(ctx, conn) })
-	return l.read(bufio.NewReaderSize(conn, readBufferBytes))
+	return l.read(conn)
 }
 
 // write sends whatever gathered during its last write. It leaves a failure for read to report, so that the answers
@@ -108,36 +100,22 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 		l.client.mu.Lock()
 		messages, l.outbox = l.outbox, messages[:0]
 		l.client.mu.Unlock()
-		if writeAll(conn, messages) != nil {
+		if socket.Write(conn, messages...) != nil {
 			return
 		}
 		clear(messages)
 	}
 }
 
-func writeAll(conn net.Conn, messages []wire.Message) error {
-	buffer := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(buffer)
-	for len(messages) > 0 {
-		*buffer = (*buffer)[:0]
-		for ; len(messages) > 0 && len(*buffer) < chunkBytes; messages = messages[1:] {
-			*buffer = wire.Encode(*buffer, messages[0])
-		}
-		if _, err := conn.Write(*buffer); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // read hands the caller all the messages that came together under one lock.
-func (l *link) read(input *bufio.Reader) error {
+func (l *link) read(conn net.Conn) error {
+	source := &trickle{link: l, conn: conn}
+	reader := socket.NewReader(source, nil)
 	var messages []wire.Message
 	for {
-		message, err := l.readMessage(input)
+		message, err := reader.Next()
 		if err == nil {
-			messages = append(messages, message)
-			if holdsMessage(input) {
+			if messages = append(messages, message); reader.Ready() {
 				continue
 			}
 		}
@@ -150,36 +128,23 @@ func (l *link) read(input *bufio.Reader) error {
 			return err
 		}
 		clear(messages)
-		messages = messages[:0]
+		messages, source.unreported = messages[:0], 0
 	}
 }
 
-func holdsMessage(input *bufio.Reader) bool {
-	header, _ := input.Peek(min(input.Buffered(), wire.MessageHeaderBytes))
-	if len(header) < wire.MessageHeaderBytes {
-		return false
-	}
-	length, err := wire.MessageLength(header)
-	return err == nil && length <= input.Buffered()
+// trickle tells the caller that a long message is still arriving.
+type trickle struct {
+	link       *link
+	conn       net.Conn
+	unreported int
 }
 
-func (l *link) readMessage(input *bufio.Reader) (wire.Message, error) {
-	header, err := input.Peek(wire.MessageHeaderBytes)
-	if err != nil {
-		return nil, err
+func (t *trickle) Read(buffer []byte) (int, error) {
+	if t.unreported >= signOfLifeBytes {
+		t.unreported = 0
+		t.link.client.step(func(now time.Duration) { t.link.client.caller.Receiving(now, t.link.id) })
 	}
-	length, err := wire.MessageLength(header)
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, length)
-	for at := 0; at < length; at += chunkBytes {
-		if at > 0 {
-			l.client.step(func(now time.Duration) { l.client.caller.Receiving(now, l.id) })
-		}
-		if _, err := io.ReadFull(input, data[at:min(at+chunkBytes, length)]); err != nil {
-			return nil, err
-		}
-	}
-	return wire.Decode(data)
+	count, err := t.conn.Read(buffer)
+	t.unreported += count
+	return count, err
 }
