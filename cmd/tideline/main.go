@@ -24,6 +24,11 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
+		newAppendCommand(),
+		newReadCommand(),
+		newStatusCommand(),
+		newHandoverCommand(),
+		newMemberCommand(),
 		newVersionCommand(),
 	)
 	classifyErrors(root)

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+)
+
+// connection is the flags of every command that talks to a cluster.
+type connection struct {
+	config client.Config
+}
+
+func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
+	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "replicas to start from, as host:port,host:port (required)")
+	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
+}
+
+// with runs some work with a client, and gives its error an exit code and advice.
+func (c *connection) with(work func(*client.Client) error) error {
+	switch {
+	case len(c.config.Addrs) == 0:
+		return usageErrorf("--addr is required: give the address of one or more replicas, as host:port,host:port")
+	case c.config.Timeout <= 0:
+		return usageErrorf("--timeout must be more than zero")
+	}
+	log, err := client.New(c.config)
+	if err != nil {
+		return exitError{exitUsage, err}
+	}
+	defer log.Close()
+	return explain(work(log))
+}
+
+func usageErrorf(format string, args ...any) error {
+	return exitError{exitUsage, fmt.Errorf(format, args...)}
+}
+
+func explain(err error) error {
+	if _, coded := errors.AsType[exitError](err); err == nil || coded {
+		return err
+	}
+	if advice := adviceFor(err); advice != "" {
+		err = fmt.Errorf("%w\n%s", err, advice)
+	}
+	switch {
+	case errors.Is(err, client.ErrUnknown):
+		return exitError{exitUnknown, err}
+	case errors.Is(err, client.ErrRefused):
+		return exitError{exitRefused, err}
+	}
+	return err
+}
+
+func adviceFor(err error) string {
+	failure, ok := errors.AsType[*client.Error](err)
+	switch {
+	case !ok:
+		return ""
+	case errors.Is(err, client.ErrUnknown), errors.Is(err, client.ErrUnavailable):
+		return "Check --addr, and see which replicas are up with 'tideline status'."
+	case errors.Is(err, client.ErrSequenceGap):
+		return fmt.Sprintf("The next number for this client ID is %d: use --seq %[1]d.", failure.LastSequence+1)
+	case errors.Is(err, client.ErrClientRetired):
+		return "A retired ID can never be used again: choose another --client-id."
+	case errors.Is(err, client.ErrBeyondEnd):
+		return fmt.Sprintf("The log has %d entries: choose a smaller --from.", failure.End)
+	case errors.Is(err, client.ErrGone):
+		return "Leave out --from to start at the oldest entry that is kept."
+	case errors.Is(err, client.ErrDiskFull):
+		return "Free some space on the replicas, or lower retain_mb. Appends resume by themselves."
+	case errors.Is(err, client.ErrUnsafe):
+		return "See which replicas are down or behind with 'tideline status'."
+	}
+	return ""
+}

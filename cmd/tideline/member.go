@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+	"tideline/internal/config"
+)
+
+func newMemberCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "member",
+		Short: "Add, remove or replace a replica",
+		Long: `Add, remove or replace a replica, while the cluster runs. Each of these is safe to repeat.
+
+A new replica needs a configuration file with the cluster's ID, an ID of its own that was never used, and some of the
+present replicas as [[members]]. Start it with 'tideline serve' on an empty directory, and do not run 'tideline found'.
+It joins as a learner, and the leader gives it a vote once it has caught up.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return usageErrorf("say what to do: add, remove or replace") },
+	}
+	command.AddCommand(
+		withJoining(&cobra.Command{
+			Use:     "add --addr A,B --config F",
+			Short:   "Add a replica, and wait until it votes",
+			Example: "  tideline member add --addr 127.0.0.1:7100 --config node-6.toml",
+			Args:    cobra.NoArgs,
+		}),
+		withJoining(&cobra.Command{
+			Use:     "replace OLD --addr A,B --config F",
+			Short:   "Add a replica, and remove the old one when the new one is ready to vote",
+			Example: "  tideline member replace 2 --addr 127.0.0.1:7100 --config node-6.toml",
+			Args:    cobra.ExactArgs(1),
+		}),
+		newMemberRemoveCommand(),
+	)
+	return command
+}
+
+func newMemberRemoveCommand() *cobra.Command {
+	var cluster connection
+	command := &cobra.Command{
+		Use:     "remove ID --addr A,B",
+		Short:   "Remove a replica for good, unless that would lose the majority",
+		Example: "  tideline member remove 2 --addr 127.0.0.1:7100",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := parseReplicaID(arguments[0])
+			if err != nil {
+				return err
+			}
+			return cluster.with(func(log *client.Client) error {
+				if err := log.RemoveMember(command.Context(), id); err != nil {
+					return err
+				}
+				_, err := fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
+				return err
+			})
+		},
+	}
+	cluster.addFlags(command, "how long the change may take")
+	return command
+}
+
+func parseReplicaID(text string) (int, error) {
+	id, err := strconv.ParseInt(text, 10, 32)
+	if err != nil || id < 1 {
+		return 0, usageErrorf("a replica's ID is a number from 1, not %q", text)
+	}
+	return int(id), nil
+}
+
+// withJoining makes a command add the replica in --config, in place of the one in its argument if it has one.
+func withJoining(command *cobra.Command) *cobra.Command {
+	var cluster connection
+	var path string
+	var noWait bool
+	cluster.addFlags(command, "how long joining as a learner may take; catching up has no limit")
+	command.Flags().StringVar(&path, "config", "", "the new replica's configuration file (required)")
+	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is a learner")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if path == "" {
+			return usageErrorf("--config is required: give the new replica's configuration file")
+		}
+		joiner, err := config.Load(path)
+		if err != nil {
+			return err
+		}
+		member := client.Member{
+			ID: int(joiner.ID), Addr: joiner.Addr, Peer: joiner.Peer, Kafka: joiner.Kafka, HTTP: joiner.HTTP,
+		}
+		if len(arguments) > 0 {
+			if member.Replaces, err = parseReplicaID(arguments[0]); err != nil {
+				return err
+			}
+		}
+		cluster.config.Cluster = joiner.Cluster.String()
+		return cluster.with(func(log *client.Client) error {
+			ctx, state := command.Context(), "is a member"
+			err := log.AddMember(ctx, member)
+			if err == nil && !noWait {
+				state, err = "votes", awaitVote(ctx, log, member.ID, command.ErrOrStderr())
+			}
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "replica %d %s\n", member.ID, state)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+// awaitVote believes only the leader's own list of members, and outlasts any trouble in getting it.
+func awaitVote(ctx context.Context, log *client.Client, id int, progress io.Writer) error {
+	const lookEvery, reportEvery = 100 * time.Millisecond, 2 * time.Second
+	var reportedAt time.Time
+	for {
+		status, _ := log.Status(ctx)
+		leader, learner := nodeIn(status, status.Leader), nodeIn(status, id)
+		report := "waiting for a leader"
+		if leader != nil && leader.Status != nil && leader.Status.Leader == leader.ID {
+			switch {
+			case learner == nil:
+				return fmt.Errorf("replica %d was removed before it could vote", id)
+			case !learner.Learner:
+				return nil
+			}
+			report = describeCatchUp(learner, leader)
+		}
+		if time.Since(reportedAt) >= reportEvery {
+			fmt.Fprintln(progress, report)
+			reportedAt = time.Now()
+		}
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting; replica %d will still get its vote, as 'tideline status' will show", id)
+		}
+	}
+}
+
+func nodeIn(status client.Status, id int) *client.Node {
+	if at := slices.IndexFunc(status.Nodes, func(node client.Node) bool { return node.ID == id }); at >= 0 {
+		return &status.Nodes[at]
+	}
+	return nil
+}
+
+func describeCatchUp(learner, leader *client.Node) string {
+	if learner.Status == nil {
+		return fmt.Sprintf("replica %d does not answer at %s: start it with 'tideline serve'", learner.ID, learner.Addr)
+	}
+	return fmt.Sprintf("replica %d is catching up: at entry %d of %d, with %s to fill in",
+		learner.ID, learner.Status.Entries, leader.Status.Entries, megabytes(learner.Status.MissingBytes))
+}

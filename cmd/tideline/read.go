@@ -1,0 +1,140 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+	"tideline/internal/wire"
+)
+
+func newReadCommand() *cobra.Command {
+	var cluster connection
+	var query client.Query
+	var from uint64
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "read --addr A,B",
+		Short: "Print the log's values, one a line",
+		Long: `Print the values of the log's entries, one a line, in order, from the oldest to the present end.
+
+With --json each line is an object with index, stream, offset, time, key, value and headers. A key or value that is
+absent is null. One that is not UTF-8 is null too, and is given in key_base64 or value_base64 instead.`,
+		Example: `  tideline read --addr 127.0.0.1:7100 --stream orders --linearizable
+  tideline read --addr 127.0.0.1:7100 --from 1000 --follow --json
+  tideline read --addr 127.0.0.1:7100 --node 3 | sha256sum`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for _, stream := range query.Streams {
+				if err := wire.CheckName(stream); err != nil {
+					return usageErrorf("--stream: %w", err)
+				}
+			}
+			if command.Flags().Changed("node") && query.Node < 1 {
+				return usageErrorf("--node is a replica's ID, from 1")
+			}
+			if command.Flags().Changed("from") {
+				query.From = client.AtIndex(from)
+			}
+			return cluster.with(func(log *client.Client) error {
+				ctx := command.Context()
+				err := printEntries(ctx, log, query, cluster.config.Timeout, command.OutOrStdout(), asJSON)
+				if query.Follow && errors.Is(err, context.Canceled) {
+					return nil // Ctrl-C is how following ends.
+				}
+				return err
+			})
+		},
+	}
+	cluster.addFlags(command, "how long to wait for a replica; once started, --follow waits for ever")
+	flags := command.Flags()
+	flags.StringArrayVar(&query.Streams, "stream", nil, "read only this stream; may be repeated")
+	flags.Uint64Var(&from, "from", 0, "the index to start at")
+	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
+	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
+	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")
+	flags.BoolVar(&asJSON, "json", false, "print each entry as a JSON object")
+	return command
+}
+
+func printEntries(
+	ctx context.Context, log *client.Client, query client.Query, timeout time.Duration, output io.Writer, asJSON bool,
+) error {
+	opening, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reader, err := log.Open(opening, query)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	buffer := bufio.NewWriterSize(output, 64<<10)
+	encoder := json.NewEncoder(buffer)
+	encoder.SetEscapeHTML(false)
+	for entry, err := range reader.All(ctx) {
+		switch {
+		case err != nil:
+		case asJSON:
+			err = encoder.Encode(entryAsJSON(entry))
+		default:
+			buffer.Write(entry.Value)
+			err = buffer.WriteByte('\n')
+		}
+		if err == nil && reader.Buffered() == 0 {
+			err = buffer.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type entryJSON struct {
+	Index     uint64  `json:"index"`
+	Stream    string  `json:"stream"`
+	Offset    uint64  `json:"offset"`
+	Time      string  `json:"time"`
+	Key       *string `json:"key"`
+	KeyBase64 []byte  `json:"key_base64,omitempty"`
+	valueJSON
+	Headers []headerJSON `json:"headers"`
+}
+
+type headerJSON struct {
+	Name string `json:"name"`
+	valueJSON
+}
+
+type valueJSON struct {
+	Value       *string `json:"value"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+}
+
+func entryAsJSON(entry client.Entry) entryJSON {
+	object := entryJSON{
+		Index: entry.Index, Stream: entry.Stream, Offset: entry.Offset,
+		Time: entry.Time.UTC().Format("2006-01-02T15:04:05.000Z"), Headers: make([]headerJSON, len(entry.Headers)),
+	}
+	object.Key, object.KeyBase64 = textOrBinary(entry.Key)
+	object.Value, object.ValueBase64 = textOrBinary(entry.Value)
+	for i, header := range entry.Headers {
+		object.Headers[i].Name = header.Name
+		object.Headers[i].Value, object.Headers[i].ValueBase64 = textOrBinary(header.Value)
+	}
+	return object
+}
+
+// textOrBinary keeps bytes that are not UTF-8 out of JSON strings, which would silently replace them.
+func textOrBinary(data []byte) (*string, []byte) {
+	if data == nil || !utf8.Valid(data) {
+		return nil, data
+	}
+	return new(string(data)), nil
+}

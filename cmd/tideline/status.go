@@ -1,0 +1,139 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	var cluster connection
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "status --addr A,B",
+		Short: "Show who leads, and how each replica is doing",
+		Long: `Ask every replica about itself. One that does not answer within a second has the role "unreachable".
+The command fails only if no replica answers. With --json, "leader" is 0 while there is none.`,
+		Example: `  tideline status --addr 127.0.0.1:7100
+  tideline status --addr 127.0.0.1:7100 --json | jq .leader`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return cluster.with(func(log *client.Client) error {
+				status, err := log.Status(command.Context())
+				switch {
+				case err != nil:
+					return exitError{exitFailed, fmt.Errorf("%w\nCheck --addr, and that the replicas are running.", err)}
+				case asJSON:
+					return json.NewEncoder(command.OutOrStdout()).Encode(statusAsJSON(status))
+				}
+				return printStatus(command.OutOrStdout(), status)
+			})
+		},
+	}
+	cluster.addFlags(command, "how long to wait for the first replica")
+	command.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return command
+}
+
+const unreachable = "unreachable"
+
+func printStatus(output io.Writer, status client.Status) error {
+	leader := "no leader: one is elected once a majority of the replicas are in touch"
+	if status.Leader != 0 {
+		leader = fmt.Sprintf("replica %d leads", status.Leader)
+	}
+	fmt.Fprintf(output, "cluster %s, %s\n\n", status.Cluster, leader)
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ID\tADDRESS\tROLE\tDISK\tTERM\tENTRIES\tNOTES")
+	for _, node := range status.Nodes {
+		if s := node.Status; s != nil {
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
+				node.ID, node.Addr, s.Role, s.Standing, s.Term, s.Entries, notesOn(node))
+		} else {
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
+		}
+	}
+	return table.Flush()
+}
+
+func notesOn(node client.Node) string {
+	var notes []string
+	if node.Status.Leader == 0 {
+		notes = append(notes, "not in touch with a leader")
+	}
+	if node.Replaces != 0 {
+		notes = append(notes, fmt.Sprintf("will replace %d", node.Replaces))
+	}
+	if missing := node.Status.MissingBytes; missing > 0 {
+		notes = append(notes, fmt.Sprintf("%s to fill in", megabytes(missing)))
+	}
+	if node.Status.DiskFull {
+		notes = append(notes, "disk full")
+	}
+	if node.Status.Unconfirmed > 0 {
+		notes = append(notes, fmt.Sprintf("unconfirmed resumes: %d", node.Status.Unconfirmed))
+	}
+	return strings.Join(notes, ", ")
+}
+
+func megabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
+
+type statusJSON struct {
+	Cluster string     `json:"cluster"`
+	Leader  int        `json:"leader"`
+	Nodes   []nodeJSON `json:"nodes"`
+}
+
+type nodeJSON struct {
+	ID    int    `json:"id"`
+	Role  string `json:"role"`
+	Addr  string `json:"addr"`
+	Peer  string `json:"peer"`
+	Kafka string `json:"kafka"`
+	HTTP  string `json:"http"`
+	Voter bool   `json:"voter"`
+	Error string `json:"error,omitempty"`
+	*reportJSON
+}
+
+// reportJSON is left out for a replica that did not answer.
+type reportJSON struct {
+	Standing     string `json:"standing"`
+	Term         uint64 `json:"term"`
+	Leader       int    `json:"leader"`
+	Entries      uint64 `json:"entries"`
+	Streams      uint64 `json:"streams"`
+	Clients      uint64 `json:"clients"`
+	MissingBytes uint64 `json:"missing_bytes"`
+	FirstLocal   uint64 `json:"first_local_segment"`
+	Archived     uint64 `json:"archived_segments"`
+	DiskFull     bool   `json:"disk_full"`
+	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
+}
+
+func statusAsJSON(status client.Status) statusJSON {
+	object := statusJSON{Cluster: status.Cluster, Leader: status.Leader, Nodes: []nodeJSON{}}
+	for _, node := range status.Nodes {
+		row := nodeJSON{
+			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
+			Voter: !node.Learner,
+		}
+		if s := node.Status; s != nil {
+			row.Role, row.reportJSON = s.Role, &reportJSON{
+				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
+				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
+				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed,
+			}
+		} else {
+			row.Error = node.Err.Error()
+		}
+		object.Nodes = append(object.Nodes, row)
+	}
+	return object
+}
