@@ -1,6 +1,8 @@
 package caller
 
 import (
+	"slices"
+
 	"tideline/internal/wire"
 )
 
@@ -21,7 +23,8 @@ type appends struct {
 	sent     int          // How many at the front have been sent since the last regrouping.
 	inFlight int
 	halted   bool
-	bytes    int
+	bytes    int // Of the unsettled.
+	litter   int // Bytes of the settled that are still in the queue, behind one that is not.
 
 	numbering numbering
 	client    string
@@ -83,14 +86,27 @@ func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 func (c *Caller) settle(call *Call) {
 	a := &c.appends
 	call.write.settled = true
-	a.bytes -= call.write.size
+	a.bytes, a.litter = a.bytes-call.write.size, a.litter+call.write.size
 	if call.write.sequence > a.lastSaved {
 		a.halted = true
 	}
 	for a.queue.len() > 0 && a.queue.items()[0].write.settled {
+		a.litter -= a.queue.items()[0].write.size
 		a.queue.pop()
 		a.sent = max(a.sent-1, 0)
 	}
+}
+
+// sweep drops the settled appends that have not been sent since the last regrouping. In a long outage they would
+// otherwise pile up behind one that is in doubt.
+func (a *appends) sweep() {
+	kept := slices.DeleteFunc(a.queue.items()[a.sent:], func(call *Call) bool {
+		if call.write.settled {
+			a.litter -= call.write.size
+		}
+		return call.write.settled
+	})
+	a.queue.truncate(a.sent + len(kept))
 }
 
 func (c *Caller) sendAppends() {

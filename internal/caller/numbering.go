@@ -12,6 +12,8 @@ func (c *Caller) tidyAppends() {
 	a := &c.appends
 	if a.halted && a.inFlight == 0 {
 		c.regroup()
+	} else if a.litter > c.config.BufferBytes {
+		a.sweep()
 	}
 	if a.spent != nil && !a.halted && a.queue.len() > 0 && a.queue.items()[0].write.sequence == 0 {
 		if c.config.ClientID == "" {
@@ -65,8 +67,8 @@ func (c *Caller) regroup() {
 	if a.numbering == byCaller && a.next != 0 {
 		c.renumber()
 	}
-	a.queue.truncate(len(slices.DeleteFunc(a.queue.items(), func(call *Call) bool { return call.write.settled })))
 	a.halted, a.sent = false, 0
+	a.sweep()
 }
 
 // renumber leaves their numbers to the appends that follow the last saved one without a gap, and takes them from the

@@ -33,7 +33,7 @@ func (p *peer) silentSince() time.Duration { return max(p.askedAt, p.heardAt) }
 
 // responsive reports whether the replica has answered, and has not ignored a ping since.
 func (c *Caller) responsive(p *peer) bool {
-	return p.view != nil && !(p.asking && c.due(p.silentSince()+suspectAfter))
+	return p != nil && p.view != nil && !(p.asking && c.due(p.silentSince()+suspectAfter))
 }
 
 func (c *Caller) peerOn(link Link) *peer {

@@ -58,8 +58,8 @@ func (c *Caller) flushQueries() {
 			c.due(q.sentAt + q.patience)
 		}
 	}
-	if p := c.source.peer; p != nil && len(c.queries) > 0 {
-		c.responsive(p) // For the alarm: a ping may just have been sent.
+	if len(c.queries) > 0 {
+		c.responsive(c.source.peer) // For the alarm: a ping may just have been sent.
 	}
 }
 

@@ -81,7 +81,9 @@ func (c *Caller) steer() bool {
 		best, forward = c.bestRoute()
 	}
 	if (best != r.peer || forward != r.forward) && r.tries.len() == 0 {
-		r.peer, r.forward, r.pause, r.resumeAt = best, forward, 0, 0
+		if r.peer, r.forward = best, forward; best != nil && !forward {
+			r.pause, r.resumeAt = 0, 0
+		}
 	}
 	if r.peer != nil && stalled {
 		c.watch(r.peer)
@@ -128,7 +130,7 @@ func (c *Caller) bestRoute() (best *peer, forward bool) {
 		case !p.namesLeaderOf(term):
 		case p.leads():
 			return p, false
-		case best == nil && c.connectedTo(p.view.Leader) == nil && c.responsive(p):
+		case best == nil && c.responsive(p) && !c.responsive(c.connectedTo(p.view.Leader)):
 			best = p
 		}
 	}

@@ -22,7 +22,7 @@ const (
 
 func (c *Caller) rank(p *peer) rank {
 	switch {
-	case p == nil || !c.responsive(p) || !p.view.Reading:
+	case !c.responsive(p) || !p.view.Reading:
 		return useless
 	case p.view.Leader == 0:
 		return outOfTouch
