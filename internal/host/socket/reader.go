@@ -31,6 +31,20 @@ func NewReader(source io.Reader, allowance *Allowance) *Reader {
 	return &Reader{source: source, allowance: allowance}
 }
 
+// Batch returns the next message and any that have wholly arrived behind it, reusing the memory of an earlier
+// result. With an error it returns the messages that came before the error.
+func (r *Reader) Batch(spent []wire.Message) ([]wire.Message, error) {
+	batch := spent[:0]
+	for len(batch) == 0 || r.Ready() {
+		message, err := r.Next()
+		if err != nil {
+			return batch, err
+		}
+		batch = append(batch, message)
+	}
+	return batch, nil
+}
+
 // Ready reports whether Next can return without touching the connection.
 func (r *Reader) Ready() bool {
 	if len(r.unread) < wire.MessageHeaderBytes {

@@ -1,0 +1,184 @@
+// Package disk is store.Disk on a real directory.
+//
+// It bypasses the page cache where it can. That is faster for a log, which writes each byte once into room that it
+// has reserved, and it is safer: a cache can go on showing bytes that a failed sync never put on the device.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tideline/internal/store"
+)
+
+// lockPatience covers a process that has just been killed, and is still giving back its memory.
+const lockPatience = time.Second
+
+// ErrInUse reports a directory that another process has open.
+var ErrInUse = errors.New("another process is using this directory")
+
+// Disk is a directory that this process alone has open.
+type Disk struct {
+	path      string
+	directory *os.File
+	files     *fileCache
+
+	syncingDirectory sync.Mutex
+	// failure is the first failed sync. The kernel reports a lost write only once, so a retry would seem to succeed.
+	failure atomic.Pointer[error]
+}
+
+var _ store.Disk = (*Disk)(nil)
+
+// Open locks the directory, creating it if need be. Without direct, or where the file system cannot do it, reads and
+// writes go through the page cache.
+func Open(path string, direct bool) (*Disk, error) {
+	if err := MakeDirectory(path); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := lock(directory); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Disk{path: path, directory: directory, files: newFileCache(path, direct)}, nil
+}
+
+// lock locks the directory itself. A lock file could be deleted, replaced or copied from under its holder.
+func lock(directory *os.File) error {
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(10 * time.Millisecond) {
+		err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: stop that process, or give this one another data_dir", ErrInUse)
+		}
+	}
+}
+
+// Close gives up the directory. Calls that are under way may fail, and later ones do.
+func (d *Disk) Close() error {
+	d.files.close()
+	return d.directory.Close()
+}
+
+// Allocate implements store.Disk.
+func (d *Disk) Allocate(name string, size int64) error {
+	return d.files.use(name, os.O_CREATE, func(f *file) error { return f.allocate(size) })
+}
+
+// Write implements store.Disk.
+func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
+	return d.files.use(name, 0, func(f *file) error { return f.write(offset, parts) })
+}
+
+// Read implements store.Disk.
+func (d *Disk) Read(name string, offset int64, length int) (data []byte, err error) {
+	err = d.files.use(name, 0, func(f *file) error {
+		data, err = f.read(offset, length)
+		return err
+	})
+	return data, err
+}
+
+// Sync implements store.Disk. One failure fails every file, since it is the device that can no longer be trusted.
+func (d *Disk) Sync(name string) error {
+	return d.files.use(name, 0, func(f *file) error { return d.syncOnce(&f.syncing, f.sync) })
+}
+
+// SyncDirectory implements store.Disk.
+func (d *Disk) SyncDirectory() error { return d.syncOnce(&d.syncingDirectory, d.directory.Sync) }
+
+// syncOnce takes turns, because of two syncs that overlap only one would hear of an error that concerns both.
+func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
+	turn.Lock()
+	defer turn.Unlock()
+	if d.failure.Load() == nil {
+		if err := sync(); err != nil {
+			// The cause is not wrapped. Even if it was a lack of space, more space would not undo it.
+			failure := fmt.Errorf("a sync in %s failed, so written data may be lost: %v", d.path, err)
+			d.failure.CompareAndSwap(nil, &failure)
+		}
+	}
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// Remove implements store.Disk.
+func (d *Disk) Remove(name string) error {
+	defer d.files.forget(name)
+	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.
+func (d *Disk) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Identity implements store.Disk. It leaves out the device's number, which can change from one boot to the next.
+func (d *Disk) Identity(name string) (identity uint64, err error) {
+	err = d.files.use(name, 0, func(f *file) error {
+		identity, err = f.identity()
+		return err
+	})
+	return identity, err
+}
+
+// Classify wraps an error of the operating system in the store's name for it, if the store has one.
+func Classify(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: %w", store.ErrNotFound, err)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+		return fmt.Errorf("%w: %w", store.ErrNoSpace, err)
+	}
+	return err
+}
+
+// MakeDirectory creates a directory and any missing parents, durably.
+func MakeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncPath(parent)
+}
+
+// SyncPath syncs a directory that is not open.
+func SyncPath(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
+}

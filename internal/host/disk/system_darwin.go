@@ -1,0 +1,30 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func bypassCache(descriptor int) error {
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_NOCACHE, 1)
+	return err
+}
+
+func reserve(int, int64) error { return errors.ErrUnsupported }
+
+// syncData does not use fsync, which on macOS leaves the data in the drive's cache.
+func syncData(descriptor int) error {
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_FULLFSYNC, 0)
+	return err
+}
+
+// DropCache does nothing, for want of a call that would. That is one reason why macOS is only for development.
+func DropCache(*os.File) error { return nil }
+
+func birthOf(descriptor int) (birth, error) {
+	var status unix.Stat_t
+	err := unix.Fstat(descriptor, &status)
+	return birth{inode: status.Ino, seconds: status.Btim.Sec, nanoseconds: status.Btim.Nsec}, err
+}

@@ -1,0 +1,116 @@
+// Package host runs a replica on a real machine. It decides nothing about the log: it turns what sockets, disks and
+// clocks do into events, and carries out the replica's effects. It stays thin because the simulator cannot see it.
+//
+//	client ── native ── session ──┐               ┌── jobs ── disk, archive
+//	                              ├─ inbox ─ loop ┤
+//	replica ─────────── peer ─────┘               └── session, peer
+//
+// One goroutine, the loop, owns the replica and never blocks on anything else. Each connection has its own
+// goroutines, which decode, verify and encode. Each job has its own too. Between them are queues bounded in bytes.
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"tideline/internal/config"
+	"tideline/internal/host/disk"
+	"tideline/internal/host/native"
+	"tideline/internal/host/peer"
+	"tideline/internal/host/session"
+	"tideline/internal/replica"
+)
+
+const (
+	// shutdownLimit is how long the replica has to hand over and finish its writes. To stop sooner is only a crash.
+	shutdownLimit = 5 * time.Second
+	// partingTime lets the messages of a replica that has halted leave before their connections close.
+	partingTime = 50 * time.Millisecond
+)
+
+// Found prepares the configured directory as one of a new cluster's first members.
+func Found(settings config.Config) error {
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := replica.Found(directory, settings.Cluster, settings.ID, settings.WireMembers()); err != nil {
+		return fmt.Errorf("%s: %w", settings.DataDir, err)
+	}
+	return nil
+}
+
+// Serve runs a replica until it halts. When the context ends it asks the replica to shut down. It returns nil if the
+// replica shut down or was removed from the cluster.
+func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error {
+	machine, err := openMachine(settings, log)
+	if err != nil {
+		return err
+	}
+	defer machine.close()
+	core, err := replica.Open(settings.Replica(), machine.devices.Disk, freshSeed())
+	if err != nil {
+		return fmt.Errorf("%s: %w", settings.DataDir, err)
+	}
+	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer)
+
+	// Connections outlive ctx, because a replica needs them to shut down well.
+	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	owner := connect(serving, core, machine, settings, log)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(shutdownLimit, func() { stop(fmt.Errorf("gave up shutting down after %v", shutdownLimit)) })
+		owner.inbox.urgent.Put(0, replica.Shutdown{})
+	})()
+
+	halt := owner.run(serving)
+	owner.notices.close()
+	time.Sleep(partingTime)
+	if errors.Is(halt, replica.ErrShutDown) || errors.Is(halt, replica.ErrRemoved) {
+		log.Info("stopped", "reason", halt)
+		return nil
+	}
+	return halt
+}
+
+// connect puts the replica's doors and peers around it.
+func connect(
+	ctx context.Context, core *replica.Replica, machine *machine, settings config.Config, log *slog.Logger,
+) *loop {
+	inbox := newInbox()
+	hub := session.NewHub(session.DefaultLimits(), inbox.clients)
+	mesh := peer.NewMesh(ctx, peer.Options{
+		Cluster:     settings.Cluster,
+		Node:        settings.ID,
+		Address:     settings.Peer,
+		WindowBytes: settings.Replica().Limits.WindowBytes,
+		Network:     machine.network,
+		Urgent:      inbox.urgent,
+		Data:        inbox.data,
+		Log:         log,
+	})
+	mesh.Learn(settings.WireMembers())
+	go mesh.Serve(machine.peers)
+	go native.Serve(ctx, machine.clients, hub, log)
+	return &loop{
+		replica: core,
+		inbox:   inbox,
+		devices: machine.devices,
+		mesh:    mesh,
+		hub:     hub,
+		notices: startNoticeLog(log),
+		began:   time.Now(),
+	}
+}
+
+func freshSeed() [2]uint64 {
+	var random [16]byte
+	rand.Read(random[:])
+	return [2]uint64{binary.LittleEndian.Uint64(random[:]), binary.LittleEndian.Uint64(random[8:])}
+}

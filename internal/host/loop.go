@@ -1,0 +1,123 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"tideline/internal/host/peer"
+	"tideline/internal/host/queue"
+	"tideline/internal/host/session"
+	"tideline/internal/replica"
+	"tideline/internal/store"
+)
+
+// clientEventsPerTurn bounds how long clients can keep the replica from its peers and its disk.
+const clientEventsPerTurn = 1024
+
+// inbox is where events wait for the replica, most pressing first.
+type inbox struct {
+	bell    queue.Bell
+	urgent  *queue.Queue[replica.Event] // Control envelopes, finished jobs and the like.
+	data    *queue.Queue[replica.Event] // The other envelopes.
+	clients *queue.Queue[replica.Event]
+}
+
+func newInbox() inbox {
+	bell := queue.NewBell()
+	return inbox{
+		bell:    bell,
+		urgent:  queue.New[replica.Event](1<<20, bell),
+		data:    queue.New[replica.Event](8<<20, bell),
+		clients: queue.New[replica.Event](4<<20, bell),
+	}
+}
+
+func (i inbox) shut() {
+	i.urgent.Shut()
+	i.data.Shut()
+	i.clients.Shut()
+}
+
+// loop is the goroutine that owns the replica. It waits for nothing but the next event.
+type loop struct {
+	replica *replica.Replica
+	inbox   inbox
+	devices store.Devices
+	mesh    *peer.Mesh
+	hub     *session.Hub
+	notices *noticeLog
+	began   time.Time
+
+	urgent, data, clients []replica.Event // What was last taken from the inbox.
+	stepped               int             // How many of clients are done.
+}
+
+// run returns why the replica halted, or why the context ended.
+func (l *loop) run(ctx context.Context) error {
+	defer l.inbox.shut()
+	alarm := time.NewTimer(0)
+	defer alarm.Stop()
+	for {
+		l.stepEvents()
+		effects := l.replica.Flush(l.now())
+		l.carryOut(effects)
+		if effects.Halt != nil {
+			return effects.Halt
+		}
+		alarm.Reset(effects.WakeAt - time.Since(l.began))
+		select {
+		case <-l.inbox.bell:
+		case <-alarm.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (l *loop) now() replica.Now {
+	now := time.Now()
+	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
+}
+
+func (l *loop) stepEvents() {
+	l.urgent = l.inbox.urgent.Take(l.urgent)
+	l.data = l.inbox.data.Take(l.data)
+	leftOver := l.stepped < len(l.clients)
+	if !leftOver {
+		l.clients, l.stepped = l.inbox.clients.Take(l.clients), 0
+	}
+	clients := l.clients[l.stepped:min(len(l.clients), l.stepped+clientEventsPerTurn)]
+	l.stepped += len(clients)
+	if leftOver || l.stepped < len(l.clients) {
+		l.inbox.bell.Ring() // There is more, or there may be: this turn did not look in the clients' queue.
+	}
+
+	now := l.now()
+	for _, events := range [...][]replica.Event{l.urgent, l.data, clients} {
+		for _, event := range events {
+			l.replica.Step(now, event)
+		}
+	}
+}
+
+// carryOut starts with what appends are waiting for: the disk and the peers.
+func (l *loop) carryOut(effects *replica.Effects) {
+	for _, job := range effects.Jobs {
+		go func() {
+			job.Run(l.devices)
+			l.inbox.urgent.Put(0, replica.JobDone{Job: job})
+		}()
+	}
+	if effects.Members != nil {
+		l.mesh.Learn(effects.Members)
+	}
+	for _, envelope := range effects.ToPeers {
+		l.mesh.Send(envelope)
+	}
+	if len(effects.ToClients) > 0 {
+		l.hub.Deliver(effects.ToClients)
+	}
+	for _, posted := range effects.Notices {
+		l.notices.post(posted)
+	}
+}

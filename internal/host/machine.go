@@ -1,0 +1,97 @@
+package host
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+
+	"tideline/internal/config"
+	"tideline/internal/host/archive"
+	"tideline/internal/host/disk"
+	"tideline/internal/host/fault"
+	"tideline/internal/host/socket"
+	"tideline/internal/store"
+)
+
+// machine is what a replica holds of the operating system.
+type machine struct {
+	devices        store.Devices
+	network        socket.Network
+	clients, peers net.Listener
+	undo           []func() error
+}
+
+func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
+	m := &machine{network: socket.TCP{}}
+	if err := m.acquire(settings, log); err != nil {
+		m.close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// acquire locks the directory first, so that a second process for one replica disturbs nothing of the first.
+func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	m.undo = append(m.undo, directory.Close)
+	m.devices.Disk = directory
+	if m.devices.Archive, err = archive.Open(settings.Archive); err != nil {
+		return err
+	}
+	if address := settings.Testing.FaultAddr; address != "" {
+		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
+		if err := m.exposeToFaults(address); err != nil {
+			return err
+		}
+	}
+	if m.clients, err = m.listen(settings.Listening(settings.Addr)); err != nil {
+		return err
+	}
+	if m.peers, err = m.listen(settings.Listening(settings.Peer)); err != nil {
+		return err
+	}
+	return m.writePID(settings.PIDFile)
+}
+
+func (m *machine) listen(address string) (net.Listener, error) {
+	listener, err := m.network.Listen(address)
+	if err == nil {
+		m.undo = append(m.undo, listener.Close)
+	}
+	return listener, err
+}
+
+func (m *machine) exposeToFaults(address string) error {
+	listener, err := m.listen(address)
+	if err != nil {
+		return err
+	}
+	injector := new(fault.Injector)
+	m.network, m.devices.Disk = injector.Network(m.network), injector.Disk(m.devices.Disk)
+	go http.Serve(listener, injector)
+	return nil
+}
+
+// writePID replaces the file in one step, so that a script never reads half of it.
+func (m *machine) writePID(path string) error {
+	if path == "" {
+		return nil
+	}
+	if err := os.WriteFile(path+".new", fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
+		return err
+	}
+	m.undo = append(m.undo, func() error { return os.Remove(path) })
+	return os.Rename(path+".new", path)
+}
+
+func (m *machine) close() {
+	for _, undo := range slices.Backward(m.undo) {
+		undo()
+	}
+}

@@ -1,0 +1,108 @@
+// Package peer carries envelopes between replicas.
+//
+// Each replica dials one connection for each wire.Lane to each replica that it has something to say to, and only
+// sends on it. So there is never a question of which side dials, and a heartbeat never waits behind a frame. Nothing
+// here retries an envelope: one that meets a full queue or a dead connection is dropped, and the protocol recovers.
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"tideline/internal/host/queue"
+	"tideline/internal/host/socket"
+	"tideline/internal/replica"
+	"tideline/internal/wire"
+)
+
+// maxAddresses bounds what strangers can teach a replica.
+const maxAddresses = 1024
+
+// Options say who the replica is and where its peers' envelopes go.
+type Options struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+	Address string // Where peers find this replica.
+	// WindowBytes is the most that the replica sends to one follower before it hears back.
+	WindowBytes int
+	Network     socket.Network
+	// Urgent gets control envelopes and PeerGone. Data gets the other lanes.
+	Urgent, Data *queue.Queue[replica.Event]
+	Log          *slog.Logger
+}
+
+// Mesh is one replica's connections to all the others.
+type Mesh struct {
+	Options
+	ctx   context.Context
+	links map[wire.NodeID]*[wire.LaneCount]*link // Only Send uses it.
+
+	mutex     sync.Mutex
+	addresses map[wire.NodeID]string
+}
+
+// NewMesh makes a mesh that lasts until the context ends.
+func NewMesh(ctx context.Context, options Options) *Mesh {
+	return &Mesh{
+		Options:   options,
+		ctx:       ctx,
+		links:     map[wire.NodeID]*[wire.LaneCount]*link{},
+		addresses: map[wire.NodeID]string{},
+	}
+}
+
+// Learn records where members are. The addresses of others are kept: a removed replica has yet to be told.
+func (m *Mesh) Learn(members []wire.Member) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, member := range members {
+		m.addresses[member.ID] = member.Peer
+	}
+}
+
+// meet takes a replica's word for its address only if nothing better is known.
+func (m *Mesh) meet(hello *wire.PeerHello) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.addresses[hello.From] == "" && len(m.addresses) < maxAddresses {
+		m.addresses[hello.From] = hello.Peer
+	}
+}
+
+func (m *Mesh) addressOf(node wire.NodeID) string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.addresses[node]
+}
+
+// Send queues an envelope or drops it, and never blocks. Only one goroutine may call it.
+func (m *Mesh) Send(envelope *wire.Envelope) {
+	lanes := m.links[envelope.To]
+	if lanes == nil {
+		lanes = m.connect(envelope.To)
+		m.links[envelope.To] = lanes
+	}
+	lanes[envelope.Lane()].waiting.Offer(envelope.EstimateSize(), envelope)
+}
+
+func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
+	limits := [wire.LaneCount]int{
+		wire.ControlLane: 1 << 20,
+		// A healthy follower must never lose a frame here, even with forwarded requests beside a full window.
+		wire.DataLane: m.WindowBytes + 2*wire.MaxMessageBytes,
+		wire.BulkLane: 2 * wire.MaxMessageBytes,
+	}
+	lanes := new([wire.LaneCount]*link)
+	for lane := range wire.LaneCount {
+		bell := queue.NewBell()
+		waiting := queue.New[*wire.Envelope](limits[lane], bell)
+		lanes[lane] = &link{mesh: m, node: node, lane: lane, bell: bell, waiting: waiting}
+	}
+	// A replica that has just been elected should not have to dial before it can send its first frame.
+	lanes[wire.ControlLane].alsoWake = lanes[wire.DataLane].bell
+	for _, link := range lanes {
+		go link.run(m.ctx)
+	}
+	return lanes
+}

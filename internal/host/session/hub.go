@@ -1,0 +1,106 @@
+// Package session joins clients to the replica's goroutine, and bounds the memory that they can make it hold.
+//
+// A Session is a client connection without a socket: wire messages go in and come out. Every door is built on it. The
+// native door copies messages between a Session and a socket, and a door that speaks another protocol translates.
+package session
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tideline/internal/host/queue"
+	"tideline/internal/replica"
+)
+
+// Limits bound what sessions hold, in bytes.
+type Limits struct {
+	// A session is not read while it has more than Unanswered of writes waiting for their results, or while all
+	// together have more than AllUnanswered. One that stays within FairShare is not held up by the others.
+	Unanswered, AllUnanswered, FairShare int
+	// A session is not read while it has more than Backlog of replies that its client has not taken. Reads can go on
+	// producing them, as far as the client's credit goes, so it is ended beyond Unsent, or when it is beyond Backlog
+	// and all together are beyond AllUnsent.
+	Backlog, Unsent, AllUnsent int
+}
+
+// DefaultLimits slow clients down well before the replica's own queue would refuse them as busy.
+func DefaultLimits() Limits {
+	return Limits{
+		Unanswered: 8 << 20, AllUnanswered: 64 << 20, FairShare: 16 << 10,
+		Backlog: 2 << 20, Unsent: 64 << 20, AllUnsent: 512 << 20,
+	}
+}
+
+// Hub holds all the sessions of one replica.
+type Hub struct {
+	limits Limits
+	inbox  *queue.Queue[replica.Event]
+
+	unanswered, unsent atomic.Int64
+
+	mutex    sync.Mutex
+	sessions map[replica.Connection]*Session
+	last     replica.Connection
+	relief   chan struct{} // Not nil while sessions wait for unanswered to fall.
+}
+
+// NewHub makes a hub that puts its sessions' events in the inbox.
+func NewHub(limits Limits, inbox *queue.Queue[replica.Event]) *Hub {
+	return &Hub{limits: limits, inbox: inbox, sessions: map[replica.Connection]*Session{}}
+}
+
+// Open starts a session. The function is called once, when the session ends, and must not block.
+func (h *Hub) Open(onEnd func()) *Session {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.last++
+	session := &Session{hub: h, connection: h.last, onEnd: onEnd, replied: queue.NewBell(), eased: queue.NewBell()}
+	h.sessions[session.connection] = session
+	return session
+}
+
+// Deliver passes the replica's messages to their sessions. It never waits for a client.
+func (h *Hub) Deliver(messages []replica.ToClient) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for len(messages) > 0 {
+		run := 1
+		for run < len(messages) && messages[run].Connection == messages[0].Connection {
+			run++
+		}
+		if session := h.sessions[messages[0].Connection]; session != nil {
+			session.deliver(messages[:run])
+		}
+		messages = messages[run:]
+	}
+	h.relieve()
+}
+
+func (h *Hub) remove(session *Session) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.sessions, session.connection)
+	h.relieve()
+}
+
+func (h *Hub) crowded() bool { return h.unanswered.Load() > int64(h.limits.AllUnanswered) }
+
+func (h *Hub) relieve() {
+	if h.relief != nil && !h.crowded() {
+		close(h.relief)
+		h.relief = nil
+	}
+}
+
+// whenRelieved is nil if the hub has room, and otherwise is closed when it has.
+func (h *Hub) whenRelieved() <-chan struct{} {
+	if !h.crowded() {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.relief == nil && h.crowded() {
+		h.relief = make(chan struct{})
+	}
+	return h.relief
+}

@@ -1,0 +1,215 @@
+package session
+
+import (
+	"sync"
+
+	"tideline/internal/host/queue"
+	"tideline/internal/replica"
+	"tideline/internal/wire"
+)
+
+// overheadBytes is about what a message costs beyond its payload, so that tiny ones are bounded too.
+const overheadBytes = 256
+
+// Session is one client's conversation with the replica. One goroutine calls Wait, Submit and at last Close. Another
+// may call Receive at the same time, and any may call End.
+type Session struct {
+	hub            *Hub
+	connection     replica.Connection
+	onEnd          func()
+	replied, eased queue.Bell
+	events         []replica.Event // Submit's scratch space.
+
+	mutex      sync.Mutex
+	writes     map[wire.RequestID]int // The size of each unanswered write.
+	unanswered int
+	replies    []wire.Message
+	unsent     int // The size of replies, and of those that the last Receive returned.
+	receiving  int // The second of those parts.
+	ended      bool
+}
+
+// Wait blocks until the session may take in a message of this size, and reports false if it has ended. A door calls
+// it before reading the message, so that the client feels the pressure through its own connection.
+func (s *Session) Wait(bytes int) bool {
+	limits := &s.hub.limits
+	for {
+		s.mutex.Lock()
+		ended, wanted := s.ended, s.unanswered+bytes
+		full := s.unsent > limits.Backlog || s.unanswered > 0 && wanted > limits.Unanswered
+		s.mutex.Unlock()
+		if ended {
+			return false
+		}
+		var relief <-chan struct{}
+		if !full && wanted > limits.FairShare {
+			relief = s.hub.whenRelieved()
+		}
+		if !full && relief == nil {
+			return true
+		}
+		select {
+		case <-s.eased:
+		case <-relief:
+		}
+	}
+}
+
+// Submit gives messages to the replica, which takes them over. The first of a session must be a wire.Hello. It
+// reports false if the session has ended.
+func (s *Session) Submit(messages ...wire.Message) bool {
+	bytes := 0
+	for _, message := range messages {
+		if request, ok := message.(*wire.AppendRequest); ok {
+			request.Check() // It reads every byte, which is better done here than on the replica's goroutine.
+		}
+		bytes += sizeOf(message)
+		s.events = append(s.events, replica.FromClient{Connection: s.connection, Message: message})
+	}
+	open := s.charge(messages)
+	if open {
+		s.hub.inbox.Put(bytes, s.events...)
+	}
+	clear(s.events)
+	s.events = s.events[:0]
+	return open
+}
+
+// charge counts the writes that are sure to be answered. A forwarded one may never be, so to count it could stop
+// the session for ever. It needs no counting: the queue to the leader drops it, or the leader refuses it, when full.
+func (s *Session) charge(messages []wire.Message) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ended {
+		return false
+	}
+	total := 0
+	for _, message := range messages {
+		if write, ok := message.(wire.Write); ok && !write.Routing().Forward {
+			if s.writes == nil {
+				s.writes = map[wire.RequestID]int{}
+			}
+			size := sizeOf(message)
+			s.writes[write.Routing().ID] += size
+			total += size
+		}
+	}
+	s.addUnanswered(total)
+	return true
+}
+
+func (s *Session) deliver(messages []replica.ToClient) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, outgoing := range messages {
+		if s.ended {
+			return
+		}
+		if result, ok := outgoing.Message.(*wire.Result); ok {
+			s.addUnanswered(-s.writes[result.ID])
+			delete(s.writes, result.ID)
+		}
+		s.enqueue(outgoing.Message)
+		if outgoing.Close {
+			s.end()
+		}
+	}
+	limits := &s.hub.limits
+	if s.unsent > limits.Unsent || s.unsent > limits.Backlog && s.hub.unsent.Load() > int64(limits.AllUnsent) {
+		s.addUnsent(s.receiving - s.unsent)
+		s.replies = nil
+		s.enqueue(&wire.Result{Code: wire.Busy, Detail: "too many replies went unread: grant reads less credit"})
+		s.end()
+	}
+	s.eased.Ring()
+}
+
+func (s *Session) enqueue(message wire.Message) {
+	if message == nil {
+		return
+	}
+	if len(s.replies) == 0 {
+		s.replied.Ring()
+	}
+	s.replies = append(s.replies, message)
+	s.addUnsent(sizeOf(message))
+}
+
+// Receive waits for replies, and returns none once the session has ended and all have been received. The call says
+// that the caller has finished with its last result, which it passes back to be reused.
+func (s *Session) Receive(spent []wire.Message) []wire.Message {
+	clear(spent)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsent > s.hub.limits.Backlog {
+		s.eased.Ring()
+	}
+	s.addUnsent(-s.receiving)
+	s.receiving = 0
+	for len(s.replies) == 0 && !s.ended {
+		s.mutex.Unlock()
+		<-s.replied
+		s.mutex.Lock()
+	}
+	replies := s.replies
+	s.replies, s.receiving = spent[:0], s.unsent
+	return replies
+}
+
+// End stops the session taking in requests and replies. A reason that is not nil becomes its last reply.
+func (s *Session) End(reason *wire.Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if reason != nil && !s.ended {
+		s.enqueue(reason)
+	}
+	s.end()
+}
+
+func (s *Session) end() {
+	if !s.ended {
+		s.ended = true
+		s.onEnd()
+		s.replied.Ring()
+		s.eased.Ring()
+	}
+}
+
+// Close ends the session, drops what has not been received, and tells the replica that the client has gone.
+func (s *Session) Close() {
+	s.mutex.Lock()
+	s.end()
+	s.addUnanswered(-s.unanswered)
+	s.addUnsent(-s.unsent)
+	s.writes, s.replies, s.receiving = nil, nil, 0
+	s.mutex.Unlock()
+	s.hub.remove(s)
+	s.hub.inbox.Put(overheadBytes, replica.ClientGone{Connection: s.connection})
+}
+
+func (s *Session) addUnanswered(bytes int) {
+	if bytes != 0 {
+		s.unanswered += bytes
+		s.hub.unanswered.Add(int64(bytes))
+	}
+}
+
+func (s *Session) addUnsent(bytes int) {
+	if bytes != 0 {
+		s.unsent += bytes
+		s.hub.unsent.Add(int64(bytes))
+	}
+}
+
+// sizeOf is about how much memory a message holds.
+func sizeOf(message wire.Message) int {
+	switch message := message.(type) {
+	case *wire.AppendRequest:
+		return overheadBytes + wire.EstimateSize(&message.Append)
+	case *wire.Entries:
+		return overheadBytes + len(message.Data)
+	case *wire.End:
+		return overheadBytes + 8*len(message.Offsets)
+	}
+	return overheadBytes
+}
