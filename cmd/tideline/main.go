@@ -29,6 +29,9 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newHandoverCommand(),
 		newMemberCommand(),
+		newDevCommand(),
+		newServeCommand(),
+		newFoundCommand(),
 		newVersionCommand(),
 	)
 	classifyErrors(root)

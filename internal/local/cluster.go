@@ -43,7 +43,7 @@ type Options struct {
 	Configure func(*config.Config)
 	// Log, if set, also gets what the replicas print, a line at a time and from several goroutines.
 	Log io.Writer
-	// Died, if set, is told of a process that ended when it was not asked to. The error is nil for exit code 0.
+	// Died, if set, is told of a replica that had started and then ended unasked. The error is nil for exit code 0.
 	Died func(wire.NodeID, error)
 }
 
@@ -77,9 +77,6 @@ func Open(options Options) (*Cluster, error) {
 	}
 	return cluster, nil
 }
-
-// Exists reports whether any replica is configured in the directory.
-func Exists(dir string) bool { return len(configPaths(dir)) > 0 }
 
 func configPaths(dir string) (paths []string) {
 	for id := wire.NodeID(1); id <= MaxNodes; id++ {

@@ -84,6 +84,7 @@ func (n *Node) Start() error {
 		// An answer alone could come from another process that has the same directory.
 		if n.pidFileNames(started) {
 			if _, err := n.Status(ctx); err == nil {
+				started.serving.Store(true)
 				return nil
 			}
 		}

@@ -36,7 +36,7 @@ func (n *Node) Usage() Usage {
 // process is one run of a replica.
 type process struct {
 	command *exec.Cmd
-	asked   atomic.Bool // Whether it has been told to end.
+	serving atomic.Bool // Whether it has answered, and has not been told to end.
 
 	ended    chan struct{}
 	lastLine string // Valid once it has ended, as is failure.
@@ -87,10 +87,13 @@ func (p *process) watch(node *Node, output io.Reader, log io.Writer) {
 	}
 	io.Copy(log, output) // After a line too long to scan.
 	if err := p.command.Wait(); err != nil {
-		p.failure = fmt.Errorf("%v: %w, after: %s", node, err, p.lastLine)
+		p.failure = fmt.Errorf("%v: %w", node, err)
+		if p.command.ProcessState.Exited() {
+			p.failure = fmt.Errorf("%w: %s", p.failure, p.lastLine)
+		}
 	}
 	close(p.ended)
-	if !p.asked.Load() && node.options.Died != nil {
+	if p.serving.Load() && node.options.Died != nil {
 		node.options.Died(node.ID(), p.failure)
 	}
 }
@@ -105,7 +108,7 @@ func (p *process) hasEnded() bool {
 }
 
 func (p *process) end(signal syscall.Signal) {
-	p.asked.Store(true)
+	p.serving.Store(false)
 	// The kernel's own figure for an ended child includes its parent's memory, so this is the last chance for a true one.
 	p.usage()
 	p.command.Process.Signal(signal)

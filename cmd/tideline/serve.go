@@ -1,0 +1,39 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/config"
+	"tideline/internal/host"
+)
+
+func newServeCommand() *cobra.Command {
+	return withConfig(&cobra.Command{
+		Use:   "serve --config FILE",
+		Short: "Run one replica",
+		Long: "Run one replica until Ctrl-C or SIGTERM. A leader hands over before it stops.\n\n" +
+			"An empty or missing directory never founds a cluster: the replica waits to be rebuilt by the others.\n" +
+			"To make a new cluster, see 'tideline found'.",
+		Example: "  tideline serve --config /etc/tideline.toml",
+	}, func(command *cobra.Command, settings config.Config) error {
+		return host.Serve(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	})
+}
+
+// withConfig completes a command that acts on one replica's configuration file.
+func withConfig(command *cobra.Command, run func(*cobra.Command, config.Config) error) *cobra.Command {
+	path := command.Flags().String("config", "", "the replica's configuration file")
+	command.MarkFlagRequired("config")
+	command.MarkFlagFilename("config", "toml")
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		settings, err := config.Load(*path)
+		if err != nil {
+			return err
+		}
+		return run(command, settings)
+	}
+	return command
+}
