@@ -1,0 +1,33 @@
+# `make test` is the whole check, and needs only Go and make. Its parts can be run alone.
+
+# The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
+SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
+
+.PHONY: build test lint unit race sweep
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
+
+test: lint unit race sweep
+
+lint:
+	@unformatted=$$(gofmt -l client cmd internal test); \
+	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
+	go vet ./...
+	GOOS=darwin go vet ./...
+	go tool staticcheck ./...
+
+# This includes the tests on real processes in test/, and the repository's own rules in internal/lint.
+unit:
+	go test -timeout 15m ./...
+
+# The tests on real processes then run replicas that have the race detector too.
+race:
+ifeq ($(shell go env CGO_ENABLED),1)
+	go test -race -short -timeout 15m ./...
+else
+	@echo "NOT RUN: the race detector needs a C compiler"
+endif
+
+sweep: build
+	bin/tideline sim --seeds $(SEEDS)
