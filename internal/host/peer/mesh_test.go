@@ -1,0 +1,159 @@
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"tideline/internal/host/fault"
+	"tideline/internal/host/queue"
+	"tideline/internal/host/socket"
+	"tideline/internal/replica"
+	"tideline/internal/wire"
+)
+
+type station struct {
+	*Mesh
+	stop   func()
+	faults *fault.Injector
+	bell   queue.Bell
+}
+
+func startStation(t *testing.T, node wire.NodeID, address string) *station {
+	s := &station{faults: new(fault.Injector), bell: queue.NewBell()}
+	network := s.faults.Network(socket.TCP{})
+	listener, err := network.Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	inbox := queue.New[replica.Event](1<<30, s.bell)
+	s.Mesh = NewMesh(ctx, Options{
+		Cluster: 7, Node: node, Address: listener.Addr().String(), WindowBytes: 1 << 20,
+		Network: network, Urgent: inbox, Data: inbox, Log: slog.New(slog.DiscardHandler),
+	})
+	s.stop = func() {
+		listener.Close()
+		cancel()
+	}
+	go s.Serve(listener)
+	return s
+}
+
+// startPair makes two stations, of which only the first knows where the other is.
+func startPair(t *testing.T) (*station, *station) {
+	one, two := startStation(t, 1, "127.0.0.1:0"), startStation(t, 2, "127.0.0.1:0")
+	one.Learn([]wire.Member{{ID: 2, Peer: two.Address}})
+	return one, two
+}
+
+// await calls nudge until an event that it wants arrives.
+func (s *station) await(t *testing.T, nudge func(), wanted func(replica.Event) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		nudge()
+		select {
+		case <-s.bell:
+		case <-time.After(10 * time.Millisecond):
+		}
+		for _, event := range s.Urgent.Take(nil) {
+			if wanted(event) {
+				return
+			}
+		}
+	}
+	t.Fatal("the event never came")
+}
+
+// reach sends envelopes of the term until one arrives, since any may be dropped.
+func reach(t *testing.T, from, to *station, term wire.Term, body wire.Body) {
+	t.Helper()
+	to.await(t, func() { from.Send(&wire.Envelope{From: from.Node, To: to.Node, Term: term, Body: body}) },
+		func(event replica.Event) bool {
+			arrival, ok := event.(replica.FromPeer)
+			return ok && arrival.Envelope.Term == term
+		})
+}
+
+func TestEveryLaneCarriesAndStrangersAreAnswered(t *testing.T) {
+	one, two := startPair(t)
+	for term, body := range []wire.Body{new(wire.Pulse), new(wire.Replicate), new(wire.Fetched)} {
+		reach(t, one, two, wire.Term(term), body)
+		reach(t, two, one, wire.Term(term), body)
+	}
+}
+
+func TestDeathIsNoticedWithNothingToSend(t *testing.T) {
+	one, two := startPair(t)
+	reach(t, one, two, 1, new(wire.Pulse))
+	two.stop()
+	one.await(t, func() {}, func(event replica.Event) bool { return event == replica.PeerGone{Node: 2} })
+	reach(t, one, startStation(t, 2, two.Address), 2, new(wire.Pulse))
+}
+
+// Far more is sent than any queue and socket can hold. Send must drop it, and the lane must work afterwards.
+func TestSilentPeerNeverBlocksTheSender(t *testing.T) {
+	one, two := startPair(t)
+	reach(t, one, two, 1, new(wire.Fetched))
+	two.faults.Inject(fault.Set{Isolated: true})
+	const sent = 2000
+	chunk := &wire.SnapshotChunk{Data: make([]byte, 1<<20)}
+	for range sent {
+		one.Send(&wire.Envelope{From: 1, To: 2, Term: 2, Body: chunk})
+	}
+	time.Sleep(100 * time.Millisecond)
+	for _, event := range two.Urgent.Take(nil) {
+		if arrival, ok := event.(replica.FromPeer); ok && arrival.Envelope.Term == 2 {
+			t.Fatal("an envelope crossed the partition")
+		}
+	}
+	two.faults.Inject(fault.Set{})
+	arrived := 0
+	two.await(t, func() { one.Send(&wire.Envelope{From: 1, To: 2, Term: 3, Body: new(wire.Fetched)}) },
+		func(event replica.Event) bool {
+			arrival, ok := event.(replica.FromPeer)
+			if ok && arrival.Envelope.Term == 2 {
+				arrived++
+			}
+			return ok && arrival.Envelope.Term == 3
+		})
+	if arrived > sent/10 {
+		t.Errorf("%d MiB were kept for a silent peer", arrived)
+	}
+}
+
+func TestWrongCallersAreTurnedAway(t *testing.T) {
+	s := startStation(t, 2, "127.0.0.1:0")
+	hello := func(change func(*wire.PeerHello)) *wire.PeerHello {
+		hello := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: 7, From: 1, To: 2}
+		change(hello)
+		return hello
+	}
+	for name, example := range map[string]struct {
+		first wire.Message
+		want  wire.Code
+	}{
+		"version":  {hello(func(h *wire.PeerHello) { h.Version++ }), wire.WrongVersion},
+		"cluster":  {hello(func(h *wire.PeerHello) { h.Cluster++ }), wire.WrongCluster},
+		"receiver": {hello(func(h *wire.PeerHello) { h.To++ }), wire.Invalid},
+		"twin":     {hello(func(h *wire.PeerHello) { h.From = 2 }), wire.Invalid},
+		"forger":   {hello(func(h *wire.PeerHello) { h.From = 3 }), wire.Invalid},
+		"client":   {&wire.Hello{Version: wire.ProtocolVersion}, wire.Invalid},
+	} {
+		connection, err := net.Dial("tcp", s.Address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		socket.Write[wire.Message](connection, example.first, &wire.Envelope{From: 1, To: 2, Body: new(wire.Pulse)})
+		reply, err := socket.NewReader(connection, nil).Next()
+		if result, ok := reply.(*wire.Result); !ok || result.Code != example.want || result.Detail == "" {
+			t.Errorf("%s: got %+v, %v", name, reply, err)
+		}
+	}
+	if events := s.Urgent.Take(nil); len(events) > 0 {
+		t.Errorf("the replica was given %v", events)
+	}
+}
