@@ -1,0 +1,177 @@
+// Package workload reads and checks the TOML files that describe a benchmark. workloads/README.md defines the keys.
+package workload
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// DefaultEntryBytes is the size of entries unless a group says otherwise.
+const DefaultEntryBytes = 1024
+
+// Seconds is a time as workload files write it.
+type Seconds float64
+
+// Duration converts the time.
+func (s Seconds) Duration() time.Duration { return time.Duration(math.Round(float64(s) * 1e9)) }
+
+// Workload is one file, with its defaults filled in.
+type Workload struct {
+	About          string      `toml:"about"`
+	Seconds        Seconds     `toml:"seconds"`
+	Warmup         Seconds     `toml:"warmup_seconds"`
+	PrefillEntries int64       `toml:"prefill_entries"`
+	RetainMB       float64     `toml:"retain_mb"`
+	Streams        Streams     `toml:"streams"`
+	Producers      []Producers `toml:"producers"`
+	Consumers      []Consumers `toml:"consumers"`
+	Faults         []Fault     `toml:"faults"`
+}
+
+// Streams says how many streams there are, and how unevenly appends fall on them.
+type Streams struct {
+	Count int     `toml:"count"`
+	Zipf  float64 `toml:"zipf"`
+}
+
+// Producers is a group of like clients. It has a Rate or an InFlight, and never both.
+type Producers struct {
+	Count            int         `toml:"count"`
+	Rate             float64     `toml:"rate"`
+	InFlight         int         `toml:"in_flight"`
+	Zipf             float64     `toml:"zipf"`
+	Sizes            [][]float64 `toml:"sizes"`
+	EntriesPerAppend int         `toml:"entries_per_append"`
+	Burst            *Burst      `toml:"burst"`
+	Lifetime         Seconds     `toml:"lifetime_s"`
+}
+
+// Cycle is something that lasts For in every Every.
+type Cycle struct {
+	Every Seconds `toml:"every_s"`
+	For   Seconds `toml:"for_s"`
+}
+
+// Burst multiplies a rate for part of each cycle.
+type Burst struct {
+	Cycle
+	Times float64 `toml:"times"`
+}
+
+// Consumers is a group of like readers.
+type Consumers struct {
+	Count        int      `toml:"count"`
+	Streams      any      `toml:"streams"` // See StreamCount.
+	Pick         string   `toml:"pick"`
+	From         string   `toml:"from"`
+	Start        *Seconds `toml:"start_s"`
+	MaxMBPerS    float64  `toml:"max_mb_s"`
+	Stall        *Cycle   `toml:"stall"`
+	Linearizable float64  `toml:"linearizable_per_s"`
+}
+
+// Fault is something done to some replicas, and undone after For. Without For it lasts until the load ends.
+type Fault struct {
+	At      Seconds  `toml:"at_s"`
+	Do      Action   `toml:"do"`
+	Target  Target   `toml:"target"`
+	For     *Seconds `toml:"for_s"`
+	FsyncMS float64  `toml:"fsync_ms"`
+}
+
+// Action is what a fault does.
+type Action string
+
+// The actions.
+const (
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	Isolate  Action = "isolate"
+	Handover Action = "handover"
+	Wipe     Action = "wipe"
+	OldDisk  Action = "old_disk"
+	SlowDisk Action = "slow_disk"
+)
+
+// Target is whom a fault is done to.
+type Target string
+
+// The targets.
+const (
+	Leader            Target = "leader"
+	Follower          Target = "follower"
+	TwoFollowers      Target = "two_followers"
+	LeaderAndFollower Target = "leader_and_follower"
+	All               Target = "all"
+)
+
+// Load reads a workload file.
+func Load(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse reads a workload's text.
+func Parse(text []byte) (*Workload, error) {
+	w := &Workload{Streams: Streams{Count: 1}}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(w)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return nil, fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	w.fillDefaults()
+	return w, w.check()
+}
+
+// MeanEntryBytes is the average size of the group's entries.
+func (p *Producers) MeanEntryBytes() float64 {
+	var total, weights float64
+	for _, size := range p.Sizes {
+		total, weights = total+size[0]*size[1], weights+size[1]
+	}
+	return total / weights
+}
+
+// Share is the group's weight in the producers' mix. A group with no rate is taken to get an answer in 20 ms.
+func (p *Producers) Share() float64 {
+	return p.Rate + float64(p.Count*p.InFlight*p.EntriesPerAppend)*50
+}
+
+// StreamCount is how many streams each reader follows, or 0 for the whole log.
+func (c *Consumers) StreamCount() int {
+	count, _ := c.Streams.(int64)
+	return int(count)
+}
+
+// Replays reports whether the readers begin at the start of the log.
+func (c *Consumers) Replays() bool { return c.From == "start" }
+
+// PicksBusy reports whether streams are drawn by their share of the traffic.
+func (c *Consumers) PicksBusy() bool { return c.Pick == "busy" }
+
+// Live reports whether the readers try to keep up, and so count in the overall delivery figures.
+func (c *Consumers) Live() bool { return !c.Replays() && c.Stall == nil && c.MaxMBPerS == 0 }
+
+// LosesDisk reports whether the fault takes away what its target had saved.
+func (f *Fault) LosesDisk() bool { return f.Do == Wipe || f.Do == OldDisk }
