@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newServeCommand(),
 		newFoundCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	classifyErrors(root)

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/bench"
+	"tideline/internal/bench/report"
+	"tideline/internal/bench/workload"
+)
+
+type benchCommand struct {
+	bench.Options
+	jsonPath, htmlPath, profilePath string
+}
+
+func newBenchCommand() *cobra.Command {
+	var b benchCommand
+	command := &cobra.Command{
+		Use:   "bench WORKLOAD [--addr A,B] [--json FILE]",
+		Short: "Run a workload against real processes, audit it, and report the figures",
+		Long: "Run a workload file, as workloads/README.md describes them, against five replicas started for the purpose\n" +
+			"or against a running cluster. Everything that the clients send and get is audited against the log's promises.\n" +
+			"A run that fails its audit has no figures, and exits with 1.",
+		Example: `  tideline bench workloads/smoke.toml
+  tideline bench workloads/failover.toml --dir /mnt/ssd --html failover.html
+  tideline bench workloads/flood.toml --addr 10.0.0.1:7100 --json flood.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: b.run,
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&b.Addrs, "addr", nil, "use this running cluster, as host:port,host:port (the entries stay in it)")
+	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
+	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
+	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
+	flags.StringVar(&b.Dir, "dir", "", "put the replicas' data in a new directory inside this one (default: the temporary one)")
+	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
+	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the load generator's own CPU profile to this file")
+	return command
+}
+
+func (b *benchCommand) run(command *cobra.Command, arguments []string) (err error) {
+	if b.Workload, err = workload.Load(arguments[0]); err == nil {
+		err = b.Check()
+	}
+	if err != nil {
+		return exitError{exitUsage, err}
+	}
+	if !command.Flags().Changed("seed") {
+		b.Seed = uint64(rand.Uint32())
+	}
+	b.Name, b.Progress = filepath.Base(arguments[0]), command.ErrOrStderr()
+	// Emptying the files now finds a bad path before the run, and leaves no earlier result to be taken for this one.
+	for _, path := range []string{b.jsonPath, b.htmlPath, b.profilePath} {
+		if err := writeTo(path, func(io.Writer) error { return nil }); err != nil {
+			return exitError{exitUsage, err}
+		}
+	}
+	result, err := b.measure(command)
+	err = errors.Join(err, result.WriteText(command.OutOrStdout()),
+		writeTo(b.jsonPath, result.WriteJSON), writeTo(b.htmlPath, result.WriteHTML))
+	if !result.AuditOK {
+		return errors.Join(err, errors.New("the benchmark failed"))
+	}
+	return err
+}
+
+// ballastBytes of memory, never touched, space out the generator's garbage collections. Its readers allocate a
+// gigabyte a second, and each collection has thousands of stacks to scan.
+const ballastBytes = 512 << 20
+
+func (b *benchCommand) measure(command *cobra.Command) (*report.Report, error) {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	if b.profilePath == "" {
+		return bench.Run(command.Context(), b.Options), nil
+	}
+	var profile bytes.Buffer
+	err := pprof.StartCPUProfile(&profile)
+	result := bench.Run(command.Context(), b.Options)
+	pprof.StopCPUProfile()
+	return result, errors.Join(err, os.WriteFile(b.profilePath, profile.Bytes(), 0o644))
+}
+
+// writeTo replaces a file, unless there is no path.
+func writeTo(path string, write func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}

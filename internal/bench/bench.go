@@ -1,0 +1,154 @@
+// Package bench runs a workload against real processes, audits what its clients saw, and works out the figures.
+//
+// A run measures the machine, starts a cluster unless it is given one, prefills it, connects the readers, warms up,
+// and then offers the load while faults are done and undone. When the last answers are in it reads every replica's
+// own copy and gives the whole history to package audit. Only a run that passes gets figures.
+//
+// The load is open: an append is due when its arrival process says so, whatever the log is doing, and its wait runs
+// from then. That time travels inside the entry, which is how a reader times a delivery without looking anything up.
+//
+//	system.go native.go          the log under test, behind an interface
+//	producers.go shard.go        a few goroutines that schedule all appends
+//	consumers.go linearizable.go a goroutine for each reader
+//	faults.go connected.go       what is done to the replicas, and when a majority was left
+//	watch.go costs.go            what the replicas say of themselves, and what they use
+//	final.go figures.go          the audit, and the figures
+//
+// docs/benchmark.md says how each figure is defined.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"sync"
+
+	"tideline/internal/bench/probe"
+	"tideline/internal/bench/report"
+	"tideline/internal/bench/score"
+	"tideline/internal/bench/workload"
+	"tideline/internal/local"
+	"tideline/internal/wire"
+)
+
+// Options describe a run. Only Workload is required.
+type Options struct {
+	Workload *workload.Workload
+	Name     string // Of the workload, for the report.
+	Seed     uint64
+	// Addrs, if any, are those of a running cluster. Otherwise the run starts five replicas of its own.
+	Addrs []string
+	// Dir is where the run makes its directory. The default is the system's temporary one.
+	Dir  string
+	Keep bool // Leave that directory behind.
+	// Binary is the program that replicas run. The default is this one.
+	Binary   string
+	Progress io.Writer
+}
+
+// Check says why the options cannot be run, if they cannot.
+func (o *Options) Check() error {
+	for _, f := range o.Workload.Faults {
+		if len(o.Addrs) > 0 && f.Do != workload.Handover {
+			return fmt.Errorf("the fault %q at %v s needs control of the replicas' processes, and with --addr only "+
+				"handover is possible: leave out --addr, or remove the fault", f.Do, f.At)
+		}
+	}
+	return nil
+}
+
+// Run always returns a report, which has figures only if the run was finished and passed its audit.
+func Run(ctx context.Context, options Options) *report.Report {
+	result := &report.Report{Workload: options.Name, About: options.Workload.About, Seed: options.Seed}
+	r := &run{workload: options.Workload, seed: options.Seed, console: &console{out: cmp.Or(options.Progress, io.Discard)}}
+	ctx, abort := context.WithCancelCause(ctx)
+	var progress sync.WaitGroup
+	progress.Go(func() { r.showProgress(ctx) })
+	if err := r.start(ctx, abort, &options, result); err != nil || ctx.Err() != nil {
+		result.Figures, result.Error = nil, cmp.Or(context.Cause(ctx), err).Error()
+	}
+	result.AuditOK = result.Figures != nil
+	abort(nil)
+	progress.Wait()
+	return result
+}
+
+func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options *Options, result *report.Report) error {
+	if err := options.Check(); err != nil {
+		return err
+	}
+	dir, err := newScratch(options.Dir, options.Keep)
+	if err != nil {
+		return err
+	}
+	defer dir.remove()
+	r.dir = dir.path
+	r.say("measuring the machine, in %s", r.dir)
+	machine, err := measureMachine(ctx, r.dir, options.Addrs)
+	if err != nil {
+		return fmt.Errorf("measuring the machine: %w", err)
+	}
+	addrs := options.Addrs
+	if len(addrs) == 0 {
+		if r.processes, err = r.startCluster(ctx, abort, options.Binary); err != nil {
+			return err
+		}
+		defer r.processes.Close()
+		addrs = r.processes.Addrs()
+	} else if r.workload.RetainMB > 0 {
+		r.say("retain_mb is not applied: a cluster given by --addr keeps its own setting")
+	}
+	system, err := dialNative(ctx, addrs)
+	if err != nil {
+		return fmt.Errorf("reaching the cluster: %w", err)
+	}
+	defer system.close()
+	r.system = system
+	defer r.setProgress(nil)
+	if result.Audit, err = r.play(ctx); err == nil && result.Audit.OK() {
+		result.Figures = r.figures(machine)
+	}
+	return err
+}
+
+func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, binary string) (*local.Cluster, error) {
+	r.say("starting five replicas")
+	cluster, err := local.Open(local.Options{
+		Dir: r.dir, Binary: binary, RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
+		Died: func(id wire.NodeID, err error) {
+			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err = cluster.Start(); err == nil {
+		_, err = cluster.Settle(ctx)
+	}
+	if err != nil {
+		cluster.Close()
+		return nil, fmt.Errorf("starting the cluster: %w", err)
+	}
+	return cluster, nil
+}
+
+func measureMachine(ctx context.Context, dir string, addrs []string) (report.Machine, error) {
+	trip, err := probe.LoopbackRoundTrip()
+	if len(addrs) > 0 {
+		trip, err = probe.RemoteRoundTrip(addrs)
+	}
+	if err != nil {
+		return report.Machine{}, err
+	}
+	disk, err := probe.MeasureDisk(ctx, dir)
+	return report.Machine{
+		Cores: runtime.NumCPU(), Sync: score.InMilliseconds(disk.Sync), RoundTrip: score.InMilliseconds(trip),
+		WriteMBPerS: disk.BytesPerSecond / 1e6, DirectWrites: disk.Direct, HoldsCluster: len(addrs) == 0,
+	}, err
+}

@@ -1,0 +1,178 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/bench/score"
+	"tideline/internal/bench/workload"
+	"tideline/internal/wire"
+)
+
+// consumerGroup is one [[consumers]] table at work.
+type consumerGroup struct {
+	*workload.Consumers
+	name                     string
+	consumers                []*consumer
+	deliveries, linearizable score.Series
+}
+
+// consumer is one reader that follows the log.
+type consumer struct {
+	run     *run
+	group   *consumerGroup
+	name    string
+	streams []string
+	random  *rand.Rand // For its linearizable reads.
+	phase   time.Duration
+
+	client   Client
+	reader   Reader
+	read     *audit.Read
+	skipped  uint64        // How many entries of its streams came before its start.
+	position atomic.Uint64 // Of read, for its linearizable reads to start from.
+
+	deliveries score.Batch
+	served     time.Duration // When it last took an entry.
+	allowedAt  time.Duration // When max_mb_s lets it take the next.
+}
+
+// A reader that stops taking entries stops granting credit, which is how this protocol stops reading a socket.
+// With a small window the replica feels that at once, and not megabytes later.
+const slowReaderWindowBytes = 256 << 10
+
+func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGroup {
+	g := &consumerGroup{Consumers: spec, name: fmt.Sprintf("consumers %d", number)}
+	weights, window := r.traffic, 0
+	if !spec.PicksBusy() {
+		weights = workload.ZipfWeights(len(r.streams), 0)
+	}
+	if spec.Stall != nil || spec.MaxMBPerS > 0 {
+		window = slowReaderWindowBytes
+	}
+	for i := range spec.Count {
+		c := &consumer{
+			run: r, group: g, name: fmt.Sprintf("consumer %d.%d", number, i+1), random: r.newRandom(),
+			client: r.system.Connect(window), deliveries: score.Batch{Series: &g.deliveries},
+		}
+		for _, stream := range weights.DrawDistinct(c.random, spec.StreamCount()) {
+			c.streams = append(c.streams, r.streams[stream])
+		}
+		if spec.Stall != nil {
+			c.phase = time.Duration(c.random.Float64() * float64(spec.Stall.Every.Duration()))
+		}
+		g.consumers = append(g.consumers, c)
+	}
+	return g
+}
+
+// sightEnd asks where the log ends, and how many entries it has for this reader.
+func (c *consumer) sightEnd(ctx context.Context) (end wire.Index, matching uint64, err error) {
+	sighting, err := c.run.sightEnd(ctx, c.client, c.name, c.streams)
+	if len(c.streams) == 0 {
+		return sighting.End, uint64(sighting.End - c.run.scope.From), err
+	}
+	for _, offset := range sighting.Offsets {
+		matching += uint64(offset)
+	}
+	return sighting.End, matching, err
+}
+
+// open starts the read at a known index, so that the audit can tell if it misses its very first entries.
+func (c *consumer) open(ctx context.Context) (err error) {
+	from := c.run.scope.From
+	if !c.group.Replays() {
+		if from, c.skipped, err = c.sightEnd(ctx); err != nil {
+			return fmt.Errorf("%s: %w", c.name, err)
+		}
+	}
+	if c.reader, err = c.client.Open(ctx, Query{Streams: c.streams, From: from}); err != nil {
+		return fmt.Errorf("%s: %w", c.name, err)
+	}
+	c.run.record(func(history *audit.History) { c.read = history.Read(c.name, c.streams, from) })
+	c.position.Store(uint64(from))
+	c.served = c.run.now()
+	return nil
+}
+
+// consume follows the log while the producers work. A live reader must then take all that they appended.
+func (c *consumer) consume(ctx, producing context.Context) error {
+	defer c.deliveries.Flush()
+	if err := c.take(producing, ^uint64(0)); err != nil || !c.group.Live() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	end, matching, err := c.sightEnd(ctx)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.name, err)
+	}
+	owed := matching - c.skipped
+	if err := c.take(ctx, owed); err != nil {
+		return err
+	}
+	if c.read.Seen.Count < owed {
+		c.deliveries.Add(score.Sample{
+			Due: min(max(c.served, c.run.measured.From), c.run.measured.Until-1), Done: c.run.now(),
+			Count: int64(owed - c.read.Seen.Count), Failed: true,
+		})
+		return nil
+	}
+	c.read.Reach(end)
+	return nil
+}
+
+// take reads until it has had this many entries in all, or the context ends.
+func (c *consumer) take(ctx context.Context, count uint64) error {
+	defer func() { c.read.Reach(c.reader.Position()) }()
+	var entry audit.Entry
+	var now time.Duration
+	for waited := true; c.read.Seen.Count < count; waited = !c.reader.Buffered() {
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err := c.reader.Next(ctx, &entry); err != nil {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return fmt.Errorf("%s: %w", c.name, err)
+		}
+		// Reading the clock costs as much as checking a tiny entry, and those that arrive together are microseconds apart.
+		if waited || c.read.Seen.Count%32 == 0 || !c.group.Live() {
+			now = c.holdBack(ctx, entry.Size())
+			c.position.Store(uint64(entry.Index))
+		}
+		_ = c.read.Deliver(&entry) // The verdict repeats any complaint.
+		stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
+		if ok && stamp.Machine == c.run.history.Machine && !c.run.foreign(entry.Stream) {
+			c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
+		}
+		c.served = now
+	}
+	return nil
+}
+
+// holdBack makes a stalling or capped reader wait until it may take an entry, and returns the time.
+func (c *consumer) holdBack(ctx context.Context, bytes int) time.Duration {
+	now := c.run.now()
+	until := now
+	if limit := c.group.MaxMBPerS; limit > 0 {
+		// It may make up for a late timer, but not for time in which it had nothing to read.
+		c.allowedAt = max(c.allowedAt, now-4*timerSlop) + time.Duration(float64(bytes)*1e3/limit)
+		until = max(until, c.allowedAt)
+	}
+	if c.group.Stall != nil {
+		if stalled, left := c.group.Stall.Phase(until + c.phase); stalled {
+			until += left
+		}
+	}
+	if until == now {
+		return now
+	}
+	c.run.sleepUntil(ctx, until)
+	return c.run.now()
+}

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+
+	"tideline/internal/bench/report"
+	"tideline/internal/local"
+	"tideline/internal/wire"
+)
+
+// costs is what each process used in the measured time.
+type costs map[wire.NodeID]*report.Cost
+
+// generator stands for this process among the replicas.
+const generator wire.NodeID = 0
+
+func (r *run) measureCosts(ctx context.Context) {
+	r.sleepUntil(ctx, r.measured.From)
+	before := r.usages()
+	r.sleepUntil(ctx, r.measured.Until)
+	r.costs = make(costs)
+	for id, after := range r.usages() {
+		r.costs[id] = &report.Cost{
+			Cores:   (after.CPU - before[id].CPU).Seconds() / float64(r.workload.Seconds),
+			PeakMiB: float64(after.PeakBytes) / (1 << 20),
+		}
+	}
+}
+
+func (r *run) usages() map[wire.NodeID]local.Usage {
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only if its arguments are wrong.
+	if runtime.GOOS == "linux" {
+		own.Maxrss <<= 10
+	}
+	usages := map[wire.NodeID]local.Usage{
+		generator: {CPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), PeakBytes: own.Maxrss},
+	}
+	if r.processes != nil {
+		for _, node := range r.processes.Nodes() {
+			usages[node.ID()] = node.Usage()
+		}
+	}
+	return usages
+}

@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline/internal/bench/workload"
+	"tideline/internal/local"
+	"tideline/internal/wire"
+)
+
+// fault is one [[faults]] table, and what came of it.
+type fault struct {
+	*workload.Fault
+	random *rand.Rand
+
+	targets []wire.NodeID
+	fired   time.Duration // Just before it was done.
+	undoing time.Duration // Just before it was undone,
+	undone  time.Duration // and just after.
+	failure error         // Why it did not happen.
+}
+
+// injector does the faults. They may overlap, so it knows which replicas are already out of action.
+type injector struct {
+	run    *run
+	faults []*fault
+
+	mutex  sync.Mutex
+	down   map[wire.NodeID]bool
+	copied chan struct{} // Closed once the copies for old_disk exist.
+}
+
+func (r *run) newInjector() *injector {
+	in := &injector{run: r, down: make(map[wire.NodeID]bool), copied: make(chan struct{})}
+	for i := range r.workload.Faults {
+		in.faults = append(in.faults, &fault{Fault: &r.workload.Faults[i], random: r.newRandom()})
+	}
+	return in
+}
+
+// inject returns once every fault has been done and undone, which is at the end of the measured time at the latest.
+func (in *injector) inject(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if slices.ContainsFunc(in.faults, func(f *fault) bool { return f.Do == workload.OldDisk }) {
+		group.Go(func() error { return in.copyDisks(ctx) })
+	}
+	for _, f := range in.faults {
+		group.Go(func() error {
+			if err := in.play(ctx, f); err != nil {
+				return fmt.Errorf("%s at %v s: %w", f.Do, f.At, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// copyDisks copies every replica, since targets are chosen only when their faults fire.
+func (in *injector) copyDisks(ctx context.Context) error {
+	defer close(in.copied)
+	if !in.run.sleepUntil(ctx, in.run.measured.From) {
+		return nil
+	}
+	return in.each(in.run.system.Replicas(), func(node *local.Node) error { return node.CopyData(in.copyOf(node)) })
+}
+
+func (in *injector) copyOf(node *local.Node) string {
+	return filepath.Join(in.run.dir, fmt.Sprintf("old-node-%d", node.ID()))
+}
+
+func (in *injector) each(ids []wire.NodeID, do func(*local.Node) error) error {
+	var group errgroup.Group
+	for _, id := range ids {
+		group.Go(func() error { return do(in.run.processes.Node(id)) })
+	}
+	return group.Wait()
+}
+
+func (in *injector) play(ctx context.Context, f *fault) error {
+	r := in.run
+	r.sleepUntil(ctx, r.measured.From+f.At.Duration())
+	if f.LosesDisk() && slices.ContainsFunc(in.faults, func(f *fault) bool { return f.Do == workload.OldDisk }) {
+		<-in.copied
+	}
+	for ctx.Err() != nil || !in.aim(f) {
+		if !r.sleepUntil(ctx, r.now()+surveyEvery/5) || r.now() >= r.measured.Until {
+			f.failure = fmt.Errorf("there was no %s to do it to before the run ended", f.Target)
+			return nil
+		}
+	}
+	f.fired = r.now()
+	r.say("%s: replica %v", f.Do, f.targets)
+	if f.Do == workload.Handover {
+		f.failure = in.handOver(ctx, f)
+		f.undoing, f.undone = r.now(), r.now()
+		return nil
+	}
+	if err := in.each(f.targets, func(node *local.Node) error { return in.do(f, node) }); err != nil {
+		return err
+	}
+	until := r.measured.Until
+	if f.For != nil {
+		until = min(until, f.fired+f.For.Duration())
+	}
+	if !r.sleepUntil(ctx, until) {
+		return nil
+	}
+	f.undoing = r.now()
+	err := in.each(f.targets, func(node *local.Node) error { return undo(f, node) })
+	f.undone = r.now()
+	r.say("end of %s: replica %v", f.Do, f.targets)
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.markDown(f, false)
+	return err
+}
+
+// aim chooses the fault's targets among the replicas that no other fault has taken down, if it can yet.
+func (in *injector) aim(f *fault) bool {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	leader, _ := in.run.watch.latest().leader()
+	if in.down[leader] {
+		leader = 0
+	}
+	followers := slices.DeleteFunc(slices.Clone(in.run.system.Replicas()), func(id wire.NodeID) bool {
+		return id == leader || in.down[id]
+	})
+	f.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	wanted := map[workload.Target]int{
+		workload.Follower: 1, workload.TwoFollowers: 2, workload.LeaderAndFollower: 1, workload.All: len(followers),
+	}[f.Target]
+	onlyFollowers := f.Target == workload.Follower || f.Target == workload.TwoFollowers
+	if len(followers) < wanted || leader == 0 && !onlyFollowers && f.Target != workload.All {
+		return false
+	}
+	if f.targets = followers[:wanted:wanted]; leader != 0 && !onlyFollowers {
+		f.targets = append([]wire.NodeID{leader}, f.targets...)
+	}
+	in.markDown(f, true)
+	return true
+}
+
+func (in *injector) markDown(f *fault, down bool) {
+	if f.Do != workload.Handover && f.Do != workload.SlowDisk {
+		for _, id := range f.targets {
+			in.down[id] = down
+		}
+	}
+}
+
+// handOver gives leadership to a targeted follower, or else lets the leader choose.
+func (in *injector) handOver(ctx context.Context, f *fault) error {
+	var to wire.NodeID
+	if len(f.targets) > 0 && f.Target != workload.Leader && f.Target != workload.All {
+		to = f.targets[len(f.targets)-1]
+	}
+	return in.run.system.Handover(ctx, to)
+}
+
+func (in *injector) do(f *fault, node *local.Node) error {
+	switch f.Do {
+	case workload.Pause:
+		return node.Pause()
+	case workload.Isolate:
+		return node.Isolate()
+	case workload.Wipe:
+		return node.Wipe()
+	case workload.OldDisk:
+		return node.RestoreData(in.copyOf(node))
+	case workload.SlowDisk:
+		return node.SlowDisk(time.Duration(f.FsyncMS * float64(time.Millisecond)))
+	}
+	node.Kill()
+	return nil
+}
+
+func undo(f *fault, node *local.Node) error {
+	switch f.Do {
+	case workload.Pause:
+		return node.Resume()
+	case workload.Isolate:
+		return node.Heal()
+	case workload.SlowDisk:
+		if !node.Running() { // Another fault killed it, and it will come back at full speed.
+			return nil
+		}
+		return node.SlowDisk(0)
+	}
+	return node.Start()
+}

@@ -1,0 +1,83 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/bench/score"
+	"tideline/internal/bench/workload"
+	"tideline/internal/wire"
+)
+
+// readLinearizably makes the reader's linearizable reads. They arrive at random, whatever the replies do.
+func (c *consumer) readLinearizably(ctx context.Context) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	r := c.run
+	arrivals := workload.Arrivals{PerSecond: c.group.Linearizable, Random: c.random}
+	for due := arrivals.After(r.now()); due < r.measured.Until; due = arrivals.After(due) {
+		if !r.sleepUntil(ctx, due-timerSlop) {
+			return
+		}
+		nap(due - r.now())
+		reads.Go(func() {
+			err := c.readToEnd(ctx)
+			c.group.linearizable.Add(score.Sample{Due: due, Done: r.now(), Count: 1, Failed: err != nil})
+		})
+	}
+}
+
+// readToEnd fetches what a live reader has not yet been given. Any other reader may be gigabytes behind, so its read
+// starts at the end.
+func (c *consumer) readToEnd(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	from, began := audit.Anywhere, c.run.now()
+	if c.group.Live() {
+		from = wire.Index(c.position.Load())
+	}
+	reader, err := c.client.Open(ctx, Query{Streams: c.streams, From: from, Linearizable: true})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	read := audit.NewRead(c.name, c.streams, from)
+	var entry audit.Entry
+	for err = reader.Next(ctx, &entry); err == nil; err = reader.Next(ctx, &entry) {
+		_ = read.Deliver(&entry) // The verdict repeats any complaint.
+	}
+	read.Reach(reader.Position())
+	span, complete := audit.Span{From: began, Until: c.run.now()}, errors.Is(err, io.EOF)
+	c.run.record(func(history *audit.History) {
+		if history.Reads = append(history.Reads, read); complete {
+			history.Saw(audit.Sighting{Client: c.name, Span: span, Linearizable: true, End: reader.Position()})
+		}
+	})
+	if complete {
+		return nil
+	}
+	return err
+}
+
+// sightEnd asks where the log and some streams end, and keeps asking through an outage until the context ends.
+func (r *run) sightEnd(ctx context.Context, client Client, name string, streams []string) (audit.Sighting, error) {
+	for {
+		began := r.now()
+		end, offsets, err := client.End(ctx, streams)
+		if err == nil {
+			sighting := audit.Sighting{
+				Client: name, Span: audit.Span{From: began, Until: r.now()}, Linearizable: true,
+				End: end, Streams: streams, Offsets: offsets,
+			}
+			r.record(func(history *audit.History) { history.Saw(sighting) })
+			return sighting, nil
+		}
+		if !r.sleepUntil(ctx, began+time.Second) {
+			return audit.Sighting{}, err
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"tideline/client"
+	"tideline/internal/assert"
+	"tideline/internal/audit"
+	"tideline/internal/wire"
+)
+
+// native is a Tideline cluster, seen through the public Go client just as users see it.
+type native struct {
+	addrs    []string
+	replicas []wire.NodeID
+	admin    *client.Client
+}
+
+func dialNative(ctx context.Context, addrs []string) (*native, error) {
+	admin, err := client.New(client.Config{Addrs: addrs})
+	if err != nil {
+		return nil, err
+	}
+	n := &native{addrs: addrs, admin: admin}
+	status, err := admin.ReplicaStatus(ctx, 0)
+	if err != nil {
+		n.close()
+		return nil, err
+	}
+	for _, member := range status.Members {
+		n.replicas = append(n.replicas, wire.NodeID(member.ID))
+	}
+	return n, nil
+}
+
+func (n *native) close() { _ = n.admin.Close() }
+
+func (n *native) Replicas() []wire.NodeID { return n.replicas }
+
+func (n *native) Inspect(ctx context.Context, replica wire.NodeID) (ReplicaView, error) {
+	status, err := n.admin.ReplicaStatus(ctx, int(replica))
+	if err != nil {
+		return ReplicaView{}, err
+	}
+	return ReplicaView{
+		Leads: status.Role == wire.Leader.String(), Term: wire.Term(status.Term), Entries: wire.Index(status.Entries),
+		MissingBytes: status.MissingBytes, Trusted: status.Standing == wire.Proven.String(),
+	}, nil
+}
+
+func (n *native) Handover(ctx context.Context, to wire.NodeID) error {
+	_, err := n.admin.Handover(ctx, int(to))
+	return err
+}
+
+func (n *native) Connect(readAheadBytes int) Client {
+	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
+	log, err := client.New(client.Config{Addrs: n.addrs, BufferBytes: math.MaxInt, ReadAheadBytes: readAheadBytes})
+	assert.That(err == nil, "addresses that suited one client suit the next")
+	return &nativeClient{log: log}
+}
+
+type nativeClient struct {
+	log     *client.Client
+	records []client.Record // Reused from one append to the next.
+}
+
+func (c *nativeClient) Append(stream string, records []wire.Record, done func(audit.Answer)) {
+	c.records = c.records[:0]
+	for i := range records {
+		c.records = append(c.records, client.Record{Stream: stream, Key: records[i].Key, Value: records[i].Value})
+	}
+	c.log.Submit(context.Background(), client.Batch{Records: c.records}, func(receipt client.Receipt, err error) {
+		switch {
+		case errors.Is(err, client.ErrRefused):
+			done(audit.Answer{Outcome: audit.Refused})
+		case err != nil:
+			done(audit.Answer{Outcome: audit.Unknown})
+		case receipt.Forgotten:
+			done(audit.Answer{Outcome: audit.SavedWithoutIndex})
+		default:
+			done(audit.Answer{Outcome: audit.Saved, Index: wire.Index(receipt.Index), Offset: wire.Offset(receipt.Offset)})
+		}
+	})
+}
+
+func (c *nativeClient) End(ctx context.Context, streams []string) (wire.Index, []wire.Offset, error) {
+	end, err := c.log.End(ctx, streams...)
+	offsets := make([]wire.Offset, len(end.Offsets))
+	for i, offset := range end.Offsets {
+		offsets[i] = wire.Offset(offset)
+	}
+	return wire.Index(end.Index), offsets, err
+}
+
+func (c *nativeClient) Open(ctx context.Context, query Query) (Reader, error) {
+	from := client.AtIndex(uint64(query.From))
+	if query.From == audit.Anywhere {
+		from = client.AtEnd()
+	}
+	reader, err := c.log.Open(ctx, client.Query{
+		Streams: query.Streams, From: from, Until: uint64(query.Until), Linearizable: query.Linearizable,
+		Follow: query.Until == 0 && !query.Linearizable, Node: int(query.Replica),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return nativeReader{reader}, nil
+}
+
+func (c *nativeClient) Close() { _ = c.log.Close() }
+
+type nativeReader struct{ *client.Reader }
+
+func (r nativeReader) Buffered() bool       { return r.Reader.Buffered() > 0 }
+func (r nativeReader) Position() wire.Index { return wire.Index(r.Reader.Position()) }
+
+func (r nativeReader) Next(ctx context.Context, entry *audit.Entry) error {
+	got, err := r.Reader.Next(ctx)
+	if err != nil {
+		return err
+	}
+	entry.Index, entry.Stream, entry.Offset = wire.Index(got.Index), got.Stream, wire.Offset(got.Offset)
+	entry.Record = wire.Record{Time: got.Time.UnixMilli(), Key: got.Key, Value: got.Value}
+	for _, header := range got.Headers {
+		entry.Headers = append(entry.Headers, wire.Header(header))
+	}
+	return nil
+}

@@ -1,0 +1,206 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline/internal/audit"
+	"tideline/internal/bench/score"
+	"tideline/internal/bench/workload"
+	"tideline/internal/local"
+)
+
+// patience is how long the end of a run waits for an answer before calling it infinitely slow.
+const patience = 30 * time.Second
+
+// run is one workload on one system.
+type run struct {
+	clock
+	*console
+	workload  *workload.Workload
+	system    System
+	processes *local.Cluster // Nil if the cluster is somebody else's.
+	dir       string
+	seed      uint64
+	seeds     *rand.Rand
+
+	scope   audit.Scope
+	streams []string
+	traffic workload.Weights
+
+	producers []*producerGroup
+	consumers []*consumerGroup
+	injector  *injector
+	watch     watch
+	lateness  score.Series
+	costs     costs
+
+	started  time.Duration // When the warm-up began.
+	measured audit.Span
+
+	historyMutex sync.Mutex
+	history      *audit.History
+}
+
+// newRandom gives each part of the load its own random numbers, so that timing cannot change what is drawn.
+func (r *run) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(r.seeds.Uint64(), r.seeds.Uint64()))
+}
+
+func (r *run) record(change func(*audit.History)) {
+	r.historyMutex.Lock()
+	defer r.historyMutex.Unlock()
+	change(r.history)
+}
+
+func (r *run) foreign(stream string) bool { return r.scope.Foreign != nil && r.scope.Foreign(stream) }
+
+// prepare names the streams and makes the clients. In somebody else's log the run keeps to new streams of its own.
+func (r *run) prepare(ctx context.Context) (err error) {
+	r.clock, r.seeds, r.history = clock{time.Now()}, rand.New(rand.NewPCG(r.seed, 0)), audit.NewHistory(r.seed, 0)
+	prefix := "s"
+	if r.processes == nil {
+		prefix = fmt.Sprintf("bench-%08x-", rand.Uint32())
+		r.scope.Foreign = func(stream string) bool { return !strings.HasPrefix(stream, prefix) }
+		if r.scope.From, err = r.findEnd(ctx); err != nil {
+			return err
+		}
+	}
+	for i := range r.workload.Streams.Count {
+		r.streams = append(r.streams, fmt.Sprint(prefix, i))
+	}
+	r.traffic = workload.ZipfWeights(len(r.streams), r.workload.Streams.Zipf)
+	for i := range r.workload.Producers {
+		r.producers = append(r.producers, r.newProducerGroup(i+1, &r.workload.Producers[i]))
+	}
+	for i := range r.workload.Consumers {
+		r.consumers = append(r.consumers, r.newConsumerGroup(i+1, &r.workload.Consumers[i]))
+	}
+	r.injector = r.newInjector()
+	return nil
+}
+
+// play runs the workload and audits it.
+func (r *run) play(ctx context.Context) (audit.Verdict, error) {
+	if err := r.prepare(ctx); err != nil {
+		return audit.Verdict{}, err
+	}
+	var watcher sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	watcher.Go(func() { r.watchReplicas(watching) })
+	defer watcher.Wait()
+	defer stopWatching()
+	if err := r.load(ctx); err != nil {
+		return audit.Verdict{}, err
+	}
+	return r.audit(ctx)
+}
+
+// load does all that clients do, and leaves none of them running.
+func (r *run) load(ctx context.Context) error {
+	defer r.eachConsumer(ctx, func(_ context.Context, c *consumer) error { c.client.Close(); return nil })
+	defer r.eachShard(ctx, func(_ context.Context, s *shard) error { s.stop(); return nil })
+	if err := r.setUp(ctx); err != nil {
+		return err
+	}
+	r.startClock()
+	group, ctx := errgroup.WithContext(ctx)
+	producing, produced := context.WithCancel(ctx)
+	group.Go(func() error {
+		defer produced()
+		err := r.eachShard(ctx, func(ctx context.Context, s *shard) error { s.produce(ctx); return nil })
+		r.sleepUntil(ctx, r.measured.Until)
+		return err
+	})
+	group.Go(func() error {
+		return r.eachConsumer(ctx, func(ctx context.Context, c *consumer) error { return c.work(ctx, producing) })
+	})
+	group.Go(func() error { return r.injector.inject(ctx) })
+	group.Go(func() error { r.measureCosts(ctx); return nil })
+	return group.Wait()
+}
+
+// setUp does what comes before the warm-up.
+func (r *run) setUp(ctx context.Context) error {
+	if entries := r.workload.PrefillEntries; entries > 0 {
+		r.setProgress(func() string { return fmt.Sprintf("prefilling: %d of %d entries", r.appends().Finished(), entries) })
+		quotas := prefillQuotas(r.producers, entries)
+		err := r.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.prefill(ctx, quotas[s]) })
+		if err != nil {
+			return err
+		}
+	}
+	r.setProgress(func() string { return "connecting the readers" })
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return r.eachConsumer(ctx, func(ctx context.Context, c *consumer) error {
+		if c.group.Start != nil {
+			return nil
+		}
+		return c.open(ctx)
+	})
+}
+
+func (r *run) startClock() {
+	r.started = r.now()
+	r.measured.From = r.started + r.workload.Warmup.Duration()
+	r.measured.Until = r.measured.From + r.workload.Seconds.Duration()
+	all := append(r.appends(), &r.lateness)
+	for _, g := range r.consumers {
+		all = append(all, &g.deliveries, &g.linearizable)
+	}
+	for _, series := range all {
+		series.Measure(r.measured.From, r.measured.Until)
+	}
+	r.setProgress(r.describeLoad())
+}
+
+// work is a reader's whole life after the warm-up has begun.
+func (c *consumer) work(ctx, producing context.Context) error {
+	if start := c.group.Start; start != nil {
+		c.run.sleepUntil(ctx, c.run.measured.From+start.Duration())
+		for err := c.open(producing); err != nil; err = c.open(producing) {
+			if !c.run.sleepUntil(producing, c.run.now()+surveyEvery) {
+				return err
+			}
+		}
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.group.Linearizable > 0 {
+		reads.Go(func() { c.readLinearizably(ctx) })
+	}
+	if err := c.consume(ctx, producing); err != nil {
+		return err
+	}
+	reads.Wait()
+	return nil
+}
+
+func (r *run) eachShard(ctx context.Context, do func(context.Context, *shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, g := range r.producers {
+		for _, s := range g.shards {
+			group.Go(func() error { return do(ctx, s) })
+		}
+	}
+	return group.Wait()
+}
+
+func (r *run) eachConsumer(ctx context.Context, do func(context.Context, *consumer) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, g := range r.consumers {
+		for _, c := range g.consumers {
+			group.Go(func() error { return do(ctx, c) })
+		}
+	}
+	return group.Wait()
+}

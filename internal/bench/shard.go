@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/bench/score"
+	"tideline/internal/bench/workload"
+	"tideline/internal/wire"
+)
+
+// shard is one goroutine that schedules, sends and records for some of a group's producers. A timer and a goroutine
+// for each of thousands of clients would cost more than the appends themselves.
+type shard struct {
+	run    *run
+	group  *producerGroup
+	random *rand.Rand
+
+	producers []*producer
+	weights   workload.Weights // The producers' shares of the whole group's rate.
+	renewals  []*producer
+	open      map[*connection]bool
+	closing   sync.WaitGroup
+	bytes     int // Of all unanswered appends.
+	failures  int
+
+	records         []wire.Record
+	values          []byte
+	waits, lateness score.Batch
+	timer           *time.Timer
+
+	// Clients only note the time of an answer and leave it here, so nothing else needs a lock.
+	mutex          sync.Mutex
+	inbox, handled []reply
+	wake           chan struct{}
+}
+
+type reply struct {
+	connection *connection
+	id         audit.AppendID
+	bytes      int
+	due, at    time.Duration
+	answer     audit.Answer
+}
+
+const (
+	// A producer with a rate keeps no more unanswered than the Go client does by default. The rest wait their turn.
+	producerBufferBytes = 16 << 20
+	prefillWindowBytes  = 4 << 20
+	// entryOverheadBytes is about what a client holds for an entry besides its value.
+	entryOverheadBytes = 64
+)
+
+func newShard(r *run, g *producerGroup) *shard {
+	return &shard{
+		run: r, group: g, random: r.newRandom(), open: make(map[*connection]bool),
+		records: make([]wire.Record, g.EntriesPerAppend),
+		waits:   score.Batch{Series: &g.waits}, lateness: score.Batch{Series: &r.lateness},
+		timer: time.NewTimer(0), wake: make(chan struct{}, 1),
+	}
+}
+
+// prefill appends this many entries as fast as the log takes them.
+func (s *shard) prefill(ctx context.Context, entries int64) error {
+	for (entries > 0 || s.bytes > 0) && s.failures == 0 && ctx.Err() == nil {
+		for entries > 0 && s.bytes < prefillWindowBytes {
+			count := min(entries, int64(s.group.EntriesPerAppend))
+			s.send(s.producers[s.weights.Draw(s.random)], s.run.now(), int(count))
+			entries -= count
+		}
+		s.wait(ctx, math.MaxInt64)
+		s.collect(0)
+	}
+	if s.waits.Flush(); s.failures > 0 {
+		return errors.New("the log did not save all of prefill_entries")
+	}
+	return nil
+}
+
+// produce offers the load until the measured time is over, and then waits for the answers.
+func (s *shard) produce(ctx context.Context) {
+	r := s.run
+	s.planRenewals(r.started)
+	arrivals := workload.Arrivals{
+		PerSecond: s.group.Rate / float64(s.group.EntriesPerAppend) * s.weights.Total(),
+		Burst:     s.group.Burst, Random: s.random,
+	}
+	due := r.measured.Until
+	if s.group.Rate > 0 {
+		due = r.measured.From + arrivals.After(r.started-r.measured.From)
+	}
+	for range s.group.InFlight {
+		for _, p := range s.producers {
+			s.offer(p, r.now())
+		}
+	}
+	for now := r.now(); min(due, now) < r.measured.Until && ctx.Err() == nil; now = r.now() {
+		next := s.renew(now)
+		for ; due <= now && due < r.measured.Until; due = r.measured.From + arrivals.After(due-r.measured.From) {
+			s.offer(s.producers[s.weights.Draw(s.random)], due)
+		}
+		s.collect(r.measured.Until)
+		s.wait(ctx, min(due, next, r.measured.Until))
+	}
+	for deadline := r.measured.Until + patience; s.bytes > 0 && r.now() < deadline && ctx.Err() == nil; s.collect(0) {
+		s.wait(ctx, deadline)
+	}
+}
+
+// stop gives up whatever is still unanswered or unsent.
+func (s *shard) stop() {
+	for _, p := range s.producers {
+		for _, due := range p.backlog {
+			s.waits.Add(score.Sample{
+				Due: due, Done: s.run.now(), Idle: p.answered, Count: int64(s.group.EntriesPerAppend), Failed: true,
+			})
+		}
+		p.backlog = nil
+	}
+	for c := range s.open {
+		s.close(c)
+	}
+	s.closing.Wait()
+	s.collect(0)
+	s.waits.Flush()
+	s.lateness.Flush()
+}
+
+// wait returns at the given time, or sooner if there is an answer and time to spare.
+func (s *shard) wait(ctx context.Context, until time.Duration) {
+	left := until - s.run.now()
+	if left <= timerSlop {
+		nap(left)
+		return
+	}
+	s.timer.Reset(left - timerSlop)
+	select {
+	case <-s.timer.C:
+	case <-s.wake:
+	case <-ctx.Done():
+	}
+}
+
+func (s *shard) offer(p *producer, due time.Duration) {
+	s.lateness.Add(score.Sample{Due: due, Done: s.run.now(), Count: 1})
+	if len(p.backlog) == 0 && s.hasRoom(p) {
+		s.send(p, due, s.group.EntriesPerAppend)
+	} else {
+		p.backlog = append(p.backlog, due)
+	}
+}
+
+func (s *shard) hasRoom(p *producer) bool {
+	return s.group.InFlight > 0 || p.current.bytes < producerBufferBytes
+}
+
+func (s *shard) sendBacklog(p *producer) {
+	for ; len(p.backlog) > 0 && s.hasRoom(p); p.backlog = p.backlog[1:] {
+		s.send(p, p.backlog[0], s.group.EntriesPerAppend)
+	}
+}
+
+func (s *shard) send(p *producer, due time.Duration, entries int) {
+	c, records, used := p.current, s.records[:entries], 0
+	stream := s.run.streams[s.run.traffic.Draw(s.random)]
+	id := c.writer.Begin(s.run.now())
+	for i := range records {
+		size := int(s.group.Sizes[s.group.sizes.Draw(s.random)][0])
+		if used+size >= len(s.values) {
+			s.values = make([]byte, 2*(used+size)+1) // The records before this one keep the old memory.
+		}
+		records[i] = wire.Record{Value: s.values[used : used+size]}
+		c.writer.Add(stream, &records[i], due)
+		used += size
+	}
+	bytes := used + entries*entryOverheadBytes
+	c.bytes, s.bytes = c.bytes+bytes, s.bytes+bytes
+	c.client.Append(stream, records, func(answer audit.Answer) {
+		s.post(reply{connection: c, id: id, bytes: bytes, due: due, at: s.run.now(), answer: answer})
+	})
+}
+
+func (s *shard) post(answered reply) {
+	s.mutex.Lock()
+	s.inbox = append(s.inbox, answered)
+	first := len(s.inbox) == 1
+	s.mutex.Unlock()
+	if first {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// collect records the answers that have come. With in_flight, each that came before refillUntil makes another due.
+func (s *shard) collect(refillUntil time.Duration) {
+	s.mutex.Lock()
+	s.inbox, s.handled = s.handled[:0], s.inbox
+	s.mutex.Unlock()
+	for _, answered := range s.handled {
+		c, p := answered.connection, answered.connection.producer
+		c.bytes, s.bytes = c.bytes-answered.bytes, s.bytes-answered.bytes
+		_ = c.writer.End(answered.id, answered.at, answered.answer) // The verdict repeats any complaint.
+		sent := c.writer.At(answered.id)
+		s.waits.Add(score.Sample{
+			Due: answered.due, Done: answered.at, Idle: p.answered, Count: int64(sent.Entries), Failed: !sent.Acknowledged(),
+		})
+		if sent.Acknowledged() {
+			p.answered = answered.at
+		} else {
+			s.failures++
+		}
+		s.closeIfSpent(c)
+		s.sendBacklog(p)
+		if s.group.InFlight > 0 && answered.at < refillUntil {
+			s.offer(p, answered.at)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"context"
+
+	"tideline/internal/audit"
+	"tideline/internal/wire"
+)
+
+// System is the log under test, as seen through one of its doors.
+type System interface {
+	// Connect makes a client with a new ID and no knowledge of the leader. It does not wait for the network.
+	// readAheadBytes, unless it is zero, bounds what a read fetches before it is asked for.
+	Connect(readAheadBytes int) Client
+	// Replicas lists the cluster's members.
+	Replicas() []wire.NodeID
+	// Inspect asks one replica about itself.
+	Inspect(ctx context.Context, replica wire.NodeID) (ReplicaView, error)
+	// Handover moves leadership to a replica, or with 0 to any other.
+	Handover(ctx context.Context, to wire.NodeID) error
+}
+
+// Client is one client ID and connection. It retries through failures by itself.
+type Client interface {
+	// Append never blocks, and does not keep the records. It calls done exactly once, from any goroutine.
+	Append(stream string, records []wire.Record, done func(audit.Answer))
+	// End finds, linearizably, the length of the log and of each stream.
+	End(ctx context.Context, streams []string) (wire.Index, []wire.Offset, error)
+	// Open begins a read.
+	Open(ctx context.Context, query Query) (Reader, error)
+	// Close ends all calls, and returns after the last done.
+	Close()
+}
+
+// Query is a read. With neither Until nor Linearizable it follows the log for ever.
+type Query struct {
+	Streams      []string   // None means all.
+	From         wire.Index // audit.Anywhere means the end.
+	Until        wire.Index
+	Linearizable bool        // Read to the present end.
+	Replica      wire.NodeID // If set, read this replica's own copy.
+}
+
+// Reader is an open read.
+type Reader interface {
+	// Next waits for an entry, and returns io.EOF after the last. The reader survives the end of the context.
+	Next(ctx context.Context, entry *audit.Entry) error
+	// Buffered reports whether another entry has already arrived.
+	Buffered() bool
+	// Position is the index before which everything has been returned.
+	Position() wire.Index
+	Close()
+}
+
+// ReplicaView is what a replica says of itself.
+type ReplicaView struct {
+	Leads        bool
+	Term         wire.Term
+	Entries      wire.Index
+	MissingBytes uint64
+	Trusted      bool // It votes and answers readers.
+}
