@@ -7,6 +7,7 @@ type Pulse struct {
 	Last      Mark // The end of the sender's log.
 	HearsYou  bool
 	DiskFull  bool
+	SeesRoom  bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Sightings []Sighting
 }
 
@@ -52,11 +53,11 @@ type Reject struct {
 
 // Heartbeat keeps followers loyal and tells them what is committed.
 type Heartbeat struct {
-	Commit      Position
-	Round       uint64 // If not 0, the follower replies. Replies confirm leadership for reads.
-	Established bool   // The leader has committed a frame of its own term.
-	Admit       bool   // The receiver has caught up enough to become Proven.
-	Reached     Mark   // The leader's sighting of the receiver.
+	Commit  Position
+	Round   uint64 // If not 0, the follower replies. Replies confirm leadership for reads.
+	Working bool   // The leader has committed a frame of its own term, and is not stuck.
+	Admit   bool   // The receiver has caught up enough to become Proven.
+	Reached Mark   // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -81,6 +82,7 @@ func (p *Pulse) Fields(c *Codec) {
 	p.Last.Fields(c)
 	c.Bool(&p.HearsYou)
 	c.Bool(&p.DiskFull)
+	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
 }
 
@@ -127,7 +129,7 @@ func (r *Reject) Fields(c *Codec) {
 func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Commit)
 	Uint(c, &h.Round)
-	c.Bool(&h.Established)
+	c.Bool(&h.Working)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
 }

@@ -1,6 +1,7 @@
 package wire
 
-// The bodies in this file move state, old log and requests between replicas. They belong to package replica.
+// The bodies in this file move state, old log and requests between replicas. They belong to packages upkeep
+// and replica.
 
 // SnapshotChunk is part of the encoded state as of a committed mark.
 type SnapshotChunk struct {
@@ -30,6 +31,7 @@ type Fetched struct {
 
 // Forward passes a client's request from a follower to the leader.
 type Forward struct {
+	Number     uint64 // Rises with each Forward, so that a repeated envelope cannot turn one try into two.
 	Connection uint64
 	Request    Write
 }
@@ -74,6 +76,7 @@ func (f *Fetched) Fields(c *Codec) {
 }
 
 func (f *Forward) Fields(c *Codec) {
+	Uint(c, &f.Number)
 	Uint(c, &f.Connection)
 	tagged(c, &f.Request, Write.messageTag, func(tag uint8) Write {
 		request, _ := freshMessage(tag).(Write)

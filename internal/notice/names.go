@@ -1,0 +1,79 @@
+package notice
+
+// Elections and leadership.
+const (
+	ElectionStarted     Name = "election.started"
+	ElectionWon         Name = "election.won"
+	ElectionWonByAll    Name = "election.won-by-all"
+	ElectionUnconfirmed Name = "election.unconfirmed"
+	BetterLogAwaited    Name = "election.better-log-awaited"
+	LeaderFound         Name = "leader.found"
+	LeaderLostQuorum    Name = "leader.lost-quorum"
+	LeaderStuck         Name = "leader.stuck"
+	HandoverStarted     Name = "handover.started"
+	HandoverAbandoned   Name = "handover.abandoned"
+	MembershipChanged   Name = "membership.changed"
+	MembershipUndone    Name = "membership.undone"
+)
+
+// Replication and writes.
+const (
+	SuffixTruncated       Name = "log.suffix-truncated"
+	TruncatedWhileWriting Name = "log.truncated-while-writing"
+	CommittedAheadOfDisk  Name = "log.committed-ahead-of-leader-disk"
+	RetryMetUncommitted   Name = "retry.met-uncommitted"
+	RetryMetCommitted     Name = "retry.met-committed"
+	RetryBeyondWindow     Name = "retry.beyond-window"
+	WriteForwarded        Name = "write.forwarded"
+	WriteAbandoned        Name = "write.abandoned"
+	ClientExpired         Name = "client.expired"
+)
+
+// Disks and coming back.
+const (
+	TornTailCut     Name = "recovery.torn-tail"
+	DiskEmpty       Name = "recovery.empty"
+	DiskCopied      Name = "recovery.copied"
+	DiskDamaged     Name = "recovery.damaged"
+	DiskRolledBack  Name = "recovery.rolled-back"
+	Admitted        Name = "recovery.admitted"
+	DiskFilled      Name = "disk.full"
+	DiskFreed       Name = "disk.has-room"
+	DamageFound     Name = "disk.damage-found"
+	CheckpointSaved Name = "disk.checkpoint"
+	SegmentsDropped Name = "disk.segments-dropped"
+)
+
+// Snapshots, filling in and the archive.
+const (
+	SnapshotSent         Name = "snapshot.sending"
+	SnapshotInstalled    Name = "snapshot.installed"
+	SnapshotOverConflict Name = "snapshot.over-conflicting-suffix"
+	SnapshotNotNeeded    Name = "snapshot.not-needed"
+	FilledFromDisk       Name = "fill.from-own-disk"
+	FilledFromPeer       Name = "fill.from-peer"
+	FilledFromArchive    Name = "fill.from-archive"
+	FillFinished         Name = "fill.finished"
+	SegmentArchived      Name = "archive.verified"
+	ArchiveFailed        Name = "archive.failed"
+	ArchiveDamaged       Name = "archive.damaged"
+	ReadFromDisk         Name = "read.from-disk"
+	ReadFromArchive      Name = "read.from-archive"
+)
+
+// All lists every name.
+func All() []Name {
+	return []Name{
+		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, LeaderFound,
+		LeaderLostQuorum, LeaderStuck, HandoverStarted, HandoverAbandoned, MembershipChanged, MembershipUndone,
+
+		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
+		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,
+
+		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, Admitted, DiskFilled, DiskFreed,
+		DamageFound, CheckpointSaved, SegmentsDropped,
+
+		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
+		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, ReadFromDisk, ReadFromArchive,
+	}
+}

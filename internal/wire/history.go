@@ -1,0 +1,53 @@
+package wire
+
+import "sort"
+
+// History says which leader wrote each stretch of a log. One leader writes at most one frame at a position, so the
+// history decides whether any frame, found anywhere, belongs to the log. It grows with elections, not with entries.
+type History []Reign
+
+// Reign is the stretch of the log that one leader wrote, from Start to the next reign's.
+type Reign struct {
+	Cluster ClusterID // Earlier reigns may belong to the cluster that this one was restored from.
+	Term    Term
+	Start   Position
+}
+
+// Extend records a frame that is added to the end of the log.
+func (h History) Extend(frame Frame) History {
+	if len(h) > 0 && h[len(h)-1].Term == frame.Term() {
+		return h
+	}
+	return append(h, Reign{Cluster: frame.Cluster(), Term: frame.Term(), Start: frame.Start()})
+}
+
+// Before is the history of the log cut off at a position.
+func (h History) Before(end Position) History {
+	count := sort.Search(len(h), func(i int) bool { return h[i].Start >= end })
+	return h[:count:count]
+}
+
+// ReignEnding is the reign that wrote the last frame before a position. It is zero for the empty log.
+func (h History) ReignEnding(end Position) Reign {
+	if before := h.Before(end); len(before) > 0 {
+		return before[len(before)-1]
+	}
+	return Reign{}
+}
+
+// Passes reports whether a log with this history, ending at end, passes through the mark.
+func (h History) Passes(mark Mark, end Position) bool {
+	return mark.End <= end && h.ReignEnding(mark.End).Term == mark.Term
+}
+
+// Holds reports whether the frame is the log's own. The log must reach beyond the frame's start.
+func (h History) Holds(frame Frame) bool {
+	reign := h.ReignEnding(frame.Start() + 1)
+	return reign.Term == frame.Term() && reign.Cluster == frame.Cluster()
+}
+
+func (r *Reign) Fields(c *Codec) {
+	Uint(c, &r.Cluster)
+	Uint(c, &r.Term)
+	Uint(c, &r.Start)
+}
