@@ -1,0 +1,116 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
+// history then neither shares that term's number nor yields to it, and the fork is seen for what it is.
+const leastTermLeap, termLeapSpread = 64, 1024
+
+// candidate is one round of asking for votes: first a trial that changes nothing, and then the election itself.
+type candidate struct {
+	*Node
+	term      wire.Term
+	trial     bool
+	votes     []vote
+	startedAt time.Duration
+	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
+	deadline  time.Duration
+}
+
+func (n *Node) mayStand() bool {
+	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
+		n.now >= n.restUntil && !n.Conditions.Leaving && !n.Conditions.DiskHung
+}
+
+func (n *Node) standForTrial() {
+	timeout := n.config.ElectionTimeout
+	n.canvass(&wire.VoteRequest{Term: n.hard.Term + 1, Trial: true}, n.after(timeout/4, timeout/3), n.send)
+}
+
+func (n *Node) standForElection(term wire.Term, transfer bool) {
+	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (asked by the leader: %t)",
+		term, n.log.Last(), transfer)
+	n.enterTerm(term, n.config.ID)
+	timeout := n.config.ElectionTimeout
+	n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.after(timeout/2, timeout/2), n.sendOnceSaved)
+}
+
+// canvass addresses every request at one instant, to the runs known at that instant, and never repeats one. A mandate
+// by all depends on that: it shows that all the runs that answer were alive together.
+func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send func(*peer, wire.Body)) {
+	request.Last = n.log.Last()
+	n.role = &candidate{
+		Node: n, term: request.Term, trial: request.Trial, startedAt: n.now, askedAt: n.now, deadline: deadline,
+		votes: []vote{{
+			from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing,
+			granted: true, waited: !n.awaitsBetterLog(n.config.ID, request.Last),
+		}},
+	}
+	for _, id := range n.log.Membership().Voters() {
+		if id != n.config.ID {
+			send(n.enrol(id), request)
+		}
+	}
+}
+
+func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.Ballot:
+		if body.Term == c.term && body.Trial == c.trial && c.log.Membership().IsVoter(from.id) && !c.answered(from.id) {
+			c.votes = append(c.votes, vote{from.id, envelope.FromBoot, envelope.Standing, body.Granted, body.Waited})
+		}
+	case *wire.Heartbeat, *wire.Replicate:
+		c.becomeFollower()
+		c.role.receive(from, envelope)
+	}
+}
+
+func (c *candidate) answered(id wire.NodeID) bool {
+	return slices.ContainsFunc(c.votes, func(v vote) bool { return v.from == id })
+}
+
+func (c *candidate) advance() {
+	if !c.storage.StateSaved() {
+		c.askedAt = c.now
+		return
+	}
+	// The voters' disks are probably as slow as this one, so allow them that long and as much again.
+	diskTime := c.askedAt - c.startedAt
+	switch won := c.mandate(2 * diskTime); {
+	case won != noMandate && !c.trial:
+		c.becomeLeader(won, c.votes)
+	case won == unconfirmed:
+		c.standForElection(c.term+leastTermLeap+wire.Term(c.random.IntN(termLeapSpread)), false)
+	case won != noMandate:
+		c.standForElection(c.term, false)
+	case c.now < c.deadline+3*diskTime:
+	case c.mayStand():
+		c.standForTrial()
+	default:
+		c.becomeFollower()
+	}
+}
+
+// mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
+func (c *candidate) mandate(allowance time.Duration) mandate {
+	voters := c.log.Membership().Voters()
+	won := tally(c.votes, len(voters))
+	if won != unconfirmed {
+		return won
+	}
+	awaited := slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.inTouch(p) && slices.Contains(voters, p.id) && !c.answered(p.id)
+	})
+	if c.config.StrictRecovery || awaited && c.now-c.askedAt < c.config.Heartbeat+allowance {
+		return noMandate
+	}
+	return unconfirmed
+}
+
+func (c *candidate) emit() {}

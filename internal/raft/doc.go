@@ -1,0 +1,42 @@
+// Package raft decides who leads and what is committed. It is Raft with pre-vote, check-quorum, leadership transfer,
+// ReadIndex and one-at-a-time membership changes, and it is pure: envelopes and time go in, envelopes and requests to
+// a [Storage] come out.
+//
+// # The log
+//
+// An entry is a wire.Frame, and its index is its byte position, so a wire.Mark stands wherever the paper has a (term,
+// index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
+// Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
+// cache is listed by [Node.Stragglers], and package upkeep brings it to the live tail with a snapshot.
+//
+// # Disks that forget
+//
+// Raft assumes that a disk keeps what it has synced. Here a replica may come back with an old or empty disk, having
+// forgotten votes and acknowledgements, and it may not know. So each run of a replica has a random boot number and a
+// wire.Standing, and only Proven replicas count toward a commit, a read or the leader's quorum.
+//
+//	restart ──> Unproven ──── admitted by a leader ────> Proven
+//	               │                                       ^
+//	               │ a peer saw this disk further along    │ admitted, with no gap left
+//	               v                                       │
+//	empty, copied or damaged disk ──────> Lost ────────────┘
+//
+// A leader admits a replica once it holds a frame that was sealed after the leader first heard its boot number, and
+// that frame has committed without it. Whatever the replica once acknowledged lies before that frame. Any candidate it
+// once voted for lacks the frame, so the majority that holds it will refuse that candidate.
+//
+// When too few replicas are Proven, as after a power cut, nobody can be admitted. An election can then still be won in
+// two ways, and the winner counts the replicas that elected it until it has admitted them:
+//
+//   - By all. Every voter grants or, being Lost, abstains. An intact holder of each committed frame is among them.
+//   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
+//     forward. This is a bet that none of them was rolled back. It is recorded in the log, and strict recovery
+//     forbids it.
+//
+// journal/recovery-protocol.md has the argument in full.
+//
+// # Left out
+//
+// There are no leases, so no answer depends on a clock. There is no joint consensus: a replacement removes the old
+// voter and then promotes the new one.
+package raft

@@ -1,0 +1,65 @@
+package raft
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// fitness is how a leader notices that another replica would do better.
+type fitness struct {
+	// watched is a position that was committed at watchedSince. The leader's own disk should reach it soon after.
+	watched      wire.Position
+	watchedSince time.Duration
+	nextOfferAt  time.Duration
+}
+
+func (l *leader) working() bool {
+	return l.established() && l.now-l.movedAt < l.config.ElectionTimeout
+}
+
+// resignIfUnfit frees the followers, who are loyal for as long as heartbeats come, from a leader that is no use.
+func (l *leader) resignIfUnfit() bool {
+	timeout := l.config.ElectionTimeout
+	switch heardAt := quorumValue(l, func(p *progress) time.Duration { return p.repliedAt + 1 }); {
+	case heardAt == 0 || l.now-heardAt > timeout*3/2:
+		l.board.Warn(notice.LeaderLostQuorum, "giving up term %d: no majority of trusted replicas answers", l.hard.Term)
+	case l.now-l.movedAt > 4*timeout+l.Conditions.CatchUpTime:
+		// Heartbeats can flow while a hung disk or a broken data connection keeps anything from committing.
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: nothing has committed for %v", l.hard.Term, l.now-l.movedAt)
+		l.restUntil = l.now + 3*timeout
+	default:
+		l.offerIfHandicapped()
+		return false
+	}
+	l.becomeFollower()
+	return true
+}
+
+func (l *leader) offerIfHandicapped() {
+	f := &l.fitness
+	if l.storage.Durable() >= f.watched {
+		f.watched, f.watchedSince = l.log.Commit().End, l.now
+	}
+	if l.handover != nil || l.now < f.nextOfferAt {
+		return
+	}
+	var reason string
+	switch {
+	case l.Conditions.Leaving:
+		reason = "this replica is shutting down"
+	case l.now-f.watchedSince > l.config.ElectionTimeout*2/3:
+		reason = "this disk is slower than the majority's"
+	case l.OutOfRoom():
+		reason = "this replica cannot reach a majority with room on disk"
+	default:
+		return
+	}
+	if successor := l.chooseSuccessor(); successor != nil && (!l.OutOfRoom() || l.Conditions.Leaving || l.seenRoomBy(successor)) {
+		f.nextOfferAt = l.now + 6*l.config.ElectionTimeout
+		l.startHandover(successor, reason)
+	}
+}
+
+func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).pulse.SeesRoom }

@@ -1,0 +1,191 @@
+package raft
+
+import (
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// follower copies one leader's log, or waits for a leader.
+type follower struct {
+	*Node
+	leader   wire.NodeID // 0 until one is heard in this term.
+	heardAt  time.Duration
+	deadline time.Duration // When to stand, if nothing is heard.
+
+	matched      wire.Position // The log is known to equal the leader's up to here.
+	leaderCommit wire.Position
+	acked        wire.Position
+	ackOwed      bool
+}
+
+func (n *Node) becomeFollower() {
+	f := &follower{Node: n}
+	f.postpone()
+	n.role = f
+}
+
+// becomeFollowerKeepingDeadline is for a new term that brings no leader. A candidate that cannot win must not keep
+// putting off those that can.
+func (n *Node) becomeFollowerKeepingDeadline() {
+	switch old := n.role.(type) {
+	case *follower:
+		n.role = &follower{Node: n, deadline: old.deadline}
+	case *candidate:
+		n.role = &follower{Node: n, deadline: old.deadline}
+	default:
+		n.becomeFollower()
+	}
+}
+
+func (f *follower) postpone() {
+	f.deadline = f.after(f.config.ElectionTimeout, f.config.ElectionTimeout*2/3)
+}
+
+func (f *follower) leaderGone() {
+	f.heardAt = f.now - f.config.ElectionTimeout
+	f.deadline = f.after(f.config.Heartbeat/4, 2*f.config.Heartbeat)
+}
+
+func (f *follower) receive(from *peer, envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.Heartbeat:
+		f.hear(from)
+		f.receiveHeartbeat(from, body)
+	case *wire.Replicate:
+		f.hear(from)
+		f.receiveFrames(from, body)
+	case *wire.ReadAnswer:
+		f.reads.answer(*body)
+		f.learnCommit(body.Commit)
+	case *wire.TakeOver:
+		if f.mayStand() {
+			f.standForElection(f.hard.Term+1, true)
+		}
+	}
+}
+
+func (f *follower) hear(leader *peer) {
+	if f.leader != leader.id {
+		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
+		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
+		*f = follower{Node: f.Node, leader: leader.id}
+		f.reads.askAgain()
+		if f.hard.Vote == 0 {
+			// This disk may have forgotten a vote in this term. The next run starts Unproven, so this need not be saved.
+			f.hard.Vote = leader.id
+		}
+	}
+	f.heardAt = f.now
+	f.postpone()
+}
+
+func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
+	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
+	f.learnCommit(heartbeat.Commit)
+	if heartbeat.Working {
+		f.stalledSince = f.now
+	}
+	if heartbeat.Admit {
+		f.admit()
+	}
+	if heartbeat.Round != 0 {
+		f.send(leader, &wire.HeartbeatReply{Round: heartbeat.Round})
+	}
+}
+
+func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
+	if !f.log.Passes(message.After) {
+		// Without room, asking for the frames again would only have them sent and dropped without pause.
+		if f.storage.HasRoom(f.log.Last().End) {
+			f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit()})
+		}
+		return
+	}
+	matched := message.After
+	for _, frame := range message.Frames {
+		if frame.After() != matched || !f.log.Passes(frame.Mark()) && !f.take(frame) {
+			break
+		}
+		matched = frame.Mark()
+	}
+	f.ackOwed = f.ackOwed || matched.End <= f.acked // The leader is asking again, so an Ack was lost.
+	f.matched = max(f.matched, matched.End)
+	f.learnCommit(message.Commit)
+}
+
+// take puts a frame in the log, in place of anything that is there.
+func (f *follower) take(frame wire.Frame) bool {
+	if frame.Start() < f.log.Commit().End {
+		f.expelled = &wire.Expel{}
+		return false
+	}
+	if !f.storage.HasRoom(frame.Start()) {
+		return false
+	}
+	if frame.Start() < f.log.Last().End {
+		assert.That(frame.Start() >= f.matched, "what matched this leader is not truncated for it")
+		f.board.Info(notice.SuffixTruncated, "dropping uncommitted frames from %v to %v", frame.After(), f.log.Last())
+		if f.log.membershipEnd > frame.Start() {
+			f.board.Trace(notice.MembershipUndone)
+		}
+		f.log.truncate(frame.After())
+		f.storage.Truncate(frame.After())
+	}
+	f.log.append(frame)
+	f.storage.Append(frame)
+	return true
+}
+
+func (f *follower) learnCommit(commit wire.Position) {
+	f.leaderCommit = max(f.leaderCommit, commit)
+	f.log.commitTo(min(f.leaderCommit, f.matched))
+}
+
+func (f *follower) advance() {
+	if !f.storage.StateSaved() && f.hard.Vote != 0 {
+		f.postpone() // The ballot has not even left yet.
+	}
+	if f.now >= f.deadline && f.mayStand() {
+		f.standForTrial()
+		f.role.advance() // A lone voter needs nobody's answer.
+	}
+}
+
+// emit acknowledges from what is durable now, so no acknowledgement is ever queued and then outlived.
+func (f *follower) emit() {
+	match := min(f.matched, f.storage.Durable())
+	if f.leader != 0 && f.storage.StateSaved() && (match > f.acked || f.ackOwed) {
+		f.acked, f.ackOwed = match, false
+		f.Send(f.leader, &wire.Ack{Match: match})
+	}
+}
+
+// Join moves the node to a committed base that came from the leader of a term. It reports whether that replaced
+// the log, in which case the caller must at once tell Storage. It decides now, not when the base was sent, since the
+// log may have moved in between.
+func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
+	assert.That(term <= n.hard.Term && base.Mark.Term <= term, "a base comes from a leader that this replica followed")
+	switch commit := n.log.Commit(); {
+	case n.log.Passes(base.Mark):
+		n.board.Trace(notice.SnapshotNotNeeded)
+	case !base.History.Passes(commit, base.Mark.End) || n.Role() == wire.Leader:
+		n.expelled = &wire.Expel{}
+		return false
+	default:
+		if !base.History.Passes(n.log.Last(), base.Mark.End) {
+			n.board.Trace(notice.SnapshotOverConflict)
+		}
+		*n.log, replaced = *NewLog(base, nil, 0), true
+		if _, following := n.role.(*follower); !following {
+			n.becomeFollower()
+		}
+	}
+	if f, following := n.role.(*follower); following && term == n.hard.Term {
+		f.matched, f.ackOwed = max(f.matched, base.Mark.End), true
+		f.learnCommit(base.Mark.End)
+	}
+	return replaced
+}

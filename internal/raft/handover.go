@@ -1,0 +1,86 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// handover is a leader's attempt to pass its place on. It takes no new frames, lets those in flight commit so that
+// their clients are answered, and only then tells the successor to stand.
+type handover struct {
+	to       wire.NodeID
+	deadline time.Duration
+	remindAt time.Duration
+}
+
+// HandOver starts to pass leadership to a replica, or if to is 0, to the best placed. The node must be Accepting.
+func (n *Node) HandOver(to wire.NodeID) error {
+	l := n.role.(*leader)
+	successor := l.chooseSuccessor()
+	if to != 0 {
+		successor = l.progressOf(to)
+	}
+	switch {
+	case successor == nil && to == 0:
+		return errors.New("no other voter is caught up and in touch")
+	case successor == nil:
+		return fmt.Errorf("replica %d is not a member", to)
+	case !l.couldSucceed(successor):
+		return fmt.Errorf("replica %d is not a voter that is caught up and in touch", to)
+	}
+	l.startHandover(successor, "an operator asked")
+	return nil
+}
+
+// HandingOver reports whether the node leads and is trying not to.
+func (n *Node) HandingOver() bool {
+	l, leads := n.role.(*leader)
+	return leads && l.handover != nil
+}
+
+func (l *leader) couldSucceed(p *progress) bool {
+	return p.id != l.config.ID && p.voter && l.healthy(p)
+}
+
+// healthy reports whether a member is Proven, in touch, and able to follow the live tail.
+func (l *leader) healthy(p *progress) bool {
+	return p.standing == wire.Proven && (p.id == l.config.ID || l.inTouch(l.enrol(p.id)) && !l.straggles(p))
+}
+
+func (l *leader) chooseSuccessor() *progress {
+	var best *progress
+	for _, p := range l.members {
+		if !l.couldSucceed(p) {
+			continue
+		}
+		if best == nil || l.seenRoomBy(p) && !l.seenRoomBy(best) || l.seenRoomBy(p) == l.seenRoomBy(best) && p.match > best.match {
+			best = p
+		}
+	}
+	return best
+}
+
+func (l *leader) startHandover(to *progress, reason string) {
+	l.board.Info(notice.HandoverStarted, "handing term %d over to replica %d: %s", l.hard.Term, to.id, reason)
+	l.handover = &handover{to: to.id, deadline: l.now + 2*l.config.ElectionTimeout}
+}
+
+func (l *leader) advanceHandover() {
+	h := l.handover
+	if h == nil {
+		return
+	}
+	successor, last := l.progressOf(h.to), l.log.Last()
+	switch {
+	case l.now >= h.deadline || successor == nil:
+		l.board.Warn(notice.HandoverAbandoned, "replica %d did not take over in time; still leading", h.to)
+		l.handover = nil
+	case l.log.Commit() == last && successor.match == last.End && l.now >= h.remindAt:
+		h.remindAt = l.now + l.config.Heartbeat
+		l.SendTo(successor.id, successor.boot, &wire.TakeOver{})
+	}
+}

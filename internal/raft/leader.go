@@ -1,0 +1,203 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// leader extends the log and decides what is committed.
+type leader struct {
+	*Node
+	termStart wire.Position
+	// members has an entry for each member. The leader's own is treated like any other, with its disk for a network.
+	members []*progress
+	vouched []vote // Runs that count although they are not Proven, because this term's mandate rests on them.
+
+	round       uint64 // Of the latest heartbeats.
+	heartbeatAt time.Duration
+	queries     []query
+
+	movedAt  time.Duration // When the commit position last moved, or had no need to.
+	handover *handover
+	fitness  fitness
+}
+
+func (n *Node) becomeLeader(won mandate, votes []vote) {
+	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
+	n.role = l
+	n.reads.askAgain()
+	var voters []wire.NodeID
+	for _, v := range votes {
+		if v.granted && v.standing != wire.Lost && (won != unconfirmed || v.waited) {
+			voters = append(voters, v.from)
+			if won != byProven {
+				l.vouched = append(l.vouched, v)
+			}
+		}
+	}
+
+	// The first frame lets earlier terms commit beneath it, and tells a replica that starts empty who the members are.
+	membership := n.log.Membership()
+	opening := []wire.Command{&membership}
+	switch won {
+	case byProven:
+		n.board.Info(notice.ElectionWon, "leading term %d, elected by %v", n.hard.Term, voters)
+	case byAll:
+		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard", n.hard.Term, voters)
+	default:
+		n.board.Warn(notice.ElectionUnconfirmed, "leading term %d unconfirmed: %v resumed without the other voters, "+
+			"and could not prove that none of their disks was rolled back", n.hard.Term, voters)
+		opening = append(opening, &wire.Unconfirmed{Voters: voters})
+	}
+	l.reviseMembers()
+	n.Propose(opening, 0)
+}
+
+// Accepting reports whether the node leads, has committed in its term, and is not handing over.
+func (n *Node) Accepting() bool {
+	l, leads := n.role.(*leader)
+	return leads && l.established() && l.handover == nil
+}
+
+func (l *leader) established() bool { return l.log.Commit().End > l.termStart }
+
+// Propose seals the commands, which hold this many entries, as the log's next frame.
+func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
+	assert.That(n.Role() == wire.Leader, "only a leader proposes")
+	last, size := n.log.Last(), wire.StampBytes+wire.FrameHeaderBytes
+	for _, command := range commands {
+		size += wire.EstimateSize(command)
+	}
+	frame := wire.SealFrame(wire.FrameHeader{
+		Cluster: n.config.Cluster, Term: n.hard.Term, After: last, Commit: n.log.Commit().End,
+		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall,
+		EndsSegment: last.End.Within()+int64(wire.WholeBlocks(size)) >= int64(n.config.SegmentBytes),
+	}, commands)
+	n.log.append(frame)
+	n.storage.Append(frame)
+	return frame
+}
+
+func (l *leader) receive(from *peer, envelope *wire.Envelope) {
+	l.reviseMembers()
+	p := l.progressOf(from.id)
+	if p == nil {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Ack:
+		l.receiveAck(p, body.Match, envelope.Standing)
+	case *wire.Reject:
+		l.receiveReject(p, body)
+	case *wire.HeartbeatReply:
+		if body.Round > p.round && body.Round <= l.round {
+			p.round, p.repliedAt = body.Round, l.now
+		}
+	case *wire.ReadQuery:
+		l.receiveQuery(from.id, from.boot, body.Number)
+	}
+}
+
+func (l *leader) advance() {
+	l.reviseMembers()
+	self := l.progressOf(l.config.ID)
+	self.round, self.repliedAt = l.round, l.now
+	if l.storage.StateSaved() {
+		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
+	}
+	l.advanceCommit()
+	if l.admissible(self) {
+		l.admit()
+	}
+	if l.working() {
+		l.stalledSince = l.now
+	}
+	l.answerQueries()
+	if l.resignIfUnfit() {
+		return
+	}
+	l.advanceHandover()
+	if l.Accepting() {
+		l.advanceMembership()
+	}
+	if l.Accepting() && l.wantsAdmissionFrame() {
+		l.Propose(nil, 0)
+	}
+}
+
+func (l *leader) advanceCommit() {
+	held := quorumValue(l, func(p *progress) wire.Position { return p.match })
+	// Copies are counted only for frames of this term. An older frame on a majority can still be overwritten.
+	if held > l.termStart && held > l.log.Commit().End {
+		l.log.commitTo(held)
+		l.movedAt = l.now
+		if held > l.storage.Durable() {
+			l.board.Trace(notice.CommittedAheadOfDisk)
+		}
+	}
+	if l.log.Commit() == l.log.Last() {
+		l.movedAt = l.now
+	}
+}
+
+// quorumValue is the greatest value that a majority of the voters have reached, among those that count.
+func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
+	var buffer [wire.MaxMembers]T
+	values := buffer[:0]
+	for _, p := range l.members {
+		if p.voter {
+			var reached T
+			if l.counts(p) {
+				reached = value(p)
+			}
+			values = append(values, reached)
+		}
+	}
+	slices.Sort(values)
+	return values[len(values)-majority(len(values))]
+}
+
+// counts reports whether a member's word can be relied on in this term.
+func (l *leader) counts(p *progress) bool {
+	return p.standing == wire.Proven || p.standing == wire.Unproven &&
+		slices.ContainsFunc(l.vouched, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
+}
+
+// admissible reports whether a member that is not Proven holds a committed frame sealed after its run was first seen.
+func (l *leader) admissible(p *progress) bool {
+	return p.standing != wire.Proven && min(p.match, l.log.Commit().End) > p.greetedAt
+}
+
+func (l *leader) wantsAdmissionFrame() bool {
+	return l.storage.HasRoom(l.log.Last().End) && slices.ContainsFunc(l.members, func(p *progress) bool {
+		return p.boot != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End
+	})
+}
+
+func (l *leader) emit() {
+	l.reviseMembers()
+	var round uint64
+	if l.now >= l.heartbeatAt || l.wantsRound() {
+		l.round++
+		round, l.heartbeatAt = l.round, l.now+l.config.Heartbeat
+		l.progressOf(l.config.ID).round = round
+		l.answerQueries() // A lone voter confirms itself.
+	}
+	for _, p := range l.members {
+		if p.id == l.config.ID || p.boot == 0 {
+			continue
+		}
+		l.replicate(p)
+		admit := l.admissible(p)
+		if round != 0 || admit != p.toldAdmit || p.toldCommit < min(l.log.Commit().End, p.next.End) {
+			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
+			l.SendTo(p.id, p.boot, &wire.Heartbeat{
+				Commit: p.toldCommit, Round: round, Working: l.working(), Admit: admit, Reached: l.sightingOf(p.id),
+			})
+		}
+	}
+}

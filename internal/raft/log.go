@@ -1,0 +1,159 @@
+package raft
+
+import (
+	"slices"
+	"sort"
+
+	"tideline/internal/assert"
+	"tideline/internal/wire"
+)
+
+// Base is a committed prefix of the log, summed up.
+type Base struct {
+	Mark       wire.Mark
+	Entries    wire.Index
+	History    wire.History
+	Membership wire.Membership
+}
+
+// Log is the newest part of the log, in memory: every frame that is not committed, and a cache of some that are.
+type Log struct {
+	base        wire.Mark  // Where frames[0] starts.
+	baseEntries wire.Index // The index that it starts at.
+	frames      []cached
+	total       int // Bytes of all frames ever added and not truncated.
+	commit      wire.Mark
+	history     wire.History
+
+	committedMembership wire.Membership
+	membership          wire.Membership // The latest, which is the one in force.
+	membershipEnd       wire.Position   // The end of the frame that announced it.
+}
+
+type cached struct {
+	wire.Frame
+	before int // The log's total when this frame was added.
+}
+
+// NewLog makes a log from a committed base and the frames after it, which are committed up to a position.
+func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
+	l := &Log{
+		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
+		committedMembership: base.Membership, membership: base.Membership,
+	}
+	for _, frame := range frames {
+		l.append(frame)
+	}
+	l.commitTo(commit)
+	return l
+}
+
+// Last is the whole log.
+func (l *Log) Last() wire.Mark { return l.markBefore(len(l.frames)) }
+
+// Commit is the part that is known to be committed.
+func (l *Log) Commit() wire.Mark { return l.commit }
+
+// Membership is the one in force, committed or not.
+func (l *Log) Membership() wire.Membership { return l.membership }
+
+// Passes reports whether the log passes through the mark.
+func (l *Log) Passes(mark wire.Mark) bool { return l.history.Passes(mark, l.Last().End) }
+
+// CacheStart is where the oldest frame in memory starts.
+func (l *Log) CacheStart() wire.Position { return l.base.End }
+
+// FrameAt is the cached frame whose slot holds the position, or nil.
+func (l *Log) FrameAt(position wire.Position) wire.Frame {
+	if at := l.search(position); position >= l.base.End && at < len(l.frames) {
+		return l.frames[at].Frame
+	}
+	return nil
+}
+
+// Uncommitted counts the frames that are not committed, and their bytes.
+func (l *Log) Uncommitted() (frames, bytes int) {
+	return len(l.frames) - l.search(l.commit.End), l.bytesFrom(l.commit.End)
+}
+
+// Evict drops the oldest frames that end by limit, for as long as the cache is larger than keepBytes.
+func (l *Log) Evict(limit wire.Position, keepBytes int) {
+	limit = min(limit, l.commit.End)
+	for len(l.frames) > 0 && l.frames[0].End() <= limit && l.total-l.frames[0].before > keepBytes {
+		l.base, l.baseEntries = l.frames[0].Mark(), l.frames[0].EndIndex()
+		l.frames[0] = cached{}
+		l.frames = l.frames[1:]
+	}
+}
+
+// search counts the cached frames that end by the position.
+func (l *Log) search(position wire.Position) int {
+	return sort.Search(len(l.frames), func(i int) bool { return l.frames[i].End() > position })
+}
+
+func (l *Log) markBefore(at int) wire.Mark {
+	if at == 0 {
+		return l.base
+	}
+	return l.frames[at-1].Mark()
+}
+
+func (l *Log) markAt(end wire.Position) wire.Mark {
+	return wire.Mark{Term: l.history.ReignEnding(end).Term, End: end}
+}
+
+func (l *Log) bytesFrom(position wire.Position) int {
+	if at := l.search(position); at < len(l.frames) {
+		return l.total - l.frames[at].before
+	}
+	return 0
+}
+
+func (l *Log) entries() wire.Index {
+	if len(l.frames) == 0 {
+		return l.baseEntries
+	}
+	return l.frames[len(l.frames)-1].EndIndex()
+}
+
+func (l *Log) append(frame wire.Frame) {
+	last := l.Last()
+	assert.That(frame.After() == last && frame.Term() >= last.Term, "a frame extends the log that it was sealed for")
+	assert.That(frame.FirstIndex() == l.entries(), "indexes are dense")
+	l.frames = append(l.frames, cached{frame, l.total})
+	l.total += frame.SlotBytes()
+	l.history = l.history.Extend(frame)
+	l.adopt(frame)
+}
+
+func (l *Log) adopt(frame wire.Frame) {
+	if membership := frame.Membership(); membership != nil {
+		l.membership, l.membershipEnd = *membership, frame.End()
+	}
+}
+
+func (l *Log) truncate(to wire.Mark) {
+	keep := l.search(to.End)
+	assert.That(to.End >= l.commit.End && l.markBefore(keep) == to, "only whole, uncommitted frames are truncated")
+	l.total = l.frames[keep].before
+	clear(l.frames[keep:])
+	l.frames = l.frames[:keep]
+	l.history = l.history.Before(to.End)
+	l.membership, l.membershipEnd = l.committedMembership, 0
+	for _, frame := range l.frames[l.search(l.commit.End):] {
+		l.adopt(frame.Frame)
+	}
+}
+
+func (l *Log) commitTo(end wire.Position) {
+	if end <= l.commit.End {
+		return
+	}
+	for _, frame := range l.frames[l.search(l.commit.End):l.search(end)] {
+		if membership := frame.Membership(); membership != nil {
+			l.committedMembership = *membership
+		}
+		l.commit = frame.Mark()
+	}
+	assert.That(l.commit.End == end, "the commit position is the end of a frame in the log")
+}

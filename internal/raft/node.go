@@ -1,0 +1,248 @@
+package raft
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// Config is fixed for one run of a replica.
+type Config struct {
+	Cluster        wire.ClusterID
+	ID             wire.NodeID
+	Boot           wire.Boot
+	Seeds          []wire.NodeID
+	StrictRecovery bool
+
+	SegmentBytes int
+	WindowBytes  int
+	MessageBytes int
+
+	Heartbeat       time.Duration
+	ElectionTimeout time.Duration
+	Grace           time.Duration
+}
+
+// Conditions are what the rest of the replica knows and the protocol must respect.
+type Conditions struct {
+	Wall     int64 // Dates frames.
+	DiskFull bool
+	DiskHung bool
+	HasGap   bool // Some older log is missing or not yet verified.
+	Leaving  bool // The replica is shutting down, so it should not lead.
+	// CatchUpTime is how long a snapshot may fairly hold up commits.
+	CatchUpTime time.Duration
+}
+
+// Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then
+// Propose if it leads, and last Emit.
+type Node struct {
+	Conditions Conditions
+
+	config  Config
+	storage Storage
+	board   *notice.Board
+	random  *rand.Rand
+
+	now  time.Duration
+	hard HardState
+	log  *Log
+	role role
+
+	roster
+	reads reads
+
+	// stalledSince is when this replica last had a working leader, or last lacked a majority to elect one.
+	stalledSince time.Duration
+	restUntil    time.Duration // A leader that resigned lets the others stand first.
+
+	outbox   []*wire.Envelope
+	held     []*wire.Envelope // Waiting for the hard state to be durable.
+	expelled *wire.Expel
+}
+
+// role is the part of a node's state that exists only while it follows, stands or leads.
+type role interface {
+	// receive handles a body sent in the current term.
+	receive(from *peer, envelope *wire.Envelope)
+	// advance acts on the time and on what the disk has finished.
+	advance()
+	// emit sends what is best sent once for many events.
+	emit()
+}
+
+// New makes a follower from what the disk holds. Its clock starts at zero.
+func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, storage Storage,
+	board *notice.Board, random *rand.Rand,
+) *Node {
+	assert.That(hard.Standing != wire.Proven, "a replica is never Proven when it starts")
+	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
+	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
+	n.sightings = sightings
+	n.becomeFollower()
+	return n
+}
+
+// SetTime tells the node how long it has been running.
+func (n *Node) SetTime(now time.Duration) {
+	assert.That(now >= n.now, "the steady clock does not go back")
+	n.now = now
+}
+
+// Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
+// case the caller may act on the bodies that are not Raft's.
+func (n *Node) Receive(envelope *wire.Envelope) bool {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 {
+		return false
+	}
+	from := n.meet(envelope)
+	if from == nil {
+		return false
+	}
+	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
+		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
+		return false
+	}
+	if envelope.ToBoot != n.config.Boot {
+		return false
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Expel:
+		n.expelled = body
+	case *wire.VoteRequest:
+		n.receiveVoteRequest(from, body)
+	case *wire.Heartbeat, *wire.Replicate:
+		if envelope.Term < n.hard.Term {
+			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
+		}
+		n.receiveInTerm(from, envelope)
+	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
+		n.receiveInTerm(from, envelope)
+	}
+	return true
+}
+
+func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
+	// A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
+	if ballot, ok := envelope.Body.(*wire.Ballot); ok && ballot.Trial && ballot.Granted {
+		n.role.receive(from, envelope)
+		return
+	}
+	if envelope.Term > n.hard.Term {
+		n.enterTerm(envelope.Term, 0)
+		n.becomeFollower()
+	}
+	if envelope.Term == n.hard.Term {
+		n.role.receive(from, envelope)
+	}
+}
+
+// Advance acts on the time and on what the disk has finished.
+func (n *Node) Advance() {
+	n.role.advance()
+	if !n.majorityInTouch() {
+		n.stalledSince = n.now
+	}
+}
+
+// Emit returns the envelopes to send. The slice is valid until the next call to the node.
+func (n *Node) Emit() []*wire.Envelope {
+	n.askForReads()
+	n.role.emit()
+	n.pulse()
+	if n.storage.StateSaved() {
+		n.outbox = append(n.outbox, n.held...)
+		n.held = nil
+	}
+	out := n.outbox
+	n.outbox = n.outbox[:0]
+	return out
+}
+
+func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
+	assert.That(term > n.hard.Term, "terms only rise")
+	n.hard.Term, n.hard.Vote = term, vote
+	n.held = nil // They speak of a term that is over.
+	n.storage.SaveState(n.hard)
+}
+
+// SendTo sends a body to one run of a replica.
+func (n *Node) SendTo(id wire.NodeID, boot wire.Boot, body wire.Body) {
+	n.outbox = append(n.outbox, n.envelope(id, boot, body))
+}
+
+// Send sends a body to a replica's latest known run, if any is known.
+func (n *Node) Send(id wire.NodeID, body wire.Body) {
+	if to := n.find(id); to != nil {
+		n.send(to, body)
+	}
+}
+
+func (n *Node) send(to *peer, body wire.Body) {
+	if to.boot != 0 {
+		n.SendTo(to.id, to.boot, body)
+	}
+}
+
+// sendOnceSaved holds a body back until the term and vote that it rests on are durable.
+func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
+	if to.boot != 0 && len(n.held) < 4*maxPeers {
+		n.held = append(n.held, n.envelope(to.id, to.boot, body))
+	}
+}
+
+func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.Envelope {
+	return &wire.Envelope{
+		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
+		Term: n.hard.Term, Standing: n.hard.Standing, Body: body,
+	}
+}
+
+// after is a moment at least base from now, and at most spread later than that.
+func (n *Node) after(base, spread time.Duration) time.Duration {
+	return n.now + base + time.Duration(n.random.Int64N(int64(spread)+1))
+}
+
+// Log is the node's log. Only the node may extend it.
+func (n *Node) Log() *Log { return n.log }
+
+// Term is the current term.
+func (n *Node) Term() wire.Term { return n.hard.Term }
+
+// Standing is how far this replica's disk is trusted.
+func (n *Node) Standing() wire.Standing { return n.hard.Standing }
+
+// Expelled is not nil once the replica must stop.
+func (n *Node) Expelled() *wire.Expel { return n.expelled }
+
+// Role is what the node is doing.
+func (n *Node) Role() wire.Role {
+	switch n.role.(type) {
+	case *leader:
+		return wire.Leader
+	case *candidate:
+		return wire.Candidate
+	}
+	if !n.log.Membership().IsVoter(n.config.ID) {
+		return wire.Learner
+	}
+	return wire.Follower
+}
+
+// Leader is the replica that leads, if this one has heard from it lately, or 0.
+func (n *Node) Leader() wire.NodeID {
+	switch role := n.role.(type) {
+	case *leader:
+		return n.config.ID
+	case *follower:
+		if n.now-role.heardAt < n.config.ElectionTimeout {
+			return role.leader
+		}
+	}
+	return 0
+}
+
+func majority(voters int) int { return voters/2 + 1 }

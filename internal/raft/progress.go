@@ -1,0 +1,151 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// progress is what a leader knows of one run of one member.
+type progress struct {
+	id       wire.NodeID
+	boot     wire.Boot
+	voter    bool
+	standing wire.Standing
+	// greetedAt is where the log ended when this run was first seen.
+	greetedAt wire.Position
+
+	match       wire.Position // It has the leader's log, on disk, up to here.
+	next        wire.Mark     // Frames up to here have been sent.
+	windowStart wire.Position // Frames from here to next are in flight.
+	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
+	probeAt     time.Duration // When to ask whether it has what was sent.
+
+	round      uint64
+	repliedAt  time.Duration
+	toldCommit wire.Position
+	toldAdmit  bool
+}
+
+func (l *leader) progressOf(id wire.NodeID) *progress {
+	for _, p := range l.members {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// reviseMembers keeps one progress for each member, and starts afresh for one that has restarted.
+func (l *leader) reviseMembers() {
+	membership := l.log.Membership()
+	l.members = slices.DeleteFunc(l.members, func(p *progress) bool { return slices.Contains(membership.Removed, p.id) })
+	for i := range membership.Members {
+		member := &membership.Members[i]
+		boot, standing := l.config.Boot, l.hard.Standing
+		if member.ID != l.config.ID {
+			known := l.enrol(member.ID)
+			boot, standing = known.boot, known.standing
+		}
+		p := l.progressOf(member.ID)
+		if p == nil {
+			p = &progress{id: member.ID, repliedAt: l.now}
+			l.members = append(l.members, p)
+		}
+		if last := l.log.Last(); p.boot != boot {
+			*p = progress{
+				id: p.id, boot: boot, greetedAt: last.End, next: last, windowStart: last.End,
+				attempt: p.attempt + 1, repliedAt: p.repliedAt,
+			}
+		}
+		p.voter, p.standing = !member.Learner, standing
+	}
+}
+
+func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Standing) {
+	if match <= p.match || match > l.log.Last().End {
+		return
+	}
+	p.match, p.windowStart, p.probeAt = match, max(p.windowStart, match), l.now+l.probeInterval()
+	if match > p.next.End {
+		p.next = l.log.markAt(match)
+	}
+	if standing == wire.Proven {
+		l.recordSighting(wire.Sighting{Node: p.id, Reached: wire.Mark{Term: l.hard.Term, End: match}})
+	}
+}
+
+// receiveReject starts sending again from the follower's end if that is on this log, and else from its commit
+// position. What lies between those two is bounded, so there is no need to search for the exact point.
+func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
+	if reject.Attempt != p.attempt {
+		return
+	}
+	switch {
+	case l.log.Passes(reject.Last):
+		p.next = reject.Last
+	case l.log.Passes(reject.Commit):
+		p.next = reject.Commit
+	default:
+		l.SendTo(p.id, p.boot, &wire.Expel{})
+		return
+	}
+	if p.match > p.next.End {
+		p.next = l.log.markAt(p.match)
+	}
+	p.attempt++
+	p.windowStart, p.probeAt = p.next.End, l.now+l.probeInterval()
+}
+
+func (l *leader) probeInterval() time.Duration { return 2 * l.config.Heartbeat }
+
+func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.End }
+
+// replicate sends as many frames as the window allows. When nothing has been acknowledged for a while it sends an
+// empty message behind them, which draws an Ack or a Reject, so that any loss is mended.
+func (l *leader) replicate(p *progress) {
+	inFlight := l.log.bytesFrom(p.windowStart) - l.log.bytesFrom(p.next.End)
+	for !l.straggles(p) && p.next.End < l.log.Last().End && inFlight < l.config.WindowBytes {
+		if p.match == p.next.End {
+			p.probeAt = l.now + l.probeInterval()
+		}
+		message, size := l.replicateAfter(p, p.next), 0
+		for _, frame := range l.log.frames[l.log.search(p.next.End):] {
+			if size > 0 && size+frame.SlotBytes() > l.config.MessageBytes {
+				break
+			}
+			message.Frames, size, p.next = append(message.Frames, frame.Frame), size+frame.SlotBytes(), frame.Mark()
+		}
+		inFlight += size
+		l.SendTo(p.id, p.boot, message)
+	}
+	if p.match < l.log.Last().End && l.now >= p.probeAt {
+		p.probeAt = l.now + l.probeInterval()
+		after := p.next
+		if l.straggles(p) {
+			after = l.log.Last() // Draws a Reject, which says where the follower stands now.
+		}
+		l.SendTo(p.id, p.boot, l.replicateAfter(p, after))
+	}
+}
+
+func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
+	p.toldCommit = l.log.Commit().End
+	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit}
+}
+
+// Stragglers lists the followers in touch that need frames which have left the cache. Only a leader has any.
+func (n *Node) Stragglers() []wire.NodeID {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return nil
+	}
+	var ids []wire.NodeID
+	for _, p := range l.members {
+		if known := n.find(p.id); known != nil && n.inTouch(known) && l.straggles(p) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}

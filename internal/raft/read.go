@@ -1,0 +1,101 @@
+package raft
+
+import (
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// ReadTicket stands for a linearizable read that is waiting. Later reads have tickets at least as high.
+type ReadTicket uint64
+
+// maxAnswers bounds the answers that wait for the log to reach them, and each member's queries at the leader.
+const maxAnswers = 64
+
+// reads is any replica's side of ReadIndex. A ticket is the number of the next query, so a read never joins a query
+// that left before it arrived. An answer covers every ticket up to its own.
+type reads struct {
+	wanted   ReadTicket
+	asked    ReadTicket
+	answered ReadTicket
+	ready    ReadTicket
+	retryAt  time.Duration
+	answers  []wire.ReadAnswer
+}
+
+// BeginRead returns a ticket for a read that begins now.
+func (n *Node) BeginRead() ReadTicket {
+	n.reads.wanted = n.reads.asked + 1
+	return n.reads.wanted
+}
+
+// ReadsReady is the highest ticket for which the log's committed part has every append acknowledged before it.
+func (n *Node) ReadsReady() ReadTicket {
+	r := &n.reads
+	for len(r.answers) > 0 && r.answers[0].Commit <= n.log.Commit().End {
+		r.ready, r.answers = ReadTicket(r.answers[0].Number), r.answers[1:]
+	}
+	return r.ready
+}
+
+func (r *reads) answer(answer wire.ReadAnswer) {
+	if ticket := ReadTicket(answer.Number); ticket > r.answered && ticket <= r.asked {
+		r.answered = ticket
+		r.answers = append(r.answers[:min(len(r.answers), maxAnswers)], answer)
+	}
+}
+
+func (r *reads) askAgain() { r.retryAt = 0 }
+
+func (n *Node) askForReads() {
+	r, leaderID := &n.reads, n.Leader()
+	if r.answered >= r.wanted || leaderID == 0 || r.asked >= r.wanted && n.now < r.retryAt {
+		return
+	}
+	r.asked++
+	r.retryAt = n.now + 2*n.config.Heartbeat
+	if l, leads := n.role.(*leader); leads {
+		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
+	} else {
+		n.Send(leaderID, &wire.ReadQuery{Number: uint64(r.asked)})
+	}
+}
+
+// query waits at the leader for a round of heartbeats that was sent after it arrived.
+type query struct {
+	from   wire.NodeID
+	boot   wire.Boot
+	number uint64
+	round  uint64
+}
+
+func (l *leader) receiveQuery(from wire.NodeID, boot wire.Boot, number uint64) {
+	if len(l.queries) < maxAnswers*len(l.members) {
+		l.queries = append(l.queries, query{from, boot, number, l.round + 1})
+	}
+}
+
+func (l *leader) confirmedRound() uint64 {
+	return quorumValue(l, func(p *progress) uint64 { return p.round })
+}
+
+// wantsRound keeps one round in flight while queries wait, so that a flood of reads shares few rounds.
+func (l *leader) wantsRound() bool {
+	return len(l.queries) > 0 && l.queries[len(l.queries)-1].round > l.round && l.confirmedRound() == l.round
+}
+
+func (l *leader) answerQueries() {
+	// Until it has committed in its own term, a leader does not know how much earlier leaders committed.
+	if len(l.queries) == 0 || !l.established() {
+		return
+	}
+	for confirmed := l.confirmedRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
+		q := l.queries[0]
+		answer := wire.ReadAnswer{Number: q.number, Commit: l.log.Commit().End}
+		if q.from == l.config.ID {
+			l.reads.answer(answer)
+		} else {
+			l.SendTo(q.from, q.boot, &answer)
+		}
+	}
+}

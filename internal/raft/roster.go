@@ -1,0 +1,179 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// maxPeers bounds the roster, which also holds replicas that this one does not yet, or no longer, know as members.
+const maxPeers = 4 * wire.MaxMembers
+
+// roster is what a replica knows of the others, whoever leads.
+type roster struct {
+	peers     []*peer
+	sightings []wire.Sighting
+	pulseAt   time.Duration
+}
+
+// peer describes the latest known run of another replica.
+type peer struct {
+	id       wire.NodeID
+	boot     wire.Boot // 0 until it is first heard.
+	standing wire.Standing
+	heardAt  time.Duration
+	// touchUntil is how long it may be assumed that messages pass both ways.
+	touchUntil time.Duration
+	pulse      wire.Pulse // Its latest.
+	pulsed     bool
+	owedPulse  bool
+}
+
+func (n *Node) find(id wire.NodeID) *peer {
+	for _, p := range n.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (n *Node) enrol(id wire.NodeID) *peer {
+	p := n.find(id)
+	if p == nil {
+		p = &peer{id: id}
+		n.peers = append(n.peers, p)
+	}
+	return p
+}
+
+// meet notes who sent an envelope. It returns nil for a sender that must be ignored.
+func (n *Node) meet(envelope *wire.Envelope) *peer {
+	if slices.Contains(n.log.committedMembership.Removed, envelope.From) {
+		if _, isExpel := envelope.Body.(*wire.Expel); !isExpel {
+			n.SendTo(envelope.From, envelope.FromBoot, &wire.Expel{Removed: true})
+		}
+		return nil
+	}
+	if len(n.peers) >= maxPeers && n.find(envelope.From) == nil {
+		return nil
+	}
+	p := n.enrol(envelope.From)
+	if p.boot != envelope.FromBoot {
+		// Boot numbers have no order, so a late envelope can bring back an ended run. That only costs time.
+		*p = peer{id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true}
+	}
+	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
+	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
+		p.standing = envelope.Standing
+	}
+	p.heardAt = n.now
+	return p
+}
+
+func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
+	from.pulse, from.pulsed = *pulse, true
+	if knowsThisRun && pulse.HearsYou {
+		from.owedPulse = from.owedPulse || !n.inTouch(from)
+		from.touchUntil = n.now + n.config.ElectionTimeout
+	}
+	for _, sighting := range pulse.Sightings {
+		n.recordSighting(sighting)
+	}
+}
+
+func (n *Node) pulse() {
+	due := n.now >= n.pulseAt
+	if due {
+		n.pulseAt = n.now + 2*n.config.Heartbeat
+		n.reviseRoster()
+	}
+	for _, p := range n.peers {
+		if due || p.owedPulse {
+			p.owedPulse = false
+			n.SendTo(p.id, p.boot, &wire.Pulse{
+				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout),
+				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
+			})
+		}
+	}
+}
+
+// reviseRoster lists every member, and forgets others once they fall silent.
+func (n *Node) reviseRoster() {
+	wanted := slices.Clone(n.config.Seeds)
+	if members := n.log.Membership().Members; len(members) > 0 {
+		wanted = wanted[:0]
+		for _, member := range members {
+			wanted = append(wanted, member.ID)
+		}
+	}
+	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
+		return !slices.Contains(wanted, p.id) && !n.heardWithin(p, 2*n.config.Grace)
+	})
+	for _, id := range wanted {
+		if id != n.config.ID {
+			n.enrol(id)
+		}
+	}
+}
+
+// PeerGone takes the hint that a replica's process has died.
+func (n *Node) PeerGone(id wire.NodeID) {
+	if p := n.find(id); p != nil {
+		p.touchUntil = 0
+	}
+	if f, ok := n.role.(*follower); ok && f.leader == id && n.Leader() == id {
+		f.leaderGone()
+	}
+}
+
+// InTouch lists the replicas with which messages have lately passed both ways.
+func (n *Node) InTouch() []wire.NodeID {
+	var ids []wire.NodeID
+	for _, p := range n.peers {
+		if n.inTouch(p) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
+
+func (n *Node) heardWithin(p *peer, period time.Duration) bool {
+	return p.boot != 0 && n.now-p.heardAt < period
+}
+
+// majorityAmong reports whether this replica and the peers in touch that pass the test are as many as a majority.
+// It ignores who the voters are, because this replica's idea of that may be out of date.
+func (n *Node) majorityAmong(test func(*peer) bool) bool {
+	count, voters := 1, 0
+	for _, p := range n.peers {
+		if n.inTouch(p) && p.standing != wire.Lost && test(p) {
+			count++
+		}
+	}
+	for _, member := range n.log.Membership().Members {
+		if !member.Learner {
+			voters++
+		}
+	}
+	return count >= majority(voters)
+}
+
+func (n *Node) majorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }
+
+func (n *Node) seesRoom() bool {
+	return !n.Conditions.DiskFull && n.majorityAmong(func(p *peer) bool {
+		return !p.pulse.DiskFull && n.log.Membership().IsVoter(p.id)
+	})
+}
+
+// OutOfRoom reports whether full disks stand between this replica and a majority.
+func (n *Node) OutOfRoom() bool {
+	someFull := n.Conditions.DiskFull ||
+		slices.ContainsFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && p.pulse.DiskFull })
+	return someFull && !n.seesRoom()
+}

@@ -1,0 +1,83 @@
+package raft
+
+import (
+	"slices"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// Sightings is a copy of how far each replica's disk is known to have come. It is worth saving, though not urgently.
+func (n *Node) Sightings() []wire.Sighting { return slices.Clone(n.sightings) }
+
+func (n *Node) sightingOf(id wire.NodeID) wire.Mark {
+	for _, sighting := range n.sightings {
+		if sighting.Node == id {
+			return sighting.Reached
+		}
+	}
+	return wire.Mark{}
+}
+
+// recordSighting keeps the furthest sighting of each member, and holds any of this replica against its disk.
+// Sightings come only from what a Proven replica had synced, so an intact disk is never accused.
+func (n *Node) recordSighting(sighting wire.Sighting) {
+	if sighting.Node == n.config.ID && n.hard.Standing == wire.Unproven && sighting.Reached.Compare(n.hard.Reached) > 0 {
+		n.board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but a peer saw it reach %v; "+
+			"it will not vote or answer readers until it is rebuilt", n.hard.Reached, sighting.Reached)
+		n.setStanding(wire.Lost)
+		if _, following := n.role.(*follower); !following {
+			n.becomeFollower()
+		}
+	}
+	if sighting.Reached.Compare(n.sightingOf(sighting.Node)) <= 0 {
+		return
+	}
+	n.sightings = slices.DeleteFunc(n.sightings, func(old wire.Sighting) bool {
+		return old.Node == sighting.Node || slices.Contains(n.log.committedMembership.Removed, old.Node)
+	})
+	if len(n.sightings) < maxPeers {
+		n.sightings = append(n.sightings, sighting)
+	}
+}
+
+// admit acts on a leader's word that this run of the replica has caught up.
+func (n *Node) admit() {
+	if n.hard.Standing == wire.Proven || n.hard.Standing == wire.Lost && n.Conditions.HasGap {
+		return
+	}
+	n.board.Info(notice.Admitted, "caught up in term %d: this disk was %v and now counts", n.hard.Term, n.hard.Standing)
+	n.setStanding(wire.Proven)
+	n.pulseAt = n.now
+}
+
+func (n *Node) setStanding(standing wire.Standing) {
+	n.hard.Standing = standing
+	n.storage.SaveState(n.hard)
+}
+
+// mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it.
+func (n *Node) mayVote() bool {
+	return n.hard.Standing != wire.Unproven || n.now >= n.config.ElectionTimeout ||
+		!slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
+}
+
+// hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.
+func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
+	return n.now-n.stalledSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
+}
+
+// awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
+// One that cannot win in a second grace period is as good as unreachable, and must not block the rest.
+func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) bool {
+	if n.now-n.stalledSince >= 2*n.config.Grace {
+		return false
+	}
+	for _, p := range n.peers {
+		if p.id != candidate && p.standing != wire.Lost && n.heardWithin(p, n.config.Grace) && p.pulse.Last.Compare(last) > 0 {
+			n.board.Trace(notice.BetterLogAwaited)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,87 @@
+package raft
+
+import "tideline/internal/wire"
+
+func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
+	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
+	// Loyalty to a live leader keeps a replica that merely cannot hear it from deposing it.
+	loyal := n.Leader() != 0 && !request.Transfer
+	if loyal || !n.mayVote() || n.Conditions.DiskHung {
+		if request.Trial {
+			n.send(from, ballot)
+		}
+		return
+	}
+	ballot.Waited = n.hasWaited(from.id, request.Last)
+	if request.Trial {
+		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last)
+		n.send(from, ballot)
+		return
+	}
+
+	if request.Term > n.hard.Term {
+		n.enterTerm(request.Term, 0)
+		n.becomeFollowerKeepingDeadline()
+	}
+	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
+	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request.Last) {
+		ballot.Granted = true
+		n.hard.Vote = from.id
+		n.storage.SaveState(n.hard)
+		n.becomeFollower()
+	}
+	n.sendOnceSaved(from, ballot)
+}
+
+// accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
+// envelope turns its grant into an abstention.
+func (n *Node) accepts(last wire.Mark) bool {
+	return n.hard.Standing == wire.Lost || last.Compare(n.log.Last()) >= 0
+}
+
+// mandate is the ground on which an election is won.
+type mandate uint8
+
+const (
+	noMandate mandate = iota
+	unconfirmed
+	byAll
+	byProven
+)
+
+// vote is one voter's answer in one round.
+type vote struct {
+	from     wire.NodeID
+	boot     wire.Boot
+	standing wire.Standing
+	granted  bool
+	waited   bool
+}
+
+// tally finds the strongest mandate in the votes of a membership with this many voters.
+func tally(votes []vote, voters int) mandate {
+	var proven, granted, lost, waited int
+	for _, v := range votes {
+		if !v.granted {
+			continue
+		}
+		granted++
+		if v.standing == wire.Proven {
+			proven++
+		}
+		if v.standing == wire.Lost {
+			lost++
+		} else if v.waited {
+			waited++
+		}
+	}
+	switch needed := majority(voters); {
+	case proven >= needed:
+		return byProven
+	case granted == voters && granted-lost >= needed:
+		return byAll
+	case waited >= needed:
+		return unconfirmed
+	}
+	return noMandate
+}
