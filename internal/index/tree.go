@@ -1,0 +1,130 @@
+package index
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+
+	"tideline/internal/assert"
+	"tideline/internal/wire"
+)
+
+// Tree is one stream's index. A copy of a Tree is a snapshot: changes to the original never show in it.
+type Tree struct {
+	End    Place // Where the stream ends.
+	blocks uint64
+	roots  []Pointer
+	loose  []Pointer
+}
+
+// block is the content of a wire.IndexBlock: the trees beneath it, oldest first, and then its own pointers.
+type block struct {
+	children []Pointer
+	pointers []Pointer
+}
+
+func (b *block) Fields(c *wire.Codec) {
+	codePointers(c, &b.children)
+	codePointers(c, &b.pointers)
+	c.Require(len(b.pointers) > 0)
+}
+
+// Fields lists the tree's fields for a codec.
+func (t *Tree) Fields(c *wire.Codec) {
+	t.End.Fields(c)
+	wire.Uint(c, &t.blocks)
+	codePointers(c, &t.roots)
+	codePointers(c, &t.loose)
+	c.Require(len(t.roots) == bits.OnesCount64(t.blocks))
+}
+
+// Loose is the number of pointers that are held in memory.
+func (t *Tree) Loose() int { return len(t.loose) }
+
+// Add records the stream's next entries: count of them from an index on, lying in length bytes at a position.
+func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32) {
+	assert.That(first >= t.End.Index && count > 0, "a stream's entries are added in the log's order")
+	t.End = Place{first + wire.Index(count), t.End.Offset + wire.Offset(count), max(t.End.Time, maxTime)}
+	t.loose = append(t.loose, Pointer{End: t.End, At: at, Length: uint32(length), Digest: digest, Count: uint32(count)})
+}
+
+// adoptedRoots is how many roots the next block takes as its children.
+func (t *Tree) adoptedRoots() int { return bits.TrailingZeros64(t.blocks + 1) }
+
+// Pack encodes the next block from the oldest loose pointers, at most limit of them. It does not change the tree.
+func (t *Tree) Pack(limit int) []byte {
+	next := block{children: t.roots[len(t.roots)-t.adoptedRoots():], pointers: t.loose[:min(limit, len(t.loose))]}
+	return wire.Marshal(make([]byte, 0, 20*len(next.pointers)), &next)
+}
+
+// Absorb takes note that the block which Pack made now lies in the log at a position.
+func (t *Tree) Absorb(data []byte, at wire.Position) {
+	var packed block
+	err := wire.Unmarshal(data, &packed)
+	kept, count := len(t.roots)-t.adoptedRoots(), len(packed.pointers)
+	assert.That(err == nil && count <= len(t.loose) && slices.Equal(packed.pointers, t.loose[:count]) &&
+		slices.Equal(packed.children, t.roots[kept:]), "an index block holds what this replica would have packed")
+	root := Pointer{End: t.loose[count-1].End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
+	t.blocks++
+	t.roots = append(t.roots[:kept:kept], root)
+	t.loose = append([]Pointer(nil), t.loose[count:]...)
+}
+
+// Walk describes a pass over a stream's pointers, in order.
+type Walk struct {
+	Source Source
+	// Wanted says whether what ends at a place reaches past the start of the walk. Once true it must stay true.
+	Wanted func(Place) bool
+	// Floor is where the log begins, if its start has been deleted. Gone is called for anything wanted below it, and
+	// returns nil to skip that.
+	Floor wire.Position
+	Gone  func() error
+	// Visit returns whether to go on.
+	Visit func(Pointer) bool
+}
+
+// Walk visits the stream's pointers from the first that is wanted.
+func (t *Tree) Walk(walk Walk) error {
+	_, err := walk.through(block{children: t.roots, pointers: t.loose})
+	return err
+}
+
+func (w *Walk) through(b block) (more bool, err error) {
+	for _, child := range w.wantedOf(b.children) {
+		if more, err = w.step(child, w.descend); !more {
+			return false, err
+		}
+	}
+	for _, pointer := range w.wantedOf(b.pointers) {
+		if more, err = w.step(pointer, w.visit); !more {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (w *Walk) wantedOf(pointers []Pointer) []Pointer {
+	return pointers[sort.Search(len(pointers), func(i int) bool { return w.Wanted(pointers[i].End) }):]
+}
+
+func (w *Walk) step(p Pointer, follow func(Pointer) (bool, error)) (more bool, err error) {
+	if p.At < w.Floor {
+		err = w.Gone()
+		return err == nil, err
+	}
+	return follow(p)
+}
+
+func (w *Walk) visit(p Pointer) (bool, error) { return w.Visit(p), nil }
+
+func (w *Walk) descend(p Pointer) (more bool, err error) {
+	data, err := w.Source.Fetch([]Pointer{p}, isBlock)
+	if err != nil {
+		return false, err
+	}
+	var child block
+	if err := wire.Unmarshal(data[0], &child); err != nil {
+		return false, err
+	}
+	return w.through(child)
+}
