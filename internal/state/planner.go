@@ -1,0 +1,192 @@
+package state
+
+import (
+	"fmt"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// Planner decides writes for one leader in one term. It sees the committed state and everything that it has itself
+// planned, which is the whole log provided that it is made only once every earlier frame is applied. So a duplicate
+// is recognised even while its original is uncommitted, and nothing needs undoing when the term ends.
+type Planner struct {
+	state  *State
+	term   wire.Term
+	limits PlanLimits
+	board  *notice.Board
+
+	// What is planned and not yet applied.
+	entries wire.Index
+	issued  uint64
+	offsets map[string]wire.Offset
+	clients map[string]plannedClient
+
+	chores
+}
+
+// PlanLimits say when a planner does its housekeeping.
+type PlanLimits struct {
+	IndexFanout      int
+	LoosePointers    int
+	IssuedClients    int
+	ClientIdleMillis int64
+}
+
+type plannedClient struct {
+	last    wire.Sequence
+	retired bool
+}
+
+// Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
+// that was planned before it has committed.
+type Decision struct {
+	Command wire.Command // Nil if the log gets nothing.
+	Entries int
+	Result  wire.Result
+	// Retry marks a duplicate. Its result comes from State.Recall, once the original is applied.
+	Retry bool
+}
+
+// NewPlanner makes a planner for a term.
+func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
+	return &Planner{
+		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
+		offsets: make(map[string]wire.Offset), clients: make(map[string]plannedClient),
+		chores: chores{packing: make(map[string]bool)},
+	}
+}
+
+// Append decides a request that has passed its Check. It writes the offsets into the request's batches.
+func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
+	if request.Client != "" {
+		switch c := p.client(request.Client); {
+		case c.retired:
+			return refuseRetired(request.Client)
+		case request.Sequence <= c.last:
+			p.traceRetry(request)
+			return Decision{Retry: true}
+		case request.Sequence > c.last+1 && hasRoom:
+			return Decision{Result: wire.Result{Code: wire.SequenceGap, Sequence: c.last, Detail: fmt.Sprintf(
+				"client %q sent number %d, but its next is %d", request.Client, request.Sequence, c.last+1)}}
+		}
+	}
+	if !hasRoom {
+		return RefuseFull()
+	}
+	for _, condition := range request.Conditions {
+		if next := p.nextOffset(condition.Stream); next != condition.NextOffset {
+			return Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
+				Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
+		}
+	}
+
+	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
+	for _, part := range request.Batches {
+		next := p.nextOffset(part.Stream)
+		part.Batch.Place(next, p.term)
+		p.offsets[part.Stream] = next + wire.Offset(part.Batch.Count())
+		decision.Entries += part.Batch.Count()
+	}
+	decision.Result.Offset = request.Batches[0].Batch.Offset()
+	p.entries += wire.Index(decision.Entries)
+	if request.Client != "" {
+		p.clients[request.Client] = plannedClient{last: request.Sequence}
+	}
+	return decision
+}
+
+// Client decides a request about a client ID.
+func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
+	if request.Action == wire.OpenID {
+		if !hasRoom {
+			return RefuseFull()
+		}
+		p.issued++
+		return Decision{Command: &wire.OpenClient{}, Result: wire.Result{Client: issuedID(p.issued)}}
+	}
+	if err := wire.CheckName(request.Client); err != nil {
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "client ID: " + err.Error()}}
+	}
+	switch c := p.client(request.Client); {
+	case request.Action == wire.LastSequence && c.retired:
+		return refuseRetired(request.Client)
+	case request.Action == wire.LastSequence:
+		return Decision{Result: wire.Result{Sequence: c.last}}
+	case request.Action != wire.RetireID:
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "unknown action on a client ID"}}
+	case c.retired:
+		return Decision{}
+	case !hasRoom:
+		return RefuseFull()
+	}
+	return Decision{Command: p.retire(request.Client)}
+}
+
+// Settle forgets a planned command once the state has applied it.
+func (p *Planner) Settle(command wire.Command) {
+	switch command := command.(type) {
+	case *wire.Append:
+		if p.clients[command.Client] == (plannedClient{last: command.Sequence}) {
+			delete(p.clients, command.Client)
+		}
+		for _, part := range command.Batches {
+			tree := p.state.streams.get(part.Stream)
+			if p.offsets[part.Stream] == tree.End.Offset {
+				delete(p.offsets, part.Stream)
+			}
+			p.notePointers(part.Stream, tree.Loose())
+		}
+	case *wire.RetireClient:
+		delete(p.clients, command.Client)
+	case *wire.IndexBlock:
+		delete(p.packing, command.Stream)
+	}
+}
+
+func (p *Planner) client(id string) plannedClient {
+	if planned, found := p.clients[id]; found {
+		return planned
+	}
+	if c := p.state.clients.get(id); c != nil {
+		return plannedClient{last: c.last, retired: c.retired}
+	}
+	return plannedClient{retired: wire.IsIssued(id)}
+}
+
+func (p *Planner) retire(id string) wire.Command {
+	p.clients[id] = plannedClient{retired: true}
+	return &wire.RetireClient{Client: id}
+}
+
+func (p *Planner) nextOffset(stream string) wire.Offset {
+	if next, found := p.offsets[stream]; found {
+		return next
+	}
+	if tree := p.state.streams.get(stream); tree != nil {
+		return tree.End.Offset
+	}
+	return 0
+}
+
+func (p *Planner) traceRetry(request *wire.AppendRequest) {
+	switch c := p.state.clients.get(request.Client); {
+	case c == nil || request.Sequence > c.last:
+		p.board.Trace(notice.RetryMetUncommitted)
+	case p.state.Recall(request.Client, request.Sequence).Code == wire.Duplicate:
+		p.board.Trace(notice.RetryBeyondWindow)
+	default:
+		p.board.Trace(notice.RetryMetCommitted)
+	}
+}
+
+func refuseRetired(id string) Decision {
+	return Decision{Result: wire.Result{Code: wire.ClientRetired,
+		Detail: fmt.Sprintf("client ID %q was retired, has expired or was never issued; use a new one", id)}}
+}
+
+// RefuseFull is the decision on a write when there is no room for it.
+func RefuseFull() Decision {
+	return Decision{Result: wire.Result{Code: wire.DiskFull,
+		Detail: "too many replicas' disks are full; free some space, or set retain_mb and an archive"}}
+}

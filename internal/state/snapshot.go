@@ -1,0 +1,101 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tideline/internal/index"
+	"tideline/internal/wire"
+)
+
+// Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
+//
+//	+-----+---------+---------+---------+---------+
+//	| CRC | version | summary | streams | clients |
+//	+-----+---------+---------+---------+---------+
+//
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
+const Version = 1
+
+const headerBytes = 8
+
+// Snapshot is the state as it once was. Any thread may use it while the state moves on.
+type Snapshot struct {
+	Summary
+	streams frozen[index.Tree]
+	clients frozen[client]
+}
+
+// Freeze takes a snapshot, cheaply.
+func (s *State) Freeze() *Snapshot {
+	return &Snapshot{s.Summary, s.streams.freeze(), s.clients.freeze()}
+}
+
+// Encode takes time in proportion to the state, so it belongs in a job.
+func (s *Snapshot) Encode() []byte {
+	data := wire.Marshal(make([]byte, headerBytes), s)
+	binary.LittleEndian.PutUint32(data[4:], Version)
+	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
+	return data
+}
+
+// Decode reads what Encode wrote.
+func Decode(data []byte) (*State, error) {
+	if len(data) < headerBytes || binary.LittleEndian.Uint32(data) != wire.Checksum(data[4:]) {
+		return nil, fmt.Errorf("%w: the state's checksum does not match", wire.ErrMalformed)
+	}
+	if version := binary.LittleEndian.Uint32(data[4:]); version != Version {
+		return nil, &wire.VersionError{Format: "state", Found: version, Known: Version}
+	}
+	s := new(State)
+	if err := wire.Unmarshal(data[headerBytes:], (*decoded)(s)); err != nil {
+		return nil, fmt.Errorf("%w: the state does not parse", err)
+	}
+	for slot := range s.streams.used {
+		s.loosePointers += s.streams.at(slot).value.Loose()
+	}
+	for slot := range s.clients.used {
+		if wire.IsIssued(s.clients.at(slot).name) {
+			s.liveIssued++
+		}
+	}
+	return s, nil
+}
+
+// Fields lists the snapshot's fields for encoding.
+func (s *Snapshot) Fields(c *wire.Codec) {
+	s.code(c)
+	s.streams.encode(c, (*index.Tree).Fields)
+	s.clients.encode(c, (*client).Fields)
+}
+
+type decoded State
+
+func (s *decoded) Fields(c *wire.Codec) {
+	s.code(c)
+	s.streams.decode(c, (*index.Tree).Fields)
+	s.clients.decode(c, (*client).Fields)
+}
+
+func (s *Summary) code(c *wire.Codec) {
+	s.Mark.Fields(c)
+	wire.List(c, (*[]wire.Reign)(&s.History))
+	s.Membership.Fields(c)
+	s.Whole.Fields(c)
+	wire.Uint(c, &s.Issued)
+	wire.Uint(c, &s.Archived)
+	wire.Uint(c, &s.Deleted)
+	wire.Uint(c, &s.Unconfirmed)
+}
+
+func (cl *client) Fields(c *wire.Codec) {
+	wire.Uint(c, &cl.last)
+	c.Bool(&cl.retired)
+	wire.Int(c, &cl.usedAt)
+	wire.List(c, &cl.results)
+}
+
+func (s *saved) Fields(c *wire.Codec) {
+	wire.Uint(c, &s.index)
+	wire.Uint(c, &s.offset)
+}
