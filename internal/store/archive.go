@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tideline/internal/wire"
+)
+
+// ArchiveName is the name of a sealed segment's object, which is filed under the cluster that sealed it. The object is
+// the segment with its stamps zeroed, so every replica would write the same bytes.
+func ArchiveName(history wire.History, segment wire.Segment) string {
+	return history.ReignEnding((segment + 1).Start()).Cluster.String() + "/" + SegmentName(segment)
+}
+
+// InArchive is the medium of archived segments.
+func InArchive(archive Archive, history wire.History) Medium {
+	return func(at wire.Position, length int) ([]byte, error) {
+		return orEmpty(archive.Get(ArchiveName(history, at.Segment()), at.Within(), length))
+	}
+}
+
+// ErrOwnCopy wraps the reason that a replica could not read a segment which it meant to archive.
+var ErrOwnCopy = errors.New("this replica's own copy")
+
+// Upload makes sure that the archive holds a sealed, committed segment, by reading the object back. It leaves a good
+// object alone, since writing it again could only harm it.
+func Upload(devices Devices, history wire.History, segment wire.Segment, sizeHint, chunkBytes int) error {
+	object := make([]byte, 0, sizeHint)
+	for rest := WholeSegment(segment); rest.From < rest.To; {
+		frames, err := OnDisk(devices.Disk).Frames(history, rest, chunkBytes)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrOwnCopy, err)
+		}
+		for _, part := range slotParts(frames, unsigned) {
+			object = append(object, part...)
+		}
+		rest.From = frames[len(frames)-1].End()
+	}
+	return PutVerified(devices.Archive, ArchiveName(history, segment), object, chunkBytes)
+}
+
+// PutVerified stores an object unless the archive has it already, and reads it back.
+func PutVerified(archive Archive, name string, object []byte, chunkBytes int) error {
+	err := compare(archive, name, object, chunkBytes)
+	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
+		if err = archive.Put(name, object); err == nil {
+			err = compare(archive, name, object, chunkBytes)
+		}
+	}
+	return err
+}
+
+func compare(archive Archive, name string, object []byte, chunkBytes int) error {
+	for at := 0; at < len(object); at += chunkBytes {
+		want := object[at:min(at+chunkBytes, len(object))]
+		got, err := orEmpty(archive.Get(name, int64(at), len(want)))
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(got, want) {
+			return fmt.Errorf("%w: the archive's %s reads back differently", ErrDamaged, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,16 @@
+// Package store keeps a replica's log on its disk, and finds it again after a crash. It is pure: it reaches the
+// machine only through [Disk] and [Archive], from inside a [Job].
+//
+// A directory holds three kinds of file:
+//
+//	manifest              who owns the directory, the term and vote, and how far the log is surely durable
+//	checkpoint-0, -1      the state as of a committed mark, written in turn; the manifest says which is current
+//	0000000000.segment    frames, each in a slot at the position that its leader chose
+//
+// [Store] is one ordered queue for all changes to the log and the manifest. A single flush job at a time writes and
+// syncs what has gathered, so whatever is durable is always a prefix of what was asked for.
+//
+// [Recover] reads the checkpoint and the frames after it, so its work does not grow with the log. Older frames are
+// verified whenever they are read. A stretch that is absent or has failed a check is listed in the manifest as
+// missing until package upkeep has filled it in.
+package store

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"bytes"
+
+	"tideline/internal/wire"
+)
+
+// Fill makes consecutive committed frames of one segment durable at their positions. It writes only those that the
+// disk lacks, because a power loss during a needless write would destroy a good copy.
+func Fill(disk Disk, frames []wire.Frame, segmentBytes int) error {
+	start, last := frames[0].Start(), frames[len(frames)-1]
+	name := SegmentName(start.Segment())
+	if err := prepare(disk, start.Segment(), segmentBytes); err != nil {
+		return err
+	}
+	// Whatever is found there must be durable before it is relied on. A read that fails finds nothing.
+	if err := disk.Sync(name); err != nil {
+		return err
+	}
+	old, _ := OnDisk(disk)(start, int(last.Start()-start)+last.SlotBytes())
+	present := func(frame wire.Frame) bool {
+		return bytes.HasPrefix(old[min(len(old), int(frame.Address()-start)):], frame)
+	}
+	for from := 0; from < len(frames); from++ {
+		to := from
+		for to < len(frames) && !present(frames[to]) {
+			to++
+		}
+		if to > from {
+			if err := disk.Write(name, frames[from].Start().Within(), slotParts(frames[from:to], unsigned)...); err != nil {
+				return err
+			}
+		}
+		from = to
+	}
+	return disk.Sync(name)
+}
+
+// Confirm checks how much of the start of a range the disk already holds, and makes that much durable.
+func Confirm(disk Disk, history wire.History, within Range, maxBytes int) (wire.Position, error) {
+	if err := syncIfPresent(disk, SegmentName(within.From.Segment())); err != nil {
+		return within.From, err
+	}
+	frames, _ := OnDisk(disk).Frames(history, within, maxBytes) // Trouble just means that the disk holds no more.
+	if len(frames) == 0 {
+		return within.From, nil
+	}
+	return frames[len(frames)-1].End(), disk.SyncDirectory()
+}

@@ -1,0 +1,60 @@
+package store
+
+import "tideline/internal/wire"
+
+// flush is the job that makes queued operations durable, in order.
+type flush struct {
+	operations   []operation
+	salt         uint64
+	stamp        stamp
+	prepared     segments
+	segmentBytes int
+}
+
+// run returns how many operations are durable.
+func (f flush) run(devices Devices) (done int, err error) {
+	for done < len(f.operations) {
+		if m := f.operations[done].manifest; m != nil {
+			if err := m.write(devices.Disk); err != nil {
+				return done, err
+			}
+			f.stamp = stamp{m.Generation, m.Floor.End}
+			done++
+			continue
+		}
+		frames := leadingRun(f.operations[done:])
+		if err := f.write(devices.Disk, frames); err != nil {
+			return done, err
+		}
+		f.stamp.durable = frames[len(frames)-1].End()
+		done += len(frames)
+	}
+	return done, nil
+}
+
+// leadingRun is the first frames that can share one write and one sync.
+func leadingRun(operations []operation) (frames []wire.Frame) {
+	segment := operations[0].frame.Start().Segment()
+	for _, next := range operations {
+		if next.frame == nil || next.frame.Start().Segment() != segment {
+			break
+		}
+		frames = append(frames, next.frame)
+	}
+	return frames
+}
+
+func (f flush) write(disk Disk, frames []wire.Frame) error {
+	start := frames[0].Start()
+	if !f.prepared.holds(start.Segment()) {
+		if err := prepare(disk, start.Segment(), f.segmentBytes); err != nil {
+			return err
+		}
+	}
+	name := SegmentName(start.Segment())
+	parts := slotParts(frames, func(slot []byte, at wire.Position) { f.stamp.put(slot, f.salt, at) })
+	if err := disk.Write(name, start.Within(), parts...); err != nil {
+		return err
+	}
+	return disk.Sync(name)
+}

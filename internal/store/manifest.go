@@ -1,0 +1,134 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tideline/internal/assert"
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// Version is the version of the directory's layout, the manifest and the stamps.
+//
+// The manifest file has four blocks. Generation g goes to blocks g%2 and g%2+2, so a torn write leaves the previous
+// generation whole, and one damaged block leaves the current one whole. Each block is, in little-endian:
+//
+//	0            8     12        16       20
+//	+------------+-----+---------+--------+--------+-------
+//	| "TIDELINE" | CRC | version | length | fields | zeros
+//	+------------+-----+---------+--------+--------+-------
+//
+// The CRC covers the version, the length and the fields.
+const Version = 1
+
+const (
+	manifestName        = "manifest"
+	manifestMagic       = "TIDELINE"
+	manifestHeaderBytes = 20
+	manifestBlocks      = 4
+)
+
+// Manifest is the root of a directory.
+type Manifest struct {
+	Generation uint64
+	Cluster    wire.ClusterID
+	Node       wire.NodeID
+	Identity   uint64 // Of the manifest file itself. A file-level copy has another.
+	Salt       uint64 // Keys the stamps, so that neither a payload nor another disk's slot can pass for one.
+
+	Hard      raft.HardState
+	Sightings []wire.Sighting
+
+	// Floor is where the log ended when this generation was written. All of that was synced first.
+	Floor wire.Mark
+	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
+	Cut    uint64
+	Commit wire.Position // Committed, and not beyond Floor.
+
+	Checkpoint Checkpoint
+	First      wire.Segment // The segments before this are dropped.
+	Missing    Ranges
+}
+
+// Fields lists the manifest's fields for a codec.
+func (m *Manifest) Fields(c *wire.Codec) {
+	wire.Uint(c, &m.Generation)
+	wire.Uint(c, &m.Cluster)
+	wire.Uint(c, &m.Node)
+	wire.Uint(c, &m.Identity)
+	wire.Uint(c, &m.Salt)
+	m.Hard.Fields(c)
+	wire.List(c, &m.Sightings)
+	m.Floor.Fields(c)
+	wire.Uint(c, &m.Cut)
+	wire.Uint(c, &m.Commit)
+	m.Checkpoint.Fields(c)
+	wire.Uint(c, &m.First)
+	wire.List(c, (*[]Range)(&m.Missing))
+}
+
+func (m *Manifest) write(disk Disk) error {
+	block := wire.Marshal(make([]byte, manifestHeaderBytes, wire.BlockBytes), m)
+	assert.That(len(block) <= wire.BlockBytes, "the manifest fits in a block")
+	copy(block, manifestMagic)
+	binary.LittleEndian.PutUint32(block[12:], Version)
+	binary.LittleEndian.PutUint32(block[16:], uint32(len(block)))
+	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:]))
+	for at := int64(m.Generation % 2); at < manifestBlocks; at += 2 {
+		if err := disk.Write(manifestName, at*wire.BlockBytes, block[:wire.BlockBytes]); err != nil {
+			return err
+		}
+	}
+	return disk.Sync(manifestName)
+}
+
+// create writes the first manifest that a file holds, or the first since the file was copied.
+func (m *Manifest) create(disk Disk) (err error) {
+	if err = disk.Allocate(manifestName, manifestBlocks*wire.BlockBytes); err != nil {
+		return err
+	}
+	if m.Identity, err = disk.Identity(manifestName); err != nil {
+		return err
+	}
+	if err = m.write(disk); err != nil {
+		return err
+	}
+	return disk.SyncDirectory()
+}
+
+// readManifest returns the newest whole generation, or nil if there is none.
+func readManifest(disk Disk) (*Manifest, error) {
+	data, err := disk.Read(manifestName, 0, manifestBlocks*wire.BlockBytes)
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("reading the manifest: %w", err)
+	}
+	var newest *Manifest
+	for ; len(data) >= wire.BlockBytes; data = data[wire.BlockBytes:] {
+		m, err := parseManifest(data[:wire.BlockBytes])
+		if err != nil && !errors.Is(err, wire.ErrMalformed) {
+			return nil, err
+		}
+		if err == nil && (newest == nil || m.Generation > newest.Generation) {
+			newest = m
+		}
+	}
+	return newest, nil
+}
+
+func parseManifest(block []byte) (*Manifest, error) {
+	length := binary.LittleEndian.Uint32(block[16:])
+	if !bytes.HasPrefix(block, []byte(manifestMagic)) || length < manifestHeaderBytes || length > wire.BlockBytes ||
+		binary.LittleEndian.Uint32(block[8:]) != wire.Checksum(block[12:length]) {
+		return nil, wire.ErrMalformed
+	}
+	if version := binary.LittleEndian.Uint32(block[12:]); version != Version {
+		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: Version}
+	}
+	m := new(Manifest)
+	return m, wire.Unmarshal(block[manifestHeaderBytes:length], m)
+}

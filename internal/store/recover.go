@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// Owner is the replica that a directory belongs to.
+type Owner struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+}
+
+// Recovered is a directory that is ready for use: its manifest is durable and its log ends at the floor.
+type Recovered struct {
+	Manifest Manifest
+	State    []byte
+	Frames   []wire.Frame
+}
+
+// Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
+// is written. It destroys nothing. The salt must be fresh entropy.
+//
+//	the directory                       standing           the log
+//	whole, or with a torn tail          Unproven           as far as its frames are whole
+//	synced frames are damaged           Lost               up to the damage
+//	a copy, made file by file           Lost               kept, but all of it is verified again
+//	the checkpoint is damaged           Lost               empty
+//	empty, or no readable manifest      Lost               empty
+//	another replica's or cluster's      refused
+func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recovered, error) {
+	survey, err := TakeSurvey(disk)
+	if err != nil {
+		return nil, err
+	}
+	if survey == nil {
+		board.Warn(notice.DiskEmpty, "the data directory holds no log; this replica will not vote or answer readers until "+
+			"the others have rebuilt it (a new cluster needs `tideline found` first)")
+		m := Manifest{Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt}
+		if err := checkStrayFrames(disk, owner); err != nil {
+			return nil, err
+		}
+		err := m.create(disk)
+		return &Recovered{Manifest: m}, err
+	}
+
+	m := survey.Manifest
+	if (Owner{m.Cluster, m.Node}) != owner {
+		return nil, fmt.Errorf("the data directory belongs to replica %d of cluster %v, but the config is for replica %d of "+
+			"cluster %v; correct the config, or give this replica an empty directory", m.Node, m.Cluster, owner.Node, owner.Cluster)
+	}
+	identity, err := disk.Identity(manifestName)
+	if err != nil {
+		return nil, err
+	}
+	m.Generation++
+	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
+	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
+	switch {
+	case identity != m.Identity:
+		board.Warn(notice.DiskCopied, "the data directory is a copy and may be old; this replica will not vote or answer "+
+			"readers until it is rebuilt")
+		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.Mark.End})
+	case survey.Damage != nil:
+		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
+	default:
+		if survey.Torn {
+			board.Info(notice.TornTailCut, "cut off an unsynced tail after %v", survey.Last)
+		}
+		err = m.write(disk)
+		return &Recovered{m, survey.State, survey.Frames}, err
+	}
+	// Stamps of generations that this manifest has yet to reach may lie ahead. A new salt makes them void.
+	m.Hard.Standing, m.Salt = wire.Lost, salt
+	err = m.create(disk)
+	return &Recovered{m, survey.State, survey.Frames}, err
+}
+
+// checkStrayFrames keeps a directory that has lost its manifest from being overwritten by the wrong cluster.
+func checkStrayFrames(disk Disk, owner Owner) error {
+	present, err := ListSegments(disk)
+	for i := len(present) - 1; i >= 0 && err == nil; i-- {
+		var cluster wire.ClusterID
+		_, err = OnDisk(disk).scan(WholeSegment(present[i]), surveyBytes, func(frame wire.Frame, _ []byte) bool {
+			cluster = frame.Cluster()
+			return true
+		})
+		if errors.Is(err, ErrDamaged) {
+			err = nil
+		}
+		if cluster == owner.Cluster {
+			break
+		} else if cluster != 0 {
+			return fmt.Errorf("the data directory has no manifest, and holds segments of cluster %v, not %v; "+
+				"give this replica an empty directory", cluster, owner.Cluster)
+		}
+	}
+	return err
+}
+
+// Found makes an empty directory one of a new cluster's first, with the state that the cluster starts from.
+func Found(disk Disk, owner Owner, state []byte) error {
+	m, err := readManifest(disk)
+	if err != nil {
+		return err
+	}
+	present, err := ListSegments(disk)
+	if err != nil {
+		return err
+	}
+	if m != nil || len(present) > 0 {
+		return errors.New("the data directory has been used before, and a cluster is founded only on empty ones")
+	}
+	m = &Manifest{
+		Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: uint64(owner.Cluster) + uint64(owner.Node),
+		Hard: raft.HardState{Standing: wire.Unproven},
+	}
+	if m.Checkpoint, err = m.Checkpoint.WriteNext(disk, wire.Mark{}, state); err != nil {
+		return err
+	}
+	return m.create(disk)
+}

@@ -1,0 +1,216 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// retryPause is how long to wait before trying a full disk again.
+const retryPause = 100 * time.Millisecond
+
+// Limits are the store's sizes.
+type Limits struct {
+	SegmentBytes  int // What a segment's file is allocated at.
+	UnsyncedBytes int
+}
+
+// Store is the ordered queue in front of a replica's disk. It implements raft.Storage.
+type Store struct {
+	limits Limits
+	jobs   *Jobs
+	board  *notice.Board
+
+	manifest Manifest // As it will be once the queue has drained.
+	saved    Manifest // As it is on disk.
+	// awaited is the generation that the latest hard state, truncation or snapshot is in.
+	awaited uint64
+
+	end      wire.Mark
+	durable  wire.Position
+	queue    []operation
+	unsynced int
+
+	flushing      bool
+	flushingSince time.Duration
+	// ceiling is how far the flush in flight can make the log durable. A truncation lowers it, since the frames beyond
+	// are then no longer the log's, even if others take their positions.
+	ceiling wire.Position
+	retryAt time.Duration
+	failure error
+
+	space
+}
+
+// operation is a frame to append or a manifest to write.
+type operation struct {
+	frame    wire.Frame
+	manifest *Manifest
+}
+
+// New makes the queue for a recovered directory.
+func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *Store {
+	m := recovered.Manifest
+	return &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
+}
+
+// SaveState queues the hard state.
+func (s *Store) SaveState(hard raft.HardState) {
+	s.manifest.Hard = hard
+	s.awaited = s.queueManifest(false)
+}
+
+// Append queues a frame.
+func (s *Store) Append(frame wire.Frame) {
+	assert.That(frame.After() == s.end, "the store's log has no holes")
+	s.end = frame.Mark()
+	s.unsynced += frame.SlotBytes()
+	s.queue = append(s.queue, operation{frame: frame})
+}
+
+// Truncate queues a cut. It is made durable before any later frame is written, so that no mixture of old and new
+// frames can ever be recovered.
+func (s *Store) Truncate(to wire.Mark) {
+	assert.That(to.End >= s.manifest.Commit && to.End >= s.manifest.Checkpoint.Mark.End, "nothing committed is truncated")
+	if s.flushing && s.ceiling > to.End {
+		s.board.Trace(notice.TruncatedWhileWriting)
+	}
+	s.restartAt(to, to.End)
+}
+
+// Join queues the switch to a checkpoint that lies beyond the log. What lies between is then missing.
+func (s *Store) Join(checkpoint Checkpoint, committed wire.Position) {
+	m := &s.manifest
+	m.Checkpoint, m.Commit = checkpoint, checkpoint.Mark.End
+	m.Missing = m.Missing.With(Range{max(committed, m.First.Start()), checkpoint.Mark.End})
+	s.restartAt(checkpoint.Mark, committed)
+}
+
+func (s *Store) restartAt(end wire.Mark, kept wire.Position) {
+	s.end, s.durable, s.ceiling = end, min(s.durable, kept), min(s.ceiling, kept)
+	s.awaited = s.queueManifest(true)
+}
+
+// SetCheckpoint queues the switch to a newer checkpoint within the log.
+func (s *Store) SetCheckpoint(checkpoint Checkpoint) {
+	assert.That(checkpoint.Mark.End <= s.end.End, "a checkpoint lies within the log")
+	s.manifest.Checkpoint = checkpoint
+	s.queueManifest(false)
+}
+
+// SetMissing changes what is missing. The change is saved with the next manifest.
+func (s *Store) SetMissing(missing Ranges) {
+	s.manifest.Missing = missing.Without(Range{To: s.manifest.First.Start()})
+}
+
+// SaveHints queues a manifest with facts that no reply waits for. It also raises the floor, after which damage to
+// the last frames can no longer pass for a torn write.
+func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting) {
+	s.manifest.Commit, s.manifest.Sightings = commit, sightings
+	s.queueManifest(false)
+}
+
+// queueManifest returns the generation that will hold the manifest as it now stands.
+func (s *Store) queueManifest(cuts bool) uint64 {
+	if last := len(s.queue) - 1; last >= 0 && s.queue[last].manifest != nil && s.retryAt == 0 {
+		s.queue = s.queue[:last] // Not yet begun, so this one can take its place.
+	} else {
+		s.manifest.Generation++
+	}
+	if s.manifest.Floor = s.end; cuts {
+		s.manifest.Cut = s.manifest.Generation
+	}
+	queued := s.manifest
+	s.queue = append(s.queue, operation{manifest: &queued})
+	return queued.Generation
+}
+
+// StateSaved reports whether the latest hard state, truncation and snapshot are durable.
+func (s *Store) StateSaved() bool { return s.saved.Generation >= s.awaited }
+
+// Durable is how much of the log is durable.
+func (s *Store) Durable() wire.Position { return s.durable }
+
+// HasRoom reports whether a frame that starts at the position should be taken on.
+func (s *Store) HasRoom(at wire.Position) bool {
+	return s.unsynced < s.limits.UnsyncedBytes && (!s.full || s.prepared.holds(at.Segment()))
+}
+
+// Manifest is the manifest with every change that has been asked for. The caller must not change it.
+func (s *Store) Manifest() *Manifest { return &s.manifest }
+
+// Saved is the manifest that is on disk. The caller must not change it.
+func (s *Store) Saved() *Manifest { return &s.saved }
+
+// Idle reports whether everything asked for is durable.
+func (s *Store) Idle() bool { return !s.flushing && len(s.queue) == 0 }
+
+// Waited is how long the disk has been working on its current flush.
+func (s *Store) Waited(now time.Duration) time.Duration {
+	if s.Idle() {
+		return 0
+	}
+	return now - s.flushingSince
+}
+
+// Failure is the error after which nothing more can be trusted to this disk, or nil.
+func (s *Store) Failure() error { return s.failure }
+
+// Check takes the outcome of any job that wrote to the disk, and reports whether it succeeded. Lack of space can be
+// waited out. Any other error is final: after a failed sync the kernel may call pages clean that it never wrote.
+func (s *Store) Check(err error) bool {
+	if err != nil && !errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrNotFound) && s.failure == nil {
+		s.failure = fmt.Errorf("the disk failed, so this replica can acknowledge nothing more: %w", err)
+	}
+	return err == nil
+}
+
+// Advance starts the jobs that are due.
+func (s *Store) Advance(now time.Duration) {
+	if s.failure != nil {
+		return
+	}
+	if s.Idle() {
+		s.flushingSince = now
+	}
+	if !s.flushing && len(s.queue) > 0 && now >= s.retryAt {
+		s.startFlush(now)
+	}
+	s.prepareAhead(now)
+	s.removeDropped()
+}
+
+func (s *Store) startFlush(now time.Duration) {
+	f := flush{
+		operations: s.queue, salt: s.saved.Salt, stamp: stamp{s.saved.Generation, s.durable},
+		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes,
+	}
+	if s.retryAt == 0 {
+		s.flushingSince = now
+	}
+	s.queue, s.flushing, s.ceiling, s.retryAt = nil, true, s.end.End, 0
+	Start(s.jobs, JobFlush, f.run, func(done int, err error) {
+		s.flushing = false
+		for _, operation := range f.operations[:done] {
+			if operation.manifest != nil {
+				s.saved = *operation.manifest
+			} else {
+				s.unsynced -= operation.frame.SlotBytes()
+			}
+		}
+		switch {
+		case err == nil:
+			s.durable = s.ceiling
+		case errors.Is(err, ErrNoSpace):
+			s.queue, s.retryAt = append(f.operations[done:], s.queue...), now+retryPause
+			s.setFull(true)
+		default:
+			s.failure = fmt.Errorf("the log could not be written, so this replica can acknowledge nothing more: %w", err)
+		}
+	})
+}
