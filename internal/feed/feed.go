@@ -1,0 +1,278 @@
+// Package feed decides what each reader is sent, and when.
+//
+// A read is only a cursor and some credit, so a stalled reader holds no entries in memory. A commit just marks the
+// reads that it concerns. When a read's turn comes, one piece of code pulls its next entries through the stream index:
+// from the cache if they are there, and otherwise in a job, from the disk or the archive. A reader at the live tail and
+// one replaying last year differ in nothing else.
+package feed
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/index"
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	maxReadsPerReader = 256
+	maxColdJobs       = 8
+	// turnChunks bounds the copying done in one Advance, so that readers cannot hold up the log.
+	turnChunks = 4
+)
+
+// Config is the feed's sizes and times.
+type Config struct {
+	ChunkBytes int
+	// Pause is the least time between messages to a read that is keeping up. It trades a little delay for far fewer
+	// messages when the log is busy, and costs nothing when it is not.
+	Pause time.Duration
+	// Patience is how long a linearizable read waits for a leader.
+	Patience time.Duration
+}
+
+// Archives is where the feed gets readers of the disk and the archive, and reports what they met.
+type Archives interface {
+	NewReader() *store.Reader
+	Review(*store.Reader)
+}
+
+// Feed serves all of one replica's readers.
+type Feed struct {
+	config   Config
+	node     *raft.Node
+	state    *state.State
+	archives Archives
+	jobs     *store.Jobs
+	board    *notice.Board
+	now      time.Duration
+
+	barriers []barrier
+	// audiences has the reads that wait on each stream. Those under the empty name wait on any entry.
+	audiences map[string]*audience
+	stirred   []*audience
+	newest    *read // The head of a list of all reads that have begun.
+
+	ready    []*read // Have credit, and may have something to send.
+	resting  []*read // In the order that their pauses end.
+	cold     []*read // Need a job.
+	coldJobs int
+}
+
+type audience struct {
+	reads   []*read
+	stirred bool
+}
+
+// New makes a feed.
+func New(config Config, node *raft.Node, state *state.State, archives Archives, jobs *store.Jobs, board *notice.Board) *Feed {
+	return &Feed{
+		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
+		audiences: make(map[string]*audience),
+	}
+}
+
+// SetTime tells the feed the time.
+func (f *Feed) SetTime(now time.Duration) { f.now = now }
+
+// Grew notes that a stream has new committed entries.
+func (f *Feed) Grew(stream string) {
+	if a := f.audiences[stream]; a != nil && !a.stirred {
+		a.stirred = true
+		f.stirred = append(f.stirred, a)
+	}
+}
+
+// Leapt notes that any stream may have grown, because the state was replaced.
+func (f *Feed) Leapt() {
+	for r := f.newest; r != nil; r = r.older {
+		f.stir(r)
+	}
+}
+
+// Advance sends what is due. The state must have applied everything that is committed.
+func (f *Feed) Advance() {
+	f.passBarriers()
+	for _, a := range f.stirred {
+		a.stirred = false
+		for _, r := range a.reads {
+			f.stir(r)
+		}
+	}
+	f.stirred = f.stirred[:0]
+	for ; len(f.resting) > 0 && f.resting[0].restUntil <= f.now; f.resting = f.resting[1:] {
+		f.release(f.resting[0])
+	}
+	for budget := turnChunks * f.config.ChunkBytes; budget > 0 && len(f.ready) > 0; {
+		r := f.ready[0]
+		f.ready = f.ready[1:]
+		budget -= f.serveFromCache(r)
+	}
+	for ; len(f.cold) > 0 && f.coldJobs < maxColdJobs; f.cold = f.cold[1:] {
+		f.serveFromDevices(f.cold[0])
+	}
+}
+
+// WakeAt is when Advance next has work to do, if that is before the limit.
+func (f *Feed) WakeAt(limit time.Duration) time.Duration {
+	switch {
+	case len(f.ready) > 0:
+		return f.now
+	case len(f.resting) > 0:
+		return min(limit, f.resting[0].restUntil+f.config.Pause/8) // A little late, so that one waking serves many.
+	}
+	return limit
+}
+
+// stir notes that a read may have something to send.
+func (f *Feed) stir(r *read) {
+	if r.behind = true; !r.queued {
+		f.release(r)
+	}
+}
+
+// release takes a read that is in no queue, or has just left one, and queues it if it can send.
+func (f *Feed) release(r *read) {
+	if r.queued = r.behind && r.credit > 0 && !r.closed; r.queued {
+		f.ready = append(f.ready, r)
+	}
+}
+
+func (f *Feed) serveFromCache(r *read) (bytes int) {
+	if r.closed {
+		return 0
+	}
+	entries, err := f.plan(r).run(cache{f.node.Log()})
+	if errors.Is(err, errNotCached) {
+		f.cold = append(f.cold, r)
+		return 0
+	}
+	f.deliver(r, entries, err)
+	return len(entries.Data)
+}
+
+func (f *Feed) serveFromDevices(r *read) {
+	if r.closed {
+		return
+	}
+	f.coldJobs++
+	pull, reader := f.plan(r), f.archives.NewReader()
+	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (wire.Entries, error) {
+		reader.Devices = devices
+		return pull.run(reader)
+	}, func(entries wire.Entries, err error) {
+		f.coldJobs--
+		f.board.Trace(notice.ReadFromDisk)
+		f.archives.Review(reader)
+		if !r.closed {
+			f.deliver(r, entries, err)
+		}
+	})
+}
+
+func (f *Feed) plan(r *read) *pull {
+	r.behind = false
+	p := &pull{
+		cursor: r.cursor, end: f.state.Entries(), floor: f.state.Deleted.Start(),
+		budget: int(min(r.credit, int64(f.config.ChunkBytes))), trees: make([]index.Tree, len(r.streams)),
+	}
+	for i, stream := range r.streams {
+		p.trees[i] = f.state.Stream(stream)
+	}
+	r.plannedEnd = p.end
+	return p
+}
+
+func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
+	if err != nil {
+		code := wire.Unavailable
+		if errors.Is(err, errGone) {
+			code = wire.Gone
+		}
+		f.fail(r, &wire.Result{Code: code, Detail: err.Error()})
+		return
+	}
+	caughtUp := entries.Next >= r.plannedEnd
+	if entries.ID = r.id; len(entries.Data) > 0 || !r.started || entries.Done() {
+		if r.started {
+			entries.From = r.told
+		}
+		r.reader.send(&entries)
+		r.started, r.told, r.credit = true, entries.Next, r.credit-int64(len(entries.Data))
+	}
+	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
+	switch {
+	case entries.Done():
+		f.close(r)
+	case caughtUp && len(entries.Data) > 0:
+		r.restUntil = f.now + f.config.Pause
+		f.resting = append(f.resting, r)
+	default:
+		r.behind = r.behind || !caughtUp
+		f.release(r)
+	}
+}
+
+func (f *Feed) listen(r *read) {
+	if r.older, f.newest = f.newest, r; r.older != nil {
+		r.older.newer = r
+	}
+	for _, stream := range r.awaited() {
+		if f.audiences[stream] == nil {
+			f.audiences[stream] = new(audience)
+		}
+		f.audiences[stream].reads = append(f.audiences[stream].reads, r)
+	}
+}
+
+func (f *Feed) fail(r *read, result *wire.Result) {
+	if !r.closed {
+		result.ID = r.id
+		r.reader.send(result)
+		f.close(r)
+	}
+}
+
+func (f *Feed) close(r *read) {
+	same := func(other *read) bool { return other == r }
+	r.closed, r.reader.reads = true, slices.DeleteFunc(r.reader.reads, same)
+	if r.older != nil {
+		r.older.newer = r.newer
+	}
+	if r.newer != nil {
+		r.newer.older = r.older
+	} else if f.newest == r {
+		f.newest = r.older
+	}
+	for _, stream := range r.awaited() {
+		if a := f.audiences[stream]; a != nil {
+			if a.reads = slices.DeleteFunc(a.reads, same); len(a.reads) == 0 {
+				delete(f.audiences, stream)
+			}
+		}
+	}
+}
+
+var errNotCached = errors.New("not in the cache")
+
+// cache is the index.Source of the frames that are still in memory. They were verified on their way in.
+type cache struct{ log *raft.Log }
+
+func (c cache) Fetch(pointers []index.Pointer, _ index.Check) ([][]byte, error) {
+	pieces := make([][]byte, len(pointers))
+	var frame wire.Frame
+	for i, p := range pointers {
+		if frame == nil || p.At >= frame.End() {
+			if frame = c.log.FrameAt(p.At); frame == nil {
+				return nil, errNotCached
+			}
+		}
+		pieces[i] = p.In(frame)
+	}
+	return pieces, nil
+}
