@@ -1,0 +1,176 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	maxOrders  = 3
+	maxUploads = 2
+	// orderPatience is how long one replica gets to upload a segment, in retries.
+	orderPatience = 300
+)
+
+// archiving has two sides. The leader orders each sealed segment uploaded, by a follower if one can, and records in the
+// log how far the verified copies reach. Any replica carries out orders.
+type archiving struct {
+	term   wire.Term
+	orders []*order // For consecutive segments.
+	turn   int
+	// recorded is what this leader has proposed, which may not be committed yet.
+	recordedArchived, recordedDeleted wire.Segment
+
+	uploading []wire.Segment
+	verified  []wire.Segment // The latest uploads, in case a report is lost.
+	mendAt    time.Duration
+}
+
+type order struct {
+	segment  wire.Segment
+	to       wire.NodeID // 0 while it is nobody's.
+	verified bool
+	givenAt  time.Duration
+	heardAt  time.Duration
+	remindAt time.Duration
+}
+
+// Commands is what the leader should record about old segments now.
+func (u *Upkeep) Commands() (commands []wire.Command) {
+	a := &u.archiving
+	if a.term != u.Node.Term() {
+		return nil
+	}
+	before := a.recordedArchived
+	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
+		before = a.orders[0].segment + 1
+	}
+	if before > a.recordedArchived {
+		a.recordedArchived = before
+		commands = append(commands, &wire.Archived{Before: before})
+	}
+	if u.config.DeleteOld && !u.config.HasArchive && u.retainedFrom() > a.recordedDeleted {
+		a.recordedDeleted = u.retainedFrom()
+		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
+	}
+	return commands
+}
+
+func (u *Upkeep) orderUploads() {
+	a := &u.archiving
+	if !u.Node.Accepting() {
+		return
+	}
+	if a.term != u.Node.Term() {
+		a.term, a.orders = u.Node.Term(), nil
+		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Deleted
+	}
+	for u.config.HasArchive && len(a.orders) < maxOrders {
+		next := a.recordedArchived + wire.Segment(len(a.orders))
+		if next >= u.State.Mark.End.Segment() {
+			break
+		}
+		a.orders = append(a.orders, &order{segment: next})
+	}
+	for _, o := range a.orders {
+		if o.verified || u.now < o.remindAt {
+			continue
+		}
+		if o.to == 0 || u.now-o.heardAt > 4*u.config.Retry || u.now-o.givenAt > orderPatience*u.config.Retry {
+			// The leader takes a turn only after a follower has failed, or if it is alone.
+			candidates := u.Node.InTouch()
+			if o.givenAt != 0 || len(candidates) == 0 {
+				candidates = append(candidates, u.config.Node)
+			}
+			a.turn++
+			o.to, o.givenAt, o.heardAt = candidates[a.turn%len(candidates)], u.now, u.now
+		}
+		o.remindAt = u.now + u.config.Retry/4
+		u.sendOrder(o.to, o.segment)
+	}
+}
+
+func (u *Upkeep) sendOrder(to wire.NodeID, segment wire.Segment) {
+	if to == u.config.Node {
+		u.receiveOrder(to, segment)
+	} else {
+		u.Node.Send(to, &wire.ArchiveOrder{Segment: segment})
+	}
+}
+
+func (u *Upkeep) sendReport(to wire.NodeID, report *wire.ArchiveReport) {
+	if to == u.config.Node {
+		u.receiveReport(to, report)
+	} else {
+		u.Node.Send(to, report)
+	}
+}
+
+func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
+	for _, o := range u.archiving.orders {
+		switch {
+		case o.segment != report.Segment:
+		case report.Verified:
+			o.verified = true
+		case from == o.to && report.Failed:
+			o.to, o.remindAt = 0, u.now+u.config.Retry
+		case from == o.to:
+			o.heardAt = u.now
+		}
+	}
+}
+
+// receiveOrder starts an upload, or says how it is going. A replica that is not ready stays silent, and is either ready
+// at the next reminder or passed over.
+func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
+	a := &u.archiving
+	switch {
+	case slices.Contains(a.uploading, segment):
+		u.sendReport(from, &wire.ArchiveReport{Segment: segment})
+	case slices.Contains(a.verified, segment) && segment >= u.State.Archived:
+		u.sendReport(from, &wire.ArchiveReport{Segment: segment, Verified: true})
+	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
+		u.sendReport(from, &wire.ArchiveReport{Segment: segment, Failed: true})
+	case segment < u.settled().Segment() && len(a.uploading) < maxUploads:
+		u.upload(from, segment)
+	}
+}
+
+func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
+	a := &u.archiving
+	a.uploading = append(a.uploading, segment)
+	history, fileBytes, chunkBytes := u.State.History, u.config.FileBytes, 4*u.config.ChunkBytes
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.Segment, error) {
+		return segment, store.Upload(devices, history, segment, fileBytes, chunkBytes)
+	}, func(_ wire.Segment, err error) {
+		a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
+		switch {
+		case err == nil:
+			u.Board.Trace(notice.SegmentArchived)
+			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], segment)
+		case errors.Is(err, store.ErrOwnCopy):
+			u.reportDamage(segment.Start())
+		default:
+			u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
+		}
+		u.sendReport(orderedBy, &wire.ArchiveReport{Segment: segment, Verified: err == nil, Failed: err != nil})
+	})
+}
+
+// reportArchiveDamage asks every replica that still has a segment to upload it again.
+func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
+	if u.now < u.archiving.mendAt {
+		return
+	}
+	u.archiving.mendAt = u.now + 4*u.config.Retry
+	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged or missing; "+
+		"unless a replica still has it, restore the object from the archive's own backup", segment)
+	for _, id := range append(u.Node.InTouch(), u.config.Node) {
+		u.sendOrder(id, segment)
+	}
+}

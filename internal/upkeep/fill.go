@@ -1,0 +1,218 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	// fillers work at once, each on its own segment, so that reading, sending and writing overlap.
+	fillers = 3
+	// fillChunks is the size of one step, in chunks.
+	fillChunks = 2
+	// Filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic: it may use
+	// a fixed number of chunks a second, and a multiple of what the log grows by.
+	fillChunksPerSecond, fillPerLiveByte = 200, 3
+	maxServedFetches                     = 8
+)
+
+type filling struct {
+	fillers     []*filler
+	allowance   int64 // Bytes that may be fetched now.
+	allowanceAt time.Duration
+	hadGap      bool
+	serving     int
+}
+
+// filler works through one missing range of one segment. It stays with a source for as long as that yields frames, and
+// then tries the next, so copies that are each damaged in different places still add up to a whole one.
+type filler struct {
+	rest     store.Range
+	sources  []source // The first is in use.
+	busy     bool     // A job is running.
+	asked    bool     // A peer has been asked.
+	resumeAt time.Duration
+}
+
+// source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.
+type source = wire.NodeID
+
+const archiveSource source = 0
+
+// reportDamage lists the rest of a segment as missing, from a frame boundary on.
+func (u *Upkeep) reportDamage(from wire.Position) {
+	damaged := store.Range{From: from, To: min((from.Segment() + 1).Start(), u.settled())}
+	if from.Segment() < u.Store.Manifest().First || from >= damaged.To || u.missing().Overlaps(store.Range{From: from, To: from + 1}) {
+		return
+	}
+	u.Board.Warn(notice.DamageFound, "segment %d is damaged at or after byte %d; repairing it", from.Segment(), from.Within())
+	u.Store.SetMissing(u.missing().With(damaged))
+}
+
+func (u *Upkeep) fill() {
+	f := &u.filling
+	if f.hadGap && !u.HasGap() {
+		u.Board.Info(notice.FillFinished, "this replica's copy is whole")
+	}
+	chunkBytes := int64(u.config.ChunkBytes)
+	f.allowance += int64(min(u.now-f.allowanceAt, time.Second)/time.Microsecond) * fillChunksPerSecond * chunkBytes / 1e6
+	f.allowance, f.allowanceAt, f.hadGap = min(f.allowance, 16*fillChunks*chunkBytes), u.now, u.HasGap()
+	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool { return !w.busy && !u.missing().Overlaps(w.rest) })
+	if !f.hadGap {
+		return
+	}
+	u.hireFillers()
+	for _, w := range f.fillers {
+		if w.asked && u.now >= w.resumeAt {
+			u.nextSource(w)
+		}
+		if !w.busy && !w.asked && u.now >= w.resumeAt {
+			u.step(w)
+		}
+	}
+}
+
+// hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
+// land on top of a filled frame.
+func (u *Upkeep) hireFillers() {
+	f := &u.filling
+	for _, gap := range u.missing() {
+		for gap.To = min(gap.To, u.settled()); gap.From < gap.To && len(f.fillers) < fillers; {
+			segment := gap.From.Segment()
+			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
+			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
+				f.fillers = append(f.fillers, &filler{rest: part})
+			}
+			gap.From = part.To
+		}
+	}
+}
+
+// sourcesFor lists where to look for a segment, sparing the leader if anything else will do.
+func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
+	leader, peers := u.Node.Leader(), u.Node.InTouch()
+	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return id == leader })
+	turn := int(segment) % max(1, len(others))
+	sources := slices.Concat([]source{u.config.Node}, others[turn:], others[:turn])
+	if u.config.HasArchive && segment < u.State.Archived {
+		sources = append(sources, archiveSource)
+	}
+	if len(others) < len(peers) {
+		sources = append(sources, leader)
+	}
+	return sources
+}
+
+func (u *Upkeep) nextSource(w *filler) {
+	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
+	if len(w.sources) == 0 {
+		w.resumeAt = u.now + u.config.Retry
+	}
+}
+
+func (u *Upkeep) step(w *filler) {
+	if len(w.sources) == 0 {
+		w.sources = u.sourcesFor(w.rest.From.Segment())
+	}
+	history, rest, stepBytes := u.State.History, w.rest, fillChunks*u.config.ChunkBytes
+	switch from := w.sources[0]; {
+	case from == u.config.Node:
+		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (wire.Position, error) {
+			return store.Confirm(devices.Disk, history, rest, stepBytes)
+		})
+	case u.filling.allowance <= 0:
+	case from == archiveSource:
+		u.filling.allowance -= int64(stepBytes)
+		u.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
+			frames, _ := store.InArchive(devices.Archive, history).Frames(history, rest, stepBytes) // Else try another source.
+			return frames
+		})
+	default:
+		w.asked, w.resumeAt = true, u.now+4*u.config.Retry
+		u.Node.Send(from, &wire.Fetch{From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
+	}
+}
+
+func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
+	at := slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
+		return w.asked && w.sources[0] == from && w.rest.From == fetched.From
+	})
+	if at < 0 {
+		return
+	}
+	w, frames := u.filling.fillers[at], fetched.Frames
+	for i, next := 0, w.rest.From; i < len(frames); i++ {
+		if frames[i].Start() != next || next >= w.rest.To || !u.State.History.Holds(frames[i]) {
+			frames = frames[:i]
+			break
+		}
+		next = frames[i].End()
+		u.filling.allowance -= int64(frames[i].SlotBytes())
+	}
+	if len(frames) == 0 {
+		u.nextSource(w)
+		return
+	}
+	w.asked, w.resumeAt = false, 0
+	u.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
+}
+
+func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
+	from, fileBytes := w.rest.From, u.config.FileBytes
+	u.startFilling(w, origin, func(devices store.Devices) (wire.Position, error) {
+		frames := get(devices)
+		if len(frames) == 0 {
+			return from, nil
+		}
+		return frames[len(frames)-1].End(), store.Fill(devices.Disk, frames, fileBytes)
+	})
+}
+
+// startFilling runs a job that returns how far the filler's range is now durable.
+func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (wire.Position, error)) {
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, run, func(reached wire.Position, err error) {
+		switch w.busy = false; {
+		case !u.Store.Check(err):
+			w.resumeAt = u.now + u.config.Retry
+		case reached == w.rest.From:
+			u.nextSource(w)
+		default:
+			u.Board.Trace(origin)
+			u.Store.SetMissing(u.missing().Without(store.Range{From: w.rest.From, To: reached}))
+			w.rest.From = reached
+		}
+	})
+}
+
+// serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing.
+func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
+	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
+	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First || u.filling.serving >= maxServedFetches {
+		u.Node.Send(to, &wire.Fetched{From: fetch.From})
+		return
+	}
+	u.filling.serving++
+	history, maxBytes := u.State.History, int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
+	store.Start(u.Jobs, store.JobRead, func(devices store.Devices) ([]wire.Frame, error) {
+		return store.OnDisk(devices.Disk).Frames(history, wanted, maxBytes)
+	}, func(frames []wire.Frame, err error) {
+		u.filling.serving--
+		u.Node.Send(to, &wire.Fetched{From: fetch.From, Frames: frames})
+		if errors.Is(err, store.ErrDamaged) {
+			u.reportDamage(endOf(frames, wanted.From))
+		}
+	})
+}
+
+func endOf(frames []wire.Frame, start wire.Position) wire.Position {
+	if len(frames) == 0 {
+		return start
+	}
+	return frames[len(frames)-1].End()
+}

@@ -1,0 +1,97 @@
+package upkeep
+
+import (
+	"errors"
+
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// receiving is a snapshot that a follower is gathering or installing.
+type receiving struct {
+	term       wire.Term
+	mark       wire.Mark
+	total      uint64
+	data       []byte
+	installing bool
+}
+
+func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
+	if envelope.Term != u.Node.Term() || envelope.From != u.Node.Leader() || chunk.Mark.End <= u.Node.Log().Commit().End {
+		return
+	}
+	r := u.receiving
+	if r == nil || !r.installing && (r.term != envelope.Term || r.mark.End < chunk.Mark.End) {
+		r = &receiving{term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
+		u.receiving = r
+	}
+	if r.mark != chunk.Mark || r.term != envelope.Term || r.total != chunk.Total {
+		return
+	}
+	if chunk.At == uint64(len(r.data)) && chunk.At+uint64(len(chunk.Data)) <= r.total {
+		r.data = append(r.data, chunk.Data...)
+	}
+	u.Node.Send(envelope.From, &wire.SnapshotAck{Mark: r.mark, Received: uint64(len(r.data))})
+}
+
+// installed is a snapshot that is safely in the spare checkpoint file.
+type installed struct {
+	state      *state.State
+	checkpoint store.Checkpoint
+}
+
+// install writes a whole snapshot to the spare file. Nothing refers to that file until join, so a crash before then
+// changes nothing.
+func (u *Upkeep) install() {
+	r, k := u.receiving, &u.checkpoints
+	if r == nil || r.installing {
+		return
+	}
+	if r.mark.End <= u.Node.Log().Commit().End {
+		u.receiving = nil
+		return
+	}
+	if uint64(len(r.data)) < r.total || !u.spareFileFree() || u.now < k.retryAt {
+		return
+	}
+	r.installing, k.writing = true, true
+	current, data, mark := u.Store.Manifest().Checkpoint, r.data, r.mark
+	store.Start(u.Jobs, store.JobSnapshot, func(devices store.Devices) (result installed, err error) {
+		if result.state, err = state.Decode(data); err != nil || result.state.Mark != mark {
+			return result, wire.ErrMalformed
+		}
+		result.checkpoint, err = current.WriteNext(devices.Disk, mark, data)
+		return result, err
+	}, func(result installed, err error) {
+		u.receiving, k.writing = nil, false
+		if errors.Is(err, wire.ErrMalformed) || !u.Store.Check(err) {
+			k.retryAt = u.now + u.config.Retry
+			return
+		}
+		u.join(result, r.term)
+	})
+}
+
+// join switches the log, the state and the disk's queue in one step, so no truncation or append can come between.
+func (u *Upkeep) join(snapshot installed, term wire.Term) {
+	committed := u.Node.Log().Commit().End
+	if !u.Node.Join(Base(snapshot.state), term) {
+		return
+	}
+	*u.State = *snapshot.state
+	u.Store.Join(snapshot.checkpoint, committed)
+	u.checkpoints.bytesSince, u.checkpoints.lastAt = 0, u.now
+	u.dropOld()
+	u.Node.Conditions.HasGap = u.HasGap()
+	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
+		u.State.Mark, u.State.Entries(), u.MissingBytes()>>20)
+	u.Leapt()
+}
+
+// Base is the state as the start of a Raft log.
+func Base(s *state.State) raft.Base {
+	return raft.Base{Mark: s.Mark, Entries: s.Entries(), History: s.History, Membership: s.Membership}
+}

@@ -1,0 +1,78 @@
+package upkeep
+
+import (
+	"errors"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	// passPauses is the rest between two passes, in pauses, which keeps a small log from being read without end.
+	passPauses = 50
+	// archivePauses slows the scrub of the archive, which every replica shares and which may charge for reads.
+	archivePauses = 10
+)
+
+type scrubbing struct{ disk, archive sweep }
+
+// sweep is one endless pass over a range of the log.
+type sweep struct {
+	at      wire.Position
+	started bool
+	busy    bool
+	nextAt  time.Duration
+}
+
+func (u *Upkeep) scrub() {
+	local := store.Range{From: u.Store.Manifest().First.Start(), To: u.settled()}
+	u.sweepOn(&u.scrubbing.disk, local, u.config.ScrubPause,
+		func(devices store.Devices, _ wire.History) store.Medium { return store.OnDisk(devices.Disk) },
+		func(at wire.Position, _ error) { u.reportDamage(at) })
+	if !u.config.HasArchive {
+		return
+	}
+	archived := store.Range{From: u.State.Deleted.Start(), To: u.State.Archived.Start()}
+	u.sweepOn(&u.scrubbing.archive, archived, archivePauses*u.config.ScrubPause,
+		func(devices store.Devices, history wire.History) store.Medium {
+			return store.InArchive(devices.Archive, history)
+		},
+		func(at wire.Position, err error) {
+			if errors.Is(err, store.ErrDamaged) {
+				u.reportArchiveDamage(at.Segment())
+			} else {
+				u.Board.Warn(notice.ArchiveFailed, "the scrub could not read segment %d in the archive: %v", at.Segment(), err)
+			}
+		})
+}
+
+func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
+	medium func(store.Devices, wire.History) store.Medium, trouble func(wire.Position, error),
+) {
+	if s.busy || u.now < s.nextAt || whole.From >= whole.To {
+		return
+	}
+	if !s.started {
+		// From a random segment, so that replicas which restart often still cover everything.
+		span := uint32(whole.To.Segment() - whole.From.Segment())
+		s.at, s.started = (whole.From.Segment() + wire.Segment(u.Random.Uint32N(span+1))).Start(), true
+	}
+	if s.at = max(s.at, whole.From); s.at >= whole.To {
+		s.at, s.nextAt = 0, u.now+passPauses*pause
+		return
+	}
+	s.busy = true
+	history, rest, chunkBytes := u.State.History, store.Range{From: s.at, To: whole.To}, u.config.ChunkBytes
+	store.Start(u.Jobs, store.JobScrub, func(devices store.Devices) (wire.Position, error) {
+		frames, err := medium(devices, history).Frames(history, rest, chunkBytes)
+		return endOf(frames, rest.From), err
+	}, func(reached wire.Position, err error) {
+		s.at, s.busy, s.nextAt = reached, false, u.now+pause
+		if err != nil {
+			trouble(reached, err)
+			s.at = (reached.Segment() + 1).Start()
+		}
+	})
+}

@@ -1,0 +1,164 @@
+// Package upkeep is the background work that keeps a replica's copy of the log whole and of bounded size.
+//
+//   - checkpoint.go saves the state now and then, so that a restart replays little, and drops old segments.
+//   - snapshot.go sends the state to a follower that is far behind, and install.go puts it in place there. The follower
+//     then acknowledges the live tail at once, with a gap behind it.
+//   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
+//     frame and a copied directory are all just missing ranges.
+//   - scrub.go reads old data to find damage before a reader does.
+//   - archive.go copies sealed segments to the archive, and has the log record that they are there.
+//
+// None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
+// any of it can be interrupted or repeated at any point.
+package upkeep
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// Config is upkeep's sizes, times and policy.
+type Config struct {
+	Node        wire.NodeID
+	HasArchive  bool
+	RetainBytes int64
+	DeleteOld   bool
+
+	SegmentBytes    int
+	FileBytes       int // What a segment's file is allocated at.
+	CacheBytes      int
+	CheckpointBytes int
+	ChunkBytes      int
+
+	Retry      time.Duration // How long to wait for a peer before asking again.
+	Checkpoint time.Duration
+	ScrubPause time.Duration
+}
+
+// Parts are the other parts of the replica.
+type Parts struct {
+	Node   *raft.Node
+	Store  *store.Store
+	State  *state.State
+	Jobs   *store.Jobs
+	Board  *notice.Board
+	Random *rand.Rand
+	// Leapt is called when a snapshot has replaced the content of State.
+	Leapt func()
+}
+
+// Upkeep is one replica's background work.
+type Upkeep struct {
+	config Config
+	Parts
+	now time.Duration
+
+	checkpoints checkpoints
+	sending     *sending
+	receiving   *receiving
+	filling     filling
+	scrubbing   scrubbing
+	archiving   archiving
+}
+
+// New makes the upkeep of a replica.
+func New(config Config, parts Parts) *Upkeep { return &Upkeep{config: config, Parts: parts} }
+
+// SetTime tells upkeep the time.
+func (u *Upkeep) SetTime(now time.Duration) { u.now = now }
+
+// Applied notes that the state has applied a frame.
+func (u *Upkeep) Applied(frame wire.Frame) {
+	u.checkpoints.bytesSince += frame.SlotBytes()
+	u.filling.allowance += fillPerLiveByte * int64(frame.SlotBytes())
+}
+
+// Receive handles the bodies that are upkeep's, and ignores others.
+func (u *Upkeep) Receive(envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.SnapshotChunk:
+		u.receiveChunk(envelope, body)
+	case *wire.SnapshotAck:
+		u.receiveChunkAck(envelope.From, body)
+	case *wire.Fetch:
+		u.serveFetch(envelope.From, body)
+	case *wire.Fetched:
+		u.receiveFetched(envelope.From, body)
+	case *wire.ArchiveOrder:
+		u.receiveOrder(envelope.From, body.Segment)
+	case *wire.ArchiveReport:
+		u.receiveReport(envelope.From, body)
+	}
+}
+
+// Advance does what is due. The state must have applied everything that is committed.
+func (u *Upkeep) Advance() {
+	u.install()
+	u.checkpoint()
+	u.dropOld()
+	u.saveHints()
+	u.sendSnapshots()
+	u.fill()
+	u.scrub()
+	u.orderUploads()
+	u.evict()
+}
+
+// settled is how far the log is both committed and on this disk. The live log's writes are done with that part.
+func (u *Upkeep) settled() wire.Position { return min(u.State.Mark.End, u.Store.Durable()) }
+
+// HasGap reports whether any of the log that this replica should hold is missing.
+func (u *Upkeep) HasGap() bool { return len(u.missing()) > 0 }
+
+func (u *Upkeep) missing() store.Ranges { return u.Store.Manifest().Missing }
+
+// MissingBytes estimates how much is missing.
+func (u *Upkeep) MissingBytes() (total uint64) {
+	for _, r := range u.missing() {
+		total += uint64(r.Bytes(u.config.SegmentBytes))
+	}
+	return total
+}
+
+// evict trims the cache. While a snapshot is on its way the frames after it are kept longer, or else its receiver
+// would find itself behind again.
+func (u *Upkeep) evict() {
+	log, limit := u.Node.Log(), u.settled()
+	if u.sending != nil {
+		log.Evict(min(limit, u.sending.mark.End), u.config.CacheBytes)
+		log.Evict(limit, 3*u.config.CacheBytes+len(u.sending.data))
+	} else {
+		log.Evict(limit, u.config.CacheBytes)
+	}
+}
+
+// NewReader makes a reader of the committed log as it now stands, for one job.
+func (u *Upkeep) NewReader() *store.Reader {
+	reader := &store.Reader{History: u.State.History, First: u.Store.Manifest().First, Archived: u.State.Archived}
+	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
+		frame := u.Node.Log().FrameAt(at)
+		reader.Unsynced, at = append(reader.Unsynced, frame), frame.End()
+	}
+	return reader
+}
+
+// Review acts on what a reader met.
+func (u *Upkeep) Review(reader *store.Reader) {
+	if reader.UsedArchive {
+		u.Board.Trace(notice.ReadFromArchive)
+	}
+	for _, segment := range reader.Damaged {
+		if !u.missing().Overlaps(store.WholeSegment(segment)) {
+			u.reportDamage(segment.Start())
+		}
+	}
+	for _, segment := range reader.ArchiveDamaged {
+		u.reportArchiveDamage(segment)
+	}
+}
