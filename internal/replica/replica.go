@@ -2,8 +2,16 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
+	"tideline/internal/feed"
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
 	"tideline/internal/store"
+	"tideline/internal/upkeep"
 	"tideline/internal/wire"
 )
 
@@ -16,25 +24,183 @@ var ErrRemoved = errors.New("this replica was removed from the cluster")
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
-var errUnbuilt = errors.New("the replica is not built yet")
-
 // Replica is one member of the cluster. Only one thread may call it.
-type Replica struct{}
+type Replica struct {
+	config Config
+	board  notice.Board
+	jobs   store.Jobs
 
-// Found prepares an empty directory as one of a new cluster's first members. It refuses any other directory.
-func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []wire.Member) error {
-	return errUnbuilt
+	node   *raft.Node
+	store  *store.Store
+	state  *state.State
+	feed   *feed.Feed
+	upkeep *upkeep.Upkeep
+
+	// The parts count time from the replica's first call, which came at origin on the driver's clock.
+	origin  time.Duration
+	started bool
+	now     time.Duration
+
+	sessions  map[Connection]*session
+	writes    writes
+	forwards  forwards
+	handovers []pendingHandover
+	leaving   *leaving
+
+	members []wire.Member // As last told to the driver.
+	effects Effects
+	replies []ToClient
+	halt    error
 }
 
-// Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
-// all of the replica's randomness, its boot number included, comes from it.
-func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) { return nil, errUnbuilt }
-
 // Step takes in one event. A driver should step all the events it has at hand, and then call Flush.
-func (r *Replica) Step(now Now, event Event) {}
+func (r *Replica) Step(now Now, event Event) {
+	if r.halt != nil {
+		return
+	}
+	r.setTime(now)
+	switch event := event.(type) {
+	case FromPeer:
+		r.fromPeer(event.Envelope)
+	case FromClient:
+		r.fromClient(event.Connection, event.Message)
+	case ClientGone:
+		r.endSession(event.Connection)
+	case PeerGone:
+		r.node.PeerGone(event.Node)
+	case JobDone:
+		event.Job.Finish()
+	case Shutdown:
+		if r.leaving == nil {
+			r.leaving = &leaving{deadline: r.now + 4*r.config.Timing.ElectionTimeout}
+		}
+	}
+	r.checkHalt()
+}
+
+func (r *Replica) fromPeer(envelope *wire.Envelope) {
+	r.node.Conditions.HasGap = r.upkeep.HasGap()
+	if !r.node.Receive(envelope) {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Forward:
+		r.receiveForward(envelope, body)
+	case *wire.Forwarded:
+		r.send(Connection(body.Connection), &body.Result)
+	default:
+		r.upkeep.Receive(envelope)
+	}
+	// At once, so that no later event of the batch sees a state that is behind the commit position.
+	r.apply()
+}
 
 // Flush does the work that is best done once for many events, and returns all effects since the last Flush.
-func (r *Replica) Flush(now Now) *Effects { return nil }
+func (r *Replica) Flush(now Now) *Effects {
+	if r.halt == nil {
+		r.setTime(now)
+		r.reportConditions(now.Wall)
+		r.node.Advance()
+		r.apply()
+		r.advanceWrites()
+		r.advanceHandovers()
+		r.feed.Advance()
+		r.upkeep.Advance()
+		r.advanceLeaving()
+		r.store.Advance(r.now)
+		r.checkHalt()
+	}
+	r.effects = Effects{ToClients: r.replies, Halt: r.halt}
+	r.replies = r.replies[:0]
+	if r.halt == nil {
+		r.effects.ToPeers, r.effects.Jobs = r.node.Emit(), r.jobs.Take()
+		r.effects.WakeAt = r.origin + r.wakeAt()
+	}
+	r.effects.Notices = r.board.Take()
+	if members := r.node.Log().Membership().Members; !slices.Equal(members, r.members) {
+		r.members, r.effects.Members = members, members
+	}
+	return &r.effects
+}
+
+// wakeAt polls every timer at half the heartbeat's interval. Only readers need finer timing.
+func (r *Replica) wakeAt() time.Duration {
+	if r.node.ReadsReady() != r.writes.readsSeen {
+		return r.now // A lone voter confirms reads as it emits.
+	}
+	return r.feed.WakeAt(r.now + r.config.Timing.Heartbeat/2)
+}
+
+func (r *Replica) setTime(now Now) {
+	if !r.started {
+		r.started, r.origin = true, now.Steady
+	}
+	r.now = now.Steady - r.origin
+	r.node.SetTime(r.now)
+	r.feed.SetTime(r.now)
+	r.upkeep.SetTime(r.now)
+}
+
+func (r *Replica) reportConditions(wall int64) {
+	r.node.Conditions = raft.Conditions{
+		Wall: wall, DiskFull: r.store.Full(), DiskHung: r.store.Waited(r.now) > 4*r.config.Timing.ElectionTimeout,
+		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
+	}
+}
+
+func (r *Replica) apply() {
+	for log := r.node.Log(); r.state.Mark.End < log.Commit().End; {
+		frame := log.FrameAt(r.state.Mark.End)
+		r.state.Apply(frame, r.feed.Grew)
+		r.upkeep.Applied(frame)
+		if frame.Entries() > 0 {
+			r.feed.Grew("")
+		}
+	}
+}
+
+func (r *Replica) checkHalt() {
+	switch expelled := r.node.Expelled(); {
+	case r.store.Failure() != nil:
+		r.halt = r.store.Failure()
+	case expelled != nil && expelled.Removed:
+		r.halt = ErrRemoved
+	case expelled != nil:
+		r.halt = fmt.Errorf("%w: its log is committed to %v, and the leader's differs. The others resumed while a disk "+
+			"among them had been rolled back. Save the entries that you need with `tideline inspect`, then empty this "+
+			"directory to rejoin", ErrForked, r.node.Log().Commit())
+	}
+}
+
+// leaving is the course of a shutdown.
+type leaving struct {
+	deadline time.Duration
+	saving   bool
+}
+
+// advanceLeaving waits for a successor, so that clients can be sent to it, and then for the disk.
+func (r *Replica) advanceLeaving() {
+	switch l := r.leaving; {
+	case l == nil:
+	case l.saving:
+		if r.store.Saved().Generation == r.store.Manifest().Generation {
+			r.halt = ErrShutDown
+		}
+	case r.now >= l.deadline || len(r.node.InTouch()) == 0 && r.writes.idle() || r.node.Role() != wire.Leader && r.writes.idle():
+		l.saving = true
+		r.upkeep.SaveHints()
+	}
+}
 
 // Status describes the replica.
-func (r *Replica) Status() *wire.Status { return nil }
+func (r *Replica) Status() *wire.Status {
+	streams, clients := r.state.Counts()
+	return &wire.Status{
+		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
+		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
+		Entries: r.state.Entries(), Commit: r.state.Mark.End, Durable: r.store.Durable(),
+		Streams: uint64(streams), Clients: uint64(clients),
+		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
+		DiskFull: r.store.Full(), Unconfirmed: r.state.Unconfirmed,
+	}
+}

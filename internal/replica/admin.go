@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
+
+// pendingHandover is a HandoverRequest that waits to see who leads next.
+type pendingHandover struct {
+	write
+	to       wire.NodeID
+	deadline time.Duration
+}
+
+func (r *Replica) handOver(w write, to wire.NodeID) {
+	if to == r.config.Node {
+		r.answer(w, wire.Result{Leader: to, LeaderAddr: r.leader().Addr})
+	} else if err := r.node.HandOver(to); err != nil {
+		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: err.Error()})
+	} else {
+		r.handovers = append(r.handovers, pendingHandover{w, to, r.now + 6*r.config.Timing.ElectionTimeout})
+	}
+}
+
+func (r *Replica) advanceHandovers() {
+	r.handovers = slices.DeleteFunc(r.handovers, func(h pendingHandover) bool {
+		switch leader := r.leader(); {
+		case r.node.HandingOver(), leader.ID == 0 && r.now < h.deadline:
+			return false
+		case leader.ID != 0 && leader.ID != r.config.Node && (h.to == 0 || h.to == leader.ID):
+			r.answer(h.write, wire.Result{Leader: leader.ID, LeaderAddr: leader.Addr})
+		case leader.ID == 0:
+			r.answer(h.write, wire.Result{Code: wire.Unknown, Detail: "the old leader stepped down and knows of no new one"})
+		default:
+			r.answer(h.write, wire.Result{Code: wire.Unsafe, Detail: fmt.Sprintf("the handover failed; replica %d leads", leader.ID)})
+		}
+		return true
+	})
+}
+
+// changeMembers has Raft propose the change in a frame of its own, which the write's round then waits for.
+func (r *Replica) changeMembers(request *wire.MemberRequest) state.Decision {
+	var err error
+	switch add := request.Add; {
+	case (add.ID == 0) == (request.Remove == 0):
+		return refuse(wire.Invalid, "a membership change either adds one replica or removes one")
+	case add.ID == 0:
+		err = r.node.RemoveMember(request.Remove)
+	case errors.Join(wire.CheckName(add.Addr), wire.CheckName(add.Peer)) != nil || len(add.Kafka)+len(add.HTTP) > 2*wire.MaxNameBytes:
+		return refuse(wire.Invalid, "a new member needs a native address and a peer address, each as host:port")
+	default:
+		err = r.node.AddMember(add)
+	}
+	switch {
+	case errors.Is(err, raft.ErrChangeLater):
+		return refuse(wire.Busy, err.Error())
+	case err != nil:
+		return refuse(wire.Unsafe, err.Error())
+	}
+	return state.Decision{}
+}
+
+func refuse(code wire.Code, detail string) state.Decision {
+	return state.Decision{Result: wire.Result{Code: code, Detail: detail}}
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"tideline/internal/feed"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/upkeep"
+	"tideline/internal/wire"
+)
+
+// Found prepares an empty directory as one of a new cluster's first members. It refuses any other directory.
+func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []wire.Member) error {
+	var membership wire.Membership
+	for _, member := range members {
+		if _, repeated := membership.Find(member.ID); repeated || member.ID == 0 {
+			return errors.New("each member needs an ID of its own, from 1")
+		}
+		membership = membership.With(member)
+	}
+	if !membership.IsVoter(node) || len(members) > wire.MaxMembers {
+		return fmt.Errorf("a new cluster has at most %d members, and replica %d must be one of them", wire.MaxMembers, node)
+	}
+	return store.Found(disk, store.Owner{Cluster: cluster, Node: node}, state.New(membership).Freeze().Encode())
+}
+
+// Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
+// all of the replica's randomness, its boot number included, comes from it.
+func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
+	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
+	random := rand.New(rand.NewPCG(seed[0], seed[1]))
+	recovered, err := store.Recover(disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
+	if err != nil {
+		return nil, err
+	}
+	if recovered.State != nil {
+		if r.state, err = state.Decode(recovered.State); err != nil {
+			return nil, fmt.Errorf("reading the checkpoint: %w", err)
+		}
+	}
+
+	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
+	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
+	r.store = store.New(recovered, store.Limits{
+		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
+	}, &r.jobs, &r.board)
+	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
+	r.node = raft.New(raft.Config{
+		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
+		StrictRecovery: config.StrictRecovery,
+		SegmentBytes:   limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Grace: timing.Grace,
+	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
+	r.upkeep = upkeep.New(upkeep.Config{
+		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
+		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes,
+		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes,
+		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
+	}, upkeep.Parts{
+		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
+		Leapt: func() { r.feed.Leapt() },
+	})
+	r.feed = feed.New(feed.Config{
+		ChunkBytes: limits.ChunkBytes, Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
+	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	r.apply()
+	r.reportConditions(0)
+	return r, nil
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
+
+// round is the writes that were decided together. Their results may rest on anything in the log before mark, so they
+// are held until that has committed. A new frame's commit also shows that the decisions were made by the true leader.
+// A round that adds no frame gets that assurance as a linearizable read does.
+type round struct {
+	mark     wire.Mark
+	ticket   raft.ReadTicket
+	commands []wire.Command
+	decided  []decided
+}
+
+type decided struct {
+	write
+	state.Decision
+}
+
+// maySeal paces frames. While few are in flight a write goes out at once, alone if need be. Once several are, writes
+// gather until one commits or they fill a frame, so batches grow with the load and no timer is involved.
+func (r *Replica) maySeal() bool {
+	limits, log := r.config.Limits, r.node.Log()
+	frames, bytes := log.Uncommitted()
+	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds &&
+		(r.store.HasRoom(log.Last().End) || r.node.OutOfRoom()) &&
+		(frames < limits.FramesInFlight || r.writes.queuedBytes >= limits.FrameBytes)
+}
+
+const maxRounds = 1024
+
+// sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
+func (r *Replica) sealRound() bool {
+	w, hasRoom := &r.writes, !r.node.OutOfRoom()
+	next, entries, size := round{commands: r.chores(hasRoom)}, 0, 0
+	if len(w.queue) == 0 && len(next.commands) == 0 {
+		return false
+	}
+	next.decided = make([]decided, 0, min(len(w.queue), 1024))
+	for len(w.queue) > 0 && size < r.config.Limits.FrameBytes && r.node.Accepting() {
+		head := w.dequeue()
+		size += sizeOf(head.request)
+		decision, hold := r.decide(head, hasRoom)
+		if decision.Command != nil {
+			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries
+		}
+		if hold {
+			next.decided = append(next.decided, decided{head, decision})
+		}
+	}
+	if len(next.commands) > 0 {
+		r.node.Propose(next.commands, entries)
+	} else {
+		next.ticket = r.node.BeginRead()
+	}
+	next.mark = r.node.Log().Last()
+	sealed := next
+	w.rounds = append(w.rounds, &sealed)
+	return true
+}
+
+// chores is the housekeeping that is due. Without room, only what can free some is done.
+func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
+	w := &r.writes
+	if !r.store.HasRoom(r.node.Log().Last().End) {
+		return nil
+	}
+	if commands = r.upkeep.Commands(); !hasRoom {
+		return commands
+	}
+	if r.now >= w.choresAt {
+		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
+		commands = append(commands, w.planner.Expiries(r.node.Conditions.Wall)...)
+	}
+	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
+}
+
+// decide returns a write's decision, and whether it must be held for its round rather than being answered elsewhere.
+func (r *Replica) decide(w write, hasRoom bool) (decision state.Decision, hold bool) {
+	switch request := w.request.(type) {
+	case *wire.AppendRequest:
+		decision = r.writes.planner.Append(request, hasRoom)
+	case *wire.ClientRequest:
+		decision = r.writes.planner.Client(request, hasRoom)
+	case *wire.MemberRequest:
+		decision = r.changeMembers(request)
+	case *wire.HandoverRequest:
+		r.handOver(w, request.To)
+		return decision, false
+	}
+	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
+		r.answer(w, decision.Result)
+		return decision, false
+	}
+	return decision, true
+}
+
+// finishRounds answers the rounds that have committed. It goes by marks, never by positions alone: after a change of
+// leader, other frames can commit at the same positions.
+func (r *Replica) finishRounds() {
+	w, log := &r.writes, r.node.Log()
+	w.readsSeen = r.node.ReadsReady()
+	for len(w.rounds) > 0 {
+		done := w.rounds[0]
+		if done.mark.End > r.state.Mark.End || !log.Passes(done.mark) ||
+			done.ticket != 0 && (done.ticket > w.readsSeen || r.node.Term() != w.term) {
+			return
+		}
+		w.rounds[0], w.rounds = nil, w.rounds[1:]
+		for _, d := range done.decided {
+			if d.Retry {
+				request := d.request.(*wire.AppendRequest)
+				d.Result = r.state.Recall(request.Client, request.Sequence)
+			}
+			r.answer(d.write, d.Result)
+		}
+		for _, command := range done.commands {
+			w.planner.Settle(command)
+		}
+	}
+}
+
+// abandonRounds ends a term of leading. What reached the log may still commit under the next leader.
+func (r *Replica) abandonRounds() {
+	for _, open := range r.writes.rounds {
+		for _, d := range open.decided {
+			_, isChange := d.request.(*wire.MemberRequest)
+			if d.Command != nil || d.Retry || isChange {
+				r.board.Trace(notice.WriteAbandoned)
+				r.answer(d.write, wire.Result{Code: wire.Unknown, Detail: "the leader changed while the write was in flight"})
+			} else {
+				r.answer(d.write, wire.Result{Code: wire.NotLeader})
+			}
+		}
+	}
+	r.writes.rounds, r.writes.planner = nil, nil
+}

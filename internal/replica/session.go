@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"fmt"
+
+	"tideline/internal/feed"
+	"tideline/internal/wire"
+)
+
+// session is a client's connection that has said Hello.
+type session struct {
+	reader *feed.Reader
+	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
+	rejected bool
+}
+
+func (r *Replica) fromClient(connection Connection, message wire.Message) {
+	s := r.sessions[connection]
+	if s == nil {
+		s = &session{reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
+		r.sessions[connection] = s
+		r.greet(connection, message)
+		return
+	}
+	if s.rejected {
+		return
+	}
+	switch request := message.(type) {
+	case wire.Write:
+		r.enqueue(origin{connection: connection}, request)
+	case *wire.ReadRequest:
+		r.feed.Open(s.reader, request)
+	case *wire.Credit:
+		r.feed.Credit(s.reader, request)
+	case *wire.Cancel:
+		r.feed.Cancel(s.reader, request.ID)
+	case *wire.EndRequest:
+		r.feed.End(s.reader, request)
+	case *wire.Ping:
+		leader := r.leader()
+		r.send(connection, &wire.Pong{
+			ID: request.ID, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr,
+			Reading: r.node.Standing() == wire.Proven,
+		})
+	case *wire.StatusRequest:
+		status := r.Status()
+		status.ID = request.ID
+		r.send(connection, status)
+	default:
+		r.reject(connection, wire.Invalid, "that message is not a request")
+	}
+}
+
+func (r *Replica) greet(connection Connection, message wire.Message) {
+	switch hello, isHello := message.(*wire.Hello); {
+	case !isHello:
+		r.reject(connection, wire.Invalid, "a connection must begin with a Hello")
+	case hello.Version != wire.ProtocolVersion:
+		r.reject(connection, wire.WrongVersion,
+			fmt.Sprintf("the client speaks version %d of the protocol, and this replica version %d", hello.Version, wire.ProtocolVersion))
+	case hello.Cluster != 0 && hello.Cluster != r.config.Cluster:
+		r.reject(connection, wire.WrongCluster, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
+			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
+	default:
+		r.send(connection, &wire.Welcome{
+			Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
+		})
+	}
+}
+
+func (r *Replica) reject(connection Connection, code wire.Code, detail string) {
+	r.sessions[connection].rejected = true
+	r.replies = append(r.replies, ToClient{Connection: connection, Message: &wire.Result{Code: code, Detail: detail}, Close: true})
+}
+
+func (r *Replica) endSession(connection Connection) {
+	if s := r.sessions[connection]; s != nil {
+		r.feed.Close(s.reader)
+		delete(r.sessions, connection)
+	}
+}
+
+func (r *Replica) send(connection Connection, message wire.Message) {
+	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
+}
+
+// leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.
+func (r *Replica) leader() wire.Member {
+	member, _ := r.node.Log().Membership().Find(r.node.Leader())
+	member.ID = r.node.Leader()
+	return member
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/raft"
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
+
+// writes is the path of every request that the leader decides. A write waits in the queue, where nothing has happened
+// to it and it can still be refused. Then it is decided and joins a round, which is answered when its frame commits.
+type writes struct {
+	queue       []write
+	queuedBytes int
+
+	planner *state.Planner // Nil unless this replica has led and committed in term.
+	term    wire.Term
+	rounds  []*round
+
+	choresAt  time.Duration
+	readsSeen raft.ReadTicket
+}
+
+type write struct {
+	origin    origin
+	request   wire.Write
+	arrivedAt time.Duration
+}
+
+// origin is where a result must go: to a connection of this replica, or if via is set, of that run of a follower.
+type origin struct {
+	connection Connection
+	via        wire.NodeID
+	boot       wire.Boot
+}
+
+func (w *writes) idle() bool { return len(w.queue) == 0 && len(w.rounds) == 0 }
+
+func sizeOf(request wire.Write) int {
+	const bookkeeping = 256
+	if appending, ok := request.(*wire.AppendRequest); ok {
+		return bookkeeping + wire.EstimateSize(&appending.Append)
+	}
+	return bookkeeping
+}
+
+func (r *Replica) enqueue(from origin, request wire.Write) {
+	w := write{from, request, r.now}
+	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
+		r.answer(w, *appending.Check())
+		return
+	}
+	if r.writes.queuedBytes >= r.config.Limits.QueueBytes {
+		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
+		return
+	}
+	r.writes.queue = append(r.writes.queue, w)
+	r.writes.queuedBytes += sizeOf(request)
+}
+
+func (w *writes) dequeue() write {
+	head := w.queue[0]
+	w.queue[0], w.queue = write{}, w.queue[1:]
+	w.queuedBytes -= sizeOf(head.request)
+	return head
+}
+
+func (r *Replica) answer(w write, result wire.Result) {
+	result.ID = w.request.Routing().ID
+	if result.Code == wire.NotLeader || result.Code == wire.Unknown || w.origin.via != 0 {
+		leader := r.leader()
+		result.Leader, result.LeaderAddr = leader.ID, leader.Addr
+	}
+	if w.origin.via == 0 {
+		r.send(w.origin.connection, &result)
+	} else {
+		r.node.SendTo(w.origin.via, w.origin.boot, &wire.Forwarded{Connection: uint64(w.origin.connection), Result: result})
+	}
+}
+
+func (r *Replica) advanceWrites() {
+	w := &r.writes
+	r.finishRounds()
+	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
+		r.abandonRounds()
+	}
+	if w.planner == nil && r.node.Accepting() {
+		limits := r.config.Limits
+		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
+			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
+			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(),
+		}, &r.board)
+	}
+	for r.node.Accepting() && r.maySeal() && r.sealRound() {
+	}
+	r.turnAway()
+}
+
+// turnAway empties the queue when another replica leads. Otherwise it lets writes wait a little, since the end of an
+// election or a handover is usually near, and the client then hears at once where to go.
+func (r *Replica) turnAway() {
+	leader, timeout := r.node.Leader(), r.config.Timing.ElectionTimeout
+	for len(r.writes.queue) > 0 {
+		switch head := r.writes.queue[0]; {
+		case leader == r.config.Node && r.now-head.arrivedAt < 6*timeout, leader == 0 && r.now-head.arrivedAt < timeout:
+			return
+		case leader == r.config.Node && r.node.OutOfRoom():
+			r.answer(r.writes.dequeue(), state.RefuseFull().Result)
+		case leader == r.config.Node:
+			r.answer(r.writes.dequeue(), wire.Result{Code: wire.Busy, Detail: "the leader is overloaded"})
+		case leader != 0 && head.request.Routing().Forward && head.origin.via == 0:
+			r.forward(leader, r.writes.dequeue())
+		default:
+			r.answer(r.writes.dequeue(), wire.Result{Code: wire.NotLeader})
+		}
+	}
+}
+
+// forwards numbers the writes that pass between replicas. A lane may repeat an envelope, and if both copies were
+// decided, the client could be told "refused" of one while the other is saved.
+type forwards struct {
+	sent uint64
+	seen []forwarder
+}
+
+type forwarder struct {
+	boot   wire.Boot
+	number uint64
+}
+
+const maxForwarders = 256
+
+func (r *Replica) forward(leader wire.NodeID, w write) {
+	r.board.Trace(notice.WriteForwarded)
+	r.forwards.sent++
+	r.node.Send(leader, &wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request})
+}
+
+func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
+	f, at := &r.forwards, 0
+	for at < len(f.seen) && f.seen[at].boot != envelope.FromBoot {
+		at++
+	}
+	if at == len(f.seen) {
+		f.seen = append(f.seen[max(0, len(f.seen)-maxForwarders):], forwarder{boot: envelope.FromBoot})
+		at = len(f.seen) - 1
+	}
+	if forward.Number > f.seen[at].number {
+		f.seen[at].number = forward.Number
+		r.enqueue(origin{Connection(forward.Connection), envelope.From, envelope.FromBoot}, forward.Request)
+	}
+}
