@@ -37,11 +37,11 @@ func newBenchCommand() *cobra.Command {
 		RunE: b.run,
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&b.Addrs, "addr", nil, "use this running cluster, as host:port,host:port (the entries stay in it)")
+	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
-	flags.StringVar(&b.Dir, "dir", "", "put the replicas' data in a new directory inside this one (default: the temporary one)")
+	flags.StringVar(&b.Dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
 	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the load generator's own CPU profile to this file")
 	return command

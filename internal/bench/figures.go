@@ -46,7 +46,8 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 	if r.workload.Seconds <= 120 {
 		step /= 10
 	}
-	f.Timeline = report.Timeline{Step: step.Seconds(), Appends: appends.Timeline(step), Deliveries: deliveries.Timeline(step)}
+	f.Timeline.Step = step.Seconds()
+	f.Timeline.Appends, f.Timeline.Deliveries = appends.Timeline(step), deliveries.Timeline(step)
 	return f
 }
 
@@ -65,7 +66,8 @@ func (r *run) meanEntryBytes() float64 {
 
 func (r *run) addGroups(f *report.Figures) {
 	add := func(name string, kind report.Kind, overall bool, series *score.Series) {
-		f.Groups = append(f.Groups, report.Group{Name: name, Kind: kind, Overall: overall, Figures: score.Group{series}.Figures()})
+		figures := score.Group{series}.Figures()
+		f.Groups = append(f.Groups, report.Group{Name: name, Kind: kind, Overall: overall, Figures: figures})
 	}
 	for _, g := range r.producers {
 		add(g.name, report.Append, true, &g.waits)

@@ -1,0 +1,100 @@
+package bench_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tideline/internal/bench/report"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+)
+
+// These tests run the real program. They ask that the audit passes and had something to check, and never for speed.
+
+func command(t *testing.T, workload string, flags ...string) (run *exec.Cmd, dir string) {
+	dir = t.TempDir()
+	return exec.Command(localtest.Binary(t), append([]string{"bench", workload, "--dir", dir}, flags...)...), dir
+}
+
+func passes(t *testing.T, workload string, flags ...string) (result report.Report) {
+	t.Helper()
+	out := filepath.Join(t.TempDir(), "out")
+	run, dir := command(t, workload, append(flags, "--json", out+".json", "--html", out+".html")...)
+	output, err := run.CombinedOutput()
+	if t.Logf("%s", output); err != nil {
+		t.Fatal(err)
+	}
+	text, _ := os.ReadFile(out + ".json")
+	if err := json.Unmarshal(text, &result); err != nil {
+		t.Fatal(err)
+	}
+	if a := result.Audit; !result.AuditOK || a.Copies != 5 || a.Saved == 0 || a.Deliveries == 0 || a.Linearizable == 0 {
+		t.Fatalf("the audit did not pass, or had nothing to check: %+v", a)
+	}
+	if page, _ := os.ReadFile(out + ".html"); !strings.Contains(string(page), "<path") {
+		t.Error("the page has no chart")
+	}
+	for _, f := range result.Faults {
+		if len(f.Replicas) == 0 {
+			t.Errorf("the fault %s did not happen: %s", f.Do, f.Failure)
+		}
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("the run left %v behind", left)
+	}
+	return result
+}
+
+func TestSmoke(t *testing.T) { passes(t, "../../workloads/smoke.toml") }
+
+func TestEveryFault(t *testing.T) { passes(t, "testdata/every-fault.toml") }
+
+// The second run shares the log with the first one's entries, under the same seed.
+func TestEveryKindOfClientOnAGivenCluster(t *testing.T) {
+	addrs := strings.Join(localtest.Start(t, local.Options{}).Addrs(), ",")
+	first := passes(t, "testdata/every-client.toml", "--addr", addrs, "--seed", "7")
+	second := passes(t, "testdata/every-client.toml", "--addr", addrs, "--seed", "7")
+	if a, b := first.Groups[0].Count, second.Groups[0].Count; a != b || a == 0 {
+		t.Errorf("one seed made %d entries due, and then %d", a, b)
+	}
+}
+
+func TestFaultsAreRefusedOnAGivenCluster(t *testing.T) {
+	run, _ := command(t, "../../workloads/smoke.toml", "--addr", "127.0.0.1:1")
+	if output, _ := run.CombinedOutput(); run.ProcessState.ExitCode() != 2 || !strings.Contains(string(output), "kill") {
+		t.Errorf("exit code %d: %s", run.ProcessState.ExitCode(), output)
+	}
+}
+
+func TestNothingIsLeftHoweverItEnds(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		run, dir := command(t, "testdata/every-client.toml")
+		progress, _ := run.StderrPipe()
+		if err := run.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "entries/s"); {
+		}
+		_ = run.Process.Signal(signal)
+		if run.Wait() == nil {
+			t.Errorf("a run that was ended by %v succeeded", signal)
+		}
+		for deadline := time.Now().Add(localtest.Patience); ; time.Sleep(50 * time.Millisecond) {
+			left, _ := os.ReadDir(dir)
+			processes, _ := exec.Command("ps", "axww").Output()
+			if len(left) == 0 && !strings.Contains(string(processes), dir) {
+				break
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("after %v there are still files %v, or processes:\n%s", signal, left, processes)
+			}
+		}
+	}
+}
