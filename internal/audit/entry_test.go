@@ -37,23 +37,25 @@ func TestEntriesOfAnySizeNameThemselvesAndDoNotCompress(t *testing.T) {
 	}
 }
 
-// BenchmarkEntry is the audit's whole cost for one entry: sent, delivered to one reader, and checked.
+// BenchmarkEntry is the audit's whole cost for one small entry: made twice, delivered to one reader, and checked.
 func BenchmarkEntry(b *testing.B) {
-	history := audit.NewHistory(7, 0)
-	writer, read := history.Writer("w"), history.Read("r", nil, 0)
-	log := make([]audit.Entry, b.N)
-	values := make([]byte, 24*b.N)
-	b.ResetTimer()
-	for i := range log {
-		log[i] = audit.Entry{Index: wire.Index(i), Stream: "s", Offset: wire.Offset(i)}
-		log[i].Value = values[24*i:][:24]
-		if i%200 == 0 {
-			writer.Begin(0)
+	play := func(history *audit.History, visit func(*audit.Entry)) {
+		writer, entry := history.Writer("w"), audit.Entry{Stream: "s", Record: wire.Record{Value: make([]byte, 24)}}
+		for i := range b.N {
+			if i%200 == 0 {
+				writer.Begin(0)
+			}
+			entry.Index, entry.Offset = wire.Index(i), wire.Offset(i)
+			writer.Add("s", &entry.Record, 0)
+			visit(&entry)
 		}
-		writer.Add("s", &log[i].Record, 0)
-		_ = read.Deliver(&log[i])
 	}
-	if verdict := audit.Check(history, log); !verdict.OK() {
+	history := audit.NewHistory(7, 0)
+	read := history.Read("r", nil, 0)
+	play(history, func(entry *audit.Entry) { _ = read.Deliver(entry) })
+	checker := audit.NewChecker(audit.Scope{}, history)
+	play(audit.NewHistory(7, 0), checker.Next)
+	if verdict := checker.Finish(); !verdict.OK() {
 		b.Fatal(verdict.Err())
 	}
 }

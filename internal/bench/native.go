@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"math"
 
 	"tideline/client"
 	"tideline/internal/assert"
@@ -57,7 +56,7 @@ func (n *native) Handover(ctx context.Context, to wire.NodeID) error {
 
 func (n *native) Connect(readAheadBytes int) Client {
 	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
-	log, err := client.New(client.Config{Addrs: n.addrs, BufferBytes: math.MaxInt, ReadAheadBytes: readAheadBytes})
+	log, err := client.New(client.Config{Addrs: n.addrs, BufferBytes: 1 << 30, ReadAheadBytes: readAheadBytes})
 	assert.That(err == nil, "addresses that suited one client suit the next")
 	return &nativeClient{log: log}
 }
