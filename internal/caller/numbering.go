@@ -100,10 +100,12 @@ func (c *Caller) renumber() {
 }
 
 // unexpected reports whether an answer shows that the log's record of the ID is not what this client made it: the
-// ID is gone, appends that were saved are missing, or somebody else has used the number.
+// ID is gone, appends that were saved are missing, or somebody else has used the number. That may be an earlier
+// process under the same name, whose last appends were still in flight when this one asked where to go on.
 func unexpected(call *Call, result *wire.Result) bool {
 	return result.Code == wire.ClientRetired || result.Code == wire.SequenceGap ||
-		(result.Code == wire.Duplicate && !call.write.inDoubt)
+		(result.Code == wire.Duplicate && !call.write.inDoubt) ||
+		(result.Digest != 0 && result.Digest != call.Request.(*wire.AppendRequest).Digest())
 }
 
 // spend gives up the ID after an unexpected answer. An append that is not in doubt waits for the next ID, if any.

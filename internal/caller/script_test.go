@@ -187,7 +187,7 @@ func (s *script) submit(verb, name string) {
 func (s *script) answer(name, code string) {
 	result := &wire.Result{
 		ID: s.tries[name].id, Client: s.options["client"], Sequence: wire.Sequence(s.number("last", 0)),
-		Leader: wire.NodeID(s.number("leader", 0)),
+		Leader: wire.NodeID(s.number("leader", 0)), Digest: uint32(s.number("digest", 0)),
 	}
 	result.LeaderAddr = addrOf(result.Leader)
 	for result.Code.String() != strings.ReplaceAll(code, "-", " ") {

@@ -98,4 +98,5 @@ func (cl *client) Fields(c *wire.Codec) {
 func (s *saved) Fields(c *wire.Codec) {
 	wire.Uint(c, &s.index)
 	wire.Uint(c, &s.offset)
+	wire.Uint(c, &s.digest)
 }

@@ -47,10 +47,11 @@ type client struct {
 	results []saved // Of the latest appends, ending with last.
 }
 
-// saved is where an append's first entry went.
+// saved is where an append's first entry went, and what lets a client tell whether the append was its own.
 type saved struct {
 	index  wire.Index
 	offset wire.Offset
+	digest uint32
 }
 
 // New makes the state of an empty log.
@@ -105,7 +106,8 @@ func (s *State) remember(saving *wire.Append, first wire.Index, now int64) {
 	assert.That(saving.Sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
 	keep := min(max(int(saving.Keep), wire.MinKeep), wire.MaxKeep)
 	c.last, c.usedAt = saving.Sequence, now
-	c.results = append(c.results[max(0, len(c.results)+1-keep):], saved{first, saving.Batches[0].Batch.Offset()})
+	result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest()}
+	c.results = append(c.results[max(0, len(c.results)+1-keep):], result)
 }
 
 func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
@@ -146,7 +148,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
 	if c := s.clients.get(id); c != nil && sequence <= c.last && c.last-sequence < wire.Sequence(len(c.results)) {
 		found := c.results[len(c.results)-1-int(c.last-sequence)]
-		return wire.Result{Code: wire.OK, Index: found.index, Offset: found.offset}
+		return wire.Result{Code: wire.OK, Index: found.index, Offset: found.offset, Digest: found.digest}
 	}
 	return wire.Result{Code: wire.Duplicate}
 }

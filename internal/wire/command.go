@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 // Command is one decision of the leader, recorded in a frame as a tag byte and its fields. Only an Append gives out
 // indexes; the rest are housekeeping. A command in the log has already been checked, so applying it cannot fail.
 type Command interface {
@@ -64,6 +66,14 @@ type Append struct {
 	Sequence Sequence
 	Keep     uint16 // How many of this client's latest results to remember, this one included.
 	Batches  []StreamBatch
+}
+
+// Digest tells one append's records from another's, wherever they are placed. It is never zero.
+func (a *Append) Digest() (digest uint32) {
+	for _, part := range a.Batches {
+		digest = 31*digest + binary.BigEndian.Uint32(part.Batch[batchChecksumAt:])
+	}
+	return max(digest, 1)
 }
 
 // StreamBatch is a batch and the stream that it belongs to.

@@ -59,6 +59,7 @@ type Result struct {
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
 	Offset   Offset   // Of that same entry.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble.
+	Digest   uint32   // With OK for a number that was saved before: the Append.Digest of what was saved. Otherwise 0.
 	Client   string   // A newly issued client ID.
 	Stream   string
 	Detail   string // For people: what happened and what to do.
@@ -73,6 +74,7 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
+	Uint(c, &r.Digest)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)
