@@ -27,14 +27,15 @@ const Patience = 2 * time.Minute
 // race detector if they do.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := built()
+	path, err := Build()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-var built = sync.OnceValues(func() (string, error) {
+// Build is Binary for a TestMain, which has no test to fail.
+var Build = sync.OnceValues(func() (string, error) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the module: %w", err)

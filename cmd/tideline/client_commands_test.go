@@ -1,0 +1,204 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
+)
+
+// shell runs the commands that talk to a cluster, as a user's script would.
+type shell struct {
+	t    *testing.T
+	addr string
+}
+
+func shellFor(t *testing.T, cluster *local.Cluster) shell {
+	return shell{t, strings.Join(cluster.Addrs(), ",")}
+}
+
+func (s shell) command(line string) *exec.Cmd {
+	arguments := append(strings.Fields(line), "--addr", s.addr)
+	if !strings.Contains(line, "--timeout") {
+		arguments = append(arguments, "--timeout", localtest.Patience.String())
+	}
+	return exec.CommandContext(s.t.Context(), localtest.Binary(s.t), arguments...)
+}
+
+func (s shell) run(input, line string) (output, complaint string, code exitCode) {
+	var stdout, stderr bytes.Buffer
+	command := s.command(line)
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), &stdout, &stderr
+	command.Run()
+	return stdout.String(), stderr.String(), exitCode(command.ProcessState.ExitCode())
+}
+
+func (s shell) prints(input, line, want string) {
+	s.t.Helper()
+	s.ends(input, line, want, 0, "")
+}
+
+func (s shell) ends(input, line, wantOutput string, wantCode exitCode, wantComplaint string) {
+	s.t.Helper()
+	output, complaint, code := s.run(input, line)
+	if output != wantOutput || code != wantCode || !strings.Contains(complaint, wantComplaint) {
+		s.t.Errorf("%s: exit %d, printed %.200q and %q; wanted exit %d, %.200q and %q",
+			line, code, output, complaint, wantCode, wantOutput, wantComplaint)
+	}
+}
+
+func (s shell) decode(line string, into any) {
+	s.t.Helper()
+	output, complaint, code := s.run("", line)
+	if err := json.Unmarshal([]byte(output), into); err != nil || code != 0 {
+		s.t.Fatalf("%s: exit %d, printed %q and %q: %v", line, code, output, complaint, err)
+	}
+}
+
+// roles gives the leader, and the role of each member.
+func (s shell) roles() (int, map[int]string) {
+	s.t.Helper()
+	var status struct {
+		Leader int
+		Nodes  []struct {
+			ID   int
+			Role string
+		}
+	}
+	s.decode("status --json", &status)
+	roles := map[int]string{}
+	for _, node := range status.Nodes {
+		roles[node.ID] = node.Role
+	}
+	return status.Leader, roles
+}
+
+func TestAppendAndRead(t *testing.T) {
+	sh := shellFor(t, localtest.Start(t, local.Options{Replicas: 3}))
+	sh.prints("", "read", "")
+	sh.prints("", "append --stream a", "")
+	sh.prints("one\n\nthree", "append --stream a", "0\n1\n2\n")
+	sh.prints("\xff\x00\r\n", "append --stream b", "3\n")
+	sh.prints("", "read --linearizable", "one\n\nthree\n\xff\x00\r\n")
+	sh.prints("", "read --linearizable --stream a --from 2 --node 2", "three\n")
+	sh.prints("", "read --from 4", "")
+
+	var entry map[string]any
+	sh.decode("read --linearizable --stream b --json", &entry)
+	entry["time"] = entry["time"] != nil
+	const want = "map[headers:[] index:3 key:<nil> offset:0 stream:b time:true value:<nil> value_base64:/wAN]"
+	if got := fmt.Sprint(entry); got != want {
+		t.Errorf("the binary entry is %s", got)
+	}
+
+	// Numbered lines are saved once however often they are sent, and unnumbered ones go on from the last.
+	sh.prints("x\ny\n", "append --stream c --client-id job --seq 1", "4\n5\n")
+	sh.prints("x\ny\nz\n", "append --stream c --client-id job --seq 1", "4\n5\n6\n")
+	sh.prints("w\n", "append --stream c --client-id job", "7\n")
+	sh.ends("v\nu\n", "append --stream c --client-id job --seq 9", "", exitRefused, "use --seq 5")
+	sh.prints("", "read --linearizable --stream c", "x\ny\nz\nw\n")
+
+	largest := strings.Repeat("x", wire.MaxEntryBytes)
+	sh.ends(largest+"\n"+largest+"x\nnever\n", "append --stream d", "8\n", exitRefused, "line 2: refused: too large")
+	sh.prints("", "read --linearizable --stream d", largest+"\n")
+	sh.ends("", "read --from 10", "", exitRefused, "The log has 9 entries")
+	sh.ends("", "read --node 9 --timeout 3s", "", exitRefused, "no replica 9")
+}
+
+func TestBadUsageOfClientCommands(t *testing.T) {
+	sh := shell{t, "127.0.0.1:1"}
+	for line, complaint := range map[string]string{
+		"append":                    "--stream",
+		"append --stream s --seq 1": "--seq needs --client-id",
+		"append --stream s --client-id a --seq 0": "start at 1",
+		"append --stream s --client-id ~1":        "only the log",
+		"append --stream s --timeout 0s":          "--timeout",
+		"read --node 0":                           "--node",
+		"read --addr nowhere":                     "host:port",
+		"member add":                              "--config is required",
+		"member remove two":                       "a number from 1",
+	} {
+		sh.ends("", line, "", exitUsage, complaint)
+	}
+	sh.ends("x\n", "append --stream s --timeout 200ms", "", exitRefused, "no replica has answered")
+	sh.ends("", "status --timeout 200ms", "", exitFailed, "no replica has answered")
+}
+
+func TestAppendWithoutAMajority(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{})
+	sh := shellFor(t, cluster)
+	sh.prints("first\n", "append --stream s", "0\n")
+	leader, _ := sh.roles()
+	for step := range 3 {
+		cluster.Nodes()[(leader+step)%5].Kill()
+	}
+	const line = "append --stream s --client-id job --seq 1"
+	output, complaint, code := sh.run("second\n", line+" --timeout 2s")
+	if output != "" || (code != exitRefused && code != exitUnknown) || !strings.Contains(complaint, "tideline status") {
+		t.Errorf("exit %d, printed %q and %q", code, output, complaint)
+	}
+	if _, roles := sh.roles(); len(roles) != 5 || roles[leader%5+1] != unreachable {
+		t.Errorf("the roles are %v", roles)
+	}
+	if err := cluster.Start(); err != nil {
+		t.Fatal(err)
+	}
+	sh.prints("second\n", line, "1\n")
+	sh.prints("", "read --linearizable", "first\nsecond\n")
+}
+
+func TestHandoverAndMembership(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Replicas: 3})
+	sh := shellFor(t, cluster)
+	sh.prints("kept\n", "append --stream s", "0\n")
+	leader, _ := sh.roles()
+	next := leader%3 + 1
+	sh.prints("", fmt.Sprint("handover --to ", next), fmt.Sprintf("replica %d leads\n", next))
+	sh.ends("", "handover --to 9", "", exitRefused, "refused")
+
+	join := func(line string) {
+		node, err := cluster.AddNode()
+		if err == nil {
+			err = node.Start()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		sh.prints("", line+" --config "+node.ConfigPath, fmt.Sprintf("replica %d votes\n", node.ID()))
+	}
+	join("member add")
+	join(fmt.Sprint("member replace ", next))
+	sh.prints("", fmt.Sprint("member remove ", leader), fmt.Sprintf("replica %d is not a member now\n", leader))
+	sh.prints("more\n", "append --stream s", "1\n")
+	if _, roles := sh.roles(); len(roles) != 3 || roles[next] != "" || roles[leader] != "" {
+		t.Errorf("after replacing %d and removing %d, the roles are %v", next, leader, roles)
+	}
+	sh.prints("", "read --linearizable --node 5", "kept\nmore\n")
+}
+
+func TestFollowPrintsAtOnceAndEndsCleanly(t *testing.T) {
+	sh := shellFor(t, localtest.Start(t, local.Options{Replicas: 3}))
+	follow := sh.command("read --follow")
+	output, _ := follow.StdoutPipe()
+	if err := follow.Start(); err != nil {
+		t.Fatal(err)
+	}
+	for index, want := range []string{"one", "two"} {
+		sh.prints(want, "append --stream s", fmt.Sprintln(index))
+		var got string
+		if _, err := fmt.Fscanln(output, &got); got != want {
+			t.Fatalf("wanted %q, and got %q, %v", want, got, err)
+		}
+	}
+	follow.Process.Signal(os.Interrupt)
+	if err := follow.Wait(); err != nil {
+		t.Errorf("after Ctrl-C: %v", err)
+	}
+}
