@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"index", "caller"},
 	{"raft", "state"},
 	{"store"},
-	{"feed"},
+	{"feed", "upkeep"},
 	{"replica"}, // This row and those before it are pure.
 	{"audit", "config"},
 	{"sim", "host/socket"}, // So the simulator cannot reach a socket.
