@@ -18,14 +18,14 @@ import (
 
 const block = wire.BlockBytes
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func openDisk(t *testing.T, path string, direct bool) *Disk {
+func openDisk(t testing.TB, path string, direct bool) *Disk {
 	d, err := Open(path, direct)
 	must(t, err)
 	t.Cleanup(func() { d.Close() })
@@ -175,5 +175,22 @@ func TestManyFilesKeepFewOpen(t *testing.T) {
 	group.Wait()
 	if len(d.files.entries) > openFiles || d.files.entries["unsynced"] == nil {
 		t.Errorf("%d files are open, and the unsynced one is %v", len(d.files.entries), d.files.entries["unsynced"])
+	}
+}
+
+// Each write goes to fresh room, as a log's does.
+func BenchmarkWriteAndSync(b *testing.B) {
+	for _, size := range []int{block, 256 << 10} {
+		for _, direct := range []bool{true, false} {
+			b.Run(fmt.Sprintf("%d bytes, direct=%t", size, direct), func(b *testing.B) {
+				d, data := openDisk(b, b.TempDir(), direct), bytes.Repeat([]byte{1}, size)
+				must(b, d.Allocate("f", int64(b.N*size)))
+				b.SetBytes(int64(size))
+				b.ResetTimer()
+				for i := range b.N {
+					must(b, errors.Join(d.Write("f", int64(i*size), data), d.Sync("f")))
+				}
+			})
+		}
 	}
 }

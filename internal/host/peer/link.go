@@ -34,7 +34,6 @@ type link struct {
 	alsoWake queue.Bell // A link to dial once this one has a sound connection.
 
 	trouble string // What the log last said was wrong.
-	gone    bool   // Whether the replica has been told PeerGone since the last connection.
 }
 
 // run dials whenever there is something to send, so a link to a replica that has left the cluster falls idle.
@@ -71,9 +70,9 @@ func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	return l.mesh.Network.Dial(ctx, address)
 }
 
+// dialFailed reports every refusal. A dead leader's last frames can arrive after the first, and seem to disprove it.
 func (l *link) dialFailed(err error) {
-	if l.lane == wire.ControlLane && !l.gone && errors.Is(err, syscall.ECONNREFUSED) {
-		l.gone = true
+	if l.lane == wire.ControlLane && errors.Is(err, syscall.ECONNREFUSED) {
 		l.mesh.Urgent.Put(0, replica.PeerGone{Node: l.node})
 	}
 	l.report("cannot reach a replica", err)
@@ -93,7 +92,6 @@ func (l *link) report(trouble string, err error) {
 
 // carry sends envelopes until the connection breaks.
 func (l *link) carry(ctx context.Context, connection net.Conn) {
-	l.gone = false
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	// The other side says nothing unless it turns this one away. Reading is how a break is noticed at once.
 	broken := make(chan struct{})
