@@ -24,9 +24,8 @@ type queryState struct {
 	begun    bool // Some replica has, so next and until are set.
 	next     wire.Index
 	until    wire.Index
-	confirm  bool // A replica said BeyondEnd, which only a linearizable read can confirm.
-	credit   int  // What the replica may still send.
-	held     int  // Delivered, and not yet consumed.
+	credit   int // What the replica may still send.
+	held     int // Delivered, and not yet consumed.
 }
 
 func (c *Caller) flushQueries() {
@@ -159,15 +158,12 @@ func (c *Caller) queryRefused(p *peer, result *wire.Result) {
 		return
 	}
 	c.detach(call)
-	q := call.query
-	switch read, isRead := call.Request.(*wire.ReadRequest); {
-	case passing(result.Code):
-		c.demote(p)
-		q.pause = c.longerPause(q.pause)
-		q.resumeAt, call.obstacle = c.now+q.pause, result
-	case isRead && result.Code == wire.BeyondEnd && !q.confirm && (q.begun || !read.Linearizable):
-		q.confirm, call.obstacle = true, result
-	default:
+	if !passing(result.Code) {
 		c.fail(call, Answered, result)
+		return
 	}
+	c.demote(p)
+	q := call.query
+	q.pause = c.longerPause(q.pause)
+	q.resumeAt, call.obstacle = c.now+q.pause, result
 }

@@ -13,7 +13,6 @@ func (c *Caller) nextRead(q *queryState, request wire.ReadRequest) *wire.ReadReq
 	}
 	q.credit = max(c.config.WindowBytes-q.held, 0)
 	request.ID, request.Credit = q.id, uint32(q.credit)
-	request.Linearizable = request.Linearizable || q.confirm
 	return &request
 }
 
@@ -29,7 +28,7 @@ func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {
 		return
 	}
 	q.advanced = q.advanced || entries.Next > entries.From
-	q.open, q.begun, q.confirm, q.next, q.until = true, true, false, entries.Next, entries.Until
+	q.open, q.begun, q.next, q.until = true, true, entries.Next, entries.Until
 	q.credit -= len(entries.Data)
 	q.held += len(entries.Data)
 	c.effects.Deliveries = append(c.effects.Deliveries, Delivery{call, entries})

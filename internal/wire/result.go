@@ -30,7 +30,8 @@ const (
 	TooLarge
 	// Invalid refuses a request that makes no sense.
 	Invalid
-	// BeyondEnd refuses a read that starts after the end. Result.Index is the end of the log.
+	// BeyondEnd refuses a read that starts after the end. The replica first makes sure that it is not merely behind.
+	// Result.Index is the end of the log.
 	BeyondEnd
 	// Gone refuses a read of entries that the operator's retention rule has deleted.
 	Gone
