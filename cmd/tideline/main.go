@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newServeCommand(),
 		newFoundCommand(),
 		newBenchCommand(),
+		newSimCommand(),
 		newVersionCommand(),
 	)
 	classifyErrors(root)

@@ -260,6 +260,14 @@ func (d *Disk) Size(name string) int64 {
 	return 0
 }
 
+// Visible is Read without the hooks.
+func (d *Disk) Visible(name string, offset int64, length int) []byte {
+	if f := d.files[name]; f != nil {
+		return f.visible.read(offset, length)
+	}
+	return nil
+}
+
 // Durable reads what has been synced, of a file whose name has been synced. It calls no hook.
 func (d *Disk) Durable(name string, offset int64, length int) []byte {
 	if f := d.files[name]; f != nil && d.durable[name] == f {

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/scenario"
+	"tideline/internal/sim/sweep"
+	"tideline/internal/sim/trace"
+)
+
+type simFlags struct {
+	seed, seeds, scenario string
+	json, trace, plan     bool
+	workers, stopAfter    int
+}
+
+func newSimCommand() *cobra.Command {
+	var flags simFlags
+	command := &cobra.Command{
+		Use:   "sim",
+		Short: "Try to break the promises in a deterministic simulation",
+		Long: "Runs a whole cluster and its clients in virtual time, under faults, and checks every promise.\n" +
+			"A seed draws a plan, and a plan always gives the same run. Exits 1 on a broken promise.\n\n" +
+			"Scenarios are hand-written plans:\n  " + strings.Join(scenario.Names(), "\n  "),
+		Example: "  tideline sim --seeds 1..1000\n" +
+			"  tideline sim --seed 7 --trace\n" +
+			"  tideline sim --scenario unwinnable\n" +
+			"  tideline sim --seed 7 --plan > my.plan && tideline sim --scenario my.plan",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.run(command) },
+	}
+	set := command.Flags()
+	set.StringVar(&flags.seed, "seed", "", "run one seed")
+	set.StringVar(&flags.seeds, "seeds", "", "run the seeds `A..B`, both included")
+	set.StringVar(&flags.scenario, "scenario", "", "run a scenario, or a `file` ending in .plan, under any seeds given")
+	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
+	set.BoolVar(&flags.trace, "trace", false, "print every event")
+	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
+	set.IntVar(&flags.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
+	set.IntVar(&flags.stopAfter, "stop-after", 0, "stop once this many seeds have failed")
+	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
+	for _, pair := range [][]string{{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"json", "trace"}} {
+		command.MarkFlagsMutuallyExclusive(pair...)
+	}
+	return command
+}
+
+func (f *simFlags) run(command *cobra.Command) error {
+	options, err := f.options()
+	if err != nil {
+		return exitError{exitUsage, err}
+	}
+	out := command.OutOrStdout()
+	if f.plan {
+		_, err := fmt.Fprint(out, options.Plan(options.First))
+		return err
+	}
+	if f.trace {
+		options.Observer = trace.Printer(out)
+	}
+	// A run keeps little and allocates much, so collecting less often is worth the memory.
+	debug.SetGCPercent(800)
+	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)
+	report := sweep.Run(command.Context(), options)
+	if f.json {
+		err = json.NewEncoder(out).Encode(report)
+	} else {
+		report.Write(out)
+	}
+	if !report.Passed() {
+		return errors.New("the simulation failed")
+	}
+	return errors.Join(err, command.Context().Err())
+}
+
+func (f *simFlags) options() (options sweep.Options, err error) {
+	options = sweep.Options{Plan: plan.Draw, Workers: max(f.workers, 1), StopAfter: f.stopAfter}
+	if f.scenario != "" {
+		written, err := loadScenario(f.scenario)
+		if err != nil {
+			return options, err
+		}
+		options.First, options.Last = written.Seed, written.Seed
+		options.Plan, options.Arguments = written.WithSeed, "--scenario "+f.scenario+" "
+	}
+	switch {
+	case f.seed != "":
+		options.First, options.Last, err = parseSeeds(f.seed + ".." + f.seed)
+	case f.seeds != "":
+		options.First, options.Last, err = parseSeeds(f.seeds)
+	}
+	return options, err
+}
+
+func loadScenario(name string) (*plan.Plan, error) {
+	if !strings.HasSuffix(name, ".plan") {
+		return scenario.Load(name)
+	}
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	return plan.Parse(string(text))
+}
+
+func parseSeeds(text string) (first, last uint64, err error) {
+	from, to, _ := strings.Cut(text, "..")
+	first, firstErr := strconv.ParseUint(from, 10, 64)
+	last, lastErr := strconv.ParseUint(to, 10, 64)
+	if firstErr != nil || lastErr != nil || last < first {
+		return 0, 0, errors.New("a seed is a whole number, and a range of them is like 1..1000")
+	}
+	return first, last, nil
+}
+
+// showSweepProgress prints a line every few seconds, which suits a terminal and a log alike.
+func showSweepProgress(out io.Writer, total uint64) func(*sweep.Report) {
+	const every = 5 * time.Second
+	began, shown := time.Now(), time.Now()
+	return func(report *sweep.Report) {
+		if time.Since(shown) < every {
+			return
+		}
+		shown = time.Now()
+		elapsed := shown.Sub(began)
+		left := elapsed / time.Duration(report.Seeds) * time.Duration(total-uint64(report.Seeds))
+		fmt.Fprintf(out, "%d of %d seeds, %d failed, %.1f million events a second, %v to go\n",
+			report.Seeds, total, report.Failures, float64(report.Events)/elapsed.Seconds()/1e6, left.Round(time.Second))
+	}
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/notice"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/wire"
+)
+
+// patience is how long an expectation waits.
+const patience = audit.ResumeWithin
+
+func (w *world) expect(a action) {
+	met, deadline := true, w.now()+patience
+	switch a.Verb {
+	case plan.ExpectAppends:
+		for made := 0; made < a.N && met; made++ {
+			met = w.probe(w.now() + patience)
+		}
+	case plan.ExpectResumption:
+		w.expectResumption()
+	case plan.ExpectNoAppend:
+		began := w.now()
+		met = !w.probe(began+a.Time) && w.traffic.LatestSaved < began
+	case plan.ExpectNotice:
+		met = w.runUntil(deadline, func() bool { return w.outcome.Notices[notice.Name(a.What)] > 0 })
+	case plan.ExpectState:
+		met = a.who != 0 && w.runUntil(deadline, func() bool { return w.areAll(a.who, a.What) })
+	case plan.ExpectUnconfirmed:
+		met = w.ledger.Unconfirmed() > 0
+	case plan.ExpectLoss:
+		met = w.runUntil(deadline, w.ledger.Forked)
+	case plan.ExpectConvergence:
+		w.expectConvergence()
+	}
+	if !met {
+		failure.Raise(failure.Expected, "%v\n%s", a.Step, w.describe())
+	}
+}
+
+// is reports whether the word is the replica's standing, its role, or why it stopped for good.
+func (n *node) is(state string) bool {
+	return n.fate == state || n.Status != nil && (n.Status.Standing.String() == state || n.Status.Role.String() == state)
+}
+
+func (w *world) areAll(machines place.Set, state string) bool {
+	return w.those(machines, func(n *node) bool { return n.is(state) }) == machines
+}
+
+// probe reports whether a fresh append is saved by the deadline.
+func (w *world) probe(deadline time.Duration) (saved bool) {
+	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
+	return w.runUntil(deadline, func() bool { return saved })
+}
+
+// expectResumption checks promise 5.
+func (w *world) expectResumption() {
+	switch resumed := w.probe(w.rescuedAt + audit.ResumeWithin); {
+	case w.ledger.Forked():
+	case resumed:
+		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
+	case w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String()):
+		// A majority that rests on a restarted replica is meant to wait.
+	default:
+		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", w.rescued, w.rescuedAt,
+			w.describe())
+	}
+}
+
+// expectConvergence leaves damage for the scrub to find, and only then reads every replica's copy.
+func (w *world) expectConvergence() {
+	const lookEvery, scrubRounds = 50 * time.Millisecond, 4
+	w.traffic.Pause(true)
+	defer w.traffic.Pause(false)
+	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency
+	deadline := w.now() + 4*patience + scrubRounds*time.Duration(w.ledger.Frames())*perFrame
+
+	var whole [place.Limit]wire.Position
+	level := func(n *node) bool {
+		whole[n.Place] = w.ledger.FirstMissing(n.Place, whole[n.Place])
+		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit == w.ledger.End() &&
+			whole[n.Place] == w.ledger.End()
+	}
+	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters(), level) != w.ledger.Voters() {
+		if w.runFor(lookEvery); w.ledger.Forked() {
+			return
+		}
+		if w.now() > deadline {
+			failure.Raise(failure.Converges, "not by %v\n%s", deadline, w.describe())
+		}
+	}
+
+	var served place.Set
+	voters := w.ledger.Voters()
+	for where := range voters.All() {
+		w.readCopy(where, func() { served |= place.SetOf(where) })
+	}
+	if !w.runUntil(deadline+patience, func() bool { return voters&^served&^w.ledger.Removed() == 0 || w.ledger.Forked() }) {
+		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, w.describe())
+	}
+}
+
+// readCopy begins again if the retention rule overtakes it.
+func (w *world) readCopy(where place.Place, then func()) {
+	w.traffic.ReadCopy(where, func(whole bool) {
+		if whole {
+			then()
+		} else {
+			w.readCopy(where, then)
+		}
+	})
+}
+
+// describe is the state of the cluster, for a failure's evidence.
+func (w *world) describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "at %v the log ends at %v, the voters are {%v}, the learners {%v} and the impaired disks {%v}",
+		w.now(), w.ledger.End(), w.ledger.Voters(), w.ledger.Learners(), w.ledger.Impaired)
+	w.each(w.machines, func(n *node) {
+		fmt.Fprintf(&text, "\n  replica %v: ", n.Place)
+		if s := n.Status; s != nil {
+			fmt.Fprintf(&text, "%v %v in term %d, leader %d, commit %v, durable %v, missing %d bytes, disk full %t, ",
+				s.Standing, s.Role, s.Term, s.Leader, s.Commit, s.Durable, s.MissingBytes, s.DiskFull)
+		} else {
+			fmt.Fprintf(&text, "not open %s, ", n.fate)
+		}
+		fmt.Fprintf(&text, "whole to %v", w.ledger.FirstMissing(n.Place, 0))
+	})
+	return text.String()
+}

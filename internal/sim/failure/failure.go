@@ -1,0 +1,44 @@
+// Package failure ends a simulated run at the instant a check fails, from however deep in the run that is.
+package failure
+
+import "fmt"
+
+// Check is a rule that the simulator enforces, worded as what should be true.
+type Check string
+
+// The simulator's own checks. Those of the clients' history are the promises in package audit.
+const (
+	NoPanic          Check = "nothing panics"
+	Ends             Check = "a run ends"
+	StaysUp          Check = "a replica stops only for a reason"
+	Checksummed      Check = "a message decodes if and only if it is intact"
+	OneLeader        Check = "a term has at most one leader"
+	OneFrame         Check = "a committed position holds one frame"
+	CommitIsReal     Check = "a replica takes for committed only what is"
+	SyncedAtCommit   Check = "a frame is synced on a majority of disks when it commits"
+	SyncedAtReply    Check = "an append is synced on a majority of disks when it is acknowledged"
+	StaysSynced      Check = "a committed frame stays on a majority of disks"
+	ArchivedIntact   Check = "the archive holds what the log says it does"
+	DeletedByRule    Check = "the log deletes nothing unless the operator asked"
+	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
+	StrictWaits      Check = "strict recovery never resumes unconfirmed"
+	OnlyProvenAnswer Check = "only a proven replica answers readers"
+	NotAccused       Check = "an intact disk is never taken for lost"
+	RightAnswer      Check = "a request gets an answer that the log bears out"
+	SecondOpinion    Check = "porcupine finds the history linearizable"
+	Converges        Check = "once all is healed, every replica holds the whole log"
+	Expected         Check = "the plan's expectations hold"
+)
+
+// Failure is a check that failed, and the evidence.
+type Failure struct {
+	Check    Check  `json:"check"`
+	Evidence string `json:"evidence"`
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("broken: %s: %s", f.Check, f.Evidence) }
+
+// Raise panics with a *Failure, which sim.Run recovers.
+func Raise(check Check, format string, arguments ...any) {
+	panic(&Failure{Check: check, Evidence: fmt.Sprintf(format, arguments...)})
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// harms is what has been done to the contents of one disk.
+type harms struct {
+	backup  *disk.Image
+	foreign bool     // It holds another replica's directory.
+	damage  []damage // Not yet written over.
+
+	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
+	batch, syncedBatch wire.Position
+	writing            bool
+}
+
+// block is a place on a disk.
+type block struct {
+	name   string
+	offset int64
+}
+
+type damage struct {
+	block
+	content []byte
+}
+
+func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offset, wire.BlockBytes) }
+
+func (w *world) harmDisks(a action) (done bool) {
+	var harm func(*node) bool
+	switch a.Verb {
+	case plan.Wipe, plan.CopyBack, plan.RollBack, plan.SwapDisk, plan.AlienDisk:
+		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
+	case plan.FlipBit, plan.Stale, plan.Misdirect:
+		harm = func(n *node) bool { return w.damageBlock(n, a) }
+	default:
+		return false
+	}
+	w.each(a.who, func(n *node) {
+		if w.plan.MayHalt || w.survives(w.ledger.Impaired|place.SetOf(n.Place), w.leaving()) {
+			done = harm(n) || done
+		}
+	})
+	return done
+}
+
+func (w *world) replaceDirectory(n *node, a action) bool {
+	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack) {
+		return false
+	}
+	w.cutPower(n)
+	w.ledger.Harm(n.Place, func() {
+		switch a.Verb {
+		case plan.Wipe:
+			n.Disk.Wipe()
+		case plan.CopyBack:
+			n.Disk.CopyFrom(*n.backup)
+		case plan.RollBack:
+			n.Disk.RollBack(*n.backup)
+			w.ledger.RolledBack |= place.SetOf(n.Place)
+		case plan.SwapDisk:
+			w.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
+		case plan.AlienDisk:
+			n.Disk.Wipe()
+			w.foundOn(n, cluster+1)
+		}
+	})
+	n.foreign, n.fate = a.Verb == plan.SwapDisk || a.Verb == plan.AlienDisk, ""
+	w.lasts(a.For, func() { w.start(n) })
+	return true
+}
+
+func (w *world) damageBlock(n *node, a action) bool {
+	random, blocks := chance.New(w.plan.Seed, "damage", a.N), n.blocksOf(a.What)
+	if len(blocks) == 0 {
+		return false
+	}
+	victim := chance.Pick(random, blocks...)
+	w.ledger.Harm(n.Place, func() {
+		switch a.Verb {
+		case plan.FlipBit:
+			used := len(bytes.TrimRight(n.contentOf(victim), "\x00"))
+			within := random.Below(chance.Pick(random, max(used, 1), max(used, 1), wire.BlockBytes))
+			n.Disk.FlipBit(victim.name, victim.offset+int64(within), random.Below(8))
+		case plan.Stale:
+			n.Disk.Stale(victim.name, victim.offset)
+		case plan.Misdirect:
+			source := chance.Pick(random, slices.Concat(blocks, n.blocksOf("log"))...)
+			n.Disk.Misdirect(victim.name, victim.offset, source.name, source.offset)
+		}
+	})
+	n.damage = append(n.damage, damage{victim, n.contentOf(victim)})
+	return true
+}
+
+// blocksOf lists the written blocks of a part of the directory: log, tail, manifest or checkpoint.
+func (n *node) blocksOf(part string) (blocks []block) {
+	const tailBlocks = 3
+	for _, name := range n.Disk.Names() {
+		if _, isSegment := ledger.SegmentOf(name); isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part) {
+			for _, offset := range n.Disk.Written(name) {
+				blocks = append(blocks, block{name, offset})
+			}
+		}
+	}
+	if part == "tail" {
+		return blocks[max(len(blocks)-tailBlocks, 0):]
+	}
+	return blocks
+}
+
+func (n *node) forgetRepairs() {
+	n.damage = slices.DeleteFunc(n.damage, func(d damage) bool { return !bytes.Equal(n.contentOf(d.block), d.content) })
+}
+
+// followDamage keeps track of the last synced batch, and sees whether a replica starts with damage in it.
+func (w *world) followDamage(n *node, job string, operation disk.Operation) {
+	if job == "open" && len(n.damage) > 0 {
+		n.forgetRepairs()
+		for _, d := range n.damage {
+			if segment, ok := ledger.SegmentOf(d.name); ok && segment.Start()+wire.Position(d.offset) >= n.syncedBatch {
+				w.ledger.RolledBack |= place.SetOf(n.Place)
+			}
+		}
+	}
+	if job != store.JobFlush.String() {
+		return
+	}
+	switch segment, isSegment := ledger.SegmentOf(operation.Name); {
+	case !isSegment:
+	case operation.Verb == disk.Write && !n.writing:
+		n.batch, n.writing = segment.Start()+wire.Position(operation.Offset), true
+	case operation.Verb == disk.Sync && n.writing:
+		n.syncedBatch, n.writing = n.batch, false
+	}
+}
+
+// checkStanding sees that only a harmed disk is Lost, and notes when one is whole again. A replica that vouches for
+// its log, by acknowledging or leading, has saved its standing.
+func (w *world) checkStanding(n *node, vouches bool) {
+	self := place.SetOf(n.Place)
+	switch suspect := (w.ledger.Impaired|w.newborn)&self != 0; {
+	case n.foreign:
+		failure.Raise(failure.Expected, "replica %v started with a directory that is not its own", n.Place)
+	case !suspect && n.Status.Standing == wire.Lost && !w.ledger.Forked():
+		failure.Raise(failure.NotAccused, "replica %v", n.Place)
+	case suspect && vouches && n.Status.Standing == wire.Proven && n.Status.MissingBytes == 0:
+		w.newborn &^= self
+		w.ledger.RolledBack &^= self
+		if n.forgetRepairs(); len(n.damage) == 0 {
+			w.ledger.Impaired &^= self
+		}
+	}
+}

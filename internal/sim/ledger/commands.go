@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"tideline/internal/audit"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// implied is what the committed frames add up to.
+type implied struct {
+	entries  []audit.Entry
+	batches  []wire.Delivery
+	clients  map[string]wire.Sequence
+	learners place.Set
+	removed  place.Set
+	archived wire.Segment
+	deleted  wire.Segment
+}
+
+// retired stands in for the last sequence number of a retired client.
+const retired = ^wire.Sequence(0)
+
+// Content identifies an append by its first batch's records, which no replica changes.
+type Content uint32
+
+// ContentOf identifies an append.
+func ContentOf(saved *wire.Append) Content {
+	return Content(wire.Checksum(saved.Batches[0].Batch[wire.BatchHeaderBytes:]))
+}
+
+// placement is one frame in which an append was sealed.
+type placement struct {
+	frame *sealed
+	index wire.Index
+}
+
+func (l *Ledger) visit(frame *sealed, visit func(wire.Command)) {
+	if err := frame.Commands(visit); err != nil {
+		l.fail(failure.Checksummed, "%v", err)
+	}
+}
+
+func (l *Ledger) indexCommands(frame *sealed) {
+	index := frame.FirstIndex()
+	l.visit(frame, func(command wire.Command) {
+		switch command := command.(type) {
+		case *wire.Append:
+			content := ContentOf(command)
+			l.byContent[content] = append(l.byContent[content], placement{frame, index})
+			for _, part := range command.Batches {
+				index += wire.Index(part.Batch.Count())
+			}
+		case *wire.Unconfirmed:
+			l.sawUnconfirmed(frame, place.SetOf(command.Voters...))
+		}
+	})
+}
+
+// Acknowledged checks, as a success reply leaves a replica, that the append is safe.
+func (l *Ledger) Acknowledged(by place.Place, content Content, result *wire.Result) {
+	evidence := "it is in no frame at that index"
+	for _, found := range l.byContent[content] {
+		if result.Code == wire.OK && found.index != result.Index {
+			continue
+		}
+		if found.frame.committed && (found.frame.Start() < l.kept() || l.onMajority(found.frame)) {
+			return
+		}
+		l.look(found.frame)
+		evidence = l.describeCopies(found.frame)
+	}
+	l.fail(failure.SyncedAtReply, "replica %v acknowledged an append at index %d: %s", by, result.Index, evidence)
+}
+
+func (l *Ledger) apply(frame *sealed) {
+	index := frame.FirstIndex()
+	l.visit(frame, func(command wire.Command) {
+		switch command := command.(type) {
+		case *wire.Append:
+			l.number(command)
+			for _, part := range command.Batches {
+				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
+				index += wire.Index(part.Batch.Count())
+			}
+		case *wire.RetireClient:
+			l.clients[command.Client] = retired
+		case *wire.Membership:
+			l.removed, l.learners = place.SetOf(command.Removed...), 0
+			for _, member := range command.Members {
+				l.learners |= place.SetOf(member.ID) &^ frame.voters
+			}
+		case *wire.Archived:
+			l.checkArchive(command.Before)
+		case *wire.Deleted:
+			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld {
+				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
+			}
+		}
+	})
+}
+
+func (l *Ledger) number(saved *wire.Append) {
+	if saved.Client == "" {
+		return
+	}
+	switch last := l.clients[saved.Client]; {
+	case last == retired:
+		l.fail(failure.Numbered, "number %d of client %q follows its retirement", saved.Sequence, saved.Client)
+	case saved.Sequence != last+1:
+		l.fail(failure.Numbered, "number %d of client %q follows number %d", saved.Sequence, saved.Client, last)
+	}
+	l.clients[saved.Client] = saved.Sequence
+}
+
+func (l *Ledger) addBatch(batch wire.Delivery) {
+	l.batches = append(l.batches, batch)
+	entry := audit.Entry{Index: batch.Index, Stream: batch.Stream, Offset: batch.Batch.Offset()}
+	err := batch.Batch.Records(func(record *wire.Record) {
+		entry.Record = *record
+		l.entries = append(l.entries, entry)
+		entry.Index++
+		entry.Offset++
+	})
+	if err != nil {
+		l.fail(failure.Checksummed, "the batch at index %d: %v", batch.Index, err)
+	}
+}
+
+func (l *Ledger) checkArchive(before wire.Segment) {
+	archive := l.rules.Archive
+	if archive == nil {
+		failure.Raise(failure.ArchivedIntact, "the log says segments before %d are in an archive, but there is none", before)
+	}
+	names := archive.Names()
+	for _, frame := range l.committed[l.find(l.kept()):] {
+		segment := frame.Start().Segment()
+		if segment >= before {
+			break
+		}
+		at := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, l.nameOf(segment)) })
+		if at < 0 || !bytes.Equal(archive.Stored(names[at], frame.Address().Within(), len(frame.Frame)), frame.Frame) {
+			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.Mark())
+		}
+	}
+	l.archived = max(l.archived, before)
+}
+
+// kept is where the part of the log begins that replicas may not drop.
+func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start() }
+
+// Archived is the segment before which the archive should hold everything.
+func (l *Ledger) Archived() wire.Segment { return l.archived }
+
+// Learners are the members without a vote in the committed membership.
+func (l *Ledger) Learners() place.Set { return l.learners }
+
+// Removed are the replicas that the committed log has removed.
+func (l *Ledger) Removed() place.Set { return l.removed }
+
+// Batches is the committed log, batch by batch.
+func (l *Ledger) Batches() []wire.Delivery { return l.batches }
+
+// Oldest is the first index that the operator's retention rule has not deleted.
+func (l *Ledger) Oldest() wire.Index {
+	if at := l.find(l.deleted.Start()); at < len(l.committed) {
+		return l.committed[at].FirstIndex()
+	}
+	return wire.Index(len(l.entries))
+}

@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+const segmentSuffix = ".segment"
+
+// watchedDisk is one machine's disk.
+type watchedDisk struct {
+	*disk.Disk
+	rewritten []*sealed // Committed frames that it held and has written again, so that a power loss could tear them.
+}
+
+// Watch adds a machine's disk.
+func (l *Ledger) Watch(where place.Place, watched *disk.Disk) {
+	l.disks[where] = &watchedDisk{Disk: watched}
+	l.present |= place.SetOf(where)
+}
+
+// SegmentOf is the segment that a file or an archived object holds, if it holds one.
+func SegmentOf(name string) (wire.Segment, bool) {
+	digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+	if !isSegment {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(digits[strings.LastIndexByte(digits, '/')+1:], 10, 32)
+	return wire.Segment(number), err == nil
+}
+
+func (l *Ledger) nameOf(segment wire.Segment) string {
+	for len(l.names) <= int(segment) {
+		l.names = append(l.names, fmt.Sprintf("%010d%s", len(l.names), segmentSuffix))
+	}
+	return l.names[segment]
+}
+
+// shows reports whether a view of a disk has the frame, which has passed wire.ParseFrame, byte for byte.
+func (l *Ledger) shows(view func(name string, offset int64, length int) []byte, frame *sealed) bool {
+	address := frame.Address()
+	return bytes.Equal(view(l.nameOf(address.Segment()), address.Within(), len(frame.Frame)), frame.Frame)
+}
+
+func (l *Ledger) holds(where place.Place, frame *sealed) bool {
+	return l.shows(l.disks[where].Durable, frame)
+}
+
+// keeps is holds, except that it is false as soon as something else is on its way to replace the frame.
+func (l *Ledger) keeps(where place.Place, frame *sealed) bool {
+	return l.holds(where, frame) && l.shows(l.disks[where].Visible, frame)
+}
+
+func (l *Ledger) look(frame *sealed) {
+	frame.holders = 0
+	for where := range l.present.All() {
+		if l.keeps(where, frame) {
+			frame.holders |= place.SetOf(where)
+		}
+	}
+}
+
+// onMajority allows for a change of membership: a leader counts by the latest one in its log, which may be later than
+// the frame.
+func (l *Ledger) onMajority(frame *sealed) bool {
+	copies := frame.holders | frame.destroyed
+	if (copies & frame.voters).Count() >= frame.voters.Majority() {
+		return true
+	}
+	for _, later := range l.memberships {
+		if later.Start() > frame.Start() && (copies&later.voters).Count() >= later.voters.Majority() {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Ledger) describeCopies(frame *sealed) string {
+	return fmt.Sprintf("the frame %v at %v is synced on {%v}, was destroyed by faults on {%v}, and the voters are {%v}",
+		frame.Mark(), frame.Start(), frame.holders, frame.destroyed, frame.voters)
+}
+
+// Operated is told of every disk operation, once it has had its effect.
+func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
+	if operation.Verb != disk.Write && operation.Verb != disk.Remove {
+		return
+	}
+	segment, isSegment := SegmentOf(operation.Name)
+	if !isSegment {
+		return
+	}
+	from, to := segment.Start(), (segment + 1).Start()
+	if operation.Verb == disk.Write {
+		l.readFrames(where, operation)
+		from += wire.Position(operation.Offset)
+		to = from + wire.Position(operation.Length)
+	}
+	for at := l.find(from); at < len(l.committed) && l.committed[at].Start() < to; at++ {
+		frame := l.committed[at]
+		if frame.holders.Has(where) && frame.Address()+wire.Position(len(frame.Frame)) > from && l.recheck(where, frame) {
+			l.disks[where].rewritten = append(l.disks[where].rewritten, frame)
+		}
+	}
+}
+
+func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
+	watched := l.disks[where]
+	for slot := write.Offset; slot < write.Offset+int64(write.Length); {
+		data := watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameHeaderBytes)
+		frame, err := wire.ParseFrame(watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameLength(data)))
+		if err != nil {
+			slot += wire.BlockBytes
+			continue
+		}
+		l.Saw(frame)
+		slot += int64(frame.SlotBytes())
+	}
+}
+
+// recheck reports whether a holder still has a committed frame, and sees that enough others do if not.
+func (l *Ledger) recheck(where place.Place, frame *sealed) bool {
+	if frame.Start() < l.kept() {
+		return false
+	}
+	if l.keeps(where, frame) {
+		return true
+	}
+	if l.Impaired.Has(where) {
+		frame.destroyed |= place.SetOf(where) // A replica may throw away what it cannot trust.
+	}
+	if l.look(frame); !l.onMajority(frame) && !l.excuse(frame) {
+		l.fail(failure.StaysSynced, "replica %v gave up its copy: %s", where, l.describeCopies(frame))
+	}
+	return false
+}
+
+// CacheLost is told when a disk has lost what it had not synced.
+func (l *Ledger) CacheLost(where place.Place) {
+	for _, frame := range l.disks[where].rewritten {
+		if frame.holders.Has(where) {
+			l.recheck(where, frame)
+		}
+	}
+}
+
+// Harm applies a fault to a disk, and forgives the copies that it destroys.
+func (l *Ledger) Harm(where place.Place, fault func()) {
+	var held []*sealed
+	for _, frame := range l.sealed {
+		if l.holds(where, frame) {
+			held = append(held, frame)
+		}
+	}
+	fault()
+	l.Impaired |= place.SetOf(where)
+	for _, frame := range held {
+		if !l.holds(where, frame) {
+			frame.holders &^= place.SetOf(where)
+			frame.destroyed |= place.SetOf(where)
+		}
+	}
+}
+
+// FirstMissing is the start of the first committed frame, from a position on, that the disk should hold and does not.
+// It is End if there is none.
+func (l *Ledger) FirstMissing(where place.Place, from wire.Position) wire.Position {
+	for _, frame := range l.committed[l.find(max(from, l.kept())):] {
+		if !l.holds(where, frame) {
+			return frame.Start()
+		}
+	}
+	return l.End()
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// excuses tracks the one case that no protocol can win: a rollback that nobody can witness, while every intact holder
+// is out of reach. A frame's loss is excused only if a leader was elected without it, later in time or in term,
+// by an unconfirmed quorum that really held a rolled-back disk.
+type excuses struct {
+	unconfirmed int
+	tainted     []*sealed // The frames that record such elections.
+	forked      bool
+
+	// OnFork is called as a loss is excused, while the ledger still holds the history that clients were shown.
+	OnFork func()
+}
+
+func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
+	if l.rules.StrictRecovery {
+		failure.Raise(failure.StrictWaits, "{%v} elected the leader of term %d", voters, frame.Term())
+	}
+	if l.unconfirmed++; voters&l.RolledBack != 0 {
+		l.tainted = append(l.tainted, frame)
+	}
+}
+
+func (l *Ledger) excuse(lost *sealed) bool {
+	return l.excuseIf(fmt.Sprintf("the loss of the frame %v", lost.Mark()), func(election *sealed) bool {
+		later := election.order > lost.order || election.Term() >= lost.Term()
+		return later && !election.extends(lost) && !lost.extends(election)
+	})
+}
+
+func (l *Ledger) excuseTerm(term wire.Term) bool {
+	return l.excuseIf(fmt.Sprintf("a second leader in term %d", term), func(election *sealed) bool {
+		return election.Term() == term
+	})
+}
+
+func (l *Ledger) excuseIf(what string, explains func(election *sealed) bool) bool {
+	if !l.forked && slices.ContainsFunc(l.tainted, explains) {
+		l.recorder.Say(trace.Broken, 0, what+" is excused: an unconfirmed quorum held a rolled-back disk")
+		l.forked = true
+		l.OnFork()
+	}
+	return l.forked
+}
+
+func (s *sealed) extends(ancestor *sealed) bool {
+	for s != nil && s.Start() > ancestor.Start() {
+		s = s.parent
+	}
+	return s == ancestor
+}
+
+// ExcuseFork reports whether a replica may rightly have found that the cluster has lost committed frames.
+func (l *Ledger) ExcuseFork() bool {
+	return len(l.committed) > 0 && l.excuse(l.committed[len(l.committed)-1])
+}
+
+// Forked reports whether a loss has been excused. Nothing that follows one is judged.
+func (l *Ledger) Forked() bool { return l.forked }
+
+// Unconfirmed is how many leaders were elected without proof that no disk was rolled back.
+func (l *Ledger) Unconfirmed() int { return l.unconfirmed }

@@ -1,0 +1,181 @@
+// Package ledger is the simulator's own record of the log, kept by reading the bytes on the disks and on the wire.
+//
+// Every frame that any leader seals joins a tree, linked by the mark that each frame extends. The committed log is one
+// path through that tree. When a replica says that more is committed, or acknowledges an append, the ledger looks at
+// that instant for synced copies on a majority of the disks, and from then on it watches every write that could harm
+// one. Replicas' beliefs only ever tell it where to look.
+//
+// One loss is excused, the one that no protocol can prevent: see excuse.go.
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"tideline/internal/audit"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// Rules are what the cluster was founded with.
+type Rules struct {
+	Founders       place.Set
+	StrictRecovery bool
+	DeleteOld      bool
+	Archive        *disk.Archive // Nil if there is none.
+}
+
+// Ledger watches one cluster.
+type Ledger struct {
+	// Impaired are the disks that a fault has wiped, rolled back or damaged, and that have not yet been made whole.
+	Impaired place.Set
+	// RolledBack are those among them that could pass for intact.
+	RolledBack place.Set
+
+	rules    Rules
+	recorder *trace.Recorder
+	disks    [place.Limit]*watchedDisk
+	present  place.Set
+	names    []string // Of segments.
+
+	sealed      []*sealed // In the order seen.
+	byMark      map[wire.Mark]*sealed
+	latest      map[wire.Term]*sealed
+	byContent   map[Content][]placement
+	memberships []*sealed
+	leaders     map[wire.Term]place.Place
+
+	committed []*sealed
+	implied
+	excuses
+}
+
+// sealed is a frame that some leader sealed.
+type sealed struct {
+	wire.Frame
+	order     int // Its place in Ledger.sealed.
+	parent    *sealed
+	voters    place.Set // As of this frame.
+	committed bool
+
+	holders   place.Set // Disks on which it was last seen synced.
+	destroyed place.Set // Disks on which it was synced until an injected fault.
+}
+
+// New returns the ledger of a cluster that is about to be founded.
+func New(rules Rules, recorder *trace.Recorder) *Ledger {
+	return &Ledger{
+		rules: rules, recorder: recorder, implied: implied{clients: map[string]wire.Sequence{}},
+		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		leaders: map[wire.Term]place.Place{},
+	}
+}
+
+// Saw takes in a frame from the wire or a disk.
+func (l *Ledger) Saw(frame wire.Frame) {
+	if known := l.byMark[frame.Mark()]; known != nil {
+		if !bytes.Equal(known.Frame, frame) && !l.excuseTerm(frame.Term()) {
+			l.fail(failure.OneFrame, "two frames end at %v", frame.Mark())
+		}
+		return
+	}
+	fresh := &sealed{Frame: frame, order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
+	if fresh.parent != nil {
+		fresh.voters = fresh.parent.voters
+	} else if frame.Start() != 0 {
+		l.fail(failure.OneFrame, "the frame %v extends %v, which nobody sealed", frame.Mark(), frame.After())
+	}
+	if membership := frame.Membership(); membership != nil {
+		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
+	}
+	l.sealed, l.byMark[frame.Mark()] = append(l.sealed, fresh), fresh
+	if latest := l.latest[frame.Term()]; latest == nil || latest.End() < frame.End() {
+		l.latest[frame.Term()] = fresh
+	}
+	l.indexCommands(fresh)
+}
+
+// Leads notes that a process has become the leader of a term. The frames that it has sent must have been seen.
+func (l *Ledger) Leads(leader place.Place, term wire.Term) {
+	if earlier, taken := l.leaders[term]; taken && !l.excuseTerm(term) {
+		l.fail(failure.OneLeader, "replicas %v and %v both led term %d", earlier, leader, term)
+	}
+	l.leaders[term] = leader
+}
+
+// Believes checks a replica's commit position. It can have news only about the term that it led last.
+func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Term, leading bool) {
+	if l.forked || commit == 0 || commit <= l.End() && !leading {
+		return
+	}
+	frame := l.latest[led]
+	for frame != nil && frame.End() > commit {
+		frame = frame.parent
+	}
+	switch {
+	case frame != nil && frame.End() == commit:
+		l.commit(frame)
+	case commit > l.End():
+		l.fail(failure.CommitIsReal, "replica %v says %v is committed, but the log ends at %v", replica, commit, l.End())
+	}
+}
+
+func (l *Ledger) commit(last *sealed) {
+	var news []*sealed
+	for frame := last; frame != nil && !frame.committed; frame = frame.parent {
+		news = append(news, frame)
+	}
+	for _, frame := range slices.Backward(news) {
+		if frame.Start() < l.End() {
+			rival := l.committed[l.find(frame.Start())]
+			if !l.excuse(rival) && !l.excuse(frame) {
+				l.fail(failure.OneFrame, "both %v and %v are committed at %v", rival.Mark(), frame.Mark(), frame.Start())
+			}
+			return
+		}
+		if l.look(frame); !l.onMajority(frame) && !l.excuse(frame) {
+			l.fail(failure.SyncedAtCommit, "%s", l.describeCopies(frame))
+		}
+		frame.committed, l.committed = true, append(l.committed, frame)
+		l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
+		l.apply(frame)
+	}
+}
+
+// find is the number of the first committed frame that ends after the position.
+func (l *Ledger) find(position wire.Position) int {
+	return sort.Search(len(l.committed), func(i int) bool { return l.committed[i].End() > position })
+}
+
+// End is where the committed log ends.
+func (l *Ledger) End() wire.Position {
+	if len(l.committed) == 0 {
+		return 0
+	}
+	return l.committed[len(l.committed)-1].End()
+}
+
+// Frames is how many frames are committed.
+func (l *Ledger) Frames() int { return len(l.committed) }
+
+// Entries is the committed log, deleted entries included.
+func (l *Ledger) Entries() []audit.Entry { return l.entries }
+
+// Voters are the voters of the committed membership.
+func (l *Ledger) Voters() place.Set {
+	if len(l.committed) == 0 {
+		return l.rules.Founders
+	}
+	return l.committed[len(l.committed)-1].voters
+}
+
+// fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.
+func (l *Ledger) fail(check failure.Check, format string, arguments ...any) {
+	if !l.forked {
+		failure.Raise(check, format, arguments...)
+	}
+}

@@ -1,0 +1,95 @@
+package machine
+
+import (
+	"time"
+
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/disk"
+)
+
+// diskTrouble is what is wrong with a disk's behaviour, as opposed to its contents.
+type diskTrouble struct {
+	slowness time.Duration
+	hung     bool
+	failing  string // The verb whose next use fails.
+}
+
+// SlowDisk adds up to this much to each operation.
+func (m *Machine) SlowDisk(slowness time.Duration) { m.trouble.slowness = slowness }
+
+// HangDisk keeps every operation from ending, or lets them end.
+func (m *Machine) HangDisk(hung bool) {
+	if m.trouble.hung = hung; m.process != nil {
+		m.process.unpark()
+	}
+}
+
+// FailNext makes the next operation with this verb fail.
+func (m *Machine) FailNext(verb string) { m.trouble.failing = verb }
+
+// FillDisk leaves no room beyond what the files take now, or gives all the room they want.
+func (m *Machine) FillDisk(full bool) {
+	if m.Disk.Capacity = 0; full {
+		m.Disk.Capacity = max(m.Disk.Used(), 1)
+	}
+}
+
+// Mend ends everything that is wrong with the machine's behaviour.
+func (m *Machine) Mend() {
+	m.trouble = diskTrouble{}
+	m.HangDisk(false)
+	m.FillDisk(false)
+	m.Freeze(false)
+	m.Clock.Drift(0)
+}
+
+func (m *Machine) beforeOperation(operation disk.Operation) error {
+	t := m.site.running
+	if t == nil {
+		return nil // The cluster is being founded.
+	}
+	typical := m.site.Speeds.Disk
+	if operation.Verb == disk.Sync || operation.Verb == disk.SyncDirectory {
+		typical = m.site.Speeds.Sync
+	}
+	t.onDisk = true
+	takes := m.diskRandom.Latency(typical) + chance.Between(m.diskRandom, 0, m.trouble.slowness)
+	if err := t.await(operation, takes); err != nil {
+		return err
+	}
+	if m.trouble.failing == operation.Verb.String() {
+		m.trouble.failing, t.process.deviceFailed = "", true
+		return disk.ErrDevice
+	}
+	return nil
+}
+
+func (m *Machine) afterOperation(operation disk.Operation) {
+	job := "found"
+	if t := m.site.running; t != nil {
+		job = t.kind
+	}
+	m.site.Watcher.Operated(m, job, operation)
+}
+
+// Archive is the cluster's archive, and what is wrong with it.
+type Archive struct {
+	*disk.Archive
+	FailPercent int
+	Slowness    time.Duration
+}
+
+// AddArchive gives the site an archive.
+func (s *Site) AddArchive() {
+	random := chance.New(s.Seed, "archive", 0)
+	a := &Archive{Archive: disk.NewArchive(random.Uint64())}
+	a.Before = func(operation disk.Operation) error {
+		s.running.onDisk = false
+		err := s.running.await(operation, random.Latency(s.Speeds.Archive)+chance.Between(random, 0, a.Slowness))
+		if random.Percent(a.FailPercent) {
+			return disk.ErrDevice
+		}
+		return err
+	}
+	s.Archive = a
+}

@@ -1,0 +1,165 @@
+// Package machine does for a simulated replica what package host does for a real one: it feeds the replica events,
+// and carries out its effects. It also does what a real machine does unasked: crash, freeze, and tell the wrong time.
+//
+// Every job, and recovery itself, runs as a coroutine that waits in virtual time before each disk operation. So jobs
+// really interleave, and a crash can land between any two of their steps.
+package machine
+
+import (
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// Site is what all machines share.
+type Site struct {
+	Timeline   *timeline.Timeline
+	Coroutines *timeline.Coroutines
+	Recorder   *trace.Recorder
+	Network    *network.Network
+	Watcher    Watcher
+	Seed       uint64
+	Speeds     Speeds
+
+	Archive *Archive // Nil if there is none.
+
+	running *task
+}
+
+// Speeds are how long things typically take on a healthy machine.
+type Speeds struct {
+	Step    time.Duration // One round of Step and Flush. Events that arrive meanwhile make up the next round.
+	Disk    time.Duration // Any operation but a sync.
+	Sync    time.Duration
+	Archive time.Duration
+}
+
+// Watcher is told what the checks need to know.
+type Watcher interface {
+	// Asked is called with each client's message before the replica has it.
+	Asked(*Machine, replica.Connection, wire.Message)
+	// Flushed is called before the effects are carried out. Machine.Status is up to date.
+	Flushed(m *Machine, before *wire.Status, effects *replica.Effects)
+	// Operated is called after each disk operation, with the kind of job that made it.
+	Operated(m *Machine, job string, operation disk.Operation)
+	// Exited is called when a process has ended by its own choice, or failed to start.
+	Exited(m *Machine, reason error, deviceFailed bool)
+}
+
+// Machine is one replica's computer.
+type Machine struct {
+	Place place.Place
+	Disk  *disk.Disk
+	// Status is the replica's as of its last Flush, or nil while no replica is open.
+	Status *wire.Status
+	Clock  Clock
+
+	site           *Site
+	config         replica.Config
+	random         *chance.Stream
+	diskRandom     *chance.Stream
+	powered        bool
+	process        *process
+	lastConnection replica.Connection
+	trouble        diskTrouble
+}
+
+// New adds a machine with an empty disk and no process.
+func (s *Site) New(config replica.Config) *Machine {
+	number := int(config.Node)
+	m := &Machine{
+		Place: place.Place(number), site: s, config: config, powered: true,
+		random: chance.New(s.Seed, "machine", number), diskRandom: chance.New(s.Seed, "disk", number),
+	}
+	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}
+	m.Disk = disk.New(m.diskRandom.Uint64())
+	m.Disk.Hooks = disk.Hooks{Before: m.beforeOperation, After: m.afterOperation}
+	s.Network.Attach(m.Place, m)
+	return m
+}
+
+// Running reports whether there is a process, though it may be frozen or still recovering.
+func (m *Machine) Running() bool { return m.process != nil }
+
+// Start powers the machine and starts a process, unless there is one.
+func (m *Machine) Start() {
+	if m.powered = true; m.process == nil {
+		m.site.Recorder.Say(trace.Process, m.Place, "starting")
+		m.process = m.newProcess()
+	}
+}
+
+// Crash kills the process, if there is one.
+func (m *Machine) Crash() {
+	m.end("killed", (*network.Stream).Abort)
+}
+
+// CutPower kills the process without a word to anyone, and loses some of what the disk had not synced.
+func (m *Machine) CutPower() {
+	m.end("lost power", (*network.Stream).Vanish)
+	m.powered = false
+	m.Disk.PowerLoss()
+}
+
+// Shutdown asks the replica to stop gracefully.
+func (m *Machine) Shutdown() {
+	if m.Listening() {
+		m.process.post(replica.Shutdown{})
+	}
+}
+
+// Freeze stops the process and its jobs where they are, or lets them go on. Its clocks run meanwhile.
+func (m *Machine) Freeze(frozen bool) {
+	if p := m.process; p != nil && p.frozen != frozen {
+		p.frozen = frozen
+		p.unpark()
+		p.schedule()
+	}
+}
+
+func (m *Machine) end(how string, hangUp func(*network.Stream)) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	m.site.Recorder.Say(trace.Process, m.Place, how)
+	m.process, m.Status, p.dead = nil, nil, true
+	p.killTasks()
+	for _, client := range p.clients {
+		hangUp(&client.connection.ToClient)
+	}
+	m.Disk.Crash()
+}
+
+// Powered implements network.Host.
+func (m *Machine) Powered() bool { return m.powered }
+
+// Listening implements network.Host.
+func (m *Machine) Listening() bool { return m.process != nil && m.process.replica != nil }
+
+// Deliver implements network.Host.
+func (m *Machine) Deliver(envelope *wire.Envelope) {
+	m.process.post(replica.FromPeer{Envelope: envelope})
+}
+
+// Refused implements network.Host.
+func (m *Machine) Refused(by wire.NodeID) {
+	if m.Listening() {
+		m.process.post(replica.PeerGone{Node: by})
+	}
+}
+
+// Accept implements network.Host.
+func (m *Machine) Accept(connection *network.Connection) network.Endpoint {
+	m.lastConnection++
+	accepted := &client{process: m.process, number: m.lastConnection, connection: connection}
+	m.process.clients = append(m.process.clients, accepted)
+	return accepted
+}

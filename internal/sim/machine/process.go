@@ -1,0 +1,156 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// process is one run of a replica, from recovery to its end.
+type process struct {
+	machine *Machine
+	replica *replica.Replica // Nil while it is being recovered.
+	dead    bool
+	frozen  bool
+
+	inbox     []replica.Event
+	alarm     *timeline.Alarm
+	busyUntil time.Duration
+
+	tasks        []*task
+	parked       []*task   // Those whose operation is done, but that cannot go on yet.
+	clients      []*client // By number.
+	deviceFailed bool
+}
+
+func (m *Machine) newProcess() *process {
+	p := &process{machine: m}
+	p.alarm = m.site.Timeline.NewAlarm(p.round)
+	var opened *replica.Replica
+	var err error
+	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
+	p.startTask("open", func() { opened, err = replica.Open(m.config, m.Disk, seed) }, func() {
+		if err != nil {
+			p.exit(err)
+			return
+		}
+		p.replica = opened
+		p.schedule()
+	})
+	return p
+}
+
+func (p *process) post(event replica.Event) {
+	p.inbox = append(p.inbox, event)
+	if p.machine.site.Timeline.Now() >= p.busyUntil {
+		p.round()
+	} else {
+		p.schedule()
+	}
+}
+
+func (p *process) schedule() { p.alarm.Set(p.busyUntil) }
+
+// round steps every event at hand, flushes, and carries out the effects.
+func (p *process) round() {
+	if p.dead || p.frozen || p.replica == nil {
+		return
+	}
+	m, now := p.machine, p.machine.Clock.now()
+	for _, event := range p.inbox {
+		p.replica.Step(now, event)
+	}
+	clear(p.inbox)
+	p.inbox = p.inbox[:0]
+	effects, before := p.replica.Flush(now), m.Status
+	m.Status = p.replica.Status()
+	p.report(before, effects)
+	m.site.Watcher.Flushed(m, before, effects)
+
+	p.busyUntil = m.site.Timeline.Now() + m.random.Latency(m.site.Speeds.Step)
+	p.alarm.Set(max(m.Clock.when(effects.WakeAt), p.busyUntil))
+	p.carryOut(effects)
+}
+
+func (p *process) report(before *wire.Status, effects *replica.Effects) {
+	m, status := p.machine, p.machine.Status
+	for _, posted := range effects.Notices {
+		m.site.Recorder.Record(&trace.Event{Kind: trace.Noticed, Place: m.Place, Notice: posted},
+			uint64(wire.Checksum([]byte(posted.Name))))
+	}
+	if before == nil || before.Role != status.Role || before.Term != status.Term || before.Standing != status.Standing {
+		m.site.Recorder.Record(&trace.Event{Kind: trace.Changed, Place: m.Place, Status: status}, uint64(status.Term))
+	}
+}
+
+func (p *process) carryOut(effects *replica.Effects) {
+	m := p.machine
+	for _, envelope := range effects.ToPeers {
+		m.site.Network.Send(envelope)
+	}
+	for _, out := range effects.ToClients {
+		at, open := p.find(out.Connection)
+		if !open {
+			continue
+		}
+		stream := &p.clients[at].connection.ToClient
+		if stream.Send(out.Message); out.Close {
+			stream.Close()
+			p.clients[at].leave()
+			p.schedule()
+		}
+	}
+	devices := store.Devices{Disk: m.Disk}
+	if m.site.Archive != nil {
+		devices.Archive = m.site.Archive
+	}
+	for _, job := range effects.Jobs {
+		p.startTask(job.Kind.String(), func() { job.Run(devices) }, func() { p.post(replica.JobDone{Job: job}) })
+	}
+	if effects.Halt != nil {
+		p.exit(effects.Halt)
+	}
+}
+
+func (p *process) exit(reason error) {
+	p.machine.end("exited: "+reason.Error(), (*network.Stream).Close)
+	p.machine.site.Watcher.Exited(p.machine, reason, p.deviceFailed)
+}
+
+func (p *process) find(number replica.Connection) (at int, open bool) {
+	return slices.BinarySearchFunc(p.clients, number, func(c *client, number replica.Connection) int {
+		return cmp.Compare(c.number, number)
+	})
+}
+
+// client is the server's side of a connection.
+type client struct {
+	process    *process
+	number     replica.Connection
+	connection *network.Connection
+}
+
+func (c *client) Receive(message wire.Message) {
+	m := c.process.machine
+	m.site.Watcher.Asked(m, c.number, message)
+	c.process.post(replica.FromClient{Connection: c.number, Message: message})
+}
+
+func (c *client) Closed() {
+	c.leave()
+	c.process.schedule()
+}
+
+func (c *client) leave() {
+	p := c.process
+	at, _ := p.find(c.number)
+	p.clients = slices.Delete(p.clients, at, at+1)
+	p.inbox = append(p.inbox, replica.ClientGone{Connection: c.number})
+}

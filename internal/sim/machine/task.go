@@ -1,0 +1,96 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+)
+
+// task is a job, or recovery, in progress.
+type task struct {
+	process   *process
+	kind      string
+	coroutine *timeline.Coroutine // Nil once the work is done.
+	done      func()
+	wake      func()
+	onDisk    bool // It is waiting for the machine's own disk.
+}
+
+// startTask runs work as a coroutine, and then done. Each is a little late, as it would be on another thread.
+func (p *process) startTask(kind string, work, done func()) {
+	t := &task{process: p, kind: kind, done: done, coroutine: p.machine.site.Coroutines.New(work)}
+	t.wake = t.proceed
+	p.tasks = append(p.tasks, t)
+	t.yieldThread()
+}
+
+func (t *task) yieldThread() {
+	m := t.process.machine
+	m.site.Timeline.After(m.diskRandom.Latency(m.site.Speeds.Step), t.wake)
+}
+
+func (t *task) proceed() {
+	switch p := t.process; {
+	case p.dead:
+	case p.frozen || t.onDisk && p.machine.trouble.hung:
+		p.parked = append(p.parked, t)
+	case t.coroutine == nil:
+		p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
+		t.done()
+	case t.resume():
+		t.coroutine, t.onDisk = nil, false
+		t.yieldThread()
+	}
+}
+
+func (t *task) resume() (ended bool) {
+	site := t.process.machine.site
+	site.running = t
+	ended = t.coroutine.Resume()
+	site.running = nil
+	return ended
+}
+
+func (p *process) unpark() {
+	for _, t := range p.parked {
+		t.yieldThread()
+	}
+	p.parked = nil
+}
+
+// killTasks unwinds the coroutines of a dead process.
+func (p *process) killTasks() {
+	for _, t := range p.tasks {
+		if t.coroutine != nil {
+			t.resume()
+		}
+	}
+}
+
+// await suspends the task for as long as an operation takes. If the process dies meanwhile, the task ends there,
+// though a write may be partly done.
+func (t *task) await(operation disk.Operation, takes time.Duration) error {
+	m := t.process.machine
+	if t.process.dead {
+		t.coroutine.Abandon()
+	}
+	event := trace.Event{
+		Kind: trace.DiskBegan, Place: m.Place, Serial: m.site.Recorder.Serial(), Text: t.kind, Operation: operation,
+	}
+	digest := uint64(operation.Verb) | uint64(operation.Offset+int64(operation.Length))<<8
+	m.site.Recorder.Record(&event, digest)
+	m.site.Timeline.After(takes, t.wake)
+	t.coroutine.Suspend()
+	if t.process.dead {
+		if operation.Verb != disk.Write && operation.Verb != disk.Put {
+			t.coroutine.Abandon()
+		}
+		return disk.ErrDevice
+	}
+	event.Kind = trace.DiskEnded
+	m.site.Recorder.Record(&event, digest)
+	return nil
+}

@@ -1,0 +1,118 @@
+// Package network carries messages between simulated places, always as encoded bytes.
+//
+// Replicas talk over lanes, which keep their order until trouble makes them lose, repeat or reorder envelopes.
+// A client talks over a [Connection], which like TCP never does those things, but may stall, break in the middle of a
+// message, or deliver what was sent long after the client has hung up.
+package network
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// Host is a machine, as the network sees it.
+type Host interface {
+	// Powered says whether the machine refuses connections when no process is there, instead of staying silent.
+	Powered() bool
+	// Listening says whether a process is there.
+	Listening() bool
+	Deliver(*wire.Envelope)
+	// Refused says that another machine has refused this one's envelope.
+	Refused(by wire.NodeID)
+	Accept(*Connection) Endpoint
+}
+
+// Network joins all places.
+type Network struct {
+	timeline *timeline.Timeline
+	recorder *trace.Recorder
+	seed     uint64
+	latency  time.Duration
+
+	hosts       [place.Limit]Host
+	links       [place.Limit][place.Limit]*link
+	troubles    []*Trouble
+	protected   place.Set
+	stalled     []*pipe
+	connections []*Connection
+	buffer      []byte
+}
+
+// link is one direction between two places.
+type link struct {
+	conditions
+	from, to place.Place
+	random   *chance.Stream
+	lanes    [wire.LaneCount]pipe
+}
+
+// New returns a network without trouble, in which a message typically takes the latency.
+func New(timeline *timeline.Timeline, recorder *trace.Recorder, seed uint64, latency time.Duration) *Network {
+	return &Network{timeline: timeline, recorder: recorder, seed: seed, latency: latency}
+}
+
+// Attach puts a machine at a place.
+func (n *Network) Attach(where place.Place, host Host) { n.hosts[where] = host }
+
+func (n *Network) link(from, to place.Place) *link {
+	if n.links[from][to] == nil {
+		l := &link{from: from, to: to, random: chance.New(n.seed, "link", int(from)*place.Limit+int(to))}
+		for lane := range l.lanes {
+			l.lanes[lane].link = l
+		}
+		l.conditions, n.links[from][to] = n.conditionsOf(from, to), l
+	}
+	return n.links[from][to]
+}
+
+// packet is one encoded message on its way.
+type packet struct {
+	serial uint64
+	data   []byte
+}
+
+func (n *Network) encode(l *link, message wire.Message) packet {
+	const checksumAt = 8
+	n.buffer = wire.Encode(n.buffer[:0], message)
+	sent := packet{serial: n.recorder.Serial(), data: slices.Clone(n.buffer)}
+	n.recorder.Record(&trace.Event{Kind: trace.Sent, Place: l.from, Peer: l.to, Serial: sent.serial, Message: message},
+		uint64(binary.LittleEndian.Uint32(sent.data[checksumAt:])))
+	return sent
+}
+
+func (n *Network) decode(l *link, sent packet) wire.Message {
+	message, err := wire.Decode(sent.data)
+	if err != nil {
+		failure.Raise(failure.Checksummed, "message #%d from %v to %v was intact: %v", sent.serial, l.from, l.to, err)
+	}
+	n.recorder.Record(&trace.Event{
+		Kind: trace.Delivered, Place: l.to, Peer: l.from, Serial: sent.serial, Message: message,
+	}, sent.serial)
+	return message
+}
+
+func (n *Network) drop(l *link, sent packet, reason string) {
+	n.recorder.Record(&trace.Event{Kind: trace.Dropped, Place: l.to, Peer: l.from, Serial: sent.serial, Text: reason},
+		sent.serial)
+}
+
+// mangle flips one of the packet's bits or cuts it short, and sees that the codec notices.
+func (n *Network) mangle(l *link, sent packet) {
+	if at := l.random.Below(len(sent.data)); l.random.OneIn(2) {
+		sent.data[at] ^= 1 << l.random.Below(8)
+	} else {
+		sent.data = sent.data[:at]
+	}
+	if _, err := wire.Decode(sent.data); err == nil {
+		failure.Raise(failure.Checksummed, "message #%d from %v to %v was mangled", sent.serial, l.from, l.to)
+	}
+	n.drop(l, sent, "mangled")
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"tideline/internal/caller"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/wire"
+)
+
+// changes are the changes of membership that have been asked for and not refused. One whose outcome is unknown may
+// take effect at any time.
+type changes struct {
+	added, dismissed place.Set
+	newborn          place.Set // Added replicas that have not yet been Proven.
+}
+
+func (w *world) joining() place.Set { return w.added &^ w.ledger.Voters() &^ w.ledger.Removed() }
+
+func (w *world) leaving() place.Set { return w.dismissed &^ w.ledger.Removed() }
+
+// survives reports whether a majority of disks stays intact, however the changes under way turn out.
+func (w *world) survives(impaired, leaving place.Set) bool {
+	worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)
+	return (worst &^ impaired).Count() >= worst.Majority()
+}
+
+// operate does what an operator or a client's machine does.
+func (w *world) operate(a action) bool {
+	subject := (a.who & place.Machines).Nth(0)
+	var id wire.NodeID
+	w.each(subject, func(n *node) { id = n.Place.Node() })
+	switch a.Verb {
+	case plan.CrashClient:
+		w.traffic.Crash(a.N)
+	case plan.HandOver:
+		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
+	case plan.Add, plan.Remove, plan.Replace:
+		if w.dismissed&subject != 0 || !w.survives(w.ledger.Impaired, w.leaving()|subject) {
+			return false
+		}
+		return w.change(a.Verb != plan.Remove, id)
+	default:
+		return false
+	}
+	return true
+}
+
+func (w *world) change(add bool, remove wire.NodeID) bool {
+	request, arrives, leaves := &wire.MemberRequest{Remove: remove}, place.Set(0), place.SetOf(remove)&place.Machines
+	if add {
+		if arrives = (place.Machines &^ w.machines).Nth(0); arrives == 0 {
+			return false
+		}
+		for where := range arrives.All() {
+			request = &wire.MemberRequest{Add: memberAt(where)}
+			request.Add.Replaces = remove
+			w.start(w.addMachine(where))
+		}
+	}
+	w.added, w.newborn, w.dismissed = w.added|arrives, w.newborn|arrives, w.dismissed|leaves
+	w.traffic.Operate(request, func(verdict caller.Verdict) {
+		if verdict == caller.Refused {
+			w.added, w.dismissed = w.added&^arrives, w.dismissed&^leaves
+		}
+	})
+	return true
+}

@@ -1,0 +1,98 @@
+// Package place names the ends of the simulated network, and sets of them.
+package place
+
+import (
+	"iter"
+	"math/bits"
+	"strconv"
+	"strings"
+
+	"tideline/internal/wire"
+)
+
+// Place is one end of a link: a replica's machine, numbered as the replica is, or a zone of clients.
+type Place uint8
+
+// Clients live in two zones, so that a partition can leave some with an old leader and some with a new one.
+const (
+	LastMachine Place = 13
+	East        Place = 14
+	West        Place = 15
+	// Limit is one more than the last place.
+	Limit = 16
+)
+
+// Node is the replica at a machine's place.
+func (p Place) Node() wire.NodeID { return wire.NodeID(p) }
+
+func (p Place) String() string {
+	switch p {
+	case East:
+		return "east"
+	case West:
+		return "west"
+	}
+	return strconv.Itoa(int(p))
+}
+
+// Set is some places.
+type Set uint16
+
+// Sets that are often wanted.
+const (
+	Machines   Set = 1<<(LastMachine+1) - 2
+	Clients    Set = 1<<East | 1<<West
+	Everywhere     = Machines | Clients
+)
+
+// SetOf makes a set from places or from replicas' IDs.
+func SetOf[T Place | wire.NodeID](members ...T) (s Set) {
+	for _, member := range members {
+		s |= 1 << member
+	}
+	return s
+}
+
+// Has reports whether the place is in the set.
+func (s Set) Has(p Place) bool { return s&(1<<p) != 0 }
+
+// Count is the size of the set.
+func (s Set) Count() int { return bits.OnesCount16(uint16(s)) }
+
+// Majority is the least number that is more than half of the set.
+func (s Set) Majority() int { return s.Count()/2 + 1 }
+
+// All yields the places in order.
+func (s Set) All() iter.Seq[Place] {
+	return func(yield func(Place) bool) {
+		for ; s != 0 && yield(Place(bits.TrailingZeros16(uint16(s)))); s &= s - 1 {
+		}
+	}
+}
+
+// Nth is the set that holds only the n-th place, counting from 0 and wrapping around. It is empty if s is.
+func (s Set) Nth(n int) Set {
+	for range n % max(s.Count(), 1) {
+		s &= s - 1
+	}
+	return s & -s
+}
+
+func (s Set) String() string {
+	var names []string
+	for p := range s.All() {
+		names = append(names, p.String())
+	}
+	return strings.Join(names, ",")
+}
+
+// Addr is what clients dial to reach the machine.
+func (p Place) Addr() string { return p.String() }
+
+// OfAddr is the machine that an address leads to, or 0.
+func OfAddr(addr string) Place {
+	if number, err := strconv.Atoi(addr); err == nil && number > 0 && number <= int(LastMachine) {
+		return Place(number)
+	}
+	return 0
+}

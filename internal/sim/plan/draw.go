@@ -1,0 +1,97 @@
+package plan
+
+import (
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/machine"
+	"tideline/internal/sim/traffic"
+	"tideline/internal/wire"
+)
+
+// Draw is the plan of a seed: a few rounds of faults, each ending in a test of promise 5, and then convergence.
+//
+// It draws swarm-style. Each seed turns off about half of the kinds of fault and weights the rest, because faults
+// hide one another: a cluster that is always being partitioned never gets far into a snapshot.
+func Draw(seed uint64) *Plan {
+	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
+	for _, episode := range d.episodes() {
+		for range chance.Pick(d.random, 0, 0, 0, 1, 1, 4) {
+			d.swarm = append(d.swarm, episode)
+		}
+	}
+	d.swarm = append(d.swarm, d.stopOne)
+	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
+	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
+
+	d.wait(time.Second)
+	d.add(Step{Verb: BackUp, Who: All})
+	for range chance.Between(d.random, 1, 3) {
+		d.note = "Faults."
+		for range chance.Scale(d.random, 3, 16) {
+			d.choose()
+			chance.Pick(d.random, d.swarm...)()
+		}
+		d.rescue()
+	}
+	d.note = "Everything is mended, and must come right."
+	d.add(Step{Verb: Heal}, Step{Verb: ExpectResumption})
+	d.wait(300 * time.Millisecond)
+	d.add(Step{Verb: ExpectConvergence})
+	return d.Plan
+}
+
+func drawSettings(seed uint64) Settings {
+	r := chance.New(seed, "settings", 0)
+	s := Settings{
+		Seed: seed, MayLose: true, Replicas: chance.Pick(r, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1),
+		Latency: chance.Scale(r, 50*time.Microsecond, 3*time.Millisecond),
+		Speeds: machine.Speeds{
+			Step:    chance.Scale(r, 5*time.Microsecond, 200*time.Microsecond),
+			Disk:    chance.Scale(r, 20*time.Microsecond, time.Millisecond),
+			Sync:    chance.Scale(r, 100*time.Microsecond, 8*time.Millisecond),
+			Archive: chance.Scale(r, time.Millisecond, 30*time.Millisecond),
+		},
+		Traffic: traffic.Mix{
+			Writers: chance.Between(r, 2, 6), Readers: chance.Between(r, 1, 4), Streams: chance.Scale(r, 1, 40),
+			Pause: chance.Scale(r, 15*time.Millisecond, 120*time.Millisecond), Burst: chance.Scale(r, 1, 8),
+			ValueBytes: chance.Scale(r, 8, 600), ConditionalPercent: chance.Pick(r, 0, 2, 10, 40),
+			ReadWindowBytes: chance.Scale(r, 256, 64<<10),
+		},
+		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
+	}
+	if r.OneIn(16) { // A history small enough for a second opinion.
+		s.Traffic.Writers, s.Traffic.Burst, s.Traffic.Pause = 3, 1, 150*time.Millisecond
+	}
+	config, timing := &s.Replica, &s.Replica.Timing
+	timing.Checkpoint = chance.Scale(r, 100*time.Millisecond, timing.Checkpoint)
+	timing.ScrubPause = chance.Scale(r, 5*time.Millisecond, timing.ScrubPause)
+	timing.DeliveryPause = chance.Scale(r, 100*time.Microsecond, timing.DeliveryPause)
+	timing.ClientIdle = chance.Pick(r, timing.ClientIdle, timing.ClientIdle, chance.Scale(r, time.Second, 4*time.Second))
+	if r.Percent(60) {
+		config.RetainBytes = int64(chance.Scale(r, config.Limits.SegmentBytes/2, 8*config.Limits.SegmentBytes))
+		config.DeleteOld = r.OneIn(4)
+		config.HasArchive = !config.DeleteOld && !r.OneIn(10)
+	}
+	return s
+}
+
+func drawLimits(r *chance.Stream) replica.Limits {
+	const block = wire.BlockBytes
+	limits := replica.Limits{
+		SegmentBytes:     block * chance.Scale(r, 4, 256),
+		FrameBytes:       chance.Scale(r, 256, 4*block),
+		FramesInFlight:   chance.Between(r, 1, 5),
+		UncommittedBytes: block * chance.Scale(r, 2, 32),
+		WindowBytes:      block * chance.Scale(r, 2, 32),
+		QueueBytes:       chance.Scale(r, 2*block, 64*block),
+		CheckpointBytes:  block * chance.Scale(r, 8, 512),
+		ChunkBytes:       chance.Scale(r, 512, 16*block),
+		IndexFanout:      chance.Scale(r, 2, 32),
+		LoosePostings:    chance.Scale(r, 8, 512),
+		IssuedClients:    chance.Scale(r, 4, 64),
+	}
+	limits.CacheBytes = limits.UncommittedBytes * chance.Scale(r, 2, 16)
+	return limits
+}

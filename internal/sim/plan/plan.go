@@ -1,0 +1,168 @@
+// Package plan says what a simulated run is to be. A run depends on its plan and on nothing else.
+//
+// [Draw] turns a seed into a plan, and a person can write one too. Either way it is a narrated script:
+//
+//	set seed 7
+//	set strict-recovery true
+//
+//	# Lose a machine between a write and its sync.
+//	expect 20 appends
+//	await disk flush/sync within 1s
+//	cut power to it for 2s
+//	expect 1 appends
+//
+// Steps run in order. Only wait, await and expect take time: a fault begins at once, and lasts for its "for" or else
+// until the next heal. A step that makes no sense when its turn comes, such as a crash of the leader when there is
+// none, is skipped. So any subset of a plan's steps is also a plan, which is what lets a failure be shrunk.
+package plan
+
+import "time"
+
+// Plan is a cluster, its traffic, and what is done to it.
+type Plan struct {
+	Settings
+	Steps []Step
+}
+
+// WithSeed is the same plan, with other luck.
+func (p *Plan) WithSeed(seed uint64) *Plan {
+	other := *p
+	other.Seed = seed
+	return &other
+}
+
+// Step is one line of a script. Its verb says which of the other fields it has.
+type Step struct {
+	Note      string // The comment above it.
+	Verb      Verb
+	Who, Whom Target
+	What      string
+	N         int
+	Time      time.Duration
+	For       time.Duration // Any fault may be given a length.
+}
+
+// Target picks replicas or clients at the moment that a step runs. It is a list, joined by commas, of replicas'
+// numbers and of the words below.
+type Target string
+
+// The words of a target.
+const (
+	Leader    Target = "leader"     // The running leader with the highest term.
+	Follower  Target = "follower"   // One other voter.
+	Learner   Target = "learner"    // The replicas that are joining.
+	It        Target = "it"         // Where the last await was met.
+	Other     Target = "other"      // The other end of the message that met it.
+	All       Target = "all"        // Every replica.
+	Others    Target = "others"     // As WHOM: every replica that is not in WHO.
+	Clients   Target = "clients"    // Both zones of clients.
+	East      Target = "east"       // The zone of half the clients, and of the one that makes expected appends.
+	West      Target = "west"       // The zone of the rest.
+	OutsiderA Target = "outsider-a" // The first voter that the last rescue left out.
+	OutsiderB Target = "outsider-b" // The second.
+)
+
+// Verb is a kind of step, spelled as its pattern. The words in capitals stand for fields.
+type Verb string
+
+// Steps that let time pass. An await that is not met in time just ends, and "it" is then nobody.
+const (
+	Wait         Verb = "wait TIME"
+	AwaitNotice  Verb = "await notice WHAT within TIME"
+	AwaitMessage Verb = "await message WHAT within TIME" // Its sending. WHAT is a type of package wire.
+	AwaitDisk    Verb = "await disk WHAT within TIME"    // Its beginning. WHAT is a job's kind, a verb, or "job/verb".
+)
+
+// Faults of processes and clocks.
+const (
+	Crash       Verb = "crash WHO"
+	CutPower    Verb = "cut power to WHO"
+	Shutdown    Verb = "shut down WHO"
+	Start       Verb = "start WHO"
+	Freeze      Verb = "freeze WHO"
+	Drift       Verb = "drift the clock of WHO by N thousandths"
+	Leap        Verb = "leap the clock of WHO by TIME"
+	Skew        Verb = "skew the date of WHO by TIME"
+	CrashClient Verb = "crash client N"
+)
+
+// Faults of the network. Those that name only WHO affect all of its links.
+const (
+	Cut              Verb = "cut WHO from WHOM"
+	Mute             Verb = "mute WHO to WHOM"
+	Stall            Verb = "stall WHO to WHOM"
+	Flap             Verb = "flap WHO from WHOM every TIME"
+	Filter           Verb = "drop WHAT from WHO"
+	Lose             Verb = "lose N percent at WHO"
+	Garble           Verb = "garble N percent at WHO"
+	Duplicate        Verb = "duplicate N percent at WHO"
+	Reorder          Verb = "reorder N percent at WHO"
+	Delay            Verb = "delay WHO by TIME"
+	Throttle         Verb = "throttle WHO to N bytes a second"
+	BreakConnections Verb = "break connections to WHO"
+)
+
+// Faults of devices.
+const (
+	SlowDisk      Verb = "slow the disk of WHO by TIME"
+	HangDisk      Verb = "hang the disk of WHO"
+	FailDisk      Verb = "fail the next WHAT of WHO" // WHAT is a verb of package disk.
+	FillDisk      Verb = "fill the disk of WHO"
+	FailArchive   Verb = "fail N percent of the archive"
+	SlowArchive   Verb = "slow the archive by TIME"
+	WrongArchive  Verb = "falsify N percent of the archive"
+	DamageArchive Verb = "flip a bit in the archive at N"
+)
+
+// Faults of what a disk holds. They are skipped if they would impair a majority. Those that replace the whole
+// directory stop the replica first. Of the rest, WHAT is log, tail, manifest or checkpoint, and N picks the spot.
+const (
+	BackUp    Verb = "back up WHO"
+	Wipe      Verb = "wipe WHO"
+	CopyBack  Verb = "restore WHO from a file copy"
+	RollBack  Verb = "roll back WHO"
+	SwapDisk  Verb = "give WHO the directory of WHOM"
+	AlienDisk Verb = "give WHO a directory of another cluster"
+	FlipBit   Verb = "flip a bit in the WHAT of WHO at N"
+	Stale     Verb = "make a block stale in the WHAT of WHO at N"
+	Misdirect Verb = "misdirect a block into the WHAT of WHO at N"
+)
+
+// What an operator does.
+const (
+	HandOver Verb = "hand over to WHO"
+	Add      Verb = "add a replica"
+	Remove   Verb = "remove WHO"
+	Replace  Verb = "replace WHO"
+	// Heal ends every fault but damage to what disks hold, and starts every replica.
+	Heal Verb = "heal"
+	// Rescue heals a bare majority of intact voters and their links to one another and to the clients. It prefers to
+	// leave out WHO. All other faults then stay for good, and the five seconds of promise 5 begin.
+	Rescue Verb = "rescue a majority without WHO"
+)
+
+// Expectations. A run fails if one is not met.
+const (
+	ExpectAppends     Verb = "expect N appends"           // New ones, each within 5 seconds.
+	ExpectResumption  Verb = "expect appends to resume"   // Within 5 seconds of the last rescue.
+	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
+	ExpectNotice      Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds.
+	ExpectState       Verb = "expect WHO to be WHAT"      // Within 5 seconds: a standing, a role, refused or forked.
+	ExpectUnconfirmed Verb = "expect an unconfirmed term" // So far in the run.
+	ExpectLoss        Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
+	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
+)
+
+// Verbs lists every verb.
+func Verbs() []Verb {
+	return []Verb{
+		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
+		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient,
+		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Delay, Throttle, BreakConnections,
+		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
+		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,
+		HandOver, Add, Remove, Replace, Heal, Rescue,
+		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
+		ExpectConvergence,
+	}
+}

@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/machine"
+	"tideline/internal/sim/traffic"
+)
+
+// Settings are what stays the same throughout a run.
+type Settings struct {
+	// Seed decides everything that the plan leaves to chance: latencies, traffic, what a power loss tears.
+	Seed     uint64
+	Replicas int
+	// Replica is every replica's configuration, but for its identity.
+	Replica replica.Config
+	Latency time.Duration // Of the network.
+	Speeds  machine.Speeds
+	Traffic traffic.Mix
+
+	// MayLose lets the run pass although it loses entries in the one way that is excused.
+	MayLose bool
+	// MayHalt lets faults impair a majority of disks.
+	MayHalt bool
+}
+
+// Defaults are the settings that a plan's text leaves out: five replicas, light traffic, and limits small enough for a
+// few seconds of it to fill segments and outrun the cache.
+func Defaults() Settings {
+	timing := replica.DefaultTiming()
+	timing.ScrubPause = 10 * time.Millisecond
+	return Settings{
+		Replicas: 5,
+		Replica: replica.Config{Timing: timing, Limits: replica.Limits{
+			SegmentBytes: 256 << 10, FrameBytes: 8 << 10, FramesInFlight: 3, UncommittedBytes: 128 << 10,
+			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
+			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
+		}},
+		Latency: 300 * time.Microsecond,
+		Speeds: machine.Speeds{
+			Step: 20 * time.Microsecond, Disk: 100 * time.Microsecond, Sync: time.Millisecond, Archive: 5 * time.Millisecond,
+		},
+		Traffic: traffic.Mix{
+			Writers: 3, Readers: 2, Streams: 4, Pause: 30 * time.Millisecond, Burst: 2, ValueBytes: 100,
+			ConditionalPercent: 10, ReadWindowBytes: 16 << 10,
+		},
+	}
+}
+
+// setting is a field and its name in the text. The field is a pointer to a bool, a number or a duration.
+type setting struct {
+	name  string
+	field any
+}
+
+func (s *Settings) list() []setting {
+	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
+	return []setting{
+		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
+		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
+		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},
+
+		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
+		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
+		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
+		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
+		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings},
+		{"issued-clients", &limits.IssuedClients},
+
+		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
+		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle},
+
+		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
+		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive},
+
+		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"streams", &mix.Streams}, {"append-pause", &mix.Pause},
+		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
+		{"read-window-bytes", &mix.ReadWindowBytes},
+	}
+}

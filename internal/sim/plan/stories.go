@@ -1,0 +1,133 @@
+package plan
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/sim/chance"
+)
+
+// The episodes in this file take several steps, because chance alone would seldom line their faults up.
+
+func (d *drawing) handOver() {
+	d.add(Step{Verb: HandOver, Who: chance.Pick(d.random, d.one(), Follower)})
+	if d.random.OneIn(2) {
+		d.aim(AwaitMessage, pickWord(d.random, "TakeOver TakeOver VoteRequest Ballot"), d.pace)
+		chance.Pick(d.random, d.strike, d.mute)()
+	}
+}
+
+func (d *drawing) changeMembers() {
+	const mostChanges = 5
+	if d.changes == mostChanges {
+		return
+	}
+	d.add(chance.Pick(d.random,
+		Step{Verb: Add}, Step{Verb: Replace, Who: d.victim}, Step{Verb: Replace, Who: d.victim},
+		Step{Verb: Remove, Who: chance.Pick(d.random, d.victim, d.victim, Learner)},
+	))
+	d.changes++
+	for range d.random.Below(3) {
+		d.aim(AwaitNotice, string(notice.MembershipChanged), time.Second)
+		d.strike()
+	}
+}
+
+// churnLeaders topples each leader as it is elected, which leaves logs that disagree in many terms.
+func (d *drawing) churnLeaders() {
+	d.victim = Leader
+	for range chance.Between(d.random, 2, 5) {
+		step := Step{Verb: chance.Pick(d.random, Cut, Cut, Mute), Who: d.victim, Whom: Others, For: d.length()}
+		d.add(chance.Pick(d.random, step, step, Step{Verb: CutPower, Who: d.victim, For: step.For}))
+		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.ElectionWon, notice.ElectionWon, notice.ElectionStarted)),
+			time.Second)
+	}
+}
+
+// strandLeader leaves a leader with some clients, to pile up frames that cannot commit and to be asked stale questions.
+func (d *drawing) strandLeader() {
+	length := 500*time.Millisecond + d.length()
+	d.add(Step{Verb: Cut, Who: chance.Pick(d.random, Leader, Leader+","+d.one()) + "," + West, Whom: Others, For: length})
+	if d.random.OneIn(2) {
+		d.add(chance.Pick(d.random,
+			Step{Verb: SlowDisk, Who: Leader, Time: 200 * time.Millisecond, For: length + d.length()},
+			Step{Verb: Drift, Who: Leader, N: -900, For: length},
+		))
+	}
+	if d.random.OneIn(2) {
+		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.SuffixTruncated, notice.SnapshotInstalled)), 2*length)
+		d.strike()
+	}
+}
+
+// lagThenReturn lets a replica fall out of the cache, and strikes while it catches up.
+func (d *drawing) lagThenReturn() {
+	length := time.Second + d.length()
+	d.add(chance.Pick(d.random,
+		Step{Verb: Cut, Who: d.some(), Whom: Others, For: length}, Step{Verb: CutPower, Who: d.victim, For: length}))
+	d.add(Step{Verb: Wait, Time: length - time.Millisecond})
+	if d.random.OneIn(2) {
+		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.SnapshotSent, notice.SnapshotInstalled,
+			notice.SnapshotInstalled, notice.FilledFromPeer, notice.FillFinished)), time.Second)
+	} else {
+		d.aim(AwaitDisk, pickWord(d.random, "fill/write fill/sync checkpoint/sync sync-directory"), time.Second)
+	}
+	d.strike()
+}
+
+func (d *drawing) crashInRecovery() {
+	for range chance.Between(d.random, 2, 4) {
+		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.victim, For: 10 * time.Millisecond})
+		d.aim(AwaitDisk, pickWord(d.random, "open open/read open/write open/sync open/sync-directory"), 100*time.Millisecond)
+	}
+	d.stopOne()
+}
+
+// forget lets a bare majority commit, and then has one of them forget it while the others are out of reach.
+func (d *drawing) forget() {
+	absent, forgetful := d.one()+","+d.one(), d.one()
+	d.add(Step{Verb: BackUp, Who: All}, Step{Verb: Cut, Who: absent, Whom: Others, For: time.Second})
+	d.wait(700 * time.Millisecond)
+	d.add(
+		Step{Verb: chance.Pick(d.random, CutPower, Crash, Freeze), Who: All, For: d.length()},
+		Step{Verb: chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack), Who: forgetful, For: 20 * time.Millisecond},
+		Step{Verb: Crash, Who: absent, For: 20 * time.Millisecond},
+	)
+	d.wait(time.Second)
+}
+
+// rescue tests promise 5, with the two outsiders left as they are or broken afresh.
+func (d *drawing) rescue() {
+	d.wait(d.pace)
+	d.note = "Promise 5: a bare majority is connected, and the rest stay broken."
+	d.add(Step{Verb: Rescue, Who: chance.Pick(d.random, Leader, Leader, d.one())})
+	for _, outsider := range []Target{OutsiderA, OutsiderB} {
+		if d.random.OneIn(3) {
+			d.add(Step{Verb: Start, Who: outsider})
+		}
+		for range chance.Pick(d.random, 0, 1, 1, 1, 2) {
+			d.add(d.lastingFault(outsider))
+		}
+	}
+	d.add(Step{Verb: ExpectResumption})
+	d.wait(d.pace)
+	d.add(Step{Verb: Heal})
+}
+
+func (d *drawing) lastingFault(who Target) Step {
+	whom := chance.Pick(d.random, All, Clients, d.one(), d.one()+","+d.one(), d.one()+","+d.one()+","+Clients)
+	return chance.Pick(d.random,
+		Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: who},
+		Step{Verb: chance.Pick(d.random, HangDisk, FillDisk), Who: who},
+		Step{Verb: SlowDisk, Who: who, Time: chance.Scale(d.random, 20*time.Millisecond, time.Second)},
+		Step{Verb: Wipe, Who: who, For: 10 * time.Millisecond},
+		Step{Verb: Cut, Who: who, Whom: whom},
+		Step{Verb: Mute, Who: who, Whom: whom},
+		Step{Verb: Mute, Who: whom, Whom: who},
+		Step{Verb: Flap, Who: who, Whom: whom, Time: chance.Scale(d.random, 10*time.Millisecond, time.Second)},
+		Step{Verb: Lose, Who: who, N: chance.Between(d.random, 10, 90)},
+		Step{Verb: Delay, Who: who, Time: chance.Scale(d.random, 20*time.Millisecond, 400*time.Millisecond)},
+		Step{Verb: Filter, Who: who, What: pickWord(d.random, "Replicate Ack Heartbeat Ballot TakeOver Forwarded SnapshotChunk")},
+		Step{Verb: Drift, Who: who, N: chance.Pick(d.random, -900, 5000)},
+	)
+}

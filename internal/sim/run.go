@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/audit/opinion"
+	"tideline/internal/notice"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+)
+
+// Outcome is what came of a run.
+type Outcome struct {
+	// Failure is nil if every check passed. Step is the number of the step, from 0, during which one failed.
+	Failure *failure.Failure
+	Step    int
+
+	Hash    uint64
+	Events  uint64
+	Elapsed time.Duration // Virtual.
+
+	Saved         int // Appends that clients were told are saved.
+	SecondOpinion bool
+	Notices       map[notice.Name]int
+	Faults        map[plan.Verb]int // Those that were not skipped.
+	// Resumptions are how long appends took to resume, each time that promise 5 applied.
+	Resumptions []time.Duration
+	Unconfirmed int  // Elections that could not rule out a rollback.
+	Excused     bool // Entries were lost in the one way that is excused.
+}
+
+// Run carries out a plan. The observer may be nil.
+func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
+	w := newWorld(p, observer)
+	outcome = &w.outcome
+	defer func() {
+		if value := recover(); value != nil {
+			outcome.Failure = failureOf(value, debug.Stack())
+			w.recorder.Say(trace.Broken, 0, string(outcome.Failure.Check))
+		}
+		w.site.Coroutines.Close()
+		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved
+		outcome.Unconfirmed, outcome.Excused = w.ledger.Unconfirmed(), w.ledger.Forked()
+	}()
+	w.found()
+	for number, step := range p.Steps {
+		outcome.Step = number
+		w.take(step)
+	}
+	if !w.ledger.Forked() {
+		w.audit()
+	}
+	return outcome
+}
+
+func failureOf(value any, stack []byte) *failure.Failure {
+	if inner, ok := value.(*timeline.Panic); ok {
+		value, stack = inner.Value, inner.Stack
+	}
+	err, _ := value.(error)
+	if failed, ok := errors.AsType[*failure.Failure](err); ok {
+		return failed
+	}
+	if broken, ok := errors.AsType[*audit.Violation](err); ok {
+		return &failure.Failure{Check: failure.Check(broken.Promise), Evidence: broken.Evidence}
+	}
+	return &failure.Failure{Check: failure.NoPanic, Evidence: fmt.Sprintf("%v\n%s", value, stack)}
+}
+
+// audit judges the clients' history against the log that the ledger saw committed.
+func (w *world) audit() {
+	const smallHistory = 500
+	history, log := w.traffic.History, w.ledger.Entries()
+	verdict := audit.Check(history, log)
+	if !verdict.OK() {
+		panic(verdict.Err())
+	}
+	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory {
+		if w.outcome.SecondOpinion = true; !opinion.Linearizable(history, log) {
+			failure.Raise(failure.SecondOpinion, "it disagrees with the audit")
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/trace"
+)
+
+// turns is a multiple of every small count, so that a seed's remainder by it picks fairly from any of them.
+const turns = 60
+
+// script is what earlier steps have left for later ones.
+type script struct {
+	it, other place.Set
+	ongoing   []*fault
+	rescues   int // How many there have been, heals included.
+
+	damagedObjects []string
+
+	rescuedAt time.Duration
+	rescued   place.Set
+	outsiders place.Set
+}
+
+// fault is one that has not been undone.
+type fault struct{ undo func() }
+
+// action is a step with its targets picked.
+type action struct {
+	plan.Step
+	who, whom place.Set
+}
+
+// take carries out one step, and lets pass whatever time it takes.
+func (w *world) take(step plan.Step) {
+	a := action{Step: step, who: w.pick(step.Who, 0)}
+	a.whom = w.pick(step.Whom, a.who)
+	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && step.Verb != plan.ExpectState {
+		w.skip(a, "there is no "+string(step.Who))
+		return
+	}
+	text := step.String()
+	if step.Who != "" && string(step.Who) != a.who.String() {
+		text += " (" + string(step.Who) + " is " + a.who.String() + ")"
+	}
+	w.recorder.Say(trace.Step, 0, text)
+	switch word, _, _ := strings.Cut(string(step.Verb), " "); {
+	case step.Verb == plan.Wait:
+		w.runFor(step.Time)
+	case word == "await":
+		w.await(step)
+	case word == "expect":
+		w.expect(a)
+	case step.Verb == plan.Heal:
+		w.heal()
+	case step.Verb == plan.Rescue:
+		w.rescue(a.who)
+	default:
+		w.inject(a)
+	}
+}
+
+func (w *world) skip(a action, reason string) {
+	w.recorder.Say(trace.Step, 0, "skipped: "+a.String()+": "+reason)
+}
+
+func (w *world) pick(target plan.Target, who place.Set) (picked place.Set) {
+	if target == "" {
+		return 0
+	}
+	for _, part := range target.Parts() {
+		picked |= w.pickOne(part, who)
+	}
+	return picked & (w.machines | place.Clients)
+}
+
+func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
+	switch word {
+	case plan.Leader:
+		return w.leader()
+	case plan.Follower:
+		return (w.ledger.Voters() &^ w.leader()).Nth(int(w.plan.Seed % turns))
+	case plan.Learner:
+		return w.joining()
+	case plan.It:
+		return w.it
+	case plan.Other:
+		return w.other
+	case plan.All:
+		return w.machines
+	case plan.Others:
+		return w.machines &^ who
+	case plan.Clients:
+		return place.Clients
+	case plan.East:
+		return place.SetOf(place.East)
+	case plan.West:
+		return place.SetOf(place.West)
+	case plan.OutsiderA:
+		return w.outsiders.Nth(0)
+	case plan.OutsiderB:
+		return (w.outsiders &^ w.outsiders.Nth(0)).Nth(0)
+	}
+	return place.SetOf(place.OfAddr(string(word)))
+}
+
+func (w *world) leader() (leader place.Set) {
+	var latest *node
+	w.each(w.machines, func(n *node) {
+		if n.is("leader") && (latest == nil || n.Status.Term > latest.Status.Term) {
+			latest, leader = n, place.SetOf(n.Place)
+		}
+	})
+	return leader
+}
+
+// await returns at the very instant of the event, before anything that follows from it has happened.
+func (w *world) await(step plan.Step) {
+	w.it, w.other = 0, 0
+	w.recorder.Tripwire = func(event trace.Event) {
+		if w.it == 0 && meets(event, step) {
+			w.it, w.other = place.SetOf(event.Place), place.SetOf(event.Peer)
+		}
+	}
+	w.runUntil(w.now()+step.Time, func() bool { return w.it != 0 })
+	w.recorder.Tripwire = nil
+}
+
+func meets(event trace.Event, step plan.Step) bool {
+	switch {
+	case step.Verb == plan.AwaitNotice && event.Kind == trace.Noticed:
+		return string(event.Notice.Name) == step.What
+	case step.Verb == plan.AwaitMessage && event.Kind == trace.Sent:
+		return trace.KindOf(event.Message) == step.What
+	case step.Verb == plan.AwaitDisk && event.Kind == trace.DiskBegan:
+		job, verb, both := strings.Cut(step.What, "/")
+		if both {
+			return event.Text == job && event.Operation.Verb.String() == verb
+		}
+		return event.Text == step.What || event.Operation.Verb.String() == step.What
+	}
+	return false
+}
+
+// lasts arranges for a fault to be undone at the end of its length, unless a rescue has made it stay.
+func (w *world) lasts(length time.Duration, undo func()) {
+	begun, rescues := &fault{undo}, w.rescues
+	w.ongoing = append(w.ongoing, begun)
+	if length == 0 {
+		return
+	}
+	w.timeline.After(length, func() {
+		if w.rescues == rescues {
+			w.ongoing = slices.DeleteFunc(w.ongoing, func(other *fault) bool { return other == begun })
+			undo()
+		}
+	})
+}
+
+func (w *world) heal() {
+	for _, begun := range w.ongoing {
+		begun.undo()
+	}
+	w.ongoing = nil
+	w.network.Protect(0)
+	w.mend(w.machines)
+	w.outsiders = 0
+}
+
+// rescue picks a bare majority. While the membership may be changing nobody knows what that is, so it takes every
+// intact replica.
+func (w *world) rescue(without place.Set) {
+	voters := w.ledger.Voters()
+	majority := (voters | w.joining()) &^ w.ledger.Impaired
+	if w.joining()|w.leaving() == 0 {
+		for _, spare := range []place.Set{without, voters} {
+			for majority.Count() > voters.Majority() && majority&spare != 0 {
+				majority &^= (majority & spare).Nth(w.rescues + int(w.plan.Seed%turns))
+			}
+		}
+	}
+	w.recorder.Say(trace.Step, 0, "the majority is "+majority.String())
+	w.network.Protect(majority | place.Clients)
+	w.mend(majority)
+	w.outsiders = voters &^ majority
+}
+
+func (w *world) mend(machines place.Set) {
+	w.rescues, w.rescuedAt, w.rescued = w.rescues+1, w.now(), machines
+	w.each(machines, func(n *node) {
+		n.Mend()
+		w.start(n)
+	})
+}

@@ -1,0 +1,81 @@
+// Package sweep runs many plans on many cores, and sums up their outcomes. The sum does not depend on how the work was
+// divided, so a range of seeds can also be split over machines.
+package sweep
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/sim"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/trace"
+)
+
+// Options say what to run.
+type Options struct {
+	First, Last uint64 // Both included.
+	// Plan gives each seed's plan, and Arguments are those that the command needs, besides the seed, to do the same.
+	Plan      func(seed uint64) *plan.Plan
+	Arguments string
+	Observer  trace.Observer // Only for a single seed.
+	Workers   int
+	// StopAfter ends the sweep once this many seeds have failed, unless it is 0.
+	StopAfter int
+	// Progress, if set, is called after each seed, by one goroutine at a time.
+	Progress func(*Report)
+}
+
+// stuckAfter is the real time after which a seed is taken to be in an endless loop, which no virtual clock can notice.
+const stuckAfter = 10 * time.Minute
+
+// Run sweeps a range of seeds. If the context ends first, the report covers the seeds that were run.
+func Run(ctx context.Context, options Options) *Report {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	report := newReport()
+	var (
+		taken   atomic.Uint64
+		turns   sync.Mutex
+		workers sync.WaitGroup
+	)
+	for range options.Workers {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				offset := taken.Add(1) - 1
+				if offset > options.Last-options.First {
+					return
+				}
+				seed := options.First + offset
+				outcome := runOne(options.Plan(seed), options.Observer)
+				turns.Lock()
+				report.add(seed, fmt.Sprintf("%s--seed %d", options.Arguments, seed), outcome)
+				if options.StopAfter > 0 && report.Failures >= options.StopAfter {
+					stop()
+				}
+				if options.Progress != nil {
+					options.Progress(report)
+				}
+				turns.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	report.finish(options.Arguments == "")
+	return report
+}
+
+func runOne(p *plan.Plan, observer trace.Observer) *sim.Outcome {
+	done, stuck := make(chan *sim.Outcome, 1), time.NewTimer(stuckAfter)
+	defer stuck.Stop()
+	go func() { done <- sim.Run(p, observer) }()
+	select {
+	case outcome := <-done:
+		return outcome
+	case <-stuck.C:
+		return &sim.Outcome{Failure: &failure.Failure{Check: failure.Ends, Evidence: "it loops in no virtual time"}}
+	}
+}

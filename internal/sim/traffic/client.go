@@ -1,0 +1,121 @@
+package traffic
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"tideline/internal/caller"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/wire"
+)
+
+// client drives a caller, as package client does with real sockets.
+type client struct {
+	*Traffic
+	name   string
+	zone   place.Place
+	random *chance.Stream
+	alarm  *timeline.Alarm
+
+	caller *caller.Caller
+	links  []*link
+}
+
+// handlers is a call's Tag.
+type handlers struct {
+	done    func(*caller.Outcome)
+	deliver func(*wire.Entries)
+}
+
+type link struct {
+	client     *client
+	number     caller.Link
+	connection *network.Connection
+}
+
+func (t *Traffic) newClient(kind string, number int) *client {
+	c := &client{
+		Traffic: t, name: kind + "-" + strconv.Itoa(number), zone: place.East + place.Place(number%2),
+		random: chance.New(t.Seed, kind, number),
+	}
+	c.alarm = t.Timeline.NewAlarm(c.flush)
+	return c
+}
+
+// restart replaces the caller with a fresh one, as if its process had died. No call of the old one ever ends.
+func (c *client) restart(clientID string) {
+	for _, l := range c.links {
+		stream := &l.connection.ToServer
+		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
+	}
+	config := caller.Config{ClientID: clientID, WindowBytes: c.mix.ReadWindowBytes}
+	for machine := range c.Machines.All() {
+		config.Seeds = append(config.Seeds, machine.Addr())
+	}
+	c.caller, c.links = caller.New(config, [2]uint64{c.random.Uint64(), c.random.Uint64()}), nil
+}
+
+func (c *client) submit(call *caller.Call, on handlers) {
+	call.Tag = on
+	c.caller.Submit(c.now(), call)
+	c.flushSoon()
+}
+
+func (c *client) flushSoon() { c.alarm.Set(c.now()) }
+
+func (c *client) flush() {
+	running := c.caller
+	effects := running.Flush(c.now())
+	c.alarm.Set(effects.WakeAt)
+	for _, dial := range effects.Dials {
+		l := &link{client: c, number: dial.Link}
+		l.connection, c.links = c.Network.Dial(c.zone, place.OfAddr(dial.Addr), l), append(c.links, l)
+	}
+	for _, send := range effects.Sends {
+		if at := c.find(send.Link); at >= 0 {
+			c.links[at].connection.ToServer.Send(send.Message)
+		}
+	}
+	for _, number := range effects.Closes {
+		if at := c.find(number); at >= 0 {
+			stream := &c.links[at].connection.ToServer
+			chance.Pick(c.random, stream.Close, stream.Close, stream.Abort)()
+			c.links = slices.Delete(c.links, at, at+1)
+		}
+	}
+	// A handler may use the caller, which ends the life of its effects.
+	deliveries, done := slices.Clone(effects.Deliveries), slices.Clone(effects.Done)
+	for _, delivery := range deliveries {
+		delivery.Call.Tag.(handlers).deliver(delivery.Entries)
+	}
+	for _, call := range done {
+		if c.caller == running {
+			call.Tag.(handlers).done(&call.Outcome)
+		}
+	}
+}
+
+func (c *client) find(number caller.Link) int {
+	return slices.IndexFunc(c.links, func(l *link) bool { return l.number == number })
+}
+
+// timeout is sometimes short enough to give up on a request that is still on its way.
+func (c *client) timeout() time.Duration {
+	return chance.Scale(c.random, 20*time.Millisecond, 10*time.Second)
+}
+
+func (l *link) Receive(message wire.Message) {
+	l.client.caller.Received(l.client.now(), l.number, message)
+	l.client.flush()
+}
+
+func (l *link) Closed() {
+	c := l.client
+	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	c.caller.Closed(c.now(), l.number, "the connection broke")
+	c.flush()
+}

@@ -1,0 +1,122 @@
+package traffic
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// read is one read in progress. The audit judges what it is given. What is judged here is where it starts and why it
+// ends, which depend on its request.
+type read struct {
+	*client
+	call    *caller.Call
+	request *wire.ReadRequest
+	began   time.Duration
+	known   wire.Index // The log had been acknowledged this far when it began.
+	record  *audit.Read
+	fed     bool // It has been given an entry.
+	until   wire.Index
+}
+
+// read submits a read whose user takes each delivery after about the given pause.
+func (c *client) read(call *caller.Call, pause time.Duration, then func(*caller.Outcome)) {
+	r := &read{client: c, call: call, request: call.Request.(*wire.ReadRequest), began: c.now(), known: c.end}
+	running := c.caller
+	c.submit(call, handlers{
+		deliver: func(entries *wire.Entries) {
+			r.deliver(entries)
+			c.Timeline.After(c.random.Latency(pause), func() {
+				if c.caller == running && running.Consumed(call, len(entries.Data)) {
+					c.flush()
+				}
+			})
+		},
+		done: func(outcome *caller.Outcome) {
+			r.finish(outcome)
+			then(outcome)
+		},
+	})
+}
+
+func (r *read) deliver(entries *wire.Entries) {
+	if r.stopped {
+		return
+	}
+	if r.record == nil {
+		r.start(entries)
+	}
+	err := caller.Unpack(entries, func(entry caller.Entry) {
+		if !r.fed && r.request.Origin == wire.FromTime && entry.Index < r.firstOnTime() {
+			r.wrong("read %+v and got index %d, before any entry of that time", r.request, entry.Index)
+		}
+		r.fed = true
+		r.judge(r.record.Deliver((*audit.Entry)(&entry)))
+	})
+	if err != nil {
+		r.wrong("got entries that do not parse: %v", err)
+	}
+	r.record.Reach(entries.Next)
+	if entries.Next > max(r.until, entries.From) {
+		r.wrong("read %+v and was taken to %d, past %d", r.request, entries.Next, r.until)
+	}
+}
+
+func (r *read) start(first *wire.Entries) {
+	request := r.request
+	r.record, r.until = r.History.Read(r.name, request.Streams, first.From), first.Until
+	sight := func(end wire.Index) {
+		r.History.Saw(audit.Sighting{
+			Client: r.name, Span: audit.Span{From: r.began, Until: r.now()}, Linearizable: request.Linearizable, End: end,
+		})
+	}
+	right := request.Until == 0 || request.Until == first.Until
+	if request.Until == 0 {
+		sight(first.Until)
+	}
+	switch request.Origin {
+	case wire.FromIndex:
+		right = right && first.From == wire.Index(request.From)
+	case wire.FromEnd:
+		sight(first.From)
+	case wire.FromOffset:
+		r.record.StartAt(wire.Offset(request.From))
+	case wire.FromTime:
+		right = right && first.From <= max(r.firstOnTime(), r.Ledger.Oldest())
+	case wire.FromOldest:
+		right = right && first.From <= r.Ledger.Oldest()
+	}
+	if !right {
+		r.wrong("read %+v and was given [%d, %d)", request, first.From, first.Until)
+	}
+	if request.Origin == wire.FromTime && first.From < r.firstOnTime() && r.firstOnTime() == wire.Forever {
+		r.fed = true // No entry is that late yet, so the read starts at the end and takes whatever comes.
+	}
+}
+
+// firstOnTime is the index of the first batch of the read's streams that has an entry as late as it asked for.
+func (r *read) firstOnTime() wire.Index {
+	for _, batch := range r.Ledger.Batches() {
+		if batch.Batch.MaxTime() >= int64(r.request.From) &&
+			(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, batch.Stream)) {
+			return batch.Index
+		}
+	}
+	return wire.Forever
+}
+
+func (r *read) finish(outcome *caller.Outcome) {
+	if outcome.Verdict == caller.Succeeded || outcome.Cause != caller.Answered {
+		return
+	}
+	switch request, code := r.request, outcome.Result.Code; {
+	case code == wire.Gone && r.Ledger.Oldest() > 0:
+	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromOffset:
+	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromIndex && wire.Index(request.From) > r.known:
+	default:
+		r.wrong("read %+v and was refused: %v: %s", request, code, outcome.Result.Detail)
+	}
+}

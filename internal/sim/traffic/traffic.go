@@ -1,0 +1,103 @@
+// Package traffic is the simulated cluster's clients. Each runs the production caller over the simulated network, and
+// records what it sent and got back in one audit.History.
+package traffic
+
+import (
+	"strconv"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/wire"
+)
+
+// Mix is how much traffic there is. The sizes and times are typical ones, around which each client draws its own.
+type Mix struct {
+	Writers, Readers   int
+	Streams            int
+	Pause              time.Duration // Between one writer's bursts.
+	Burst              int           // Appends in a burst.
+	ValueBytes         int
+	ConditionalPercent int
+	ReadWindowBytes    int
+}
+
+// Setting is the world that clients live in.
+type Setting struct {
+	Timeline *timeline.Timeline
+	Network  *network.Network
+	// Ledger is only for judging answers. No client acts on it.
+	Ledger   *ledger.Ledger
+	Seed     uint64
+	Machines place.Set // Every machine that there will ever be.
+}
+
+// Traffic is all of the clients.
+type Traffic struct {
+	Setting
+	History *audit.History
+	// Saved is how many calls have been told that their append is saved, and LatestSaved when the last of those
+	// appends began.
+	Saved       int
+	LatestSaved time.Duration
+
+	mix      Mix
+	streams  []string
+	offsets  map[string]wire.Offset // Where clients last heard that each stream ends.
+	end      wire.Index             // The end of the log, as far as acknowledgements show.
+	paused   bool
+	stopped  bool
+	crashers []func()
+	probe    *writer
+	operator *client
+}
+
+// Start sets the clients going.
+func Start(setting Setting, mix Mix) *Traffic {
+	t := &Traffic{
+		Setting: setting, History: audit.NewHistory(setting.Seed, 0), mix: mix, offsets: map[string]wire.Offset{},
+		LatestSaved: -1,
+	}
+	for number := range max(mix.Streams, 1) {
+		t.streams = append(t.streams, "s"+strconv.Itoa(number))
+	}
+	t.probe = t.newWriter(t.newClient("probe", 0), issued)
+	t.operator = t.newClient("operator", 0)
+	t.operator.restart("")
+	for number := range mix.Writers {
+		c := t.newClient("writer", number)
+		w := t.newWriter(c, identity((number+int(setting.Seed%3))%3))
+		t.crashers = append(t.crashers, w.crash)
+		w.rest()
+	}
+	for number := range mix.Readers {
+		r := t.newReader(t.newClient("reader", number))
+		t.crashers = append(t.crashers, r.crash)
+		r.rest()
+	}
+	return t
+}
+
+// Pause keeps the clients from starting anything new, or lets them.
+func (t *Traffic) Pause(paused bool) { t.paused = paused }
+
+// Stop ends the history. Only the probe goes on, unrecorded.
+func (t *Traffic) Stop() { t.paused, t.stopped = true, true }
+
+// Crash kills a client, which starts again at once.
+func (t *Traffic) Crash(number int) {
+	if len(t.crashers) > 0 && !t.stopped {
+		t.crashers[number%len(t.crashers)]()
+	}
+}
+
+// stream picks low numbers more often, so that some streams are busy and some rare.
+func (t *Traffic) stream(random *chance.Stream) string {
+	return t.streams[random.Below(random.Below(len(t.streams))+1)]
+}
+
+func (t *Traffic) now() time.Duration { return t.Timeline.Now() }

@@ -1,0 +1,231 @@
+package traffic
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"tideline/internal/audit"
+	"tideline/internal/caller"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/machine"
+	"tideline/internal/wire"
+)
+
+// identity is how a writer comes by its client ID and its numbers.
+type identity uint8
+
+const (
+	issued   identity = iota // The log hands out the ID, and the caller numbers.
+	named                    // The writer names the ID, and the caller numbers.
+	numbered                 // The writer does both, and retries each append until it is saved, across its crashes.
+)
+
+// writer appends in bursts.
+type writer struct {
+	*client
+	identity identity
+	lives    int
+	id       string // Its client ID, as far as it knows.
+	record   *audit.Writer
+	open     int // Calls that have not ended.
+
+	// A numbered writer keeps these through a crash.
+	journal []*attempt // By sequence number, from 1.
+	unsaved int        // The first in the journal that is not known to be saved.
+}
+
+// attempt is one append.
+type attempt struct {
+	id      audit.AppendID
+	request *wire.AppendRequest
+	began   time.Duration
+	saved   bool
+	open    bool
+}
+
+func (t *Traffic) newWriter(c *client, identity identity) *writer {
+	w := &writer{client: c, identity: identity}
+	w.beginLife()
+	return w
+}
+
+// beginLife starts afresh, under a new client ID.
+func (w *writer) beginLife() {
+	w.lives++
+	name := w.name + "." + strconv.Itoa(w.lives)
+	if w.id = name; w.identity == issued {
+		w.id = ""
+	}
+	w.record, w.open, w.journal, w.unsaved = w.History.Writer(name), 0, nil, 0
+	w.restart(w.id)
+}
+
+// crash leaves the open calls open in the history, where they count as unknown.
+func (w *writer) crash() {
+	if w.identity != numbered {
+		w.beginLife()
+		return
+	}
+	w.open = 0
+	w.restart(w.id)
+	w.askLastSequence()
+}
+
+func (w *writer) rest() { w.Timeline.After(w.random.Latency(w.mix.Pause), w.burst) }
+
+func (w *writer) burst() {
+	const retireOneIn, repeatOneIn = 300, 25
+	defer w.rest()
+	switch {
+	case w.paused || w.open > 4*w.mix.Burst:
+	case w.id != "" && w.random.OneIn(retireOneIn):
+		w.retire()
+	case slices.ContainsFunc(w.journal[w.unsaved:], func(a *attempt) bool { return !a.open && !a.saved }):
+		w.resend()
+	case w.unsaved > 0 && w.open == 0 && w.random.OneIn(repeatOneIn):
+		w.retry(w.journal[w.unsaved-min(chance.Scale(w.random, 1, 4*wire.MinKeep), w.unsaved)])
+	default:
+		for range chance.Between(w.random, 1, 2*w.mix.Burst-1) {
+			w.send(w.compose(), w.timeout(), nil)
+		}
+	}
+}
+
+// resend waits until no call is open, and then sends again all that is not known to be saved.
+func (w *writer) resend() {
+	if w.open > 0 {
+		return
+	}
+	for _, unsaved := range w.journal[w.unsaved:] {
+		w.retry(unsaved)
+	}
+}
+
+func (w *writer) retry(again *attempt) {
+	w.record.Retry(again.id, w.now())
+	w.send(again, w.timeout(), nil)
+}
+
+func (w *writer) compose() *attempt {
+	fresh := &attempt{id: w.record.Begin(w.now()), request: new(wire.AppendRequest), began: w.now()}
+	for range chance.Pick(w.random, 1, 1, 1, 1, 2, 4) {
+		stream := w.stream(w.random)
+		records := make([]wire.Record, chance.Pick(w.random, 1, 1, 1, 2, 5))
+		for i := range records {
+			records[i] = w.drawRecord()
+			w.record.Add(stream, &records[i], w.now())
+		}
+		fresh.request.Batches = append(fresh.request.Batches, wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(records...)})
+	}
+	if w.identity == numbered {
+		w.journal = append(w.journal, fresh)
+		fresh.request.Sequence = wire.Sequence(len(w.journal))
+		w.record.Number(fresh.id, fresh.request.Sequence)
+	} else if w != w.probe && w.random.Percent(w.mix.ConditionalPercent) {
+		stream := chance.Pick(w.random, fresh.request.Batches[0].Stream, w.stream(w.random))
+		condition := wire.Condition{Stream: stream, NextOffset: w.offsets[stream] + chance.Pick[wire.Offset](w.random, 0, 0, 1)}
+		fresh.request.Conditions = []wire.Condition{condition}
+		w.record.Require(fresh.id, condition)
+	}
+	return fresh
+}
+
+func (w *writer) drawRecord() wire.Record {
+	const largeOneIn, largeBytes, clockErrorMilliseconds = 200, 3 * wire.BlockBytes, 50
+	size := w.random.Below(2*w.mix.ValueBytes + 1)
+	if w.random.OneIn(largeOneIn) {
+		size = w.random.Below(largeBytes)
+	}
+	record := wire.Record{
+		Time:  machine.Epoch + w.now().Milliseconds() - int64(w.random.Below(clockErrorMilliseconds)),
+		Value: make([]byte, size),
+	}
+	if w.random.OneIn(8) {
+		record.Key, record.Headers = []byte("key"), []wire.Header{{Name: "header"}}
+	}
+	return record
+}
+
+func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool)) {
+	record := w.record
+	w.open++
+	sent.open = true
+	w.submit(&caller.Call{Request: sent.request, Timeout: timeout}, handlers{done: func(outcome *caller.Outcome) {
+		w.open--
+		sent.open = false
+		if !w.stopped {
+			w.judge(record.End(sent.id, w.now(), answerOf(outcome)))
+		}
+		w.learn(sent, outcome)
+		if then != nil {
+			then(outcome.Verdict == caller.Succeeded)
+		}
+	}})
+}
+
+func answerOf(outcome *caller.Outcome) audit.Answer {
+	switch {
+	case outcome.Verdict == caller.Refused:
+		return audit.Answer{Outcome: audit.Refused}
+	case outcome.Verdict == caller.Unknown:
+		return audit.Answer{Outcome: audit.Unknown}
+	case outcome.Result.Code == wire.Duplicate:
+		return audit.Answer{Outcome: audit.SavedWithoutIndex}
+	}
+	return audit.Answer{Outcome: audit.Saved, Index: outcome.Result.Index, Offset: outcome.Result.Offset}
+}
+
+func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
+	switch result := outcome.Result; {
+	case outcome.Verdict == caller.Succeeded:
+		w.Saved, w.LatestSaved = w.Saved+1, max(w.LatestSaved, sent.began)
+		w.id, sent.saved = outcome.Client, true
+		for w.unsaved < len(w.journal) && w.journal[w.unsaved].saved {
+			w.unsaved++
+		}
+		if first := sent.request.Batches[0]; result.Code == wire.OK {
+			w.offsets[first.Stream] = max(w.offsets[first.Stream], result.Offset+wire.Offset(first.Batch.Count()))
+			w.end = max(w.end, result.Index+1)
+		}
+	case result.Code == wire.ConditionFailed:
+		w.offsets[result.Stream] = max(w.offsets[result.Stream], result.Offset)
+	case w.identity != issued && (outcome.Cause == caller.Stranded || result.Code == wire.ClientRetired):
+		w.beginLife()
+	case result.Code == wire.Invalid || result.Code == wire.TooLarge || result.Code == wire.WrongCluster:
+		w.wrong("had a good append refused: %v: %s", result.Code, result.Detail)
+	}
+}
+
+// retire gives up the client ID without waiting for its appends, and goes on using it until it is refused.
+func (w *writer) retire() {
+	request := &wire.ClientRequest{Action: wire.RetireID, Client: w.id}
+	w.submit(&caller.Call{Request: request, Timeout: w.timeout()}, handlers{done: func(*caller.Outcome) {}})
+}
+
+// askLastSequence is what a restarted client does to find its place. Here it only checks the answer.
+func (w *writer) askLastSequence() {
+	request, least := &wire.ClientRequest{Action: wire.LastSequence, Client: w.id}, wire.Sequence(w.unsaved)
+	for _, sent := range w.journal[w.unsaved:] {
+		sent.open = false
+	}
+	w.submit(&caller.Call{Request: request, Timeout: w.timeout()}, handlers{done: func(outcome *caller.Outcome) {
+		if last := outcome.Result.Sequence; outcome.Verdict == caller.Succeeded && (last < least || int(last) > len(w.journal)) {
+			w.wrong("was told its last number is %d, with %d saved and %d sent", last, least, len(w.journal))
+		}
+	}})
+}
+
+// judge raises an audit's early warning.
+func (c *client) judge(err error) {
+	if err != nil && !c.stopped {
+		panic(err)
+	}
+}
+
+func (c *client) wrong(format string, arguments ...any) {
+	if !c.stopped {
+		failure.Raise(failure.RightAnswer, c.name+" "+format, arguments...)
+	}
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/machine"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// The reasons for which a replica stops for good.
+const (
+	removed = "removed"
+	forked  = "forked"
+	refused = "refused"
+)
+
+// request names a client's request at one machine.
+type request struct {
+	connection replica.Connection
+	id         wire.RequestID
+}
+
+// Asked implements machine.Watcher.
+func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
+	if asked, ok := message.(*wire.AppendRequest); ok {
+		w.nodes[m.Place].asked[request{connection, asked.ID}] = ledger.ContentOf(&asked.Append)
+	}
+}
+
+// Flushed implements machine.Watcher.
+func (w *world) Flushed(m *machine.Machine, before *wire.Status, effects *replica.Effects) {
+	n, status := w.nodes[m.Place], m.Status
+	for _, posted := range effects.Notices {
+		w.outcome.Notices[posted.Name]++
+	}
+	acknowledges := false
+	for _, envelope := range effects.ToPeers {
+		switch body := envelope.Body.(type) {
+		case *wire.Replicate:
+			for _, frame := range body.Frames {
+				w.ledger.Saw(frame)
+			}
+		case *wire.Ack:
+			acknowledges = true
+		}
+	}
+	leading := status.Role == wire.Leader
+	if leading && (before == nil || before.Role != wire.Leader || before.Term != status.Term) {
+		n.led = status.Term
+		w.ledger.Leads(m.Place, status.Term)
+	}
+	if before == nil || status.Commit != before.Commit {
+		w.ledger.Believes(m.Place, status.Commit, n.led, leading)
+	}
+	for _, out := range effects.ToClients {
+		w.checkReply(n, out)
+	}
+	w.checkStanding(n, acknowledges || leading)
+}
+
+func (w *world) checkReply(n *node, out replica.ToClient) {
+	switch message := out.Message.(type) {
+	case *wire.Result:
+		key := request{out.Connection, message.ID}
+		if content, isAppend := n.asked[key]; isAppend && message.Code.Saved() {
+			w.ledger.Acknowledged(n.Place, content, message)
+		}
+		delete(n.asked, key)
+	case *wire.Entries, *wire.End:
+		if n.Status.Standing != wire.Proven {
+			failure.Raise(failure.OnlyProvenAnswer, "replica %v is %v", n.Place, n.Status.Standing)
+		}
+	}
+}
+
+// Operated implements machine.Watcher.
+func (w *world) Operated(m *machine.Machine, job string, operation disk.Operation) {
+	w.ledger.Operated(m.Place, operation)
+	w.followDamage(w.nodes[m.Place], job, operation)
+}
+
+// Exited implements machine.Watcher.
+func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
+	const supervisorDelay = 100 * time.Millisecond
+	n := w.nodes[m.Place]
+	switch {
+	case n.foreign:
+		n.fate = refused
+	case errors.Is(reason, replica.ErrRemoved) && w.ledger.Removed().Has(m.Place):
+		n.fate = removed
+	case errors.Is(reason, replica.ErrForked) && w.ledger.ExcuseFork():
+		n.fate = forked
+	case errors.Is(reason, replica.ErrShutDown), deviceFailed:
+	case errors.Is(reason, store.ErrNoSpace) && (w.ledger.Impaired | w.newborn).Has(m.Place):
+	default:
+		failure.Raise(failure.StaysUp, "replica %v exited: %v", m.Place, reason)
+	}
+	w.ledger.CacheLost(m.Place)
+	w.timeline.After(supervisorDelay, func() {
+		if n.wanted {
+			w.start(n)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/replica"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/machine"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/sim/trace"
+	"tideline/internal/sim/traffic"
+	"tideline/internal/wire"
+)
+
+const cluster wire.ClusterID = 0x51a
+
+// world is one run in progress.
+type world struct {
+	plan    *plan.Plan
+	outcome Outcome
+
+	timeline timeline.Timeline
+	recorder *trace.Recorder
+	network  *network.Network
+	site     *machine.Site
+	ledger   *ledger.Ledger
+	traffic  *traffic.Traffic
+
+	nodes    [place.Limit]*node
+	founders place.Set
+	machines place.Set // Those that exist so far.
+
+	script
+	changes
+}
+
+// node is a machine and what the world remembers about it.
+type node struct {
+	*machine.Machine
+	wanted bool   // Its supervisor restarts it if it exits.
+	fate   string // Why it has stopped for good, if it has.
+	led    wire.Term
+	asked  map[request]ledger.Content // Appends that it has not yet answered.
+	harms
+}
+
+func newWorld(p *plan.Plan, observer trace.Observer) *world {
+	w := &world{plan: p, outcome: Outcome{Notices: map[notice.Name]int{}, Faults: map[plan.Verb]int{}}}
+	w.recorder = trace.NewRecorder(&w.timeline, observer)
+	w.network = network.New(&w.timeline, w.recorder, p.Seed, p.Latency)
+	w.site = &machine.Site{
+		Timeline: &w.timeline, Coroutines: new(timeline.Coroutines), Recorder: w.recorder, Network: w.network,
+		Watcher: w, Seed: p.Seed, Speeds: p.Speeds,
+	}
+	w.founders = firstMachines(p.Replicas)
+	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
+	if p.Replica.HasArchive {
+		w.site.AddArchive()
+		rules.Archive = w.site.Archive.Archive
+	}
+	w.ledger = ledger.New(rules, w.recorder)
+	w.ledger.OnFork = w.endHistory
+
+	everyMachine := p.Replicas
+	for _, step := range p.Steps {
+		if step.Verb == plan.Add || step.Verb == plan.Replace {
+			everyMachine++
+		}
+	}
+	w.traffic = traffic.Start(traffic.Setting{
+		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
+	}, p.Traffic)
+	return w
+}
+
+func firstMachines(count int) place.Set { return (1<<(count+1) - 1) & place.Machines }
+
+func memberAt(where place.Place) wire.Member {
+	return wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr()}
+}
+
+// found creates the cluster, and starts its replicas at about the same time.
+func (w *world) found() {
+	random := chance.New(w.plan.Seed, "founding", 0)
+	for where := range w.founders.All() {
+		n := w.addMachine(where)
+		w.foundOn(n, cluster)
+		w.runFor(random.Latency(time.Millisecond))
+		w.start(n)
+	}
+}
+
+func (w *world) foundOn(n *node, id wire.ClusterID) {
+	var members []wire.Member
+	for where := range w.founders.All() {
+		members = append(members, memberAt(where))
+	}
+	if err := replica.Found(n.Disk, id, n.Place.Node(), members); err != nil {
+		failure.Raise(failure.StaysUp, "replica %v cannot be founded: %v", n.Place, err)
+	}
+}
+
+func (w *world) addMachine(where place.Place) *node {
+	config := w.plan.Replica
+	config.Cluster, config.Node = cluster, where.Node()
+	for seed := range (w.traffic.Machines &^ place.SetOf(where)).All() {
+		config.Seeds = append(config.Seeds, seed.Node())
+	}
+	n := &node{Machine: w.site.New(config), asked: map[request]ledger.Content{}}
+	w.ledger.Watch(where, n.Disk)
+	w.nodes[where], w.machines = n, w.machines|place.SetOf(where)
+	return n
+}
+
+func (w *world) start(n *node) {
+	if n.wanted = true; n.fate == "" {
+		n.Start()
+	}
+}
+
+// endHistory is called when a loss is excused. What clients saw until then must still be right.
+func (w *world) endHistory() {
+	if !w.plan.MayLose {
+		failure.Raise(failure.Expected, "entries were lost to a rollback, and the plan does not allow for that")
+	}
+	w.audit()
+	w.traffic.Stop()
+}
+
+func (w *world) now() time.Duration { return w.timeline.Now() }
+
+// runUntil lets time pass until the condition holds, which it reports, or until the deadline.
+func (w *world) runUntil(deadline time.Duration, met func() bool) bool {
+	const mostEventsInOneWait = 200_000_000
+	late, limit := false, w.outcome.Events+mostEventsInOneWait
+	w.timeline.At(deadline, func() { late = true })
+	for !met() {
+		if late {
+			return false
+		}
+		if w.outcome.Events++; w.outcome.Events > limit {
+			failure.Raise(failure.Ends, "it is still busy at %v", w.now())
+		}
+		w.timeline.Step()
+	}
+	return true
+}
+
+func (w *world) runFor(length time.Duration) {
+	w.runUntil(w.now()+length, func() bool { return false })
+}
+
+// each calls do for the machines in the set.
+func (w *world) each(set place.Set, do func(*node)) {
+	for where := range (set & w.machines).All() {
+		do(w.nodes[where])
+	}
+}
+
+// those are the machines in the set that pass a test.
+func (w *world) those(set place.Set, test func(*node) bool) (passed place.Set) {
+	w.each(set, func(n *node) {
+		if test(n) {
+			passed |= place.SetOf(n.Place)
+		}
+	})
+	return passed
+}
