@@ -87,7 +87,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 	if fresh.parent != nil {
 		fresh.voters = fresh.parent.voters
 	} else if frame.Start() != 0 {
-		l.fail(failure.OneFrame, "the frame %v extends %v, which nobody sealed", frame.Mark(), frame.After())
+		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)

@@ -18,7 +18,6 @@ type read struct {
 	began   time.Duration
 	known   wire.Index // The log had been acknowledged this far when it began.
 	record  *audit.Read
-	fed     bool // It has been given an entry.
 	until   wire.Index
 }
 
@@ -50,10 +49,6 @@ func (r *read) deliver(entries *wire.Entries) {
 		r.start(entries)
 	}
 	err := caller.Unpack(entries, func(entry caller.Entry) {
-		if !r.fed && r.request.Origin == wire.FromTime && entry.Index < r.firstOnTime() {
-			r.wrong("read %+v and got index %d, before any entry of that time", r.request, entry.Index)
-		}
-		r.fed = true
 		r.judge(r.record.Deliver((*audit.Entry)(&entry)))
 	})
 	if err != nil {
@@ -85,22 +80,23 @@ func (r *read) start(first *wire.Entries) {
 	case wire.FromOffset:
 		r.record.StartAt(wire.Offset(request.From))
 	case wire.FromTime:
-		right = right && first.From <= max(r.firstOnTime(), r.Ledger.Oldest())
+		onTime := r.firstBatch(0, int64(request.From))
+		if right = right && first.From <= r.firstBatch(max(onTime, r.Ledger.Oldest()), 0); first.From < onTime {
+			sight(first.From) // The replica had no entry that late, so this must be where its log ended.
+			right = right && (request.Until != 0 || first.From >= first.Until)
+		}
 	case wire.FromOldest:
-		right = right && first.From <= r.Ledger.Oldest()
+		right = right && first.From <= r.firstBatch(r.Ledger.Oldest(), 0)
 	}
 	if !right {
 		r.wrong("read %+v and was given [%d, %d)", request, first.From, first.Until)
 	}
-	if request.Origin == wire.FromTime && first.From < r.firstOnTime() && r.firstOnTime() == wire.Forever {
-		r.fed = true // No entry is that late yet, so the read starts at the end and takes whatever comes.
-	}
 }
 
-// firstOnTime is the index of the first batch of the read's streams that has an entry as late as it asked for.
-func (r *read) firstOnTime() wire.Index {
+// firstBatch is the index of the first batch of the read's streams, from an index on, that has reached a time.
+func (r *read) firstBatch(from wire.Index, time int64) wire.Index {
 	for _, batch := range r.Ledger.Batches() {
-		if batch.Batch.MaxTime() >= int64(r.request.From) &&
+		if batch.Index >= from && batch.Batch.MaxTime() >= time &&
 			(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, batch.Stream)) {
 			return batch.Index
 		}
