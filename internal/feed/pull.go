@@ -55,11 +55,11 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
 	}
-	start := p.end
+	start, startPointer := p.end, index.Pointer{}
 	walk := index.Walk{
 		Source: source, Floor: p.floor, Gone: func() error { return nil }, Wanted: func(index.Place) bool { return true },
 		Visit: func(first index.Pointer) bool {
-			start = min(start, first.First())
+			start, startPointer = min(start, first.First()), first
 			return false
 		},
 	}
@@ -78,7 +78,28 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 			return 0, err
 		}
 	}
+	if p.origin == wire.FromTime && p.streams[0] == "" && start < p.end {
+		return p.locateInFrame(source, startPointer)
+	}
 	return start, nil
+}
+
+// locateInFrame finishes a search by time in the whole log, whose index leads only as far as a frame.
+func (p *pull) locateInFrame(source index.Source, frame index.Pointer) (wire.Index, error) {
+	pieces, err := source.Fetch([]index.Pointer{frame}, index.IsFrame)
+	if err != nil {
+		return 0, err
+	}
+	start := frame.End.Index
+	err = wire.Frame(pieces[0]).Batches(func(delivery wire.Delivery) {
+		if delivery.Batch.MaxTime() >= int64(p.from) {
+			start = min(start, delivery.Index)
+		}
+	})
+	if start == frame.End.Index {
+		start = frame.First() // The time was reached in entries that have since been deleted.
+	}
+	return start, err
 }
 
 func refuseGone() error { return errGone }
