@@ -16,9 +16,11 @@ import (
 
 const (
 	writers  = 6
-	inFlight = 16 // For each writer.
-	// writePause keeps a load to a few megabytes a second, so that many tests can share a small machine and its disk.
-	writePause = 2 * time.Millisecond
+	inFlight = 64 // For each writer.
+	// A writer pauses after each burst. That keeps a load near 10,000 appends a second at most, so that several tests
+	// can share a small machine and its disk.
+	burst      = 8
+	writePause = 4 * time.Millisecond
 )
 
 var streams = []string{"orders", "shipments", "invoices"}
@@ -63,7 +65,10 @@ func (l *load) now() time.Duration { return time.Since(l.began) }
 
 func (l *load) write(ctx context.Context, log *client.Client, number int, record *audit.Writer) {
 	slots := make(chan struct{}, inFlight)
-	for ; ctx.Err() == nil; time.Sleep(writePause) {
+	for count := 1; ctx.Err() == nil; count++ {
+		if count%burst == 0 {
+			time.Sleep(writePause)
+		}
 		select {
 		case slots <- struct{}{}:
 		case <-ctx.Done():

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 
@@ -82,6 +83,17 @@ func (c *connection) Write(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(data)
+}
+
+func (c *connection) CloseWrite() error {
+	half, ok := c.Conn.(socket.HalfCloser)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	if !c.injector.pass(c.closed) {
+		return net.ErrClosed
+	}
+	return half.CloseWrite()
 }
 
 func (c *connection) Close() error {

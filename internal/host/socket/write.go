@@ -49,10 +49,13 @@ func Complaint(err error) *wire.Result {
 	return nil
 }
 
+// HalfCloser is a connection that can end its sending side alone, as TCP and TLS can.
+type HalfCloser interface{ CloseWrite() error }
+
 // Linger ends the sending side and discards input for a moment. To close with input unread would reset the
 // connection, and a reset can destroy the last message before the other side has read it.
 func Linger(connection net.Conn) {
-	if half, ok := connection.(interface{ CloseWrite() error }); ok {
+	if half, ok := connection.(HalfCloser); ok {
 		half.CloseWrite()
 	}
 	connection.SetReadDeadline(time.Now().Add(lingerFor))
