@@ -131,6 +131,14 @@ func (c *Cluster) found() (err error) {
 	if err := os.MkdirAll(filepath.Join(c.options.Dir, "archive"), 0o755); err != nil {
 		return err
 	}
+	defer func() {
+		// A configuration says that its replica was founded, so none may be left by an attempt that failed.
+		for _, node := range c.nodes {
+			if err != nil {
+				os.Remove(node.ConfigPath)
+			}
+		}
+	}()
 	id := config.NewClusterID()
 	for _, member := range members {
 		if _, err := c.configure(id, port, member.ID, members); err != nil {
