@@ -55,9 +55,13 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
 	}
-	start, startPointer := p.end, index.Pointer{}
+	start, startPointer, deleted := p.end, index.Pointer{}, false
 	walk := index.Walk{
-		Source: source, Floor: p.floor, Gone: func() error { return nil }, Wanted: func(index.Place) bool { return true },
+		Source: source, Floor: p.floor, Wanted: func(index.Place) bool { return true },
+		Gone: func() error {
+			deleted = true
+			return nil
+		},
 		Visit: func(first index.Pointer) bool {
 			start, startPointer = min(start, first.First()), first
 			return false
@@ -78,7 +82,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 			return 0, err
 		}
 	}
-	if p.origin == wire.FromTime && p.streams[0] == "" && start < p.end {
+	if p.origin == wire.FromTime && p.streams[0] == "" && start < p.end && !deleted {
 		return p.locateInFrame(source, startPointer)
 	}
 	return start, nil
@@ -96,9 +100,6 @@ func (p *pull) locateInFrame(source index.Source, frame index.Pointer) (wire.Ind
 			start = min(start, delivery.Index)
 		}
 	})
-	if start == frame.End.Index {
-		start = frame.First() // The time was reached in entries that have since been deleted.
-	}
 	return start, err
 }
 
