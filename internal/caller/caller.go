@@ -185,6 +185,9 @@ func (c *Caller) Closed(now time.Duration, link Link, reason string) {
 // Flush decides what to do about everything reported so far, and returns all effects since the last Flush.
 func (c *Caller) Flush(now time.Duration) *Effects {
 	c.begin(now)
+	if now-lateAfter > c.effects.WakeAt {
+		c.excuseSilence(now - c.effects.WakeAt)
+	}
 	c.effects.WakeAt = Never
 	if !c.stopped {
 		c.expireWrites()

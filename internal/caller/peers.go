@@ -15,15 +15,17 @@ type peer struct {
 	addr string
 	node wire.NodeID // Zero until somebody says.
 
-	link    Link
-	view    *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
-	asking  bool          // A ping is unanswered.
-	askedAt time.Duration // When it was last pinged.
-	heardAt time.Duration
-	usedAt  time.Duration
+	link      Link
+	view      *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
+	asking    bool          // A ping is unanswered.
+	askedAt   time.Duration // When it was last pinged.
+	heardAt   time.Duration
+	usedAt    time.Duration
+	dialledAt time.Duration
 
-	failure      string       // Why the last link broke, until another one works.
-	rejection    *wire.Result // Set if that was because of its cluster or version.
+	failure      string        // Why the last link broke, until another one works.
+	redialAfter  time.Duration // Zero while it works.
+	rejection    *wire.Result  // Set if that was because of its cluster or version.
 	demotedUntil time.Duration
 }
 
@@ -96,7 +98,7 @@ func (c *Caller) visit(p *peer) {
 	}
 	if p.link == 0 {
 		c.lastLink++
-		p.link = c.lastLink
+		p.link, p.dialledAt = c.lastLink, c.now
 		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})
 		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.config.Cluster})
 	}
@@ -104,12 +106,7 @@ func (c *Caller) visit(p *peer) {
 	c.send(p, &wire.Ping{ID: c.newRequestID()})
 }
 
-func (p *peer) restsUntil() time.Duration {
-	if p.failure != "" {
-		return p.askedAt + redialAfter
-	}
-	return p.askedAt + quickStep
-}
+func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.redialAfter) }
 
 // watch keeps an eye on a connected replica from which something is awaited.
 func (c *Caller) watch(p *peer) {
@@ -127,14 +124,26 @@ func (c *Caller) search(step time.Duration) {
 	c.searchedAt = c.now
 	c.due(c.now + step)
 	var oldest *peer
+	mayDial := c.mayDial()
 	for _, p := range c.peers {
-		if !p.asking && (oldest == nil || p.askedAt < oldest.askedAt) {
+		if !p.asking && (p.link != 0 || mayDial) && c.now >= p.restsUntil() && (oldest == nil || p.askedAt < oldest.askedAt) {
 			oldest = p
 		}
 	}
 	if oldest != nil {
 		c.visit(oldest)
 	}
+}
+
+// mayDial lets the search widen slowly, since one replica that answers is nearly always enough.
+func (c *Caller) mayDial() bool {
+	open, newest := time.Duration(0), longAgo
+	for _, p := range c.peers {
+		if p.link != 0 {
+			open, newest = open+1, max(newest, p.dialledAt)
+		}
+	}
+	return c.now >= newest+open*dialGap
 }
 
 // stepSince is the search's step for something that has had no replica to use since then.
@@ -168,7 +177,8 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 }
 
 func (c *Caller) ponged(p *peer, pong *wire.Pong) {
-	p.view, p.asking, p.failure, p.rejection = pong, false, "", nil
+	p.view, p.asking = pong, false
+	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)
 	}
@@ -197,6 +207,7 @@ func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 func (c *Caller) lose(p *peer, reason string) {
 	c.hangUp(p)
 	p.failure, p.rejection = "no connection: "+reason, nil
+	p.redialAfter = min(max(2*p.redialAfter, firstRedial), longestRedial)
 }
 
 // hangUp ends a link, and everything that was waiting on it.
@@ -225,6 +236,16 @@ func (c *Caller) hangUpAt(p *peer) time.Duration {
 	return p.silentSince() + hangUpAfter
 }
 
+// excuseSilence does not hold against a replica the time for which the client itself was not running, and adds some in
+// which to read an answer that may be waiting. A starved machine that hangs up and dials again only starves further.
+func (c *Caller) excuseSilence(span time.Duration) {
+	for _, p := range c.peers {
+		if p.asking {
+			p.heardAt = min(p.silentSince()+span+span/2, c.now)
+		}
+	}
+}
+
 func (c *Caller) dropSilentLinks() {
 	for _, p := range c.peers {
 		if p.asking && c.now >= c.hangUpAt(p) {
@@ -236,11 +257,10 @@ func (c *Caller) dropSilentLinks() {
 // tendLinks closes the links that nothing has used lately, and sets the alarm for the silent ones.
 func (c *Caller) tendLinks() {
 	for _, p := range c.peers {
-		if p.link != 0 && p != c.route.peer && p != c.source.peer && c.due(p.usedAt+linger) {
-			c.hangUp(p)
-		}
 		if p.asking {
 			c.due(c.hangUpAt(p))
+		} else if p.link != 0 && p != c.route.peer && p != c.source.peer && c.due(p.usedAt+linger) {
+			c.hangUp(p)
 		}
 	}
 }

@@ -13,13 +13,14 @@ import (
 type route struct {
 	peer    *peer
 	forward bool
+	term    wire.Term // The peer's, when the latest try was sent.
 
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
 
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
-	pause      time.Duration // Not zero while the latest answer is a refusal that may pass.
+	pause      time.Duration // Not zero from a passing refusal or a lost forward until the next progress.
 	resumeAt   time.Duration
 }
 
@@ -73,12 +74,13 @@ func (c *Caller) steer() bool {
 	}
 	if r.forward && c.overdue(forwardAfter) {
 		c.passOver(r.peer)
-		c.hangUp(r.peer)
+		c.loseRoute()
+		r.pause = firstPause
 	}
 	best, forward := c.bestRoute()
-	if best != nil && (best != r.peer || forward != r.forward) && c.overdue(stallAfter) {
-		c.hangUp(r.peer)
-		best, forward = c.bestRoute()
+	superseded := best != nil && (forward != r.forward || best.view.Term != r.term || (!forward && best != r.peer))
+	if superseded && c.overdue(stallAfter) {
+		c.loseRoute()
 	}
 	if (best != r.peer || forward != r.forward) && r.tries.len() == 0 {
 		if r.peer, r.forward = best, forward; best != nil && !forward {
@@ -87,6 +89,9 @@ func (c *Caller) steer() bool {
 	}
 	if r.peer != nil && stalled {
 		c.watch(r.peer)
+	}
+	if forward {
+		c.reach(best.view.Leader)
 	}
 	switch {
 	case best == nil && !c.followHints():
@@ -161,7 +166,7 @@ func (c *Caller) sendTry(call *Call, request wire.Write) {
 	r := &c.route
 	id := c.newRequestID()
 	*request.Routing() = wire.Route{ID: id, Forward: r.forward}
-	call.write.inFlight = true
+	call.write.inFlight, r.term = true, r.peer.view.Term
 	r.tries.push(try{id, call, c.now})
 	r.largest = max(r.largest, call.write.size)
 	c.send(r.peer, request)

@@ -44,18 +44,15 @@ func (c *Caller) chooseSource() {
 	if !s.seeking {
 		s.seeking, s.since = true, c.now
 	}
+	// Taking whoever answers first would crowd every reader onto the one address that they were all given.
+	if p := c.favourite(); p != nil && p.view == nil && !c.due(s.since+favouriteFor) {
+		c.visit(p)
+		return
+	}
 	best := s.peer
 	for _, p := range c.peers {
-		// Taking whoever answers first would crowd every reader onto the one address that they were all given.
-		if p.view == nil && p.failure == "" && !c.saidToLead(p) && !c.due(s.since+favouriteFor) {
-			c.visit(p)
-			return
-		}
 		if c.rank(p) > c.rank(best) {
 			best = p
-		}
-		if c.rank(best) == following {
-			break
 		}
 	}
 	s.peer = best
@@ -69,6 +66,17 @@ func (c *Caller) chooseSource() {
 	default:
 		c.search(idleStep)
 	}
+}
+
+// favourite is the first replica in this client's order that is not known to be down or to lead. The present
+// source, which is being left, does not count.
+func (c *Caller) favourite() *peer {
+	for _, p := range c.peers {
+		if p != c.source.peer && p.failure == "" && !c.saidToLead(p) {
+			return p
+		}
+	}
+	return nil
 }
 
 func (c *Caller) saidToLead(p *peer) bool {

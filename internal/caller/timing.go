@@ -10,21 +10,26 @@ const Never = time.Duration(1<<63 - 1)
 const (
 	// The search takes quick steps for its first second without a replica to use, slow ones after that or while it
 	// has a doubtful one, and idle ones while it only looks for a follower to take a reader off the leader.
-	quickStep, slowStep, idleStep = 25 * time.Millisecond, 100 * time.Millisecond, time.Second
+	quickStep, slowStep, idleStep = 50 * time.Millisecond, 100 * time.Millisecond, time.Second
 	quickFor                      = time.Second
 
-	// redialAfter spares an address that has just failed.
-	redialAfter = 100 * time.Millisecond
+	// dialGap, times the number of open links, is how long the search gives the newest before it opens another.
+	// Thousands of clients search at the same moment, and a dial costs far more than a ping.
+	dialGap = 200 * time.Millisecond
+	// The rest for an address that keeps failing doubles between these.
+	firstRedial, longestRedial = 100 * time.Millisecond, 400 * time.Millisecond
 	// linger keeps an unused connection, so that trouble that comes and goes does not cause a storm of dials.
-	linger = 2 * time.Second
+	linger = 5 * time.Second
 
 	// A replica that is being waited for is pinged when it has been quiet, and when its view has grown old.
 	pingWhenQuiet, pingWhenStale = 400 * time.Millisecond, 2 * time.Second
 	// A replica that ignores a ping is first passed over by readers, and then hung up on. A fresh connection also
 	// escapes TCP's own back-off, which can outlast a partition by many seconds.
-	suspectAfter, hangUpAfter = 300 * time.Millisecond, 1500 * time.Millisecond
+	suspectAfter, hangUpAfter = 300 * time.Millisecond, 2 * time.Second
 	// timePerByte adds to hangUpAfter, since a ping cannot overtake a large append.
-	timePerByte = 200 * time.Nanosecond
+	timePerByte = 150 * time.Nanosecond
+	// lateAfter is how late a Flush must be to show that the client's own machine has stalled.
+	lateAfter = 50 * time.Millisecond
 
 	// stallAfter is how long writes may make no progress before other replicas are asked who leads.
 	stallAfter = 250 * time.Millisecond

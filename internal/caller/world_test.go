@@ -12,13 +12,14 @@ import (
 // world drives one caller among five pretend replicas. They answer Hello and Ping from their views, and leave every
 // other message to the test.
 type world struct {
-	caller   *Caller
-	now      time.Duration
-	wakeAt   time.Duration
-	replicas map[wire.NodeID]*pretendReplica
-	links    map[Link]wire.NodeID
-	dials    int
-	pings    int
+	caller     *Caller
+	now        time.Duration
+	wakeAt     time.Duration
+	replicas   map[wire.NodeID]*pretendReplica
+	links      map[Link]wire.NodeID
+	deadBefore Link // The links before this one are black holes.
+	dials      int
+	pings      int
 
 	sent      func(Send)
 	delivered func(Delivery)
@@ -106,10 +107,15 @@ func (w *world) take(send Send) (reply wire.Message) {
 	default:
 		w.sent(send)
 	}
-	if replica.state != "up" {
+	if !w.answers(send.Link) {
 		return nil
 	}
 	return reply
+}
+
+func (w *world) answers(link Link) bool {
+	replica := w.replicas[w.links[link]]
+	return replica != nil && replica.state == "up" && link >= w.deadBefore
 }
 
 // wait flushes only when the caller asked for it, so that a forgotten alarm shows.

@@ -1,0 +1,99 @@
+package caller
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// TestAppendsResumeWithinFiveSeconds is the client's share of promise 5. Every connection has gone dead without a word,
+// two replicas stay bad in any way, and the cluster takes anything up to four seconds to get a leader, which may be
+// one of the two.
+func TestAppendsResumeWithinFiveSeconds(t *testing.T) {
+	var worst time.Duration
+	for seed := range uint64(3000) {
+		worst = max(worst, timeToResume(t, seed))
+	}
+	t.Logf("the longest wait was %v", worst)
+}
+
+func timeToResume(t *testing.T, seed uint64) time.Duration {
+	random := rand.New(rand.NewPCG(seed, 3))
+	w := newWorld(Config{Seeds: []string{addrOf(1)}}, seed)
+	w.done = func(*Call) {}
+	var tries []Send
+	w.sent = func(send Send) { tries = append(tries, send) }
+	call := &Call{Request: appendOf("a", 0)}
+	w.caller.Submit(0, call)
+	w.settle()
+	for _, replica := range w.replicas {
+		replica.state = "silent"
+	}
+	w.wait(time.Duration(random.IntN(8000)) * time.Millisecond)
+
+	w.deadBefore = w.caller.lastLink + 1
+	order := random.Perm(5)
+	node := func(place int) wire.NodeID { return wire.NodeID(order[place] + 1) }
+	leader, good := node(random.IntN(4)), map[wire.NodeID]bool{node(0): true, node(1): true, node(2): true}
+	for place := range 5 {
+		replica := w.replicas[node(place)]
+		if replica.state, replica.view.Leader = "up", 0; place >= 3 {
+			replica.state = []string{"silent", "down", "up"}[random.IntN(3)]
+			replica.view.Leader = []wire.NodeID{0, node(place)}[random.IntN(2)] // Cut off, or deposed and unaware.
+		}
+	}
+	healedAt := w.now
+	w.wait(min(time.Duration(random.IntN(6000))*time.Millisecond, 4*time.Second))
+	for place := range 5 {
+		// The last may hear the leader and yet be unable to forward to it.
+		if id := node(place); good[id] || id == leader || random.IntN(2) == 0 {
+			w.replicas[id].view.Term, w.replicas[id].view.Leader = 2, leader
+		}
+	}
+	for tries = nil; !call.ended(); w.wait(time.Millisecond) {
+		if w.now > healedAt+5*time.Second {
+			t.Fatalf("seed %d: nothing is saved after five seconds", seed)
+		}
+		for ; len(tries) > 0; tries = tries[1:] {
+			link, route := tries[0].Link, tries[0].Message.(wire.Write).Routing()
+			if to := w.links[link]; w.answers(link) && (to == leader || good[to] && route.Forward) {
+				w.caller.Received(w.now, link, &wire.Result{ID: route.ID, Client: "~1"})
+				w.settle()
+			}
+		}
+	}
+	return w.now - healedAt
+}
+
+// TestTroubleCausesFewDials counts what one client costs while no replica answers, and during an election.
+func TestTroubleCausesFewDials(t *testing.T) {
+	for _, test := range []struct {
+		state string
+		span  time.Duration
+		dials int
+	}{{"silent", 10 * time.Second, 20}, {"up", 500 * time.Millisecond, 2}} {
+		w := newWorld(Config{Seeds: []string{addrOf(1)}}, 1)
+		w.sent = func(Send) {}
+		w.caller.Submit(0, &Call{Request: appendOf("a", 0)})
+		w.settle()
+		w.dials = 0
+		for _, replica := range w.replicas {
+			replica.state, replica.view.Leader = test.state, 0
+		}
+		if w.wait(test.span); w.dials > test.dials {
+			t.Errorf("%d dials in %v, with every replica %s", w.dials, test.span, test.state)
+		}
+	}
+}
+
+func TestAStalledClientBlamesNoReplica(t *testing.T) {
+	w := newWorld(Config{Seeds: []string{addrOf(1)}}, 1)
+	w.replicas[1].state = "silent"
+	w.caller.Submit(0, &Call{Request: appendOf("a", 0)})
+	w.settle()
+	if effects := w.caller.Flush(time.Minute); len(effects.Closes) > 0 {
+		t.Error("it hung up without giving itself time to read the answer")
+	}
+}
