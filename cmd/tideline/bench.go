@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"runtime/pprof"
 
 	"github.com/spf13/cobra"
@@ -73,12 +72,7 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	return err
 }
 
-// ballastBytes of memory, never touched, space out the generator's garbage collections. Its readers allocate a
-// gigabyte a second, and each collection has thousands of stacks to scan.
-const ballastBytes = 512 << 20
-
 func (b *benchCommand) measure(command *cobra.Command) (*report.Report, error) {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	if b.profilePath == "" {
 		return bench.Run(command.Context(), b.Options), nil
 	}

@@ -26,6 +26,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"syscall"
 
 	"tideline/internal/bench/probe"
 	"tideline/internal/bench/report"
@@ -92,6 +93,8 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	if err != nil {
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
+	r.warnOfFewSockets()
+	defer runtime.KeepAlive(spaceOutCollections(r.workload))
 	addrs := options.Addrs
 	if len(addrs) == 0 {
 		if r.processes, err = r.startCluster(ctx, abort, options.Binary); err != nil {
@@ -136,6 +139,22 @@ func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, b
 		return nil, fmt.Errorf("starting the cluster: %w", err)
 	}
 	return cluster, nil
+}
+
+// warnOfFewSockets matters in a failover, when every client may hold a connection to each of five replicas.
+func (r *run) warnOfFewSockets() {
+	clients := 0
+	for _, g := range r.workload.Producers {
+		clients += g.Count
+	}
+	for _, g := range r.workload.Consumers {
+		clients += g.Count
+	}
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < uint64(5*clients) {
+		r.say("warning: %d clients may need %d sockets while they look for a leader, and `ulimit -n` allows %d",
+			clients, 5*clients, limit.Cur)
+	}
 }
 
 func measureMachine(ctx context.Context, dir string, addrs []string) (report.Machine, error) {

@@ -30,7 +30,7 @@ func (c *console) setProgress(describe func() string) {
 func (c *console) showProgress(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
-	for {
+	for last := ""; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -38,7 +38,10 @@ func (c *console) showProgress(ctx context.Context) {
 		}
 		c.mutex.Lock()
 		if c.progress != nil {
-			fmt.Fprintln(c.out, c.progress())
+			if line := c.progress(); line != last {
+				last = line
+				fmt.Fprintln(c.out, line)
+			}
 		}
 		c.mutex.Unlock()
 	}

@@ -27,6 +27,7 @@ type fake struct {
 }
 
 func (f *fake) Connect(int) Client                          { return f }
+func (f *fake) Greet(context.Context) error                 { return nil }
 func (f *fake) Close()                                      {}
 func (f *fake) Replicas() []wire.NodeID                     { return []wire.NodeID{1, 2, 3} }
 func (f *fake) Handover(context.Context, wire.NodeID) error { return nil }

@@ -66,6 +66,12 @@ type nativeClient struct {
 	records []client.Record // Reused from one append to the next.
 }
 
+// Greet asks a harmless question that only the leader can answer.
+func (c *nativeClient) Greet(ctx context.Context) error {
+	_, err := c.log.LastSequence(ctx, "bench")
+	return err
+}
+
 func (c *nativeClient) Append(stream string, records []wire.Record, done func(audit.Answer)) {
 	c.records = c.records[:0]
 	for i := range records {

@@ -16,8 +16,11 @@ import (
 	"tideline/internal/local"
 )
 
-// patience is how long the end of a run waits for an answer before calling it infinitely slow.
-const patience = 30 * time.Second
+const (
+	// patience is how long the end of a run waits for an answer before calling it infinitely slow.
+	patience         = 30 * time.Second
+	connectingAtOnce = 32
+)
 
 // run is one workload on one system.
 type run struct {
@@ -104,8 +107,8 @@ func (r *run) play(ctx context.Context) (audit.Verdict, error) {
 
 // load does all that clients do, and leaves none of them running.
 func (r *run) load(ctx context.Context) error {
-	defer r.eachConsumer(ctx, func(_ context.Context, c *consumer) error { c.client.Close(); return nil })
 	defer r.eachShard(ctx, func(_ context.Context, s *shard) error { s.stop(); return nil })
+	defer r.eachConsumer(ctx, func(_ context.Context, c *consumer) error { c.client.Close(); return nil })
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
@@ -126,8 +129,19 @@ func (r *run) load(ctx context.Context) error {
 	return group.Wait()
 }
 
-// setUp does what comes before the warm-up.
+// setUp does what comes before the warm-up. Clients connect a few at a time, as those of a running business did.
 func (r *run) setUp(ctx context.Context) error {
+	var greetings, openings []func(context.Context) error
+	for _, g := range r.producers {
+		for _, s := range g.shards {
+			for _, p := range s.producers {
+				greetings = append(greetings, p.current.client.Greet)
+			}
+		}
+	}
+	if err := r.connect(ctx, "producers", greetings); err != nil {
+		return err
+	}
 	if entries := r.workload.PrefillEntries; entries > 0 {
 		r.setProgress(func() string { return fmt.Sprintf("prefilling: %d of %d entries", r.appends().Finished(), entries) })
 		quotas := prefillQuotas(r.producers, entries)
@@ -136,15 +150,31 @@ func (r *run) setUp(ctx context.Context) error {
 			return err
 		}
 	}
-	r.setProgress(func() string { return "connecting the readers" })
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return r.eachConsumer(ctx, func(ctx context.Context, c *consumer) error {
-		if c.group.Start != nil {
-			return nil
+	for _, g := range r.consumers {
+		for _, c := range g.consumers {
+			if g.Start == nil {
+				openings = append(openings, c.open)
+			}
 		}
-		return c.open(ctx)
-	})
+	}
+	return r.connect(ctx, "readers", openings)
+}
+
+func (r *run) connect(ctx context.Context, who string, clients []func(context.Context) error) error {
+	r.setProgress(func() string { return fmt.Sprintf("connecting %d %s", len(clients), who) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectingAtOnce)
+	for _, connect := range clients {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			return connect(ctx)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("connecting the %s: %w", who, err)
+	}
+	return nil
 }
 
 func (r *run) startClock() {

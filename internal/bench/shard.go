@@ -101,8 +101,9 @@ func (s *shard) produce(ctx context.Context) {
 	}
 	for now := r.now(); min(due, now) < r.measured.Until && ctx.Err() == nil; now = r.now() {
 		next := s.renew(now)
-		for ; due <= now && due < r.measured.Until; due = r.measured.From + arrivals.After(due-r.measured.From) {
+		for due <= now && due < r.measured.Until && ctx.Err() == nil {
 			s.offer(s.producers[s.weights.Draw(s.random)], due)
+			due = r.measured.From + arrivals.After(due-r.measured.From)
 		}
 		s.collect(r.measured.Until)
 		s.wait(ctx, min(due, next, r.measured.Until))
@@ -155,8 +156,9 @@ func (s *shard) offer(p *producer, due time.Duration) {
 	}
 }
 
+// hasRoom is false for good once patience has run out, so that a generator which is hopelessly behind still ends.
 func (s *shard) hasRoom(p *producer) bool {
-	return s.group.InFlight > 0 || p.current.bytes < producerBufferBytes
+	return (s.group.InFlight > 0 || p.current.bytes < producerBufferBytes) && s.run.now() < s.run.measured.Until+patience
 }
 
 func (s *shard) sendBacklog(p *producer) {

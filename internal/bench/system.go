@@ -22,6 +22,8 @@ type System interface {
 
 // Client is one client ID and connection. It retries through failures by itself.
 type Client interface {
+	// Greet connects to the leader, and appends nothing.
+	Greet(ctx context.Context) error
 	// Append never blocks, and does not keep the records. It calls done exactly once, from any goroutine.
 	Append(stream string, records []wire.Record, done func(audit.Answer))
 	// End finds, linearizably, the length of the log and of each stream.
