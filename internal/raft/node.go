@@ -2,6 +2,7 @@ package raft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tideline/internal/assert"
@@ -81,7 +82,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	assert.That(hard.Standing != wire.Proven, "a replica is never Proven when it starts")
 	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
 	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
-	n.sightings = sightings
+	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
 	n.becomeFollower()
 	return n
 }
