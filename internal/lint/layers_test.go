@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"index", "caller"},
 	{"raft", "state"},
 	{"store"},
-	{"feed", "upkeep"},
+	{"feed", "upkeep", "rescue"},
 	{"replica"}, // This row and those before it are pure.
 	{"audit", "config"},
 	{"sim", "host/socket"}, // So the simulator cannot reach a socket.

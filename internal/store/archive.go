@@ -14,6 +14,17 @@ func ArchiveName(history wire.History, segment wire.Segment) string {
 	return history.ReignEnding((segment + 1).Start()).Cluster.String() + "/" + SegmentName(segment)
 }
 
+// UploadsAhead is how many segments may be on their way to the archive at once. They can arrive in any order.
+const UploadsAhead = 3
+
+// StateSuffix ends the name of every state in the archive.
+const StateSuffix = ".state"
+
+// StateName is the name of an archived state whose last frame lies in the segment.
+func StateName(cluster wire.ClusterID, segment wire.Segment) string {
+	return fmt.Sprintf("%v/%010d%s", cluster, segment, StateSuffix)
+}
+
 // InArchive is the medium of archived segments.
 func InArchive(archive Archive, history wire.History) Medium {
 	return func(at wire.Position, length int) ([]byte, error) {

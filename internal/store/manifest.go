@@ -99,6 +99,12 @@ func (m *Manifest) create(disk Disk) (err error) {
 	return disk.SyncDirectory()
 }
 
+// IsCopy reports whether the manifest was read from a file-level copy of the directory that it was written in.
+func (m *Manifest) IsCopy(disk Disk) (bool, error) {
+	identity, err := disk.Identity(manifestName)
+	return identity != m.Identity, err
+}
+
 // readManifest returns the newest whole generation, or nil if there is none.
 func readManifest(disk Disk) (*Manifest, error) {
 	data, err := disk.Read(manifestName, 0, manifestBlocks*wire.BlockBytes)

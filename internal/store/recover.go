@@ -53,7 +53,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		return nil, fmt.Errorf("the data directory belongs to replica %d of cluster %v, but the config is for replica %d of "+
 			"cluster %v; correct the config, or give this replica an empty directory", m.Node, m.Cluster, owner.Node, owner.Cluster)
 	}
-	identity, err := disk.Identity(manifestName)
+	copied, err := m.IsCopy(disk)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
 	switch {
-	case identity != m.Identity:
+	case copied:
 		board.Warn(notice.DiskCopied, "the data directory is a copy and may be old; this replica will not vote or answer "+
 			"readers until it is rebuilt")
 		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.Mark.End})
@@ -85,7 +85,7 @@ func checkStrayFrames(disk Disk, owner Owner) error {
 	present, err := ListSegments(disk)
 	for i := len(present) - 1; i >= 0 && err == nil; i-- {
 		var cluster wire.ClusterID
-		_, err = OnDisk(disk).scan(WholeSegment(present[i]), surveyBytes, func(frame wire.Frame, _ []byte) bool {
+		_, err = OnDisk(disk).Scan(WholeSegment(present[i]), surveyBytes, func(frame wire.Frame, _ []byte) bool {
 			cluster = frame.Cluster()
 			return true
 		})

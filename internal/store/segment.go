@@ -18,15 +18,20 @@ const segmentSuffix = ".segment"
 // SegmentName is the name of a segment's file.
 func SegmentName(segment wire.Segment) string { return fmt.Sprintf("%010d%s", segment, segmentSuffix) }
 
+// ParseSegmentName undoes SegmentName.
+func ParseSegmentName(name string) (segment wire.Segment, valid bool) {
+	digits, found := strings.CutSuffix(name, segmentSuffix)
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return wire.Segment(number), found && err == nil
+}
+
 // ListSegments lists the segments that have a file, in order.
 func ListSegments(disk Disk) ([]wire.Segment, error) {
 	names, err := disk.List()
 	var segments []wire.Segment
 	for _, name := range names {
-		if digits, found := strings.CutSuffix(name, segmentSuffix); found {
-			if number, err := strconv.ParseUint(digits, 10, 32); err == nil {
-				segments = append(segments, wire.Segment(number))
-			}
+		if segment, valid := ParseSegmentName(name); valid {
+			segments = append(segments, segment)
 		}
 	}
 	return segments, err
@@ -100,10 +105,10 @@ func orEmpty(data []byte, err error) ([]byte, error) {
 	return data, err
 }
 
-// scan passes consecutive frames of one segment to accept, starting at a frame boundary, until it has read about
+// Scan passes consecutive frames of one segment to accept, starting at a frame boundary, until it has read about
 // maxBytes or reached the end of the range. It returns where it stopped, with ErrDamaged if that was because no
 // acceptable frame lay there.
-func (read Medium) scan(within Range, maxBytes int, accept func(frame wire.Frame, slot []byte) bool) (wire.Position, error) {
+func (read Medium) Scan(within Range, maxBytes int, accept func(frame wire.Frame, slot []byte) bool) (wire.Position, error) {
 	at, length := within.From, wire.WholeBlocks(maxBytes)
 	if within.To.Segment() == at.Segment() {
 		length = min(length, int(within.To-at))
@@ -137,7 +142,7 @@ func slotBytes(slot []byte) int {
 // Frames reads about maxBytes of committed frames from the start of a range, all from one segment. With an error it
 // still returns those that came before the trouble.
 func (read Medium) Frames(history wire.History, within Range, maxBytes int) (frames []wire.Frame, err error) {
-	_, err = read.scan(within, maxBytes, func(frame wire.Frame, _ []byte) bool {
+	_, err = read.Scan(within, maxBytes, func(frame wire.Frame, _ []byte) bool {
 		if history.Holds(frame) {
 			frames = append(frames, frame)
 		}

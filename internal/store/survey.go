@@ -86,7 +86,7 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 				return false, err
 			}
 		}
-		_, err = OnDisk(disk).scan(Range{s.Last.End, ^wire.Position(0)}, surveyBytes, accept)
+		_, err = OnDisk(disk).Scan(Range{s.Last.End, ^wire.Position(0)}, surveyBytes, accept)
 	}
 	if errors.Is(err, ErrDamaged) {
 		err = nil

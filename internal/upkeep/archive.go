@@ -6,15 +6,19 @@ import (
 	"time"
 
 	"tideline/internal/notice"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
 const (
-	maxOrders  = 3
+	maxOrders  = store.UploadsAhead
 	maxUploads = 2
 	// orderPatience is how long one replica gets to upload a segment, in retries.
 	orderPatience = 300
+	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
+	// take more than one byte there for each logPerStateByte of log.
+	leastStateStride, logPerStateByte = 16, 64
 )
 
 // archiving has two sides. The leader orders each sealed segment uploaded, by a follower if one can, and records in the
@@ -145,7 +149,18 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a := &u.archiving
 	a.uploading = append(a.uploading, segment)
 	history, fileBytes, chunkBytes := u.State.History, u.config.FileBytes, 4*u.config.ChunkBytes
+	var snapshot *state.Snapshot
+	if u.stateGoesWith(segment) {
+		snapshot = u.State.Freeze()
+	}
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.Segment, error) {
+		if snapshot != nil {
+			end := snapshot.Mark.End
+			name := store.StateName(history.ReignEnding(end).Cluster, (end - 1).Segment())
+			if err := store.PutVerified(devices.Archive, name, snapshot.Encode(), chunkBytes); err != nil {
+				return segment, err
+			}
+		}
 		return segment, store.Upload(devices, history, segment, fileBytes, chunkBytes)
 	}, func(_ wire.Segment, err error) {
 		a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
@@ -160,6 +175,18 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		}
 		u.sendReport(orderedBy, &wire.ArchiveReport{Segment: segment, Verified: err == nil, Failed: err != nil})
 	})
+}
+
+// stateGoesWith picks the uploads that also put the present state in the archive, so that a restore need not replay the
+// whole log. Riding on an upload gives it a follower's time and the leader's retries for nothing. The first segment of
+// each cluster is always picked, since only a state says which cluster the segments before it are filed under.
+func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
+	stride := wire.Segment(leastStateStride)
+	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.Store.Manifest().Checkpoint.Length {
+		stride *= 2
+	}
+	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
+	return segment >= u.State.Archived && (segment%stride == 0 || before.Cluster != sealer.Cluster)
 }
 
 // reportArchiveDamage asks every replica that still has a segment to upload it again.

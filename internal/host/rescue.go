@@ -1,0 +1,75 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"tideline/internal/config"
+	"tideline/internal/host/archive"
+	"tideline/internal/host/disk"
+	"tideline/internal/rescue"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// Inspect is rescue.Inspect on a directory that no replica is using.
+func Inspect(path string, visit func(frame wire.Frame, committed bool) error) (*rescue.Report, error) {
+	directory, err := openExisting(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return rescue.Inspect(directory, visit)
+}
+
+func openExisting(path string) (*disk.Disk, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	return disk.Open(path, true)
+}
+
+// SalvageArchive is rescue.FromArchive for the configured cluster.
+func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
+	shared, err := archive.Open(settings.Archive)
+	if err != nil {
+		return nil, err
+	}
+	if shared == nil {
+		return nil, errors.New("the config has no [archive] to restore from")
+	}
+	return rescue.FromArchive(shared, settings.Cluster)
+}
+
+// SalvageSurvivor is rescue.FromSurvivor for the configured replica, which must be stopped.
+func SalvageSurvivor(settings config.Config) (*rescue.Salvage, error) {
+	shared, err := archive.Open(settings.Archive)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := openExisting(settings.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return rescue.FromSurvivor(store.Devices{Disk: directory, Archive: shared}, settings.Cluster)
+}
+
+// Plant prepares the configured directory as a first member of the cluster in a seed's file.
+func Plant(settings config.Config, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	seed, err := rescue.DecodeSeed(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return seed.Plant(directory, store.Owner{Cluster: settings.Cluster, Node: settings.ID}, settings.WireMembers())
+}

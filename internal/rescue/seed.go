@@ -1,0 +1,95 @@
+// Package rescue is what an operator does when the protocol cannot help: look inside a stopped replica, and carry on
+// from a cluster that has died. It is pure, and reaches the machine only through store.Devices.
+//
+// There are two ways to save what is left of a log, and one way to start again from it:
+//
+//	the archive ────── FromArchive ──┐
+//	                                 ├─> Salvage ─> Seed ─> Plant, on each replica of the new cluster
+//	a survivor's disk ─ FromSurvivor ┘
+//
+// Salvaging only reads. It is done once, and all founders get the same [Seed], so they cannot start from different
+// logs. A seed holds only the state. The segments stay where they are, and the new replicas fill them in from the
+// archive and from one another while they serve, as any replica with a gap does.
+//
+// The new cluster always has a new ID. Its indexes from the seed's end on may once have held other entries, and the
+// ID is what turns away the clients and replicas that remember those.
+package rescue
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
+// the fields of Seed, beginning with this.
+const SeedVersion = 1
+
+const checksumBytes = 4
+
+// Seed is where a new cluster starts.
+type Seed struct {
+	version uint32
+	Cluster wire.ClusterID
+	Dead    wire.ClusterID // The cluster that it carries on from.
+	state   []byte
+}
+
+// Fields lists the seed's fields for a codec.
+func (s *Seed) Fields(c *wire.Codec) {
+	wire.Uint(c, &s.version)
+	wire.Uint(c, &s.Cluster)
+	wire.Uint(c, &s.Dead)
+	c.Bytes(&s.state)
+}
+
+// Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
+func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
+	s.State.Succeed(cluster, wire.Membership{Members: members})
+	return &Seed{version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode()}
+}
+
+// Encode is the content of a seed's file.
+func (s *Seed) Encode() []byte {
+	data := wire.Marshal(make([]byte, checksumBytes), s)
+	binary.LittleEndian.PutUint32(data, wire.Checksum(data[checksumBytes:]))
+	return data
+}
+
+// DecodeSeed reads what Encode wrote.
+func DecodeSeed(data []byte) (*Seed, error) {
+	if len(data) < checksumBytes || binary.LittleEndian.Uint32(data) != wire.Checksum(data[checksumBytes:]) {
+		return nil, fmt.Errorf("%w: this is not a seed, or not all of one", wire.ErrMalformed)
+	}
+	seed := new(Seed)
+	err := wire.Unmarshal(data[checksumBytes:], seed)
+	if seed.version != SeedVersion {
+		return nil, &wire.VersionError{Format: "seed", Found: seed.version, Known: SeedVersion}
+	}
+	return seed, err
+}
+
+// Plant makes a directory one of the new cluster's first. It must be empty, or hold no more of the dead cluster's log
+// than the seed does. The owner and members are what the replica is configured with, and must agree with the seed.
+func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) error {
+	first, err := state.Decode(s.state)
+	if err != nil {
+		return err
+	}
+	seeded := first.Membership
+	switch {
+	case owner.Cluster != s.Cluster:
+		return fmt.Errorf("the seed is for a new cluster: put cluster = %q in the config, in place of %q",
+			s.Cluster, owner.Cluster)
+	case !seeded.IsVoter(owner.Node):
+		return fmt.Errorf("the seed is for replicas %v, and this is replica %d", seeded.Voters(), owner.Node)
+	case len(members) != len(seeded.Members) ||
+		slices.ContainsFunc(members, func(member wire.Member) bool { return !slices.Contains(seeded.Members, member) }):
+		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
+	}
+	return store.Succeed(disk, owner, s.Dead, first.Mark, s.state)
+}

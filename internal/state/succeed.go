@@ -1,0 +1,22 @@
+package state
+
+import "tideline/internal/wire"
+
+// leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
+const leastIssuedLeap = 1 << 40
+
+// Succeed makes this the first state of a cluster that carries on from a dead one.
+//
+// Every issued client ID ends, since its holder may have been told of appends that are now lost. The count of issued
+// IDs leaps, so that none which the lost history gave out is given out again. The leap depends on the new cluster,
+// which keeps apart two clusters that carry on from the same one. Named IDs stay as they are.
+func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
+	for slot := range s.clients.used {
+		if id := s.clients.at(slot).name; wire.IsIssued(id) {
+			s.clients.remove(id)
+		}
+	}
+	s.liveIssued = 0
+	s.Issued += leastIssuedLeap + uint64(cluster)>>10
+	s.Membership = membership
+}

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// Succeed makes a directory one of the first of a cluster that carries on from a dead one, with the state as of a mark.
+// The directory is empty or the dead cluster's. All of the log before the mark is listed as missing, so that the
+// ordinary fill keeps what checks out here and fetches the rest. A crash leaves it wholly one cluster's or the other's.
+func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state []byte) error {
+	survey, err := TakeSurvey(disk)
+	if err != nil {
+		return err
+	}
+	old := new(Manifest)
+	switch {
+	case survey == nil:
+		err = checkStrayFrames(disk, Owner{Cluster: dead})
+	case survey.Manifest.Cluster == owner.Cluster:
+		err = errors.New("the data directory is already the new cluster's, and needs only `tideline serve`")
+	case survey.Manifest.Cluster != dead:
+		err = fmt.Errorf("the data directory belongs to cluster %v, and the seed comes from cluster %v",
+			survey.Manifest.Cluster, dead)
+	case survey.Last.Compare(mark) > 0:
+		err = fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
+			"seed here instead, with `tideline force-restart`, or empty the directory to give up what it holds",
+			survey.Last, mark)
+	default:
+		old = &survey.Manifest
+	}
+	if err != nil {
+		return err
+	}
+	m := &Manifest{
+		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node,
+		Salt: uint64(owner.Cluster) + uint64(owner.Node), Hard: raft.HardState{Term: mark.Term, Standing: wire.Unproven},
+		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}),
+	}
+	if m.Checkpoint, err = old.Checkpoint.WriteNext(disk, mark, state); err != nil {
+		return err
+	}
+	return m.create(disk)
+}
