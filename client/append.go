@@ -84,8 +84,8 @@ func (b *Batch) encode() *wire.AppendRequest {
 		record := &b.Records[i]
 		run = append(run, record.encode(now))
 		if i+1 == len(b.Records) || b.Records[i+1].Stream != record.Stream {
-			request.Batches = append(request.Batches, wire.StreamBatch{Stream: record.Stream, Batch: wire.NewBatch(run...)})
-			run = run[:0]
+			part := wire.StreamBatch{Stream: record.Stream, Batch: wire.NewBatch(run...)}
+			request.Batches, run = append(request.Batches, part), run[:0]
 		}
 	}
 	for _, condition := range b.If {

@@ -26,7 +26,8 @@ func Example() {
 		log.Fatal(err)
 	}
 
-	for entry, err := range tideline.Read(ctx, client.Query{Streams: []string{"invoices", "shipments"}, Linearizable: true}) {
+	query := client.Query{Streams: []string{"invoices", "shipments"}, Linearizable: true}
+	for entry, err := range tideline.Read(ctx, query) {
 		if err != nil {
 			log.Fatal(err)
 		}

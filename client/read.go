@@ -55,7 +55,8 @@ func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
 
 func (q *Query) encode() *wire.ReadRequest {
 	request := &wire.ReadRequest{
-		Streams: slices.Clone(q.Streams), Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable,
+		Streams: slices.Clone(q.Streams), Origin: wire.FromOldest, Until: wire.Index(q.Until),
+		Linearizable: q.Linearizable,
 	}
 	if q.From.given {
 		request.Origin, request.From = q.From.origin, q.From.from

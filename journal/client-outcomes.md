@@ -41,14 +41,6 @@ and returns them with a duplicate. A client that finds somebody else's digest un
 failed. One case remains: a result that is already forgotten has no digest, so an append in doubt takes it for its own.
 That needs another writer under the same ID to get a whole window of remembered results ahead.
 
-## Finding the leader
-
-Trying replicas in turn, each with a timeout, costs two timeouts when two are silent, and promise 5 leaves the client
-one second. Asking all of them at once and often costs 2,000 clients 10,000 pings a round. The client asks one replica
-every 25 ms (100 ms while it has a doubtful leader, and after the first second) and does not wait for the answer before
-it asks the next. It writes only to a replica that has claimed to lead, which also keeps most outages refused rather
-than unknown. A slow leader that the others vouch for keeps its tries.
-
 ## How it is checked
 
 `internal/caller/testdata` tells each case as a story. `TestOutcomesAreTrue` runs 1,500 seeds against a log in which

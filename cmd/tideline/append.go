@@ -186,7 +186,7 @@ func (a *lineAppender) noteFailure(outcome *lineOutcome) {
 
 func howToRetry(failure *client.Error) string {
 	if wire.IsIssued(failure.ClientID) {
-		return "It may be saved. Read the stream before you repeat it, and use --client-id and --seq to make repeats safe."
+		return "It may be saved. Read the stream before you repeat it. --client-id with --seq makes repeats safe."
 	}
 	return fmt.Sprintf("It may be saved. It is safe to send the input again from that line with --client-id %q --seq %d.",
 		failure.ClientID, failure.Sequence)

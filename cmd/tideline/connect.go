@@ -16,7 +16,7 @@ type connection struct {
 }
 
 func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
-	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "replicas to start from, as host:port,host:port (required)")
+	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (required)")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
 }
 

@@ -126,7 +126,8 @@ func (c *Caller) search(step time.Duration) {
 	var oldest *peer
 	mayDial := c.mayDial()
 	for _, p := range c.peers {
-		if !p.asking && (p.link != 0 || mayDial) && c.now >= p.restsUntil() && (oldest == nil || p.askedAt < oldest.askedAt) {
+		available := !p.asking && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
+		if available && (oldest == nil || p.askedAt < oldest.askedAt) {
 			oldest = p
 		}
 	}
