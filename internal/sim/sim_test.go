@@ -1,11 +1,116 @@
 package sim_test
 
 import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
+	"tideline/internal/audit"
 	"tideline/internal/sim"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
+	"tideline/internal/sim/scenario"
+	"tideline/internal/sim/sweep"
+	"tideline/internal/sim/trace"
 )
+
+func mustPass(t *testing.T, options sweep.Options) *sweep.Report {
+	t.Helper()
+	report := sweep.Run(t.Context(), options)
+	if !report.Passed() {
+		var text strings.Builder
+		report.Write(&text)
+		t.Fatal(text.String())
+	}
+	return report
+}
+
+func TestScenarios(t *testing.T) {
+	lastSeed := uint64(9)
+	if testing.Short() {
+		lastSeed = 0
+	}
+	for _, name := range scenario.Names() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			written, err := scenario.Load(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			mustPass(t, sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1})
+		})
+	}
+}
+
+// TestSameHashInEveryProcess also shows that the first seeds pass. The children differ from it in how they are
+// scheduled, in how often they collect garbage, and as any two processes do, in the order of their maps.
+func TestSameHashInEveryProcess(t *testing.T) {
+	t.Parallel()
+	const childMark = "TIDELINE_SIM_CHILD"
+	options := sweep.Options{First: 1, Last: 16, Plan: plan.Draw, Workers: 4}
+	if testing.Short() {
+		options.Last = 2
+	}
+	line := fmt.Sprintf("hash %v\n", mustPass(t, options).TraceHash)
+	if os.Getenv(childMark) != "" {
+		fmt.Print(line)
+		return
+	}
+	for _, settings := range [][]string{{"GOMAXPROCS=1", "GOGC=400"}, {"GOMAXPROCS=7", "GOGC=50"}} {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$",
+			fmt.Sprintf("-test.short=%t", testing.Short()))
+		child.Env = append(append(os.Environ(), settings...), childMark+"=1")
+		if out, err := child.CombinedOutput(); err != nil || !strings.Contains(string(out), line) {
+			t.Errorf("this process has %sbut with %v: %v\n%s", line, settings, err, out)
+		}
+	}
+}
+
+func TestRunDependsOnlyOnThePlansText(t *testing.T) {
+	t.Parallel()
+	drawn := plan.Draw(17)
+	parsed, err := plan.Parse(drawn.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if plain, watched := sim.Run(drawn, nil), sim.Run(parsed, trace.Printer(io.Discard)); plain.Hash != watched.Hash {
+		t.Fatalf("the drawn plan gives %x, and its text, with an observer, %x", plain.Hash, watched.Hash)
+	}
+	if sim.Run(drawn, nil).Hash == sim.Run(drawn.WithSeed(18), nil).Hash {
+		t.Fatal("the hash does not depend on the seed")
+	}
+}
+
+// TestFalseExpectationsFail shows that a plan can go red, in each way that a plan can ask for.
+func TestFalseExpectationsFail(t *testing.T) {
+	t.Parallel()
+	const rollBack = "crash 4,5; expect 1 appends; back up 3; expect 5 appends; crash 1,2; roll back 3; start 3,4,5; "
+	for script, want := range map[string]failure.Check{
+		"expect no append in 1s":                                     failure.Expected,
+		"crash 1,2,3; expect 1 appends":                              failure.Expected,
+		"expect notice recovery.empty":                               failure.Expected,
+		"expect 1 to be lost":                                        failure.Expected,
+		"expect an unconfirmed term":                                 failure.Expected,
+		"expect an excused loss":                                     failure.Expected,
+		rollBack + "expect 1 appends":                                failure.Expected,
+		"heal; crash 1,2,3; expect appends to resume":                failure.Check(audit.Resumes),
+		"cut 1 from others; expect 1 appends; expect convergence":    failure.Converges,
+		"hang the disk of 1; expect 1 appends; expect convergence":   failure.Converges,
+		"set may-halt true; wipe 1,2,3; heal; expect convergence":    failure.Converges,
+		"wipe 1,2,3; heal; expect 1 appends; expect no append in 1s": failure.Expected,
+	} {
+		parsed, err := plan.Parse("expect 5 appends\n" + strings.ReplaceAll(script, "; ", "\n"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := sim.Run(parsed, nil); got.Failure == nil || got.Failure.Check != want || got.Step != len(parsed.Steps)-1 {
+			t.Errorf("%q ended at step %d with %v, and should break %q at its last", script, got.Step, got.Failure, want)
+		}
+	}
+}
 
 // BenchmarkSeeds measures how many events one core simulates.
 func BenchmarkSeeds(b *testing.B) {

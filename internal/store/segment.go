@@ -72,11 +72,13 @@ func parseStamp(slot []byte, salt uint64, at wire.Position) (s stamp, valid bool
 	return s, s.generation != 0 && binary.LittleEndian.Uint32(slot[16:]) == s.digest(salt, at)
 }
 
+// zeros pads every slot. It is never written to.
+var zeros [wire.BlockBytes]byte
+
 // slotParts lays out consecutive frames of one segment for a single write. It calls sign to fill in each stamp.
 func slotParts(frames []wire.Frame, sign func(slot []byte, at wire.Position)) [][]byte {
 	parts := make([][]byte, 0, 3*len(frames))
-	stamps := make([]byte, wire.StampBytes*len(frames)+wire.BlockBytes)
-	zeros := stamps[wire.StampBytes*len(frames):]
+	stamps := make([]byte, wire.StampBytes*len(frames))
 	for i, frame := range frames {
 		slot := stamps[wire.StampBytes*i:][:wire.StampBytes]
 		sign(slot, frame.Start())

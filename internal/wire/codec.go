@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 )
 
 // ErrMalformed reports bytes that do not follow their format.
@@ -127,11 +128,14 @@ func (c *Codec) Text(field *string) {
 	}
 }
 
-// Each codes a count and then each element. A decoded slice grows as elements arrive, not as the count claims.
+// trustedCount is how many elements a decoder makes room for on a count's word alone.
+const trustedCount = 128
+
+// Each codes a count and then each element. A long decoded slice grows as elements arrive, not as the count claims.
 func Each[T any](c *Codec, field *[]T, element func(*Codec, *T)) {
 	count := c.Count(len(*field))
 	if c.decoding {
-		*field = (*field)[:0]
+		*field = slices.Grow((*field)[:0], min(count, trustedCount))
 	}
 	for i := 0; i < count && !c.failed; i++ {
 		if c.decoding {

@@ -68,6 +68,24 @@ func (c *content) read(offset int64, length int) []byte {
 	return data
 }
 
+// equals is read and a comparison, without the memory.
+func (c *content) equals(offset int64, data []byte) bool {
+	if offset+int64(len(data)) > c.size {
+		return false
+	}
+	for len(data) > 0 {
+		within := int(offset % blockBytes)
+		part, stored := data[:min(len(data), blockBytes-within)], c.get(int(offset/blockBytes))
+		stored = stored[min(within, len(stored)):]
+		common := min(len(part), len(stored))
+		if !bytes.Equal(part[:common], stored[:common]) || bytes.Count(part[common:], []byte{0}) != len(part)-common {
+			return false
+		}
+		offset, data = offset+int64(len(part)), data[len(part):]
+	}
+	return true
+}
+
 // split cuts the parts, taken as one run of bytes, into blocks.
 func split(parts [][]byte, length int) []block {
 	blocks := make([]block, 0, length/blockBytes)

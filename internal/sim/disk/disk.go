@@ -276,4 +276,11 @@ func (d *Disk) Durable(name string, offset int64, length int) []byte {
 	return nil
 }
 
+// Holds reports whether Durable would return these bytes, and whether Visible would too.
+func (d *Disk) Holds(name string, offset int64, data []byte) (durable, visible bool) {
+	f := d.files[name]
+	durable = f != nil && d.durable[name] == f && f.durable.equals(offset, data)
+	return durable, durable && (len(f.unsynced) == 0 && !f.ghosts || f.visible.equals(offset, data))
+}
+
 func sortedKeys[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }

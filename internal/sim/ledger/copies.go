@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -43,19 +42,16 @@ func (l *Ledger) nameOf(segment wire.Segment) string {
 	return l.names[segment]
 }
 
-// shows reports whether a view of a disk has the frame, which has passed wire.ParseFrame, byte for byte.
-func (l *Ledger) shows(view func(name string, offset int64, length int) []byte, frame *sealed) bool {
-	address := frame.Address()
-	return bytes.Equal(view(l.nameOf(address.Segment()), address.Within(), len(frame.Frame)), frame.Frame)
-}
-
+// holds reports whether the frame, which has passed wire.ParseFrame, is synced on a disk byte for byte.
 func (l *Ledger) holds(where place.Place, frame *sealed) bool {
-	return l.shows(l.disks[where].Durable, frame)
+	synced, _ := l.disks[where].Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.Frame)
+	return synced
 }
 
 // keeps is holds, except that it is false as soon as something else is on its way to replace the frame.
 func (l *Ledger) keeps(where place.Place, frame *sealed) bool {
-	return l.holds(where, frame) && l.shows(l.disks[where].Visible, frame)
+	_, kept := l.disks[where].Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.Frame)
+	return kept
 }
 
 func (l *Ledger) look(frame *sealed) {
@@ -113,8 +109,13 @@ func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
 func (l *Ledger) readFrames(where place.Place, write disk.Operation) {
 	watched := l.disks[where]
 	for slot := write.Offset; slot < write.Offset+int64(write.Length); {
-		data := watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameHeaderBytes)
-		frame, err := wire.ParseFrame(watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameLength(data)))
+		header := watched.Visible(write.Name, slot+wire.StampBytes, wire.FrameHeaderBytes)
+		length := wire.FrameLength(header)
+		if length > 0 && l.seen[identify(header)] {
+			slot += int64(wire.WholeBlocks(wire.StampBytes + length))
+			continue
+		}
+		frame, err := wire.ParseFrame(watched.Visible(write.Name, slot+wire.StampBytes, length))
 		if err != nil {
 			slot += wire.BlockBytes
 			continue

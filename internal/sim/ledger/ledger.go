@@ -43,6 +43,7 @@ type Ledger struct {
 	names    []string // Of segments.
 
 	sealed      []*sealed // In the order seen.
+	seen        map[identity]bool
 	byMark      map[wire.Mark]*sealed
 	latest      map[wire.Term]*sealed
 	byContent   map[Content][]placement
@@ -66,12 +67,20 @@ type sealed struct {
 	destroyed place.Set // Disks on which it was synced until an injected fault.
 }
 
+// identity tells a frame by its header, which spares reading each follower's copy of it.
+type identity struct {
+	start  wire.Position
+	digest uint32
+}
+
+func identify(header wire.Frame) identity { return identity{header.Start(), header.Digest()} }
+
 // New returns the ledger of a cluster that is about to be founded.
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
 		rules: rules, recorder: recorder, implied: implied{clients: map[string]wire.Sequence{}},
 		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
-		leaders: map[wire.Term]place.Place{},
+		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{},
 	}
 }
 
@@ -93,6 +102,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
 	}
 	l.sealed, l.byMark[frame.Mark()] = append(l.sealed, fresh), fresh
+	l.seen[identify(frame)] = true
 	if latest := l.latest[frame.Term()]; latest == nil || latest.End() < frame.End() {
 		l.latest[frame.Term()] = fresh
 	}

@@ -61,6 +61,9 @@ func drawSettings(seed uint64) Settings {
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
+	// A heavier load would make each seed longer without making it stranger.
+	const leastPausePerAppend = 5 * time.Millisecond
+	s.Traffic.Pause = max(s.Traffic.Pause, time.Duration(s.Traffic.Writers*s.Traffic.Burst)*leastPausePerAppend)
 	if r.OneIn(16) { // A history small enough for a second opinion.
 		s.Traffic.Writers, s.Traffic.Burst, s.Traffic.Pause = 3, 1, 150*time.Millisecond
 	}

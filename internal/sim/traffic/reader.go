@@ -74,7 +74,8 @@ func (r *reader) recent(end uint64) uint64 {
 	if r.random.OneIn(20) {
 		return end + uint64(r.random.Below(50))
 	}
-	return end + 1 - min(uint64(chance.Scale(r.random, 1, int(end)+2)), end+1)
+	reach := chance.Pick(r.random, 300, 300, 300, int(end)+2)
+	return end + 1 - min(uint64(chance.Scale(r.random, 1, reach)), end+1)
 }
 
 func (r *reader) drawRead() *wire.ReadRequest {
@@ -84,7 +85,7 @@ func (r *reader) drawRead() *wire.ReadRequest {
 		Until:        chance.Pick(r.random, 0, 0, wire.Forever),
 		Linearizable: r.random.OneIn(2),
 	}
-	if r.random.OneIn(25) {
+	if r.random.OneIn(60) {
 		request.Origin = wire.FromOldest
 	}
 	switch request.Origin {

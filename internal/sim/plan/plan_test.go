@@ -1,0 +1,47 @@
+package plan_test
+
+import (
+	"reflect"
+	"testing"
+
+	"tideline/internal/sim/plan"
+)
+
+func TestDrawnPlansSurviveTheirText(t *testing.T) {
+	for seed := range uint64(300) {
+		drawn := plan.Draw(seed)
+		parsed, err := plan.Parse(drawn.String())
+		if err != nil || !reflect.DeepEqual(parsed, drawn) {
+			t.Fatalf("seed %d: %v\ndrawn:\n%v\nparsed:\n%v", seed, err, drawn, parsed)
+		}
+	}
+}
+
+func TestEveryFaultIsDrawn(t *testing.T) {
+	// These are for scenarios, which know what to expect.
+	seen := map[plan.Verb]bool{
+		plan.SwapDisk: true, plan.AlienDisk: true, plan.ExpectAppends: true, plan.ExpectNoAppend: true,
+		plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
+	}
+	for seed := range uint64(300) {
+		for _, step := range plan.Draw(seed).Steps {
+			seen[step.Verb] = true
+		}
+	}
+	for _, verb := range plan.Verbs() {
+		if !seen[verb] {
+			t.Errorf("no seed draws %q", verb)
+		}
+	}
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	for _, text := range []string{
+		"crash", "crash nobody", "crash 99", "wait soon", "crash 1 for ever", "set colour blue", "set replicas 0",
+		"set strict-recovery maybe",
+	} {
+		if _, err := plan.Parse(text); err == nil {
+			t.Errorf("%q parses", text)
+		}
+	}
+}
