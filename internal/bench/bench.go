@@ -94,7 +94,9 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	r.warnOfFewSockets()
+	r.setProgress(func() string { return "setting memory aside" })
 	defer runtime.KeepAlive(spaceOutCollections(r.workload))
+	r.setProgress(nil)
 	addrs := options.Addrs
 	if len(addrs) == 0 {
 		if r.processes, err = r.startCluster(ctx, abort, options.Binary); err != nil {
@@ -112,10 +114,15 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	defer system.close()
 	r.system = system
 	defer r.setProgress(nil)
-	if result.Audit, err = r.play(ctx); err == nil && result.Audit.OK() {
-		result.Figures = r.figures(machine)
+	if result.Audit, err = r.play(ctx); err != nil || !result.Audit.OK() {
+		return err
 	}
-	return err
+	// A ceiling that was measured while a neighbour had the disk would flatter the run, so the better of two counts.
+	if after, err := probe.MeasureDisk(ctx, r.dir); err == nil {
+		machine.WriteMBPerS = max(machine.WriteMBPerS, after.BytesPerSecond/1e6)
+	}
+	result.Figures = r.figures(machine)
+	return nil
 }
 
 func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, binary string) (*local.Cluster, error) {

@@ -45,8 +45,9 @@ func garbagePerSecond(w *workload.Workload) float64 {
 	const callBytes = 1 << 10
 	var calls, bytes, copies float64
 	for _, g := range w.Producers {
-		calls += g.Share() / float64(g.EntriesPerAppend)
-		bytes += g.Share() * (g.MeanEntryBytes() + entryOverheadBytes)
+		rate := cmp.Or(g.Rate, g.Share()/20) // Clients with in_flight wait in their own queue, and lose little by a delay.
+		calls += rate / float64(g.EntriesPerAppend)
+		bytes += rate * (g.MeanEntryBytes() + entryOverheadBytes)
 	}
 	for _, g := range w.Consumers {
 		copies += float64(g.Count) * float64(cmp.Or(g.StreamCount(), w.Streams.Count)) / float64(w.Streams.Count)

@@ -87,12 +87,13 @@ func (g Group) Timeline(step time.Duration) (steps []Stretch) {
 	return steps
 }
 
-// UsualP99 is the median p99 of the whole seconds before a time, or of all seconds if none of those had work due.
-func (g Group) UsualP99(before time.Duration) Milliseconds {
+// UsualP99 is the median p99 of the seconds before an event, or of all seconds if none of those had work due. It leaves
+// out the last second before the event, whose work may still have been in flight.
+func (g Group) UsualP99(event time.Duration) Milliseconds {
 	var all, early []Milliseconds
 	for i, second := range g.Timeline(time.Second) {
 		if second.P99.Known() {
-			if all = append(all, second.P99); g[0].from+time.Duration(i+1)*time.Second <= before {
+			if all = append(all, second.P99); g[0].from+time.Duration(i+2)*time.Second <= event {
 				early = all
 			}
 		}
@@ -104,7 +105,7 @@ func (g Group) UsualP99(before time.Duration) Milliseconds {
 		return None
 	}
 	slices.Sort(all)
-	return all[len(all)/2]
+	return all[(len(all)-1)/2]
 }
 
 // NormalAfter is how long after an event the first second begins whose p99 is at most twice the usual one.
