@@ -53,15 +53,13 @@ func (r *run) describeLoad() func() string {
 		now, saved := r.now(), r.appends().Finished()
 		rate := float64(saved-before) / (now - then).Seconds()
 		then, before = now, saved
-		switch {
-		case now < r.measured.From:
-			return fmt.Sprintf("warming up %9.0f entries/s", rate)
-		case now > r.measured.Until:
-			return "waiting for the last answers and deliveries"
+		when := fmt.Sprintf("%.0f of %v s", (now - r.measured.From).Seconds(), r.workload.Seconds)
+		if now < r.measured.From {
+			when = "warming up"
+		} else if now > r.measured.Until {
+			when = "finishing"
 		}
-		leader, _ := r.watch.latest().leader()
-		return fmt.Sprintf("%3.0f of %v s %9.0f entries/s   append p99 %9v   delivery p99 %9v   leader %d",
-			(now - r.measured.From).Seconds(), r.workload.Seconds, rate, r.appends().Between(now-time.Second, now).P99,
-			r.liveDeliveries().Between(now-time.Second, now).P99, leader)
+		return fmt.Sprintf("%12s %9.0f entries/s   append p99 %9v   delivery p99 %9v",
+			when, rate, r.appends().RecentP99(), r.liveDeliveries().RecentP99())
 	}
 }

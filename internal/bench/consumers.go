@@ -34,7 +34,8 @@ type consumer struct {
 	reader   Reader
 	read     *audit.Read
 	skipped  uint64        // How many entries of its streams came before its start.
-	position atomic.Uint64 // Of read, for its linearizable reads to start from.
+	position atomic.Uint64 // Of read.
+	fetched  atomic.Uint64 // Where its latest linearizable read ended.
 
 	deliveries score.Batch
 	served     time.Duration // When it last took an entry.

@@ -145,10 +145,13 @@ func (r *run) faultFigures(done *fault, usual score.Milliseconds) report.Fault {
 func (r *run) replicaFigures(id wire.NodeID) report.Replica {
 	replica := report.Replica{ID: id, Cost: r.costs[id]}
 	replica.GreatestLag, replica.MissingBytes = r.watch.greatestLag(id, r.measured.From, r.measured.Until)
-	last := r.measured.From
+	last, leads := r.measured.From, false
 	for _, taken := range r.watch.all() {
 		at := min(max(taken.at, last), r.measured.Until)
-		if leader, _ := taken.leader(); leader == id {
+		if leader, _ := taken.leader(); leader != 0 {
+			leads = leader == id
+		}
+		if leads {
 			replica.Led += (at - last).Seconds() / float64(r.workload.Seconds)
 		}
 		last = at

@@ -68,20 +68,26 @@ func (r *run) readCopy(ctx context.Context, id wire.NodeID, until wire.Index, re
 	defer client.Close()
 	for next, advanced := r.scope.From, r.now(); next < until; {
 		reached, err := readSome(ctx, client, Query{From: next, Until: until, Replica: id}, read, visit)
+		if reached < until && ctx.Err() == nil {
+			r.say("the read of replica %d's copy stopped at index %d, and will go on: %v", id, reached, err)
+		}
 		if reached > next {
 			next, advanced = reached, r.now()
 		}
-		if next < until && (r.now()-advanced > copyPatience || !r.sleepUntil(ctx, r.now()+surveyEvery)) {
+		if next < until && (r.now()-advanced > copyPatience || !r.sleepUntil(ctx, r.now()+time.Second)) {
 			return fmt.Errorf("replica %d gave its copy only as far as index %d of %d: %w", id, next, until, err)
 		}
 	}
 	return nil
 }
 
+// readSome gives up if the entries stop coming.
 func readSome(ctx context.Context, client Client, query Query, read *atomic.Int64,
 	visit func(*audit.Entry)) (reached wire.Index, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	silence := time.AfterFunc(patience, cancel)
+	defer silence.Stop()
 	reader, err := client.Open(ctx, query)
 	if err != nil {
 		return query.From, err
@@ -92,6 +98,7 @@ func readSome(ctx context.Context, client Client, query Query, read *atomic.Int6
 	for err = reader.Next(ctx, &entry); err == nil; err = reader.Next(ctx, &entry) {
 		if visit(&entry); entry.Index%step == step-1 {
 			read.Add(step)
+			silence.Reset(patience)
 		}
 	}
 	return reader.Position(), err

@@ -31,14 +31,14 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 	}
 }
 
-// readToEnd fetches what a live reader has not yet been given. Any other reader may be gigabytes behind, so its read
-// starts at the end.
+// readToEnd fetches what a live reader has not yet been given, by its subscription or an earlier such read. Any other
+// reader may be gigabytes behind, so its read starts at the end.
 func (c *consumer) readToEnd(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	from, began := audit.Anywhere, c.run.now()
 	if c.group.Live() {
-		from = wire.Index(c.position.Load())
+		from = wire.Index(max(c.position.Load(), c.fetched.Load()))
 	}
 	reader, err := c.client.Open(ctx, Query{Streams: c.streams, From: from, Linearizable: true})
 	if err != nil {
@@ -58,6 +58,7 @@ func (c *consumer) readToEnd(ctx context.Context) error {
 		}
 	})
 	if complete {
+		c.fetched.Store(uint64(reader.Position()))
 		return nil
 	}
 	return err

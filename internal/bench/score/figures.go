@@ -133,3 +133,15 @@ func (g Group) Finished() (count int64) {
 	}
 	return count
 }
+
+// RecentP99 is of the work that has ended since the last call. It is for showing progress.
+func (g Group) RecentP99() Milliseconds {
+	var recent waits
+	for _, s := range g {
+		s.mutex.Lock()
+		recent.merge(s.recent)
+		s.recent = waits{}
+		s.mutex.Unlock()
+	}
+	return recent.quantile(0.99)
+}

@@ -29,6 +29,7 @@ type Series struct {
 	width       time.Duration
 	finished    int64
 	whole       waits
+	recent      waits // Since RecentP99 was last called, measured or not.
 	slices      []slice
 }
 
@@ -54,7 +55,7 @@ func (s *Series) Add(samples ...Sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, sample := range samples {
-		if !sample.Failed {
+		if s.recent.add(sample, sliceDigits); !sample.Failed {
 			s.finished += sample.Count
 		}
 		if sample.Done < s.from || sample.Due >= s.until {
