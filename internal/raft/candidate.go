@@ -18,6 +18,7 @@ type candidate struct {
 	term      wire.Term
 	trial     bool
 	votes     []vote
+	learners  []wire.NodeID // Those that a mandate by all still waits for.
 	startedAt time.Duration
 	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
 	deadline  time.Duration
@@ -45,25 +46,43 @@ func (n *Node) standForElection(term wire.Term, transfer bool) {
 // by all depends on that: it shows that all the runs that answer were alive together.
 func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send func(*peer, wire.Body)) {
 	request.Last = n.log.Last()
+	voters, learners := n.log.Membership().Voters(), decisiveLearners(n.log.Membership())
 	n.role = &candidate{
 		Node: n, term: request.Term, trial: request.Trial, startedAt: n.now, askedAt: n.now, deadline: deadline,
+		learners: learners,
 		votes: []vote{{
 			from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing,
 			granted: true, waited: !n.awaitsBetterLog(n.config.ID, request.Last),
 		}},
 	}
-	for _, id := range n.log.Membership().Voters() {
+	for _, id := range slices.Concat(voters, learners) {
 		if id != n.config.ID {
 			send(n.enrol(id), request)
 		}
 	}
 }
 
+// decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
+// an even number odd and leaves the majority as it was, so a promotion can commit on the learner and half of the old
+// voters, and those may all have been rolled back to before it.
+func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
+	for _, member := range membership.Members {
+		if member.Learner && len(membership.Voters())%2 == 0 {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
 func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Ballot:
-		if body.Term == c.term && body.Trial == c.trial && c.log.Membership().IsVoter(from.id) && !c.answered(from.id) {
+		switch {
+		case body.Term != c.term || body.Trial != c.trial || c.answered(from.id):
+		case c.log.Membership().IsVoter(from.id):
 			c.votes = append(c.votes, vote{from.id, envelope.FromBoot, envelope.Standing, body.Granted, body.Waited})
+		case body.Granted:
+			c.learners = slices.DeleteFunc(c.learners, func(id wire.NodeID) bool { return id == from.id })
 		}
 	case *wire.Heartbeat, *wire.Replicate:
 		c.becomeFollower()
@@ -100,12 +119,12 @@ func (c *candidate) advance() {
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (c *candidate) mandate(allowance time.Duration) mandate {
 	voters := c.log.Membership().Voters()
-	won := tally(c.votes, len(voters))
+	won := tally(c.votes, len(voters), len(c.learners) == 0)
 	if won != unconfirmed {
 		return won
 	}
 	awaited := slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return c.inTouch(p) && slices.Contains(voters, p.id) && !c.answered(p.id)
+		return c.inTouch(p) && (slices.Contains(voters, p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
 	})
 	if c.config.StrictRecovery || awaited && c.now-c.askedAt < c.config.Heartbeat+allowance {
 		return noMandate

@@ -29,6 +29,7 @@
 // two ways, and the winner counts the replicas that elected it until it has admitted them:
 //
 //   - By all. Every voter grants or, being Lost, abstains. An intact holder of each committed frame is among them.
+//     With an even number of voters the learners must agree too, since a forgotten promotion could rest on one.
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
 //     forward. This is a bet that none of them was rolled back. It is recorded in the log, and strict recovery
 //     forbids it.

@@ -103,6 +103,12 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil {
 		return false
 	}
+	// Any envelope tells of its sender's standing. If a later leader made it Proven, then what it acknowledged in this
+	// term while it was not would begin to count, so no leader outlasts news of a later term, however it comes.
+	if _, leads := n.role.(*leader); leads && envelope.Term > n.hard.Term {
+		n.enterTerm(envelope.Term, 0)
+		n.becomeFollower()
+	}
 	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
 		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
 		return false

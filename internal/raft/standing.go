@@ -64,7 +64,7 @@ func (n *Node) mayVote() bool {
 
 // hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.
 func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
-	return n.now-n.stalledSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
+	return !n.config.StrictRecovery && n.now-n.stalledSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
 }
 
 // awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.

@@ -34,9 +34,10 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
-// envelope turns its grant into an abstention.
+// envelope turns its grant into an abstention. A learner has none either: no commit has rested on its copy.
 func (n *Node) accepts(last wire.Mark) bool {
-	return n.hard.Standing == wire.Lost || last.Compare(n.log.Last()) >= 0
+	self, _ := n.log.Membership().Find(n.config.ID)
+	return n.hard.Standing == wire.Lost || self.Learner || last.Compare(n.log.Last()) >= 0
 }
 
 // mandate is the ground on which an election is won.
@@ -59,7 +60,7 @@ type vote struct {
 }
 
 // tally finds the strongest mandate in the votes of a membership with this many voters.
-func tally(votes []vote, voters int) mandate {
+func tally(votes []vote, voters int, learnersAgree bool) mandate {
 	var proven, granted, lost, waited int
 	for _, v := range votes {
 		if !v.granted {
@@ -78,7 +79,7 @@ func tally(votes []vote, voters int) mandate {
 	switch needed := majority(voters); {
 	case proven >= needed:
 		return byProven
-	case granted == voters && granted-lost >= needed:
+	case granted == voters && learnersAgree && granted-lost >= needed:
 		return byAll
 	case waited >= needed:
 		return unconfirmed

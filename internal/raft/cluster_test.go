@@ -1,0 +1,181 @@
+package raft
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+const testHeartbeat, indent = 40 * time.Millisecond, "    "
+
+// platter is what a fake disk has made durable.
+type platter struct {
+	hard   HardState
+	frames []wire.Frame
+}
+
+// fakeStorage makes everything durable at once, unless it is stalled.
+type fakeStorage struct {
+	asked, saved platter
+	stalled      bool
+	unsaved      bool
+	durable      wire.Position
+}
+
+func (s *fakeStorage) SaveState(hard HardState)   { s.asked.hard, s.unsaved = hard, true }
+func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.asked.frames, frame) }
+func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
+func (s *fakeStorage) Durable() wire.Position     { return s.durable }
+func (s *fakeStorage) HasRoom(wire.Position) bool { return true }
+
+func (s *fakeStorage) Truncate(to wire.Mark) {
+	s.asked.frames = slices.Clone(s.asked.frames[:frameCount(to.End)])
+	s.durable, s.unsaved = min(s.durable, to.End), true
+}
+
+// flush reports whether it had anything to do.
+func (s *fakeStorage) flush() bool {
+	end := wire.Position(len(s.asked.frames) * wire.BlockBytes)
+	if s.stalled || !s.unsaved && s.durable == end {
+		return false
+	}
+	s.saved, s.unsaved, s.durable = platter{s.asked.hard, slices.Clone(s.asked.frames)}, false, end
+	return true
+}
+
+// frameCount works because every frame in a script takes one block.
+func frameCount(end wire.Position) int { return int(end / wire.BlockBytes) }
+
+// machine is a replica's disk, and its node while it runs.
+type machine struct {
+	*Node
+	id      wire.NodeID
+	disk    *fakeStorage
+	image   platter
+	notices notice.Board
+	startAt time.Duration
+	inbox   []*wire.Envelope
+	paused  bool
+	strict  bool
+	hasGap  bool
+	side    int
+	ticket  ReadTicket
+}
+
+// cluster runs nodes on a network that takes no time. No follower stands until the script says so.
+type cluster struct {
+	t         *testing.T
+	output    strings.Builder
+	quiet     bool
+	now       time.Duration
+	founders  wire.Membership
+	machines  []*machine
+	boots     wire.Boot
+	committed []wire.Frame // By anyone, ever.
+}
+
+func (c *cluster) printf(format string, args ...any) {
+	if !c.quiet {
+		fmt.Fprintf(&c.output, indent+format+"\n", args...)
+	}
+}
+
+func (c *cluster) start(m *machine) {
+	saved := m.disk.saved
+	log := NewLog(Base{Membership: c.founders}, saved.frames, 0)
+	m.disk = &fakeStorage{asked: platter{saved.hard.Restarted(log.Last()), slices.Clone(saved.frames)}, unsaved: true}
+	m.disk.flush()
+	c.boots++
+	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
+		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
+		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
+		Heartbeat: testHeartbeat, ElectionTimeout: 300 * time.Millisecond, Grace: 1200 * time.Millisecond,
+	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
+}
+
+// settle runs until no envelope is in flight and no disk has work.
+func (c *cluster) settle() {
+	for busy := true; busy; {
+		busy = false
+		for _, m := range c.machines {
+			if m.Node != nil && !m.paused {
+				busy = c.turn(m) || busy
+			}
+		}
+	}
+}
+
+func (c *cluster) turn(m *machine) (busy bool) {
+	m.SetTime(c.now - m.startAt)
+	m.Conditions.HasGap = m.hasGap
+	for _, envelope := range m.inbox {
+		m.Receive(envelope)
+	}
+	busy, m.inbox = len(m.inbox) > 0, nil
+	if f, following := m.role.(*follower); following {
+		f.deadline = math.MaxInt64
+	}
+	m.Advance()
+	for _, envelope := range m.Emit() {
+		if to := c.machines[envelope.To-1]; to.Node != nil && to.side == m.side {
+			to.inbox, busy = append(to.inbox, envelope), true
+		}
+	}
+	c.report(m)
+	c.checkCommitted(m)
+	return m.disk.flush() || busy
+}
+
+func (c *cluster) report(m *machine) {
+	for _, posted := range m.notices.Take() {
+		if posted.Level != notice.Trace && posted.Name != notice.LeaderFound {
+			c.printf("n%d: %s", m.id, posted.Name)
+		}
+	}
+	if m.ticket != 0 && m.ReadsReady() >= m.ticket {
+		m.ticket = 0
+		c.printf("n%d: read is ready with %d frames", m.id, frameCount(m.log.Commit().End))
+	}
+	if expelled := m.Expelled(); expelled != nil {
+		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
+	}
+}
+
+// checkCommitted holds every script to the one order, whatever output it expects.
+func (c *cluster) checkCommitted(m *machine) {
+	for i, frame := range m.disk.asked.frames[:frameCount(m.log.Commit().End)] {
+		if i == len(c.committed) {
+			c.committed = append(c.committed, frame)
+		} else if !slices.Equal(frame, c.committed[i]) {
+			c.t.Fatalf("%s\nn%d committed frame %d of term %d, where one of term %d was committed",
+				&c.output, m.id, i+1, frame.Term(), c.committed[i].Term())
+		}
+	}
+	if m.Expelled() != nil {
+		m.Node = nil
+	}
+}
+
+func (c *cluster) status() {
+	for _, m := range c.machines {
+		if m.Node == nil {
+			c.printf("n%d down", m.id)
+			continue
+		}
+		var terms []string
+		for i, frame := range m.disk.asked.frames {
+			if terms = append(terms, fmt.Sprint(frame.Term())); i+1 == frameCount(m.log.Commit().End) {
+				terms = append(terms, "|")
+			}
+		}
+		c.printf("n%d %-9v %-8v term=%d voters=%v log=%v",
+			m.id, m.Role(), m.Standing(), m.Term(), m.log.Membership().Voters(), terms)
+	}
+}

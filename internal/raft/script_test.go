@@ -1,0 +1,174 @@
+package raft
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+var update = flag.Bool("update", false, "rewrite the scripts' expected output")
+
+// TestScripts runs testdata/*.txt. A line is a comment, a command, or with an indent, what the command must print.
+// The cluster settles after each command. In a status a log is its frames' terms, with a bar after the committed ones.
+func TestScripts(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	if len(paths) == 0 {
+		t.Fatal("no scripts")
+	}
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			want, err := os.ReadFile(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got := runScript(t, string(want))
+			if *update {
+				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
+					t.Fatal(err)
+				}
+			} else if got != string(want) {
+				t.Errorf("the script went differently (-update rewrites it):\n%s", got)
+			}
+		})
+	}
+}
+
+func runScript(t *testing.T, script string) string {
+	c := &cluster{t: t}
+	for line := range strings.Lines(script) {
+		if strings.HasPrefix(line, indent) {
+			continue
+		}
+		c.output.WriteString(line)
+		if words := strings.Fields(line); len(words) > 0 && words[0] != "#" {
+			c.command(words[0], words[1:])
+			c.settle()
+		}
+	}
+	return c.output.String()
+}
+
+// command carries out the commands that concern the whole cluster, and passes the rest to each node that they name.
+func (c *cluster) command(verb string, args []string) {
+	switch verb {
+	case "cluster": // VOTERS [strict]
+		for id := range wire.NodeID(c.number(args[0])) {
+			c.founders = c.founders.With(wire.Member{ID: id + 1})
+		}
+		for range c.founders.Members {
+			c.machines = append(c.machines, &machine{
+				id: wire.NodeID(len(c.machines) + 1), strict: slices.Contains(args, "strict"),
+				disk: &fakeStorage{saved: platter{hard: HardState{Standing: wire.Unproven}}},
+			})
+			c.start(c.machines[len(c.machines)-1])
+		}
+	case "elect": // NODE: a first election, whose output would only repeat election_by_all.txt.
+		c.quiet = true
+		c.command("stand", args)
+		c.settle()
+		c.quiet = false
+	case "partition": // NODE... | NODE...: a node that is not named is alone.
+		for i, m := range c.machines {
+			m.side = -1 - i
+		}
+		for side, group := range strings.Split(strings.Join(args, " "), "|") {
+			for _, name := range strings.Fields(group) {
+				c.machine(name).side = side
+			}
+		}
+	case "heal":
+		for _, m := range c.machines {
+			m.side = 0
+		}
+	case "wait": // DURATION
+		duration, err := time.ParseDuration(args[0])
+		c.require(err)
+		for end := c.now + duration; c.now < end; c.settle() {
+			c.now = min(end, c.now+testHeartbeat/2)
+		}
+	case "status":
+		c.status()
+	case "add", "remove", "handover": // LEADER NODE [REPLACED]
+		c.administer(verb, c.machine(args[0]), args[1:])
+	default:
+		for _, name := range args {
+			c.commandNode(verb, c.machine(name))
+		}
+	}
+}
+
+func (c *cluster) administer(verb string, leader *machine, args []string) {
+	var err error
+	switch id := wire.NodeID(c.number(args[0])); verb {
+	case "add":
+		member := wire.Member{ID: id}
+		if len(args) > 1 {
+			member.Replaces = wire.NodeID(c.number(args[1]))
+		}
+		if int(id) > len(c.machines) {
+			c.machines = append(c.machines, &machine{id: id, disk: new(fakeStorage), strict: leader.strict})
+		}
+		err = leader.AddMember(member)
+	case "remove":
+		err = leader.RemoveMember(id)
+	case "handover":
+		err = leader.HandOver(id)
+	}
+	if err != nil {
+		c.printf("refused: %v", err)
+	}
+}
+
+func (c *cluster) commandNode(verb string, m *machine) {
+	switch verb {
+	case "stand":
+		m.standForTrial()
+	case "propose":
+		m.Propose([]wire.Command{&wire.OpenClient{}}, 0)
+	case "read":
+		m.ticket = m.BeginRead()
+	case "pause", "resume": // Envelopes wait for a paused node.
+		m.paused = verb == "pause"
+	case "stall", "unstall": // The disk.
+		m.disk.stalled = verb == "stall"
+	case "gap", "fill":
+		m.hasGap = verb == "gap"
+	case "strict": // From its next start.
+		m.strict = true
+	case "kill":
+		m.Node = nil
+	case "start": // Also restarts.
+		c.start(m)
+	case "image":
+		m.image = m.disk.saved
+	case "rollback": // Restarts from the image.
+		m.disk.saved = m.image
+		c.start(m)
+	case "wipe": // Restarts empty.
+		m.disk.saved = platter{}
+		c.start(m)
+	default:
+		c.t.Fatalf("unknown command %q", verb)
+	}
+}
+
+func (c *cluster) machine(name string) *machine { return c.machines[c.number(name)-1] }
+
+func (c *cluster) number(word string) int {
+	number, err := strconv.Atoi(word)
+	c.require(err)
+	return number
+}
+
+func (c *cluster) require(err error) {
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
