@@ -1,0 +1,160 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/notice"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// writeSlowly gives a rig frames on both sides of the manifest's floor, each synced on its own.
+func writeSlowly(t *testing.T) *rig {
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.append(1, 2, 1, 1)
+	r.store.SaveHints(0, nil)
+	for _, blocks := range []int{1, 2, 1, 3, 1} {
+		r.append(blocks)
+		r.drain()
+	}
+	return r
+}
+
+// Damage to any one block either changes nothing or makes the disk Lost. The design excepts the last synced batch.
+func TestDamageToAnyBlockIsHarmlessOrNoticed(t *testing.T) {
+	r := writeSlowly(t)
+	image, last, noticed := r.disk.Image(), r.log[len(r.log)-1], 0
+	harms := []func(name string, at int64){
+		func(name string, at int64) { r.disk.FlipBit(name, at+1, 0) },
+		func(name string, at int64) { r.disk.FlipBit(name, at+30, 3) },
+		func(name string, at int64) { r.disk.FlipBit(name, at+2000, 7) },
+		r.disk.Stale,
+		func(name string, at int64) { r.disk.Misdirect(name, at, store.SegmentName(1), 0) },
+		func(name string, at int64) { r.disk.Misdirect(name, at, "manifest", 0) },
+	}
+	for _, name := range r.disk.Names() {
+		for _, at := range r.disk.Written(name) {
+			if name == store.SegmentName(last.Start().Segment()) && at >= last.Start().Within() {
+				continue
+			}
+			for i, harm := range harms {
+				harm(name, at)
+				recovered := r.open()
+				m := recovered.Manifest
+				if m.Hard.Standing == wire.Lost && name != "manifest" {
+					noticed++
+				} else if m.Hard.Standing != wire.Unproven || m.Floor != last.Mark() || m.Hard.Term != r.term {
+					t.Errorf("harm %d to %s at %d: came back %v with the log at %v of %v", i, name, at, m.Hard.Standing, m.Floor, last.Mark())
+				}
+				if !follows(r.log, recovered) {
+					t.Errorf("harm %d to %s at %d: recovered frames that are not the log's", i, name, at)
+				}
+				if again := r.open().Manifest; again.Hard.Standing != m.Hard.Standing {
+					t.Errorf("harm %d to %s at %d: a restart made the disk %v", i, name, at, again.Hard.Standing)
+				}
+				r.disk.RollBack(image)
+			}
+		}
+	}
+	if noticed == 0 {
+		t.Error("no damage was noticed")
+	}
+}
+
+// Each segment but the last loses its file.
+func TestAMissingSegmentIsNoticed(t *testing.T) {
+	for segment := range lastOf(writeSlowly(t).log).End.Segment() {
+		r := writeSlowly(t)
+		r.must(r.disk.Remove(store.SegmentName(segment)))
+		if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+			t.Errorf("without segment %d the disk came back %v with the log at %v", segment, m.Hard.Standing, m.Floor)
+		}
+	}
+}
+
+// A read that fails may work next time, so it must not pass for the end of the log, nor cost the disk its standing.
+func TestAReadErrorStopsRecoveryAndChangesNothing(t *testing.T) {
+	for _, name := range []string{"manifest", "checkpoint-1", store.SegmentName(0), store.SegmentName(3)} {
+		r := writeSlowly(t)
+		r.disk.Before = func(operation disk.Operation) error {
+			if operation.Verb == disk.Read && operation.Name == name {
+				return disk.ErrDevice
+			}
+			return nil
+		}
+		if _, err := store.Recover(r.disk, owner, 1, &r.board); !errors.Is(err, disk.ErrDevice) {
+			t.Errorf("with %s unreadable: %v", name, err)
+		}
+		r.disk.Before = nil
+		r.checkIntact(r.open())
+	}
+}
+
+func TestACopyIsLostAndVerifiedAgain(t *testing.T) {
+	r := writeSlowly(t)
+	r.store.SetCheckpoint(r.writeCheckpoint())
+	r.drain()
+	r.disk.CopyFrom(r.disk.Image())
+	for range 2 {
+		m := r.open().Manifest
+		if m.Hard.Standing != wire.Lost || !slices.Equal(m.Missing, store.Ranges{{To: lastOf(r.log).End}}) {
+			t.Fatalf("a copy came back %v, missing %v", m.Hard.Standing, m.Missing)
+		}
+	}
+}
+
+func TestRecoverRefusesAStrangersDirectory(t *testing.T) {
+	r := writeSlowly(t)
+	refuses := func(stranger store.Owner) {
+		if _, err := store.Recover(r.disk, stranger, 1, new(notice.Board)); !strings.Contains(fmt.Sprint(err), owner.Cluster.String()) {
+			t.Errorf("%+v: got %v", stranger, err)
+		}
+	}
+	refuses(store.Owner{Cluster: owner.Cluster, Node: 2})
+	refuses(store.Owner{Cluster: 8, Node: owner.Node})
+	r.must(r.disk.Remove("manifest"))
+	refuses(store.Owner{Cluster: 8, Node: owner.Node})
+	if store.Found(r.disk, owner, nil) == nil {
+		t.Error("a cluster was founded on a used directory")
+	}
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+		t.Errorf("with no manifest the disk came back %v", m.Hard.Standing)
+	}
+}
+
+func TestFillWritesOnlyWhatIsDamaged(t *testing.T) {
+	r := writeSlowly(t)
+	frames, history, whole := r.log[:3], historyOf(r.log), store.WholeSegment(0)
+	r.disk.FlipBit(store.SegmentName(0), frames[1].Start().Within()+500, 0)
+	if good, err := store.OnDisk(r.disk).Frames(history, whole, segmentBytes); len(good) != 1 || !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("read %d frames and %v", len(good), err)
+	}
+	r.disk.Before = func(operation disk.Operation) error {
+		if operation.Verb == disk.Write && (operation.Offset != frames[1].Start().Within() || operation.Length != frames[1].SlotBytes()) {
+			t.Errorf("needless %v", operation)
+		}
+		return nil
+	}
+	r.must(store.Fill(r.disk, frames, segmentBytes))
+	r.disk.LoseUnsynced()
+	if reached, err := store.Confirm(r.disk, history, whole, segmentBytes); reached != whole.To || err != nil {
+		t.Errorf("after the repair the segment holds to %v: %v", reached, err)
+	}
+}
+
+func TestFramesOfADeposedLeaderAreNotTheLogs(t *testing.T) {
+	r := writeSlowly(t)
+	r.forget(len(r.log) - 1)
+	r.term++
+	r.seal(2, 1)
+	frames, err := store.OnDisk(r.disk).Frames(historyOf(r.log), store.WholeSegment(0), segmentBytes)
+	if len(frames) != 1 || !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("read %d frames and %v", len(frames), err)
+	}
+}

@@ -1,0 +1,194 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"reflect"
+	"testing"
+)
+
+// filler gives every exported field of a value a content of its own, so that a field which a Fields method forgets or
+// swaps cannot survive a round trip.
+type filler struct{ next uint64 }
+
+func (f *filler) fill(v reflect.Value) {
+	f.next++
+	switch v.Interface().(type) {
+	case Frame:
+		v.SetBytes(SealFrame(FrameHeader{Term: Term(f.next)}, nil))
+		return
+	case Batch:
+		v.SetBytes(NewBatch(Record{Time: int64(f.next)}))
+		return
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(true)
+	case reflect.String:
+		v.SetString(string(rune('a' + f.next)))
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		v.SetUint(f.next | 1<<(v.Type().Bits()-1))
+	case reflect.Int64:
+		v.SetInt(-int64(f.next))
+	case reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		f.fill(v.Index(0))
+		f.fill(v.Index(1))
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if v.Type().Field(i).IsExported() {
+				f.fill(v.Field(i))
+			}
+		}
+	}
+}
+
+func filled[T any](value T) T {
+	new(filler).fill(reflect.ValueOf(value).Elem())
+	return value
+}
+
+// everyMessage has one of each message, and an envelope for each body.
+func everyMessage() (messages []Message) {
+	for tag := range uint8(255) {
+		if message := freshMessage(tag); message != nil && tag != tagEnvelope {
+			messages = append(messages, filled(message))
+		}
+		if body := freshBody(tag); body != nil {
+			envelope := filled(new(Envelope))
+			envelope.Body = filled(body)
+			if forward, ok := body.(*Forward); ok {
+				forward.Request = filled(new(ClientRequest))
+			}
+			messages = append(messages, envelope)
+		}
+	}
+	return messages
+}
+
+func everyCommand() []Command {
+	return []Command{
+		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
+		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
+	}
+}
+
+// checkPlaces verifies the fields that only decoding sets, and clears them.
+func checkPlaces(t *testing.T, value any, data []byte) {
+	check := func(at *int, want []byte) {
+		if !bytes.HasPrefix(data[*at:], want) {
+			t.Errorf("%T does not know where its bytes lie", value)
+		}
+		*at = 0
+	}
+	switch value := value.(type) {
+	case *AppendRequest:
+		checkPlaces(t, &value.Append, data)
+	case *Append:
+		for i := range value.Batches {
+			check(&value.Batches[i].At, value.Batches[i].Batch)
+		}
+	case *IndexBlock:
+		check(&value.At, value.Data)
+	}
+}
+
+func TestEveryMessageSurvivesARoundTrip(t *testing.T) {
+	for _, message := range everyMessage() {
+		data := Encode(nil, message)
+		got, err := Decode(data)
+		if checkPlaces(t, got, data[MessageHeaderBytes:]); err != nil || !reflect.DeepEqual(got, message) {
+			t.Errorf("%#v came back as %#v, %v", message, got, err)
+		}
+	}
+}
+
+func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
+	for _, message := range everyMessage() {
+		data := Encode(nil, message)
+		for bit := range 8 * len(data) {
+			damaged := bytes.Clone(data)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if _, err := Decode(damaged); err == nil {
+				t.Fatalf("%T decodes with bit %d flipped", message, bit)
+			}
+		}
+		for end := MessageHeaderBytes; end < len(data); end++ {
+			if Unmarshal(data[MessageHeaderBytes:end], new(body)) == nil {
+				t.Fatalf("%T decodes from %d of its %d bytes", message, end, len(data))
+			}
+		}
+	}
+}
+
+func TestAFrameKeepsItsHeaderAndCommands(t *testing.T) {
+	header, commands := filled(new(FrameHeader)), everyCommand()
+	header.Entries = 2
+	frame, err := ParseFrame(append(SealFrame(*header, commands), "padding"...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := FrameHeader{
+		frame.Cluster(), frame.Term(), frame.After(), frame.Commit(), frame.FirstIndex(), frame.Entries(), frame.Time(),
+		frame.End().Within() == 0,
+	}
+	if got != *header || !reflect.DeepEqual(frame.Membership(), commands[0]) {
+		t.Errorf("%+v came back as %+v, with the membership %+v", *header, got, frame.Membership())
+	}
+	err = frame.Commands(func(command Command) {
+		if checkPlaces(t, command, frame); !reflect.DeepEqual(command, commands[0]) {
+			t.Errorf("%+v came back as %+v", commands[0], command)
+		}
+		commands = commands[1:]
+	})
+	if err != nil || len(commands) > 0 {
+		t.Errorf("%d commands did not come back: %v", len(commands), err)
+	}
+	for bit := range 8 * len(frame) {
+		damaged := bytes.Clone(frame)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := ParseFrame(damaged); err == nil {
+			t.Fatalf("the frame parses with bit %d flipped", bit)
+		}
+	}
+}
+
+// The fuzz targets skip or mend the checksums, which would otherwise turn every input away.
+
+func FuzzMessage(f *testing.F) {
+	for _, message := range everyMessage() {
+		f.Add(Encode(nil, message)[MessageHeaderBytes:])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded body
+		if Unmarshal(data, &decoded) != nil {
+			return
+		}
+		switch message := decoded.message.(type) {
+		case *AppendRequest:
+			message.Check()
+		case *Entries:
+			_ = message.Deliveries(func(Delivery) {})
+		case *Envelope:
+			message.EstimateSize()
+		}
+		encoded := Encode(nil, decoded.message)
+		if again, err := Decode(encoded); err != nil || !bytes.Equal(Encode(nil, again), encoded) {
+			t.Errorf("%#v came back as %#v, %v", decoded.message, again, err)
+		}
+	})
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add([]byte(SealFrame(FrameHeader{}, everyCommand())))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if data = bytes.Clone(data); len(data) >= FrameHeaderBytes {
+			binary.LittleEndian.PutUint32(data[frameLengthAt:], uint32(len(data)))
+			binary.LittleEndian.PutUint32(data, Checksum(data[frameLengthAt:]))
+		}
+		if frame, err := ParseFrame(data); err == nil {
+			frame.Membership()
+			_ = frame.Batches(func(Delivery) {})
+		}
+	})
+}
