@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -74,6 +75,9 @@ func TestFaultsAreRefusedOnAGivenCluster(t *testing.T) {
 }
 
 func TestNothingIsLeftHoweverItEnds(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a process's children with it")
+	}
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		run, dir := command(t, "testdata/every-client.toml")
 		progress, _ := run.StderrPipe()
@@ -82,19 +86,32 @@ func TestNothingIsLeftHoweverItEnds(t *testing.T) {
 		}
 		for lines := bufio.NewScanner(progress); lines.Scan() && !strings.Contains(lines.Text(), "entries/s"); {
 		}
+		if running := processesThatName(dir); len(running) < 6 {
+			t.Errorf("want the benchmark and five replicas to be running, and found %v", running)
+		}
 		_ = run.Process.Signal(signal)
 		if run.Wait() == nil {
 			t.Errorf("a run that was ended by %v succeeded", signal)
 		}
 		for deadline := time.Now().Add(localtest.Patience); ; time.Sleep(50 * time.Millisecond) {
-			left, _ := os.ReadDir(dir)
-			processes, _ := exec.Command("ps", "axww").Output()
-			if len(left) == 0 && !strings.Contains(string(processes), dir) {
+			files, _ := os.ReadDir(dir)
+			processes := processesThatName(dir)
+			if len(files)+len(processes) == 0 {
 				break
 			}
 			if time.Now().After(deadline) {
-				t.Fatalf("after %v there are still files %v, or processes:\n%s", signal, left, processes)
+				t.Fatalf("after %v there are still files %v, and processes %v", signal, files, processes)
 			}
 		}
 	}
+}
+
+func processesThatName(dir string) (found []string) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, path := range paths {
+		if line, _ := os.ReadFile(path); strings.Contains(string(line), dir) {
+			found = append(found, path)
+		}
+	}
+	return found
 }
