@@ -132,7 +132,8 @@ func (l *leader) advance() {
 func (l *leader) advanceCommit() {
 	held := quorumValue(l, func(p *progress) wire.Position { return p.match })
 	// Copies are counted only for frames of this term. An older frame on a majority can still be overwritten.
-	if held > l.termStart && held > l.log.Commit().End {
+	// Nor are they counted by a new membership until its own frame is among them, since a crash could yet undo it.
+	if held > l.termStart && held >= l.log.membershipEnd && held > l.log.Commit().End {
 		l.log.commitTo(held)
 		l.movedAt = l.now
 		if held > l.storage.Durable() {
