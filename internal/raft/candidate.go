@@ -120,16 +120,40 @@ func (c *candidate) advance() {
 func (c *candidate) mandate(allowance time.Duration) mandate {
 	voters := c.log.Membership().Voters()
 	won := tally(c.votes, len(voters), len(c.learners) == 0)
-	if won != unconfirmed {
-		return won
-	}
-	awaited := slices.ContainsFunc(c.peers, func(p *peer) bool {
+	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		return c.inTouch(p) && (slices.Contains(voters, p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
 	})
-	if c.config.StrictRecovery || awaited && c.now-c.askedAt < c.config.Heartbeat+allowance {
+	if won == byProven && c.provenHaveFailed() {
+		if awaited {
+			return noMandate
+		}
+		wider := tally(asUnproven(c.votes), len(voters), len(c.learners) == 0)
+		if wider != noMandate && c.hasUnprovenVote() {
+			won = wider
+		}
+	}
+	if won == unconfirmed && (c.config.StrictRecovery || awaited) {
 		return noMandate
 	}
-	return unconfirmed
+	return won
+}
+
+// provenHaveFailed reports whether a leader has been elected since the log stalled, to no avail. A Proven replica that
+// votes but acknowledges nothing can do that for ever, while the Unproven one that is needed can never be admitted.
+func (c *candidate) provenHaveFailed() bool {
+	return !c.config.StrictRecovery && c.leaderFoundAt > c.stalledSince && c.now-c.stalledSince >= c.config.Grace
+}
+
+func (c *candidate) hasUnprovenVote() bool {
+	return slices.ContainsFunc(c.votes, func(v vote) bool { return v.granted && v.standing == wire.Unproven })
+}
+
+func asUnproven(votes []vote) []vote {
+	votes = slices.Clone(votes)
+	for i := range votes {
+		votes[i].standing = min(votes[i].standing, wire.Unproven)
+	}
+	return votes
 }
 
 func (c *candidate) emit() {}

@@ -72,6 +72,7 @@ func (f *follower) hear(leader *peer) {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
 		*f = follower{Node: f.Node, leader: leader.id}
+		f.leaderFoundAt = f.now
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
 			// This disk may have forgotten a vote in this term. The next run starts Unproven, so this need not be saved.

@@ -28,7 +28,7 @@ type leader struct {
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
-	n.role = l
+	n.role, n.leaderFoundAt = l, n.now
 	n.reads.askAgain()
 	var voters []wire.NodeID
 	for _, v := range votes {

@@ -57,8 +57,9 @@ type Node struct {
 	reads reads
 
 	// stalledSince is when this replica last had a working leader, or last lacked a majority to elect one.
-	stalledSince time.Duration
-	restUntil    time.Duration // A leader that resigned lets the others stand first.
+	stalledSince  time.Duration
+	leaderFoundAt time.Duration // When this replica last became a leader, or began to follow one.
+	restUntil     time.Duration // A leader that resigned lets the others stand first.
 
 	outbox   []*wire.Envelope
 	held     []*wire.Envelope // Waiting for the hard state to be durable.
