@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -13,6 +14,33 @@ type fitness struct {
 	watched      wire.Position
 	watchedSince time.Duration
 	nextOfferAt  time.Duration
+	rounds       []sentRound // About one for each heartbeat's interval, oldest first.
+}
+
+type sentRound struct {
+	round uint64
+	at    time.Duration
+}
+
+func (l *leader) noteRound() {
+	f := &l.fitness
+	if len(f.rounds) == 0 || l.now-f.rounds[len(f.rounds)-1].at >= l.config.Heartbeat/2 {
+		f.rounds = append(f.rounds, sentRound{l.round, l.now})
+	}
+	for l.now-f.rounds[0].at > 2*l.config.ElectionTimeout {
+		f.rounds = f.rounds[1:]
+	}
+}
+
+// sentAt is about when a round left, or 0 if that was long ago. A reply is dated by it and not by its arrival, or else a
+// leader behind a very slow link would hear a steady stream of them and never give way.
+func (f *fitness) sentAt(round uint64) time.Duration {
+	for _, sent := range slices.Backward(f.rounds) {
+		if sent.round <= round {
+			return sent.at
+		}
+	}
+	return 0
 }
 
 func (l *leader) working() bool {

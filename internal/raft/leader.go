@@ -95,7 +95,7 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		l.receiveReject(p, body)
 	case *wire.HeartbeatReply:
 		if body.Round > p.round && body.Round <= l.round {
-			p.round, p.repliedAt = body.Round, l.now
+			p.round, p.repliedAt = body.Round, max(p.repliedAt, l.fitness.sentAt(body.Round))
 		}
 	case *wire.ReadQuery:
 		l.receiveQuery(from.id, from.boot, body.Number)
@@ -185,6 +185,7 @@ func (l *leader) emit() {
 	if l.now >= l.heartbeatAt || l.wantsRound() {
 		l.round++
 		round, l.heartbeatAt = l.round, l.now+l.config.Heartbeat
+		l.noteRound()
 		l.progressOf(l.config.ID).round = round
 		l.answerQueries() // A lone voter confirms itself.
 	}
