@@ -10,6 +10,7 @@ const (
 	LeaderFound         Name = "leader.found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
+	LeaderChallenged    Name = "leader.challenged"
 	HandoverStarted     Name = "handover.started"
 	HandoverAbandoned   Name = "handover.abandoned"
 	MembershipChanged   Name = "membership.changed"
@@ -65,7 +66,8 @@ const (
 func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, LeaderFound,
-		LeaderLostQuorum, LeaderStuck, HandoverStarted, HandoverAbandoned, MembershipChanged, MembershipUndone,
+		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverAbandoned,
+		MembershipChanged, MembershipUndone,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,

@@ -17,6 +17,7 @@ type candidate struct {
 	*Node
 	term      wire.Term
 	trial     bool
+	transfer  bool
 	votes     []vote
 	learners  []wire.NodeID // Those that a mandate by all still waits for.
 	startedAt time.Duration
@@ -29,13 +30,24 @@ func (n *Node) mayStand() bool {
 		n.now >= n.restUntil && !n.Conditions.Leaving && !n.Conditions.DiskHung
 }
 
-func (n *Node) standForTrial() {
+// Challenge stands against a leader that is alive but of no use to this replica's clients. It begins with a trial, so
+// it disturbs nobody unless it can win.
+func (n *Node) Challenge() {
+	if _, following := n.role.(*follower); following && n.mayStand() {
+		n.board.Warn(notice.LeaderChallenged, "standing against replica %d: clients cannot reach it, and it does not "+
+			"answer the writes that are passed on for them", n.Leader())
+		n.standForTrial(true)
+	}
+}
+
+func (n *Node) standForTrial(transfer bool) {
 	timeout := n.config.ElectionTimeout
-	n.canvass(&wire.VoteRequest{Term: n.hard.Term + 1, Trial: true}, n.after(timeout/4, timeout/3), n.send)
+	request := &wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Transfer: transfer}
+	n.canvass(request, n.after(timeout/4, timeout/3), n.send)
 }
 
 func (n *Node) standForElection(term wire.Term, transfer bool) {
-	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (asked by the leader: %t)",
+	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (while a leader lives: %t)",
 		term, n.log.Last(), transfer)
 	n.enterTerm(term, n.config.ID)
 	timeout := n.config.ElectionTimeout
@@ -48,8 +60,8 @@ func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send f
 	request.Last = n.log.Last()
 	voters, learners := n.log.Membership().Voters(), decisiveLearners(n.log.Membership())
 	n.role = &candidate{
-		Node: n, term: request.Term, trial: request.Trial, startedAt: n.now, askedAt: n.now, deadline: deadline,
-		learners: learners,
+		Node: n, term: request.Term, trial: request.Trial, transfer: request.Transfer, learners: learners,
+		startedAt: n.now, askedAt: n.now, deadline: deadline,
 		votes: []vote{{
 			from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing,
 			granted: true, waited: !n.awaitsBetterLog(n.config.ID, request.Last),
@@ -105,12 +117,12 @@ func (c *candidate) advance() {
 	case won != noMandate && !c.trial:
 		c.becomeLeader(won, c.votes)
 	case won == unconfirmed:
-		c.standForElection(c.term+leastTermLeap+wire.Term(c.random.IntN(termLeapSpread)), false)
+		c.standForElection(c.term+leastTermLeap+wire.Term(c.random.IntN(termLeapSpread)), c.transfer)
 	case won != noMandate:
-		c.standForElection(c.term, false)
+		c.standForElection(c.term, c.transfer)
 	case c.now < c.deadline+3*diskTime:
 	case c.mayStand():
-		c.standForTrial()
+		c.standForTrial(false)
 	default:
 		c.becomeFollower()
 	}

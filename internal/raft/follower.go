@@ -150,7 +150,7 @@ func (f *follower) advance() {
 		f.postpone() // The ballot has not even left yet.
 	}
 	if f.now >= f.deadline && f.mayStand() {
-		f.standForTrial()
+		f.standForTrial(false)
 		f.role.advance() // A lone voter needs nobody's answer.
 	}
 }

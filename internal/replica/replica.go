@@ -87,7 +87,7 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 	case *wire.Forward:
 		r.receiveForward(envelope, body)
 	case *wire.Forwarded:
-		r.send(Connection(body.Connection), &body.Result)
+		r.receiveForwarded(body)
 	default:
 		r.upkeep.Receive(envelope)
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"tideline/internal/notice"
 	"tideline/internal/raft"
 	"tideline/internal/state"
 	"tideline/internal/wire"
@@ -115,40 +114,5 @@ func (r *Replica) turnAway() {
 		default:
 			r.answer(r.writes.dequeue(), wire.Result{Code: wire.NotLeader})
 		}
-	}
-}
-
-// forwards numbers the writes that pass between replicas. A lane may repeat an envelope, and if both copies were
-// decided, the client could be told "refused" of one while the other is saved.
-type forwards struct {
-	sent uint64
-	seen []forwarder
-}
-
-type forwarder struct {
-	boot   wire.Boot
-	number uint64
-}
-
-const maxForwarders = 256
-
-func (r *Replica) forward(leader wire.NodeID, w write) {
-	r.board.Trace(notice.WriteForwarded)
-	r.forwards.sent++
-	r.node.Send(leader, &wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request})
-}
-
-func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
-	f, at := &r.forwards, 0
-	for at < len(f.seen) && f.seen[at].boot != envelope.FromBoot {
-		at++
-	}
-	if at == len(f.seen) {
-		f.seen = append(f.seen[max(0, len(f.seen)-maxForwarders):], forwarder{boot: envelope.FromBoot})
-		at = len(f.seen) - 1
-	}
-	if forward.Number > f.seen[at].number {
-		f.seen[at].number = forward.Number
-		r.enqueue(origin{Connection(forward.Connection), envelope.From, envelope.FromBoot}, forward.Request)
 	}
 }

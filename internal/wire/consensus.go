@@ -22,7 +22,7 @@ type VoteRequest struct {
 	Term     Term
 	Last     Mark
 	Trial    bool // A pre-vote: would you? It changes nothing.
-	Transfer bool // The leader asked for this election, so loyalty to it is no reason to refuse.
+	Transfer bool // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
