@@ -129,7 +129,7 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 func (c *cluster) commandNode(verb string, m *machine) {
 	switch verb {
 	case "stand":
-		m.standForTrial()
+		m.standForTrial(false)
 	case "propose":
 		m.Propose([]wire.Command{&wire.OpenClient{}}, 0)
 	case "read":
