@@ -14,7 +14,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	}
 	ballot.Waited = n.hasWaited(from.id, request.Last)
 	if request.Trial {
-		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last)
+		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last) && !n.wastedVoteOn(from.id)
 		n.send(from, ballot)
 		return
 	}
@@ -31,6 +31,13 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		n.becomeFollower()
 	}
 	n.sendOnceSaved(from, ballot)
+}
+
+// wastedVoteOn reports whether a candidate has this replica's vote and is back for more before anyone else has had a
+// turn. Each vote puts off the voter's own candidacy, so one that never hears its ballots could block all elections.
+func (n *Node) wastedVoteOn(candidate wire.NodeID) bool {
+	f, following := n.role.(*follower)
+	return following && f.leader == 0 && n.hard.Vote == candidate && n.now < f.deadline
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
