@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	maxReadsPerReader = 256
-	maxColdJobs       = 8
+	maxColdJobs = 8
 	// turnChunks bounds the copying done in one Advance, so that readers cannot hold up the log.
 	turnChunks = 4
 )

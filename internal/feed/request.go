@@ -152,8 +152,8 @@ func (f *Feed) beyondEnd(r *read) bool {
 
 func (reader *Reader) check(request *wire.ReadRequest) error {
 	switch streams := len(request.Streams); {
-	case len(reader.reads) >= maxReadsPerReader:
-		return fmt.Errorf("a connection has at most %d reads open", maxReadsPerReader)
+	case len(reader.reads) >= wire.MaxOpenReads:
+		return fmt.Errorf("a connection has at most %d reads open", wire.MaxOpenReads)
 	case reader.find(request.ID) != nil:
 		return errors.New("a read with this request ID is open")
 	case request.Origin > wire.FromOldest:

@@ -99,3 +99,16 @@ func (l *leader) answerQueries() {
 		}
 	}
 }
+
+// Readers lists the followers that a leader may send readers to: those that answer them, and are keeping up.
+func (n *Node) Readers() (ids []wire.NodeID) {
+	if l, leads := n.role.(*leader); leads {
+		for _, p := range l.members {
+			if p.id != n.config.ID && p.standing == wire.Proven && n.now-p.repliedAt < n.config.ElectionTimeout &&
+				p.match >= n.log.CacheStart() {
+				ids = append(ids, p.id)
+			}
+		}
+	}
+	return ids
+}

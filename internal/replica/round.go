@@ -87,6 +87,10 @@ func (r *Replica) decide(w write, hasRoom bool) (decision state.Decision, hold b
 		decision = r.writes.planner.Append(request, hasRoom)
 	case *wire.ClientRequest:
 		decision = r.writes.planner.Client(request, hasRoom)
+	case *wire.TopicRequest:
+		decision = r.writes.planner.Topic(request, hasRoom)
+	case *wire.GroupRequest:
+		decision = r.writes.planner.Group(request, hasRoom)
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.HandoverRequest:

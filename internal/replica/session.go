@@ -36,6 +36,8 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		r.feed.Cancel(s.reader, request.ID)
 	case *wire.EndRequest:
 		r.feed.End(s.reader, request)
+	case *wire.CatalogRequest:
+		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
 	case *wire.Ping:
 		leader := r.leader()
 		r.send(connection, &wire.Pong{

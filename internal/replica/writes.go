@@ -39,8 +39,11 @@ func (w *writes) idle() bool { return len(w.queue) == 0 && len(w.rounds) == 0 }
 
 func sizeOf(request wire.Write) int {
 	const bookkeeping = 256
-	if appending, ok := request.(*wire.AppendRequest); ok {
-		return bookkeeping + wire.EstimateSize(&appending.Append)
+	switch request := request.(type) {
+	case *wire.AppendRequest:
+		return bookkeeping + wire.EstimateSize(&request.Append)
+	case *wire.GroupRequest:
+		return bookkeeping + wire.EstimateSize(&request.ChangeGroup)
 	}
 	return bookkeeping
 }

@@ -14,10 +14,11 @@ const (
 
 // chores is a planner's housekeeping, which keeps the state's size bounded.
 type chores struct {
-	packing      map[string]bool // Streams that are due a block or have one in flight. Each has at most one.
-	due          []string
-	streamCursor int
-	clientCursor int
+	packing        map[string]bool // Streams that are due a block or have one in flight. Each has at most one.
+	due            []string
+	streamCursor   int
+	clientCursor   int
+	producerCursor int
 }
 
 func (p *Planner) notePointers(stream string, loose int) {
@@ -55,33 +56,49 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 	return blocks
 }
 
-// Expiries plans the end of issued client IDs: those long idle, and while there are too many, the least recently
-// used of each stretch that it looks at.
-func (p *Planner) Expiries(now int64) []wire.Command {
-	clients := &p.state.clients
-	var commands []wire.Command
-	expire := func(id string) {
-		p.board.Trace(notice.ClientExpired)
-		commands = append(commands, p.retire(id))
-	}
-	excess := p.state.liveIssued - p.limits.IssuedClients
-	for range min(max(excess, 1), 16*sweepRows) {
-		var oldest *row[client]
-		for range min(clients.used, sweepRows) {
-			p.clientCursor = (p.clientCursor + 1) % clients.used
-			c := clients.at(p.clientCursor)
-			if _, active := p.clients[c.name]; active || !wire.IsIssued(c.name) {
-				continue
-			}
-			if now-c.value.usedAt > p.limits.ClientIdleMillis {
-				expire(c.name)
-			} else if oldest == nil || c.value.usedAt < oldest.value.usedAt {
-				oldest = c
-			}
-		}
-		if oldest != nil && len(commands) < excess {
-			expire(oldest.name)
-		}
-	}
+// Expiries plans the end of issued client IDs, and of what is known of Kafka producers.
+func (p *Planner) Expiries(now int64) (commands []wire.Command) {
+	idleBefore := now - p.limits.ClientIdleMillis
+	sweep(&p.state.clients, &p.clientCursor, p.state.liveIssued-p.limits.IssuedClients, idleBefore,
+		func(c *row[client]) (int64, bool) {
+			_, active := p.clients[c.name]
+			return c.value.usedAt, !active && wire.IsIssued(c.name)
+		}, func(id string) {
+			p.board.Trace(notice.ClientExpired)
+			commands = append(commands, p.retire(id))
+		})
+	producers := &p.state.producers
+	sweep(producers, &p.producerCursor, producers.count()-producersPerClient*p.limits.IssuedClients, idleBefore,
+		func(sender *row[producer]) (int64, bool) {
+			_, active := p.producers[sender.name]
+			return sender.value.usedAt, !active && sender.name != ""
+		}, func(key string) { commands = append(commands, p.forgetProducer(key)) })
 	return commands
+}
+
+// sweep expires rows that are long idle and, while there are too many, the least recently used of each stretch that
+// it looks at. A row that has just expired must no longer be mortal.
+func sweep[T any](
+	rows *table[T], cursor *int, excess int, idleBefore int64,
+	use func(*row[T]) (usedAt int64, mortal bool), expire func(name string),
+) {
+	for range min(max(excess, 1), 16*sweepRows) {
+		oldest, oldestAt := "", int64(0)
+		for range min(rows.used, sweepRows) {
+			*cursor = (*cursor + 1) % rows.used
+			candidate := rows.at(*cursor)
+			switch usedAt, mortal := use(candidate); {
+			case !mortal:
+			case usedAt < idleBefore:
+				expire(candidate.name)
+				excess--
+			case oldest == "" || usedAt < oldestAt:
+				oldest, oldestAt = candidate.name, usedAt
+			}
+		}
+		if oldest != "" && excess > 0 {
+			expire(oldest)
+			excess--
+		}
+	}
 }

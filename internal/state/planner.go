@@ -22,6 +22,10 @@ type Planner struct {
 	offsets map[string]wire.Offset
 	clients map[string]plannedClient
 
+	topics    map[string]*wire.SetTopic
+	producers map[string]producer
+	forgotten uint64
+
 	chores
 }
 
@@ -53,12 +57,20 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 	return &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: make(map[string]wire.Offset), clients: make(map[string]plannedClient),
+		topics: make(map[string]*wire.SetTopic), producers: make(map[string]producer), forgotten: state.Forgotten,
 		chores: chores{packing: make(map[string]bool)},
 	}
 }
 
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
 func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
+	if request.ToTopic {
+		return p.produce(request, hasRoom)
+	}
+	return p.append(request, hasRoom)
+}
+
+func (p *Planner) append(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.Client != "" {
 		switch c := p.client(request.Client); {
 		case c.retired:
@@ -136,9 +148,16 @@ func (p *Planner) Settle(command wire.Command) {
 				delete(p.offsets, part.Stream)
 			}
 			p.notePointers(part.Stream, tree.Loose())
+			p.settleProducer(part)
 		}
 	case *wire.RetireClient:
 		delete(p.clients, command.Client)
+	case *wire.SetTopic:
+		if p.topics[command.Name] == command {
+			delete(p.topics, command.Name)
+		}
+	case *wire.ForgetProducer:
+		p.settleForgetting(command)
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)
 	}

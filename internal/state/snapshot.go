@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -10,9 +11,9 @@ import (
 
 // Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
 //
-//	+-----+---------+---------+---------+---------+
-//	| CRC | version | summary | streams | clients |
-//	+-----+---------+---------+---------+---------+
+//	+-----+---------+---------+---------+---------+--------+-----------+--------+
+//	| CRC | version | summary | streams | clients | topics | producers | groups |
+//	+-----+---------+---------+---------+---------+--------+-----------+--------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
 const Version = 1
@@ -22,13 +23,16 @@ const headerBytes = 8
 // Snapshot is the state as it once was. Any thread may use it while the state moves on.
 type Snapshot struct {
 	Summary
-	streams frozen[index.Tree]
-	clients frozen[client]
+	streams   frozen[index.Tree]
+	clients   frozen[client]
+	topics    frozen[wire.Topic]
+	producers frozen[producer]
+	groups    frozen[wire.Group]
 }
 
 // Freeze takes a snapshot, cheaply.
 func (s *State) Freeze() *Snapshot {
-	return &Snapshot{s.Summary, s.streams.freeze(), s.clients.freeze()}
+	return &Snapshot{s.Summary, s.streams.freeze(), s.clients.freeze(), s.topics.freeze(), s.producers.freeze(), s.groups.freeze()}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
@@ -59,6 +63,10 @@ func Decode(data []byte) (*State, error) {
 			s.liveIssued++
 		}
 	}
+	for slot := range s.groups.used {
+		group := &s.groups.at(slot).value
+		group.Roster = bytes.Clone(group.Roster) // Or it would keep all of data in memory.
+	}
 	return s, nil
 }
 
@@ -67,6 +75,9 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.code(c)
 	s.streams.encode(c, (*index.Tree).Fields)
 	s.clients.encode(c, (*client).Fields)
+	s.topics.encode(c, (*wire.Topic).Fields)
+	s.producers.encode(c, (*producer).Fields)
+	s.groups.encode(c, (*wire.Group).Fields)
 }
 
 type decoded State
@@ -75,6 +86,9 @@ func (s *decoded) Fields(c *wire.Codec) {
 	s.code(c)
 	s.streams.decode(c, (*index.Tree).Fields)
 	s.clients.decode(c, (*client).Fields)
+	s.topics.decode(c, (*wire.Topic).Fields)
+	s.producers.decode(c, (*producer).Fields)
+	s.groups.decode(c, (*wire.Group).Fields)
 }
 
 func (s *Summary) code(c *wire.Codec) {
@@ -83,6 +97,7 @@ func (s *Summary) code(c *wire.Codec) {
 	s.Membership.Fields(c)
 	s.Whole.Fields(c)
 	wire.Uint(c, &s.Issued)
+	wire.Uint(c, &s.Forgotten)
 	wire.Uint(c, &s.Archived)
 	wire.Uint(c, &s.Deleted)
 	wire.Uint(c, &s.Unconfirmed)

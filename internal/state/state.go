@@ -21,6 +21,7 @@ type Summary struct {
 	Whole      index.Tree // The index of frames.
 
 	Issued      uint64       // Client IDs handed out so far.
+	Forgotten   uint64       // The highest ID of a Kafka producer of which anything has been forgotten.
 	Archived    wire.Segment // The archive holds the segments before this, unless they are deleted.
 	Deleted     wire.Segment // The segments before this are gone for good.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
@@ -34,6 +35,11 @@ type State struct {
 	Summary
 	streams table[index.Tree]
 	clients table[client]
+
+	// What only the Kafka door needs.
+	topics    table[wire.Topic]
+	producers table[producer]
+	groups    table[wire.Group]
 
 	loosePointers int // In all named streams.
 	liveIssued    int // Issued client IDs that have not ended.
@@ -88,6 +94,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 			tree.Add(next, batch.Count(), batch.MaxTime(), frame.Address()+wire.Position(part.At), len(batch), batch.Digest())
 			next, maxTime = tree.End.Index, max(maxTime, batch.MaxTime())
 			s.loosePointers++
+			s.rememberProducer(part, frame.Time())
 			grew(part.Stream)
 		}
 	})
@@ -135,6 +142,12 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.loosePointers -= tree.Loose()
 		tree.Absorb(command.Data, at)
 		s.loosePointers += tree.Loose()
+	case *wire.SetTopic:
+		s.setTopic(command)
+	case *wire.ChangeGroup:
+		s.changeGroup(command)
+	case *wire.ForgetProducer:
+		s.forgetProducer(command)
 	case *wire.Unconfirmed:
 		s.Unconfirmed++
 	case *wire.Archived:

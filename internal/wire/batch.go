@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+
+	"tideline/internal/compression"
 )
 
 // Batch is a Kafka v2 record batch: some entries of one stream. Its numbers are big-endian.
@@ -32,9 +34,13 @@ const (
 	batchFirstTimeAt  = 27
 	batchMaxTimeAt    = 35
 	batchProducerAt   = 43
+	batchEpochAt      = 51
+	batchSequenceAt   = 53
 	batchCountAt      = 57
 
 	batchMagic = 2
+	// batchCodecMask is the only attributes allowed. The others belong to transactions, compaction and broker times.
+	batchCodecMask = 7
 )
 
 // NewBatch encodes the records, of which there must be at least one.
@@ -52,12 +58,11 @@ func NewBatch(records ...Record) Batch {
 	batch[batchMagicAt] = batchMagic
 	binary.BigEndian.PutUint32(batch[batchLastDeltaAt:], uint32(len(records)-1))
 	binary.BigEndian.PutUint64(batch[batchFirstTimeAt:], uint64(records[0].Time))
-	binary.BigEndian.PutUint64(batch[batchMaxTimeAt:], uint64(maxTime))
 	for at := batchProducerAt; at < batchCountAt; at++ {
 		batch[at] = 0xff // Kafka's way to say that there is no idempotent producer.
 	}
 	binary.BigEndian.PutUint32(batch[batchCountAt:], uint32(len(records)))
-	binary.BigEndian.PutUint32(batch[batchChecksumAt:], Checksum(batch[batchAttributesAt:]))
+	batch.setMaxTime(maxTime)
 	return batch
 }
 
@@ -70,6 +75,14 @@ func (b Batch) Count() int { return int(binary.BigEndian.Uint32(b[batchCountAt:]
 // MaxTime is the latest of the records' times.
 func (b Batch) MaxTime() int64 { return int64(binary.BigEndian.Uint64(b[batchMaxTimeAt:])) }
 
+// Term is the term that saved the batch, which Kafka calls its leader epoch.
+func (b Batch) Term() Term { return Term(binary.BigEndian.Uint32(b[batchTermAt:])) }
+
+func (b Batch) setMaxTime(maxTime int64) {
+	binary.BigEndian.PutUint64(b[batchMaxTimeAt:], uint64(maxTime))
+	binary.BigEndian.PutUint32(b[batchChecksumAt:], Checksum(b[batchAttributesAt:]))
+}
+
 // Place gives the batch its offset and the term that saves it.
 func (b Batch) Place(offset Offset, term Term) {
 	binary.BigEndian.PutUint64(b, uint64(offset))
@@ -80,17 +93,24 @@ func (b Batch) Place(offset Offset, term Term) {
 func (b Batch) Digest() uint32 { return Checksum(b[:batchAttributesAt]) }
 
 // Intact reports whether the batch has a header, the length that it claims, and a matching CRC.
-func (b Batch) Intact() bool {
+func (b Batch) Intact() bool { return b.shaped() && !b.Damaged() }
+
+// Damaged reports whether the bytes have the shape of a batch, but not its CRC.
+func (b Batch) Damaged() bool {
+	return b.shaped() && binary.BigEndian.Uint32(b[batchChecksumAt:]) != Checksum(b[batchAttributesAt:])
+}
+
+func (b Batch) shaped() bool {
 	return len(b) >= BatchHeaderBytes &&
 		int64(binary.BigEndian.Uint32(b[batchLengthAt:])) == int64(len(b)-batchTermAt) &&
-		b[batchMagicAt] == batchMagic &&
-		binary.BigEndian.Uint32(b[batchChecksumAt:]) == Checksum(b[batchAttributesAt:])
+		b[batchMagicAt] == batchMagic
 }
 
 // Records calls visit for each record of an intact batch, in order. The record is only valid during the call,
-// though the bytes that it points to belong to the batch.
+// though the bytes that it points to belong to the batch, or if that is compressed, to nobody.
 func (b Batch) Records(visit func(*Record)) error {
-	if attributes := binary.BigEndian.Uint16(b[batchAttributesAt:]); attributes != 0 {
+	attributes := binary.BigEndian.Uint16(b[batchAttributesAt:])
+	if attributes&^batchCodecMask != 0 {
 		return fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
 	}
 	count := b.Count()
@@ -98,7 +118,11 @@ func (b Batch) Records(visit func(*Record)) error {
 		return fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
 	}
 	firstTime := int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:]))
-	c := Codec{data: b[BatchHeaderBytes:], decoding: true}
+	records, err := compression.Expand(compression.Codec(attributes), b[BatchHeaderBytes:])
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	c := Codec{data: records, decoding: true}
 	var record Record
 	for delta := range count {
 		if record.readFrom(&c, firstTime, delta); c.failed {

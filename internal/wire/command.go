@@ -18,6 +18,9 @@ const (
 	tagUnconfirmed
 	tagArchived
 	tagDeleted
+	tagSetTopic
+	tagChangeGroup
+	tagForgetProducer
 )
 
 func codeCommand(c *Codec, command *Command) {
@@ -39,6 +42,12 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Archived)
 		case tagDeleted:
 			return new(Deleted)
+		case tagSetTopic:
+			return new(SetTopic)
+		case tagChangeGroup:
+			return new(ChangeGroup)
+		case tagForgetProducer:
+			return new(ForgetProducer)
 		}
 		return nil
 	})
@@ -56,6 +65,8 @@ func EstimateSize(command Command) int {
 		return size
 	case *IndexBlock:
 		return framing + len(command.Stream) + len(command.Data)
+	case *ChangeGroup:
+		return framing + len(command.Name) + command.size()
 	}
 	return framing
 }
@@ -105,14 +116,17 @@ type Archived struct{ Before Segment }
 // Deleted records that the operator's retention rule gave up every segment before this one.
 type Deleted struct{ Before Segment }
 
-func (*Append) commandTag() uint8       { return tagAppend }
-func (*Membership) commandTag() uint8   { return tagMembership }
-func (*OpenClient) commandTag() uint8   { return tagOpenClient }
-func (*RetireClient) commandTag() uint8 { return tagRetireClient }
-func (*IndexBlock) commandTag() uint8   { return tagIndexBlock }
-func (*Unconfirmed) commandTag() uint8  { return tagUnconfirmed }
-func (*Archived) commandTag() uint8     { return tagArchived }
-func (*Deleted) commandTag() uint8      { return tagDeleted }
+func (*Append) commandTag() uint8         { return tagAppend }
+func (*Membership) commandTag() uint8     { return tagMembership }
+func (*OpenClient) commandTag() uint8     { return tagOpenClient }
+func (*RetireClient) commandTag() uint8   { return tagRetireClient }
+func (*IndexBlock) commandTag() uint8     { return tagIndexBlock }
+func (*Unconfirmed) commandTag() uint8    { return tagUnconfirmed }
+func (*Archived) commandTag() uint8       { return tagArchived }
+func (*Deleted) commandTag() uint8        { return tagDeleted }
+func (*SetTopic) commandTag() uint8       { return tagSetTopic }
+func (*ChangeGroup) commandTag() uint8    { return tagChangeGroup }
+func (*ForgetProducer) commandTag() uint8 { return tagForgetProducer }
 
 func (a *Append) Fields(c *Codec) {
 	c.Text(&a.Client)

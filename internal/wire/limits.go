@@ -22,6 +22,8 @@ const (
 	MaxNameBytes = 255
 	// MaxStreamsPerRead bounds how many streams one read may name.
 	MaxStreamsPerRead = 1024
+	// MaxOpenReads bounds the reads that one connection has open.
+	MaxOpenReads = 4096
 	// MinKeep and MaxKeep bound how many of a client's latest results the log remembers.
 	MinKeep, MaxKeep = 5, 4096
 	// MaxMembers bounds the replicas of one cluster, learners included.

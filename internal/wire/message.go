@@ -50,6 +50,10 @@ const (
 	tagStatus
 	tagHandoverRequest
 	tagMemberRequest
+	tagTopicRequest
+	tagGroupRequest
+	tagCatalogRequest
+	tagCatalog
 )
 
 func freshMessage(tag uint8) Message {
@@ -92,6 +96,14 @@ func freshMessage(tag uint8) Message {
 		return new(HandoverRequest)
 	case tagMemberRequest:
 		return new(MemberRequest)
+	case tagTopicRequest:
+		return new(TopicRequest)
+	case tagGroupRequest:
+		return new(GroupRequest)
+	case tagCatalogRequest:
+		return new(CatalogRequest)
+	case tagCatalog:
+		return new(Catalog)
 	}
 	return nil
 }
@@ -115,6 +127,10 @@ func (*StatusRequest) messageTag() uint8   { return tagStatusRequest }
 func (*Status) messageTag() uint8          { return tagStatus }
 func (*HandoverRequest) messageTag() uint8 { return tagHandoverRequest }
 func (*MemberRequest) messageTag() uint8   { return tagMemberRequest }
+func (*TopicRequest) messageTag() uint8    { return tagTopicRequest }
+func (*GroupRequest) messageTag() uint8    { return tagGroupRequest }
+func (*CatalogRequest) messageTag() uint8  { return tagCatalogRequest }
+func (*Catalog) messageTag() uint8         { return tagCatalog }
 
 type body struct{ message Message }
 

@@ -23,7 +23,10 @@ type Header struct {
 	Value []byte
 }
 
-const recordFramingEstimate = 16
+const (
+	recordFramingEstimate = 16
+	leastRecordFraming    = 7
+)
 
 // Size is what the record counts toward MaxEntryBytes.
 func (r *Record) Size() int {

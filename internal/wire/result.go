@@ -41,12 +41,18 @@ const (
 	WrongVersion
 	// Unsafe refuses a handover or membership change that the cluster could not carry out now.
 	Unsafe
+	// NoTopic refuses a write to a topic or partition that does not exist.
+	NoTopic
+	// TopicExists refuses to create a topic again.
+	TopicExists
+	// StaleEpoch refuses a batch from a Kafka producer that has since raised its epoch.
+	StaleEpoch
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
-		"wrong version", "unsafe")
+		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch")
 }
 
 // Saved reports whether a write with this code is in the log.

@@ -4,6 +4,25 @@ package wire
 // A Result with ID 0 is about the connection itself, which then closes.
 type RequestID uint64
 
+// ReplyID is the request that a reply answers, or 0.
+func ReplyID(reply Message) RequestID {
+	switch reply := reply.(type) {
+	case *Result:
+		return reply.ID
+	case *Entries:
+		return reply.ID
+	case *End:
+		return reply.ID
+	case *Catalog:
+		return reply.ID
+	case *Pong:
+		return reply.ID
+	case *Status:
+		return reply.ID
+	}
+	return 0
+}
+
 // Hello is a client's first message. It may send more without waiting for the Welcome.
 type Hello struct {
 	Version uint32

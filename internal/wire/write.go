@@ -1,6 +1,12 @@
 package wire
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"tideline/internal/compression"
+)
 
 // Route is the start of every request that only the leader can decide.
 type Route struct {
@@ -25,6 +31,9 @@ type AppendRequest struct {
 	Route
 	Append
 	Conditions []Condition
+	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
+	// carry a Producer, which then does the work of a client ID.
+	ToTopic bool
 
 	checked bool
 	refusal *Result
@@ -71,16 +80,26 @@ func (r *AppendRequest) check() (Code, error) {
 	if err := r.checkNames(); err != nil {
 		return Invalid, err
 	}
-	total, largest := 0, 0
+	total, largest, expanded := 0, 0, 0
 	for _, part := range r.Batches {
 		if !part.Batch.Intact() {
 			return Invalid, fmt.Errorf("the batch for stream %q has a wrong length or checksum", part.Stream)
 		}
+		if mark, marked := part.Batch.Producer(); marked && (!r.ToTopic || mark.Epoch > math.MaxInt16 || mark.Sequence > math.MaxInt32) {
+			return Invalid, fmt.Errorf("the batch for stream %q has a producer's mark that is not allowed", part.Stream)
+		}
+		maxTime := int64(math.MinInt64)
 		err := part.Batch.Records(func(record *Record) {
-			total, largest = total+record.Size(), max(largest, record.Size())
+			total, largest, maxTime = total+record.Size(), max(largest, record.Size()), max(maxTime, record.Time)
+			expanded += record.Size() + leastRecordFraming
 		})
-		if err != nil {
+		switch {
+		case errors.Is(err, compression.ErrTooLarge) || expanded > MaxEncodedAppendBytes:
+			return TooLarge, fmt.Errorf("the append expands to more than %d bytes with framing", MaxEncodedAppendBytes)
+		case err != nil:
 			return Invalid, err
+		case r.ToTopic && maxTime != part.Batch.MaxTime():
+			part.Batch.setMaxTime(maxTime) // Some Kafka clients leave this to the broker, and seeking by time needs it.
 		}
 	}
 	switch encoded := EstimateSize(&r.Append); {
@@ -99,6 +118,8 @@ func (r *AppendRequest) checkNames() error {
 	switch {
 	case len(r.Batches) == 0:
 		return fmt.Errorf("an append needs at least one entry")
+	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
+		return fmt.Errorf("an append to a topic has one batch and no client ID")
 	case len(r.Conditions) > MaxStreamsPerRead:
 		return fmt.Errorf("an append has at most %d conditions", MaxStreamsPerRead)
 	case (r.Client == "") != (r.Sequence == 0):
@@ -130,6 +151,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Append.Fields(c)
 	List(c, &r.Conditions)
+	c.Bool(&r.ToTopic)
 }
 
 func (condition *Condition) Fields(c *Codec) {

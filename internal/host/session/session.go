@@ -206,6 +206,10 @@ func sizeOf(message wire.Message) int {
 	switch message := message.(type) {
 	case *wire.AppendRequest:
 		return overheadBytes + wire.EstimateSize(&message.Append)
+	case *wire.GroupRequest:
+		return overheadBytes + wire.EstimateSize(&message.ChangeGroup)
+	case *wire.Catalog:
+		return overheadBytes + 64*(len(message.Topics)+len(message.Groups))
 	case *wire.Entries:
 		return overheadBytes + len(message.Data)
 	case *wire.End:

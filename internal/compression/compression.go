@@ -1,0 +1,128 @@
+// Package compression expands the records of a batch that a Kafka producer compressed. Tideline itself never
+// compresses: it stores what it is given.
+//
+// Pure code may call this package, although the libraries beneath it pool their buffers. That is safe for as long as
+// Expand's result depends on its arguments alone and no goroutine outlives the call. Keep it so.
+package compression
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/golang/snappy"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
+)
+
+// Codec is a way to compress, numbered as in a batch's attributes.
+type Codec uint8
+
+// The codecs.
+const (
+	None Codec = iota
+	Gzip
+	Snappy
+	LZ4
+	Zstd
+)
+
+// MaxBytes bounds what any data expands to. Expanding stops there, so a bomb costs no more than a full batch.
+const MaxBytes = 10 << 20
+
+// ErrTooLarge reports data that expands beyond MaxBytes.
+var ErrTooLarge = fmt.Errorf("the batch expands to more than %d bytes", MaxBytes)
+
+// Expand returns the data as it was before the codec compressed it.
+func Expand(codec Codec, data []byte) ([]byte, error) {
+	switch codec {
+	case None:
+		return data, nil
+	case Gzip:
+		return expandGzip(data)
+	case Snappy:
+		return expandSnappy(data)
+	case LZ4:
+		return drain(lz4.NewReader(bytes.NewReader(data)), len(data))
+	case Zstd:
+		return expandZstd(data)
+	}
+	return nil, fmt.Errorf("there is no codec %d", codec)
+}
+
+func drain(source io.Reader, compressedBytes int) ([]byte, error) {
+	expanded := bytes.NewBuffer(make([]byte, 0, min(2*compressedBytes, MaxBytes)+bytes.MinRead))
+	if _, err := expanded.ReadFrom(io.LimitReader(source, MaxBytes+1)); err != nil {
+		return nil, err
+	}
+	if expanded.Len() > MaxBytes {
+		return nil, ErrTooLarge
+	}
+	return expanded.Bytes(), nil
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func expandGzip(data []byte) ([]byte, error) {
+	reader := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(reader)
+	if err := reader.Reset(bytes.NewReader(data)); err != nil {
+		return nil, err
+	}
+	return drain(reader, len(data))
+}
+
+// A decoder that is only asked for whole buffers starts no goroutines.
+var zstdDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxBytes))
+})
+
+func expandZstd(data []byte) ([]byte, error) {
+	decoder, err := zstdDecoder()
+	if err != nil {
+		return nil, err
+	}
+	expanded, err := decoder.DecodeAll(data, nil)
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
+		return nil, ErrTooLarge
+	}
+	return expanded, err
+}
+
+// Java's clients frame snappy in their own way: this mark, two version numbers, and blocks that each follow a length.
+const (
+	framedSnappyMark        = "\x82SNAPPY\x00"
+	framedSnappyHeaderBytes = 16
+)
+
+func expandSnappy(data []byte) (expanded []byte, err error) {
+	if len(data) < framedSnappyHeaderBytes || !bytes.HasPrefix(data, []byte(framedSnappyMark)) {
+		return appendSnappyBlock(nil, data)
+	}
+	for data = data[framedSnappyHeaderBytes:]; len(data) > 0 && err == nil; {
+		if len(data) < 4 || int64(binary.BigEndian.Uint32(data)) > int64(len(data)-4) {
+			return nil, io.ErrUnexpectedEOF
+		}
+		end := 4 + int(binary.BigEndian.Uint32(data))
+		expanded, err = appendSnappyBlock(expanded, data[4:end])
+		data = data[end:]
+	}
+	return expanded, err
+}
+
+func appendSnappyBlock(expanded, block []byte) ([]byte, error) {
+	length, err := snappy.DecodedLen(block)
+	if err != nil {
+		return nil, err
+	}
+	if length > MaxBytes-len(expanded) {
+		return nil, ErrTooLarge
+	}
+	expanded = append(expanded, make([]byte, length)...)
+	_, err = snappy.Decode(expanded[len(expanded)-length:], block)
+	return expanded, err
+}

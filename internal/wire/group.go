@@ -1,0 +1,79 @@
+package wire
+
+import "cmp"
+
+const (
+	// MaxGroups bounds the consumer groups that the log remembers.
+	MaxGroups = 100_000
+	// MaxGroupBytes bounds one change to a consumer group.
+	MaxGroupBytes = 4 << 20
+)
+
+// Group is what the log remembers of a Kafka consumer group. Its slices are never changed in place.
+type Group struct {
+	Roster    []byte     // The members and their assignments, as package kafka/group encodes them.
+	Bookmarks []Bookmark // In order.
+}
+
+// Bookmark is a committed offset: where a group will go on reading a partition.
+type Bookmark struct {
+	Topic     string
+	Partition uint32
+	Offset    int64 // Negative to remove the bookmark.
+	Epoch     int64 // This and Note mean something only to the client.
+	Note      string
+}
+
+// Compare orders bookmarks by their partitions.
+func (b Bookmark) Compare(other Bookmark) int {
+	return cmp.Or(cmp.Compare(b.Topic, other.Topic), cmp.Compare(b.Partition, other.Partition))
+}
+
+// ChangeGroup is the command that deletes a group, or else replaces its roster, if one is given, and some bookmarks.
+type ChangeGroup struct {
+	Name   string
+	Delete bool
+	Group
+}
+
+// GroupRequest is a coordinator's request to change a group. It is refused as NotLeader in any other term than the
+// one in which the coordinator decided it.
+type GroupRequest struct {
+	Route
+	Term Term
+	ChangeGroup
+}
+
+func (g *Group) size() int {
+	const framing = 32
+	size := len(g.Roster)
+	for _, bookmark := range g.Bookmarks {
+		size += framing + len(bookmark.Topic) + len(bookmark.Note)
+	}
+	return size
+}
+
+func (g *Group) Fields(c *Codec) {
+	c.Bytes(&g.Roster)
+	List(c, &g.Bookmarks)
+}
+
+func (b *Bookmark) Fields(c *Codec) {
+	c.Text(&b.Topic)
+	Uint(c, &b.Partition)
+	Int(c, &b.Offset)
+	Int(c, &b.Epoch)
+	c.Text(&b.Note)
+}
+
+func (g *ChangeGroup) Fields(c *Codec) {
+	c.Text(&g.Name)
+	c.Bool(&g.Delete)
+	g.Group.Fields(c)
+}
+
+func (r *GroupRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.Term)
+	r.ChangeGroup.Fields(c)
+}

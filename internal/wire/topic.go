@@ -1,0 +1,115 @@
+package wire
+
+import (
+	"strconv"
+	"strings"
+)
+
+const (
+	// WholeLogTopic is the read-only topic that shows every entry, with its index as its offset.
+	WholeLogTopic = "_all"
+	// MaxPartitions bounds one topic's partitions.
+	MaxPartitions = 1024
+
+	maxTopicBytes = 249
+	// partitionMark is not allowed in a topic's name, so no stream belongs to two topics.
+	partitionMark = "#"
+)
+
+// IsTopicName reports whether Kafka's rules allow the name, and it is not the whole log's.
+func IsTopicName(name string) bool {
+	for _, c := range []byte(name) {
+		if !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '.' || c == '_' || c == '-') {
+			return false
+		}
+	}
+	return name != "" && name != "." && name != ".." && name != WholeLogTopic && len(name) <= maxTopicBytes
+}
+
+// PartitionStream names the stream that is a topic's partition: "orders" for partition 0, and then "orders#1".
+func PartitionStream(topic string, partition int) string {
+	if partition == 0 {
+		return topic
+	}
+	return topic + partitionMark + strconv.Itoa(partition)
+}
+
+// StreamPartition undoes PartitionStream, and reports whether that could have made the name.
+func StreamPartition(stream string) (topic string, partition int, ok bool) {
+	topic, number, marked := strings.Cut(stream, partitionMark)
+	if !marked {
+		return topic, 0, IsTopicName(topic)
+	}
+	partition, err := strconv.Atoi(number)
+	return topic, partition, err == nil && '1' <= number[0] && number[0] <= '9' && IsTopicName(topic)
+}
+
+// Topic is how Kafka's clients see some streams. It owns no entries. A Topic is never changed in place.
+type Topic struct {
+	Partitions uint32 // 0 if the topic was never created, or has been deleted.
+	// Starts hides each partition's entries before an offset. So a topic that is deleted and created again is empty,
+	// and an entry still has one offset, whichever door it is read through.
+	Starts []Offset
+}
+
+// Start is the first offset that the partition shows.
+func (t Topic) Start(partition int) Offset {
+	if partition < len(t.Starts) {
+		return t.Starts[partition]
+	}
+	return 0
+}
+
+// SetTopic is the command that creates, changes or deletes a topic.
+type SetTopic struct {
+	Name string
+	Topic
+}
+
+// TopicAction is what a TopicRequest does.
+type TopicAction uint8
+
+const (
+	// CreateTopic makes a topic of so many Partitions.
+	CreateTopic TopicAction = iota
+	// GrowTopic raises the number of its Partitions.
+	GrowTopic
+	// DeleteTopic hides the topic and all that it holds.
+	DeleteTopic
+	// TrimTopic hides the entries of one Partition that come Before an offset. Result.Offset is the new start.
+	TrimTopic
+)
+
+// ToEnd, as a TopicRequest's Before, hides all of a partition.
+const ToEnd = ^Offset(0)
+
+// TopicRequest manages a topic.
+type TopicRequest struct {
+	Route
+	Action     TopicAction
+	Name       string
+	Partitions uint32
+	Partition  uint32
+	Before     Offset
+	DryRun     bool // Answer as usual, but change nothing.
+}
+
+func (t *Topic) Fields(c *Codec) {
+	Uint(c, &t.Partitions)
+	Each(c, &t.Starts, Uint)
+}
+
+func (s *SetTopic) Fields(c *Codec) {
+	c.Text(&s.Name)
+	s.Topic.Fields(c)
+}
+
+func (r *TopicRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.Action)
+	c.Text(&r.Name)
+	Uint(c, &r.Partitions)
+	Uint(c, &r.Partition)
+	Uint(c, &r.Before)
+	c.Bool(&r.DryRun)
+}
