@@ -28,6 +28,7 @@ type Config struct {
 	DeleteOld      bool  `toml:"delete_old"`
 	SegmentMB      int64 `toml:"segment_mb,omitempty"`
 	DirectIO       bool  `toml:"direct_io"`
+	CreateTopics   bool  `toml:"create_topics"`
 
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
@@ -74,7 +75,7 @@ const (
 )
 
 // Default is a configuration in which only the keys that have no default are missing.
-func Default() Config { return Config{DirectIO: true} }
+func Default() Config { return Config{DirectIO: true, CreateTopics: true} }
 
 // NewClusterID draws the ID of a new history.
 func NewClusterID() wire.ClusterID {

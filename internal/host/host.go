@@ -23,6 +23,8 @@ import (
 	"tideline/internal/host/native"
 	"tideline/internal/host/peer"
 	"tideline/internal/host/session"
+	"tideline/internal/kafka"
+	"tideline/internal/kafka/broker"
 	"tideline/internal/replica"
 )
 
@@ -98,6 +100,9 @@ func connect(
 	mesh.Learn(settings.WireMembers())
 	go mesh.Serve(machine.peers)
 	go native.Serve(ctx, machine.clients, hub, log)
+	if machine.kafka != nil {
+		go kafka.Serve(ctx, machine.kafka, hub, broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}, log)
+	}
 	return &loop{
 		replica: core,
 		inbox:   inbox,

@@ -21,6 +21,7 @@ type machine struct {
 	devices        store.Devices
 	network        socket.Network
 	clients, peers net.Listener
+	kafka          net.Listener // Nil if the replica has no such door.
 	undo           []func() error
 }
 
@@ -55,6 +56,11 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	if m.peers, err = m.listen(settings.Listening(settings.Peer)); err != nil {
 		return err
+	}
+	if settings.Kafka != "" {
+		if m.kafka, err = m.listen(settings.Listening(settings.Kafka)); err != nil {
+			return err
+		}
 	}
 	return m.writePID(settings.PIDFile)
 }

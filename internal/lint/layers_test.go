@@ -14,15 +14,19 @@ import (
 // layers is the architecture, from the bottom up. A package may import only from earlier rows, and from its own
 // entry. It belongs to the longest entry that names it or a folder above it.
 var layers = [][]string{
-	{"assert", "notice"},
+	{"assert", "notice", "compression"},
 	{"wire"},
 	{"index", "caller"},
 	{"raft", "state"},
 	{"store"},
 	{"feed", "upkeep", "rescue"},
-	{"replica"}, // This row and those before it are pure.
+	{"kafka/protocol"},
+	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
 	{"audit", "config"},
 	{"sim", "host/socket"}, // So the simulator cannot reach a socket.
+	{"host/queue"},
+	{"host/session"},
+	{"kafka"},
 	{"host", "client"},
 	{"local", "demo"},
 	{"bench"},

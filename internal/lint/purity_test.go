@@ -18,7 +18,12 @@ var pureImports = []string{
 	"bytes", "cmp", "container/heap", "container/list", "encoding/binary", "encoding/hex", "errors", "fmt",
 	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv",
 	"strings", "time", "unicode", "unicode/utf8",
+	"github.com/twmb/franz-go/pkg/kbin", "github.com/twmb/franz-go/pkg/kmsg", // Kafka's messages, and nothing else.
 }
+
+// pureFromOutside is the one package that pure code calls and that is not checked. It is one function of its
+// arguments, around libraries that pool their buffers.
+const pureFromOutside = "tideline/internal/compression"
 
 // impureUse says why a name from an allowed package is not allowed, or returns "".
 func impureUse(object types.Object) string {
@@ -204,7 +209,7 @@ func (p *purity) isPackageVariable(expression ast.Expr) bool {
 func TestCoreIsPure(t *testing.T) {
 	var pure []string
 	for _, path := range goFiles(t) {
-		if name := packageOf(path); isPure(name) && !slices.Contains(pure, name) {
+		if name := packageOf(path); isPure(name) && name != pureFromOutside && !slices.Contains(pure, name) {
 			pure = append(pure, name)
 		}
 	}

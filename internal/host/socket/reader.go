@@ -56,10 +56,17 @@ func (r *Reader) Ready() bool {
 
 // Length waits for the next message's header and returns the size of the message, which stays unread.
 func (r *Reader) Length() (int, error) {
-	if err := r.fill(wire.MessageHeaderBytes); err != nil {
+	header, err := r.Peek(wire.MessageHeaderBytes)
+	if err != nil {
 		return 0, err
 	}
-	return wire.MessageLength(r.unread)
+	return wire.MessageLength(header)
+}
+
+// Peek waits for a few bytes, which stay unread. With Take, it serves protocols that frame their messages otherwise.
+func (r *Reader) Peek(length int) ([]byte, error) {
+	err := r.fill(length)
+	return r.unread, err
 }
 
 // Next returns the next message.
@@ -68,15 +75,24 @@ func (r *Reader) Next() (wire.Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	data, err := r.Take(length)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Decode(data)
+}
+
+// Take returns the next bytes, in memory of their own.
+func (r *Reader) Take(length int) ([]byte, error) {
 	if length > busyBytes {
-		return r.nextLarge(length)
+		return r.takeLarge(length)
 	}
 	if err := r.fill(length); err != nil {
 		return nil, err
 	}
 	data := bytes.Clone(r.unread[:length])
 	r.unread = r.unread[length:]
-	return wire.Decode(data)
+	return data, nil
 }
 
 // fill reads until at least need bytes are unread.
@@ -102,9 +118,9 @@ func (r *Reader) fill(need int) error {
 	return err
 }
 
-// nextLarge reads straight into the message's own memory. For a source that is not trusted, that memory grows only
+// takeLarge reads straight into the message's own memory. For a source that is not trusted, that memory grows only
 // as bytes arrive, so a header that promises much and delivers nothing costs little.
-func (r *Reader) nextLarge(length int) (wire.Message, error) {
+func (r *Reader) takeLarge(length int) ([]byte, error) {
 	claim := claim{allowance: r.allowance}
 	defer claim.release()
 	data := r.unread
@@ -121,5 +137,5 @@ func (r *Reader) nextLarge(length int) (wire.Message, error) {
 		}
 		data = grown
 	}
-	return wire.Decode(data)
+	return data, nil
 }

@@ -1,0 +1,250 @@
+// Package broker plays a Kafka broker to one connection, and a native client to the replica. It is pure: requests,
+// the replica's replies and the time go in, and [Effects] come out.
+//
+// Responses must leave in the order of their requests. Kafka gets that by working on one request at a time, which
+// limits a producer to one batch for each commit. Here a produce begins as soon as it arrives, and only its response
+// waits. Any other request begins when it is the oldest.
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+const (
+	// maxExchanges bounds how far a connection is read ahead.
+	maxExchanges = 256
+	// patience bounds the wait for a replica that does not answer, as when its disk hangs.
+	patience = 30 * time.Second
+	// forwardPatience is shorter, because a forwarded write is lost without a word when the leader dies.
+	forwardPatience = 3 * time.Second
+	// Never is the WakeAt of a conversation that waits for no time.
+	Never = time.Duration(1<<63 - 1)
+)
+
+// Config is what is decided about one conversation.
+type Config struct {
+	Node wire.NodeID
+	// CreateTopics creates a topic when a client first asks about it, if the client allows that.
+	CreateTopics bool
+	// Spread is any number. Conversations with different ones send their consumers to different followers.
+	Spread int
+}
+
+// Conversation is the state of one connection. Only one thread may call it at a time.
+type Conversation struct {
+	config Config
+	now    time.Duration
+
+	exchanges []*exchange // In the order of their requests.
+	unbegun   int
+	lastID    wire.RequestID
+	questions map[wire.RequestID]question
+	fetcher   fetcher
+
+	effects Effects
+}
+
+// Effects is what a conversation wants done. The slices are valid until its next call.
+type Effects struct {
+	ToReplica []wire.Message
+	ToClient  []protocol.Response
+	// ToCoordinator, if not nil, must be answered by a call of FromCoordinator.
+	ToCoordinator *protocol.Request
+	// HangUp, if not nil, is why to close the connection once ToClient is sent. Every client then tries again,
+	// knowing that it does not know what became of its requests.
+	HangUp error
+	// WakeAt is when to call Flush again if nothing else happens first.
+	WakeAt time.Duration
+}
+
+// exchange is a request and its response, which is complete once the exchange has begun and awaits nothing.
+type exchange struct {
+	protocol.Request
+	response kmsg.Response // Nil if the client wants none.
+	begun    bool
+	awaited  int
+	deadline time.Duration
+}
+
+// question is a message to the replica that awaits its reply.
+type question struct {
+	exchange *exchange
+	then     func(wire.Message)
+}
+
+// New begins a conversation.
+func New(config Config) *Conversation {
+	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
+	c.fetcher = newFetcher(c)
+	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
+	return c
+}
+
+// Full reports that the connection should not be read for now.
+func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 1 }
+
+// FromClient takes in a request.
+func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
+	c.now = now
+	x := &exchange{Request: request}
+	c.exchanges = append(c.exchanges, x)
+	c.unbegun++
+	c.beginProduces()
+}
+
+// beginProduces lets no produce overtake an earlier request's beginning.
+func (c *Conversation) beginProduces() {
+	for c.unbegun > 0 {
+		x := c.exchanges[len(c.exchanges)-c.unbegun]
+		if _, isProduce := x.Body.(*kmsg.ProduceRequest); !isProduce {
+			return
+		}
+		c.begin(x)
+	}
+}
+
+// begin is the one place that every request passes before it has any effect.
+func (c *Conversation) begin(x *exchange) {
+	c.unbegun--
+	x.begun, x.deadline, x.response = true, c.now+patience, x.Body.ResponseKind()
+	switch request := x.Body.(type) {
+	case *kmsg.ProduceRequest:
+		c.produce(x, request)
+	case *kmsg.FetchRequest:
+		c.fetcher.begin(x, request)
+	case *kmsg.ApiVersionsRequest:
+		x.response = protocol.Versions(request)
+	case *kmsg.MetadataRequest:
+		c.metadata(x, request)
+	case *kmsg.FindCoordinatorRequest:
+		c.findCoordinator(x, request)
+	case *kmsg.InitProducerIDRequest:
+		c.initProducer(x, request)
+	case *kmsg.ListOffsetsRequest:
+		c.listOffsets(x, request)
+	case *kmsg.OffsetForLeaderEpochRequest:
+		c.epochEnds(x, request)
+	case *kmsg.OffsetFetchRequest:
+		c.bookmarks(x, request)
+	case *kmsg.CreateTopicsRequest:
+		c.createTopics(x, request)
+	case *kmsg.CreatePartitionsRequest:
+		c.growTopics(x, request)
+	case *kmsg.DeleteTopicsRequest:
+		c.deleteTopics(x, request)
+	case *kmsg.DeleteRecordsRequest:
+		c.trimTopics(x, request)
+	case *kmsg.DescribeConfigsRequest:
+		c.describeConfigs(x, request)
+	default:
+		x.awaited, x.deadline, c.effects.ToCoordinator = 1, Never, &x.Request
+	}
+}
+
+// FromCoordinator takes in the response to the last ToCoordinator.
+func (c *Conversation) FromCoordinator(response kmsg.Response) {
+	c.exchanges[0].response, c.exchanges[0].awaited = response, 0
+}
+
+// FromReplica takes in a reply.
+func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
+	c.now = now
+	id := wire.ReplyID(reply)
+	if result, ok := reply.(*wire.Result); ok && id == 0 {
+		c.hangUp(errors.New(result.Detail))
+	}
+	if asked, found := c.questions[id]; found {
+		delete(c.questions, id)
+		asked.then(reply)
+		asked.exchange.awaited--
+	} else {
+		c.fetcher.receive(id, reply)
+	}
+}
+
+// Flush returns all effects since the last Flush.
+func (c *Conversation) Flush(now time.Duration) Effects {
+	c.now, c.effects.WakeAt = now, Never
+	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
+		x := c.exchanges[0]
+		if !x.begun {
+			c.begin(x)
+			c.beginProduces()
+		}
+		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
+		if x.awaited > 0 {
+			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
+				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
+			}
+			break
+		}
+		if x.response != nil && c.effects.HangUp == nil {
+			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response})
+		}
+		c.exchanges[0], c.exchanges = nil, c.exchanges[1:]
+	}
+	effects := c.effects
+	c.effects = Effects{ToReplica: effects.ToReplica[:0], ToClient: effects.ToClient[:0], HangUp: effects.HangUp}
+	return effects
+}
+
+func (c *Conversation) hangUp(reason error) {
+	if c.effects.HangUp == nil {
+		c.effects.HangUp = reason
+	}
+}
+
+func (c *Conversation) tell(message wire.Message) {
+	c.effects.ToReplica = append(c.effects.ToReplica, message)
+}
+
+func (c *Conversation) nextID() wire.RequestID {
+	c.lastID++
+	return c.lastID
+}
+
+// ask sends a message, whose ID it sets, and holds the exchange until the first reply has been dealt with.
+func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID, then func(wire.Message)) {
+	*id = c.nextID()
+	c.questions[*id] = question{x, then}
+	x.awaited++
+	c.tell(message)
+}
+
+// forward has the leader decide a write that clients may send to any broker.
+func (c *Conversation) forward(x *exchange, write wire.Write, then func(*wire.Result)) {
+	write.Routing().Forward, x.deadline = true, c.now+forwardPatience
+	c.ask(x, write, &write.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
+}
+
+// consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after
+// any error code that would fit, clients ask the same broker again.
+func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
+	c.ask(x, request, &request.ID, func(reply wire.Message) {
+		if catalog, ok := reply.(*wire.Catalog); ok {
+			then(catalog)
+		} else {
+			c.hangUp(errors.New(reply.(*wire.Result).Detail))
+		}
+	})
+}
+
+// current asks for some topics, with every change that was acknowledged before now.
+func current(topics []string) *wire.CatalogRequest {
+	return &wire.CatalogRequest{Linearizable: true, Topics: topics}
+}
+
+func mapped[From, To any](from []From, convert func(From) To) []To {
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}

@@ -1,0 +1,268 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+const (
+	// aheadBytes is the credit that one fetch's partitions share. Each read may overdraw its part by a batch, so
+	// heldBytes bounds what a connection keeps: a read that would pass it is dropped, and begun again later.
+	aheadBytes = 8 << 20
+	heldBytes  = 32 << 20
+	// catalogLife is how long fetches go by one catalog. It delays the news of a deleted topic or a new leader.
+	catalogLife = 250 * time.Millisecond
+	// cursorLife is how long a read stays open unused. Clients leave a partition out while they work through it.
+	cursorLife = 10 * time.Second
+	// leaderlessLimit is how long a replica keeps its consumers without a leader. It outlasts an election.
+	leaderlessLimit = 1500 * time.Millisecond
+	// openingGrace is how much longer than it asked a fetch waits for the replica's first word on a new read.
+	openingGrace = time.Second
+	maxFetchWait = 20 * time.Second
+)
+
+// fetcher serves a connection's fetches, one at a time.
+type fetcher struct {
+	*Conversation
+	poll *poll // The fetch that is waiting for entries.
+
+	catalog   *wire.Catalog
+	topics    map[string]*wire.TopicView // The catalog's.
+	catalogAt time.Duration
+	adriftAt  time.Duration // When a catalog first showed no leader, or Never.
+
+	cursors     []*cursor
+	byPartition map[partition]*cursor
+	byRead      map[wire.RequestID]*cursor
+	held        int
+}
+
+// poll is a fetch whose partitions have been looked up.
+type poll struct {
+	*exchange
+	request *kmsg.FetchRequest
+	parts   []polled
+	until   time.Duration
+	urgent  bool // It has an error or a redirection to tell.
+}
+
+type polled struct {
+	*protocol.FetchedPartition
+	cursor   *cursor
+	maxBytes int
+}
+
+func newFetcher(c *Conversation) fetcher {
+	return fetcher{
+		Conversation: c, adriftAt: Never,
+		byPartition: make(map[partition]*cursor), byRead: make(map[wire.RequestID]*cursor),
+	}
+}
+
+// begin says that a partition is unknown only once a majority has confirmed that this replica is not just behind.
+func (f *fetcher) begin(x *exchange, request *kmsg.FetchRequest) {
+	switch {
+	case !f.knowsAll(request):
+		f.refresh(x, request, true)
+	case f.now-f.catalogAt >= catalogLife:
+		f.refresh(x, request, false)
+	default:
+		f.lookUp(x, request)
+	}
+}
+
+func (f *fetcher) knowsAll(request *kmsg.FetchRequest) bool {
+	for _, topic := range request.Topics {
+		view := f.topics[topic.Topic]
+		if view == nil || slices.ContainsFunc(topic.Partitions, func(asked kmsg.FetchRequestTopicPartition) bool {
+			return !view.Has(int(asked.Partition))
+		}) {
+			return false
+		}
+	}
+	return f.catalog != nil
+}
+
+func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, linearizable bool) {
+	names := mapped(request.Topics, func(topic kmsg.FetchRequestTopic) string { return topic.Topic })
+	f.consult(x, &wire.CatalogRequest{Linearizable: linearizable, Topics: names}, func(catalog *wire.Catalog) {
+		f.catalog, f.catalogAt, f.topics = catalog, f.now, make(map[string]*wire.TopicView, len(names))
+		for i, name := range names {
+			f.topics[name] = &catalog.Topics[i]
+		}
+		if f.adriftAt = min(f.adriftAt, f.now); catalog.Leader != 0 {
+			f.adriftAt = Never
+		}
+		for _, r := range slices.Clone(f.cursors) {
+			if f.now-r.usedAt > cursorLife {
+				f.close(r)
+			}
+		}
+		f.lookUp(x, request)
+	})
+}
+
+// lookUp lays out the response, and finds a cursor for each partition that this replica is to serve.
+func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
+	response := &protocol.Fetched{Topics: make([]protocol.FetchedTopic, len(request.Topics))}
+	response.Version = request.Version
+	x.response = response
+	x.awaited++
+	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
+	f.poll = &poll{exchange: x, request: request, until: f.now + wait}
+	readFrom, count := f.steer(request), 0
+	for _, topic := range request.Topics {
+		count += len(topic.Partitions)
+	}
+	for i, topic := range request.Topics {
+		view, parts := f.topics[topic.Topic], make([]protocol.FetchedPartition, len(topic.Partitions))
+		response.Topics[i] = protocol.FetchedTopic{Name: topic.Topic, Partitions: parts}
+		for j, asked := range topic.Partitions {
+			part, at := &parts[j], partition{topic.Topic, int(asked.Partition)}
+			*part = protocol.FetchedPartition{Partition: asked.Partition, Start: -1, End: -1, ReadFrom: -1}
+			if view.Has(at.number) {
+				part.Start, part.End = int64(view.Start(at.number)), int64(view.Ends[at.number])
+			}
+			switch {
+			case !view.Has(at.number):
+				part.Code = protocol.UnknownTopicOrPartition
+			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
+				part.Code = protocol.OffsetOutOfRange
+			case f.now-f.adriftAt > leaderlessLimit:
+				part.Code = protocol.NotLeaderOrFollower
+			case readFrom >= 0 && asked.FetchOffset <= part.End:
+				part.ReadFrom = readFrom
+			default:
+				maxBytes := int(asked.PartitionMaxBytes)
+				r := f.seek(at, wire.Offset(asked.FetchOffset), max(1, min(maxBytes, aheadBytes/count)))
+				f.poll.parts = append(f.poll.parts, polled{part, r, maxBytes})
+				continue
+			}
+			f.poll.urgent = true
+			f.close(f.byPartition[at])
+		}
+	}
+}
+
+// steer chooses a follower for a consumer that has come to the leader, or returns -1. It takes them in turn, so that
+// a consumer that is sent back by one gets another.
+func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
+	for range f.catalog.Readers {
+		f.config.Spread++
+		id := f.catalog.Readers[f.config.Spread%len(f.catalog.Readers)]
+		if _, found := findBroker(f.catalog, id); found && request.Version >= 11 {
+			return int32(id)
+		}
+	}
+	return -1
+}
+
+// seek returns a cursor that stands at the offset. The replica refuses a read as beyond the end only after a majority
+// has confirmed where that is, so a consumer that is ahead of this replica waits.
+func (f *fetcher) seek(at partition, offset wire.Offset, window int) *cursor {
+	r := f.byPartition[at]
+	if r == nil || r.next != offset {
+		f.close(r)
+		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window}
+		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
+		read := &wire.ReadRequest{
+			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
+			Until: wire.Forever, Credit: uint32(window),
+		}
+		if at.isWholeLog() {
+			read.Origin = wire.FromIndex
+		}
+		f.tell(read)
+	}
+	r.usedAt = f.now
+	return r
+}
+
+func (f *fetcher) close(r *cursor) {
+	if r == nil || f.byRead[r.read] == nil {
+		return
+	}
+	f.tell(&wire.Cancel{ID: r.read})
+	f.cursors = slices.DeleteFunc(f.cursors, func(other *cursor) bool { return other == r })
+	delete(f.byPartition, r.partition)
+	delete(f.byRead, r.read)
+	f.held -= r.waitingBytes
+	r.waiting, r.waitingBytes, r.spent, r.answered = nil, 0, 0, true
+}
+
+func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
+	r := f.byRead[id]
+	if r == nil {
+		return
+	}
+	f.held -= r.waitingBytes
+	r.receive(reply)
+	f.held += r.waitingBytes
+	// Room is made at the cost of the partition that has been left out the longest.
+	for f.held > heldBytes {
+		victim := r
+		for _, other := range f.cursors {
+			if other.waitingBytes > 0 && other.usedAt < victim.usedAt {
+				victim = other
+			}
+		}
+		f.close(victim)
+	}
+}
+
+// advance answers the waiting fetch if it is time, and otherwise says when it will be. A fetch that holds up another
+// request does not wait for entries.
+func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
+	p := f.poll
+	if p == nil {
+		return Never
+	}
+	ready, until, bytes := p.urgent, p.until, 0
+	if holdingUp {
+		until = min(until, f.now)
+	}
+	for _, part := range p.parts {
+		r := part.cursor
+		bytes += r.waitingBytes
+		ready = ready || r.failure != protocol.None || r.spent >= r.window
+		if !r.answered {
+			until = p.until + openingGrace
+		}
+	}
+	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {
+		return until
+	}
+	room, must := min(int(p.request.MaxBytes), heldBytes), true
+	for _, part := range p.parts {
+		size := f.fill(part, min(room, part.maxBytes), must)
+		room, must = room-size, must && size == 0
+	}
+	p.awaited--
+	f.poll = nil
+	return Never
+}
+
+// fill gives a partition its batches. The first batch of a response goes whatever its size, or the consumer would be
+// stuck.
+func (f *fetcher) fill(part polled, room int, must bool) (size int) {
+	r := part.cursor
+	if r.failure != protocol.None {
+		part.Code = r.failure
+		f.close(r)
+		return 0
+	}
+	f.held -= r.waitingBytes
+	part.Batches, size = r.take(room, must)
+	f.held += r.waitingBytes
+	part.End = max(part.End, int64(r.end))
+	if len(r.waiting) == 0 && r.spent > r.window/2 {
+		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(r.spent)})
+		r.spent = 0
+	}
+	return size
+}

@@ -1,0 +1,119 @@
+package broker
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+// metadata is linearizable. So it never names a deposed leader or misses a topic that was just created, and during
+// an election it waits instead of using up the client's retries.
+func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
+	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
+		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true})
+		return
+	}
+	names := mapped(request.Topics, func(topic kmsg.MetadataRequestTopic) string { return protocol.Text(topic.Topic) })
+	slices.Sort(names)
+	names = slices.Compact(names)
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		creating := 0
+		for _, topic := range catalog.Topics {
+			if topic.Partitions > 0 || !wire.IsTopicName(topic.Name) || !c.mayCreate(request) {
+				continue
+			}
+			creating++
+			c.forward(x, &wire.TopicRequest{Name: topic.Name, Partitions: 1}, func(*wire.Result) {
+				if creating--; creating == 0 {
+					c.consult(x, current(names), func(catalog *wire.Catalog) { describe(x, catalog, protocol.LeaderNotAvailable) })
+				}
+			})
+		}
+		if creating == 0 {
+			describe(x, catalog, protocol.UnknownTopicOrPartition)
+		}
+	})
+}
+
+func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
+	return c.config.CreateTopics && (request.AllowAutoTopicCreation || request.Version < 4)
+}
+
+func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest) {
+	c.consult(x, page, func(catalog *wire.Catalog) {
+		if describe(x, catalog, protocol.None); catalog.Next != 0 {
+			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next})
+		}
+	})
+}
+
+// describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
+func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
+	response := x.response.(*kmsg.MetadataResponse)
+	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
+	each := kmsg.MetadataResponseTopicPartition{ErrorCode: protocol.LeaderNotAvailable, Leader: -1, LeaderEpoch: int32(catalog.Term)}
+	for _, member := range catalog.Members {
+		each.Replicas = append(each.Replicas, int32(member.ID))
+		broker, found := findBroker(catalog, member.ID)
+		if !found {
+			each.OfflineReplicas = append(each.OfflineReplicas, int32(member.ID))
+			continue
+		}
+		response.Brokers, each.ISR = append(response.Brokers, broker), append(each.ISR, broker.NodeID)
+		if member.ID == catalog.Leader {
+			each.ErrorCode, each.Leader = protocol.None, broker.NodeID
+		}
+	}
+	response.ControllerID = each.Leader
+	for _, view := range catalog.Topics {
+		topic := kmsg.NewMetadataResponseTopic()
+		// Being internal keeps the whole log out of subscriptions by pattern.
+		topic.Topic, topic.IsInternal = new(view.Name), view.Name == wire.WholeLogTopic
+		for each.Partition = 0; view.Has(int(each.Partition)); each.Partition++ {
+			topic.Partitions = append(topic.Partitions, each)
+		}
+		switch {
+		case view.Partitions > 0:
+		case wire.IsTopicName(view.Name):
+			topic.ErrorCode = ifMissing
+		default:
+			topic.ErrorCode = protocol.InvalidTopic
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+}
+
+// findBroker finds a replica that has a Kafka door and is not known to be down. Tools visit every broker that they are
+// told of, and fail if one is missing.
+func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBroker, bool) {
+	member, _ := wire.Membership{Members: catalog.Members}.Find(id)
+	colon := strings.LastIndexByte(member.Kafka, ':')
+	if colon < 0 || id != catalog.Leader && !slices.Contains(catalog.Alive, id) {
+		return kmsg.MetadataResponseBroker{}, false
+	}
+	port, err := strconv.ParseUint(member.Kafka[colon+1:], 10, 16)
+	return kmsg.MetadataResponseBroker{NodeID: int32(id), Host: strings.Trim(member.Kafka[:colon], "[]"), Port: int32(port)}, err == nil
+}
+
+// findCoordinator names the leader, which coordinates every group.
+func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
+	response := x.response.(*kmsg.FindCoordinatorResponse)
+	response.NodeID = -1
+	if request.CoordinatorType != 0 {
+		// This is the one refusal that makes every client stop at once instead of retrying.
+		response.ErrorCode, response.ErrorMessage = protocol.TransactionalIDAuthorizationFailed, new(noTransactions)
+		return
+	}
+	c.consult(x, current(nil), func(catalog *wire.Catalog) {
+		if leader, found := findBroker(catalog, catalog.Leader); found {
+			response.NodeID, response.Host, response.Port = leader.NodeID, leader.Host, leader.Port
+		} else {
+			response.ErrorCode = protocol.CoordinatorNotAvailable
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+// The times that stand for a partition's two ends.
+const (
+	latest   = -1
+	earliest = -2
+)
+
+// listOffsets is linearizable, so to read up to the latest offset is to read every record acknowledged before.
+func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
+	response := x.response.(*kmsg.ListOffsetsResponse)
+	names := mapped(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		for i, topic := range request.Topics {
+			view, parts := &catalog.Topics[i], make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
+			response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: parts})
+			for j, asked := range topic.Partitions {
+				part, at := &parts[j], partition{topic.Topic, int(asked.Partition)}
+				part.Default()
+				part.Partition = asked.Partition
+				switch {
+				case !view.Has(at.number):
+					part.ErrorCode = protocol.UnknownTopicOrPartition
+				case asked.Timestamp < earliest:
+					part.ErrorCode = protocol.UnsupportedVersion
+				case asked.Timestamp == latest:
+					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term)
+				case asked.Timestamp == earliest && !catalog.Trimmed:
+					part.Offset = int64(view.Start(at.number))
+				default:
+					c.search(x, view, at, asked.Timestamp, part)
+				}
+			}
+		}
+	})
+}
+
+// search reads one batch to find the first offset that is as late as a time, or that retention has not deleted.
+func (c *Conversation) search(
+	x *exchange, view *wire.TopicView, at partition, time int64, part *kmsg.ListOffsetsResponseTopicPartition,
+) {
+	read := &wire.ReadRequest{Streams: at.streams(), Origin: wire.FromTime, From: uint64(time), Credit: 1}
+	start, end := view.Start(at.number), view.Ends[at.number]
+	if time == earliest {
+		read.Origin, part.Offset = wire.FromOldest, int64(end)
+	}
+	c.ask(x, read, &read.ID, func(reply wire.Message) {
+		c.tell(&wire.Cancel{ID: read.ID})
+		entries, ok := reply.(*wire.Entries)
+		found := false
+		if !ok || entries.Deliveries(func(delivery wire.Delivery) {
+			offset, _ := at.span(delivery)
+			delivery.Batch.Records(func(record *wire.Record) {
+				if !found && (time == earliest || record.Time >= time) && start < end {
+					found, part.Offset = true, int64(max(offset, start))
+					if time != earliest {
+						part.Timestamp = record.Time
+					}
+				}
+				offset++
+			})
+		}) != nil {
+			part.ErrorCode = protocol.NotLeaderOrFollower
+		}
+	})
+}
+
+// epochEnds is how a consumer checks, after a change of leader, that what it has read is still in the log. Only
+// committed entries are ever served, so the present end is a safe answer for any epoch.
+func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {
+	response := x.response.(*kmsg.OffsetForLeaderEpochResponse)
+	names := mapped(request.Topics, func(topic kmsg.OffsetForLeaderEpochRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		for i, topic := range request.Topics {
+			answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+			for _, asked := range topic.Partitions {
+				part := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+				part.Partition, part.ErrorCode = asked.Partition, protocol.UnknownTopicOrPartition
+				if view := &catalog.Topics[i]; view.Has(int(asked.Partition)) {
+					part.ErrorCode, part.EndOffset = protocol.None, int64(view.Ends[asked.Partition])
+					part.LeaderEpoch = min(asked.LeaderEpoch, int32(catalog.Term))
+				}
+				answer.Partitions = append(answer.Partitions, part)
+			}
+			response.Topics = append(response.Topics, answer)
+		}
+	})
+}
+
+// bookmarks reads a group's committed offsets. They are in the log, so it needs no coordinator.
+func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) {
+	response := x.response.(*kmsg.OffsetFetchResponse)
+	add := func(bookmark wire.Bookmark) {
+		if last := len(response.Topics) - 1; last < 0 || response.Topics[last].Topic != bookmark.Topic {
+			response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: bookmark.Topic})
+		}
+		topic := &response.Topics[len(response.Topics)-1]
+		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
+			Partition: int32(bookmark.Partition), Offset: bookmark.Offset, LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
+		})
+	}
+	c.consult(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, func(catalog *wire.Catalog) {
+		var saved []wire.Bookmark
+		for _, group := range catalog.Groups {
+			saved = group.Bookmarks
+		}
+		if request.Topics == nil {
+			for _, bookmark := range saved {
+				add(bookmark)
+			}
+		}
+		for _, topic := range request.Topics {
+			for _, number := range topic.Partitions {
+				bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: -1, Epoch: -1}
+				if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); found {
+					bookmark = saved[at]
+				}
+				add(bookmark)
+			}
+		}
+	})
+}

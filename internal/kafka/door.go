@@ -1,0 +1,89 @@
+// Package kafka is the door for unchanged Kafka clients. docs/kafka.md says what they get.
+//
+//	socket ── connection ── broker.Conversation ── session ──┐
+//	              │                                          ├── replica
+//	              └──────── group.Coordinator ──── session ──┘
+//
+// This package only moves bytes and keeps time. All that is decided is decided by the pure packages beneath it, which
+// the simulator drives too: protocol, broker and group, and in the core, state.
+//
+// Security has three places to stand. TLS wraps the listener. SASL is some requests that a Conversation answers by
+// itself, in begin, which every request passes. And whatever a client does to a topic reaches the replica as a native
+// message through its session, where one set of rules can cover every door; only groups need a check of their own.
+package kafka
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/host/session"
+	"tideline/internal/host/socket"
+	"tideline/internal/kafka/broker"
+	"tideline/internal/kafka/group"
+)
+
+// arrivingBytes bounds the large requests that have only partly arrived, on all connections together.
+const arrivingBytes = 128 << 20
+
+// door is what all connections share.
+type door struct {
+	config      broker.Config
+	hub         *session.Hub
+	log         *slog.Logger
+	began       time.Time
+	allowance   *socket.Allowance
+	connections atomic.Int64
+
+	mutex        sync.Mutex // Guards the next two.
+	coordinator  *group.Coordinator
+	coordinating *session.Session // Nil once the door has closed.
+}
+
+// Serve serves clients until the context ends.
+func Serve(ctx context.Context, listener net.Listener, hub *session.Hub, config broker.Config, log *slog.Logger) {
+	groups := hub.Open(func() {})
+	d := &door{
+		config: config, hub: hub, log: log, began: time.Now(), allowance: socket.NewAllowance(arrivingBytes),
+		coordinator: group.NewCoordinator(config.Node), coordinating: groups,
+	}
+	go func() {
+		for replies := groups.Receive(nil); len(replies) > 0; replies = groups.Receive(replies) {
+			d.coordinate(func(now time.Duration) {
+				for _, reply := range replies {
+					d.coordinator.FromReplica(now, reply)
+				}
+			})
+		}
+	}()
+	go socket.Accept(ctx, listener, log, d.converse)
+
+	ticker := time.NewTicker(group.TickEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		d.coordinate(d.coordinator.Tick)
+		<-ticker.C
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.coordinating = nil
+	groups.Close()
+}
+
+func (d *door) now() time.Duration { return time.Since(d.began) }
+
+// coordinate gives the coordinator an event, and the replica what comes of it.
+func (d *door) coordinate(event func(now time.Duration)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.coordinating == nil {
+		return
+	}
+	event(d.now())
+	if messages := d.coordinator.Flush(); len(messages) > 0 {
+		d.coordinating.Submit(messages...)
+	}
+}

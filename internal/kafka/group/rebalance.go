@@ -1,0 +1,247 @@
+package group
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+)
+
+const (
+	minSession = time.Second
+	maxSession = 30 * time.Minute
+	// maxMembers bounds a group's members and invitations together.
+	maxMembers = 4096
+)
+
+func (c *Coordinator) join(call Call, request *kmsg.JoinGroupRequest) {
+	joiner := &member{
+		id: request.MemberID, instance: protocol.Text(request.InstanceID), client: call.Client, host: call.Host,
+		sessionTimeout:   time.Duration(request.SessionTimeoutMillis) * time.Millisecond,
+		rebalanceTimeout: time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond,
+		strategies:       request.Protocols, heardAt: c.now, joining: &call,
+	}
+	if joiner.rebalanceTimeout <= 0 {
+		joiner.rebalanceTimeout = joiner.sessionTimeout
+	}
+	g, code := c.findOrCreate(request.Group)
+	if g != nil {
+		code = g.admit(joiner, request)
+	}
+	if code != protocol.None {
+		refuseJoin(call, joiner.id, code)
+	}
+}
+
+// admit takes a member in, or back, unless it returns an error.
+func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.Code {
+	c := g.coordinator
+	known, code := g.identify(joiner.id, request.InstanceID)
+	invitedAt := slices.IndexFunc(g.invited, func(i invitation) bool { return i.id == joiner.id })
+	switch {
+	case joiner.sessionTimeout < minSession || joiner.sessionTimeout > maxSession:
+		return protocol.InvalidSessionTimeout
+	case request.ProtocolType == "" || len(g.members) > 0 && request.ProtocolType != g.kind || g.commonStrategy(joiner, known) == "":
+		return protocol.InconsistentGroupProtocol
+	case invitedAt >= 0 && known == nil:
+		g.invited = slices.Delete(g.invited, invitedAt, invitedAt+1)
+	case joiner.id != "" && known == nil:
+		return code
+	case known == nil && len(g.members)+len(g.invited) >= maxMembers:
+		return protocol.GroupMaxSizeReached
+	case joiner.id == "":
+		c.members++
+		joiner.id = fmt.Sprintf("%.64s-%d-%d", joiner.client, c.term, c.members)
+		if request.Version >= 4 && joiner.instance == "" {
+			// The client comes again with the ID, so one that gives up and retries leaves no ghost to be waited for.
+			g.invited = append(g.invited, invitation{joiner.id, c.now + joiner.sessionTimeout})
+			return protocol.MemberIDRequired
+		}
+	}
+	g.kind = request.ProtocolType
+	if known == nil {
+		g.members = append(g.members, joiner)
+		g.rebalance()
+		return protocol.None
+	}
+	// A member that only missed its answer gets it again. The one that assigns rejoins when it wants to assign anew.
+	repeated := known.id == joiner.id && slices.EqualFunc(known.strategies, joiner.strategies, sameOffer) &&
+		(g.phase == assigning || g.phase == stable && known != g.members[0])
+	if known.id == joiner.id {
+		g.release(known, protocol.RebalanceInProgress)
+	} else {
+		g.release(known, protocol.FencedInstanceID)
+	}
+	joiner.assignment = known.assignment
+	if *known = *joiner; repeated {
+		g.answerJoin(known)
+	} else {
+		g.rebalance()
+	}
+	return protocol.None
+}
+
+func sameOffer(a, b kmsg.JoinGroupRequestProtocol) bool {
+	return a.Name == b.Name && bytes.Equal(a.Metadata, b.Metadata)
+}
+
+// commonStrategy is the chooser's favourite of those that all members but one offer, or "".
+func (g *group) commonStrategy(chooser, but *member) string {
+	for _, offer := range chooser.strategies {
+		if !slices.ContainsFunc(g.members, func(m *member) bool {
+			_, offered := m.subscription(offer.Name)
+			return !offered && m != but
+		}) {
+			return offer.Name
+		}
+	}
+	return ""
+}
+
+// rebalance has every member join again, and begins the next generation once all have.
+func (g *group) rebalance() {
+	if g.phase != gathering {
+		g.enter(gathering)
+		for _, m := range g.members {
+			if m.syncing != nil {
+				g.answerSync(m, protocol.RebalanceInProgress)
+			}
+		}
+	}
+	if slices.ContainsFunc(g.members, func(m *member) bool { return m.joining == nil }) {
+		return
+	}
+	g.generation++
+	if len(g.members) == 0 {
+		g.phase, g.strategy, g.deadline = empty, "", g.coordinator.now+emptyLife
+		g.saveRoster(func(protocol.Code) {}) // If this is lost, the next coordinator waits out the old members' sessions.
+		return
+	}
+	g.enter(assigning)
+	g.strategy = g.commonStrategy(g.members[0], nil)
+	for _, m := range g.members {
+		m.assignment = nil
+		g.answerJoin(m)
+	}
+}
+
+func (g *group) enter(next phase) {
+	g.phase, g.saving, g.deadline = next, false, g.coordinator.now
+	for _, m := range g.members {
+		g.deadline = max(g.deadline, g.coordinator.now+min(m.rebalanceTimeout, maxSession))
+	}
+}
+
+func (g *group) answerJoin(m *member) {
+	call := m.joining
+	m.joining, m.heardAt = nil, g.coordinator.now
+	response := call.Body.ResponseKind().(*kmsg.JoinGroupResponse)
+	response.Generation, response.ProtocolType, response.Protocol = int32(g.generation), new(g.kind), new(g.strategy)
+	response.LeaderID, response.MemberID = g.members[0].id, m.id
+	if m == g.members[0] {
+		for _, each := range g.members {
+			subscription, _ := each.subscription(g.strategy)
+			response.Members = append(response.Members, kmsg.JoinGroupResponseMember{
+				MemberID: each.id, InstanceID: protocol.Nullable(each.instance), ProtocolMetadata: subscription,
+			})
+		}
+	}
+	call.Answer(response)
+}
+
+func refuseJoin(call Call, id string, code protocol.Code) {
+	response := call.Body.ResponseKind().(*kmsg.JoinGroupResponse)
+	response.ErrorCode, response.MemberID = code, id
+	call.Answer(response)
+}
+
+func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
+	g, m, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	if code == protocol.None && g.phase == gathering {
+		code = protocol.RebalanceInProgress
+	}
+	if code != protocol.None {
+		response := request.ResponseKind().(*kmsg.SyncGroupResponse)
+		response.ErrorCode = code
+		call.Answer(response)
+		return
+	}
+	g.release(m, protocol.RebalanceInProgress)
+	if m.syncing = &call; g.phase == stable {
+		g.answerSync(m, protocol.None)
+	} else if m == g.members[0] && !g.saving {
+		g.assign(request.GroupAssignment)
+	}
+}
+
+// assign tells the members their assignments once the log has them. Every offset that the last generation was allowed
+// to commit is then in the log too, so a partition's new owner starts where the old one stopped.
+func (g *group) assign(assignments []kmsg.SyncGroupRequestGroupAssignment) {
+	byMember := make(map[string][]byte, len(assignments))
+	for _, given := range assignments {
+		byMember[given.MemberID] = given.MemberAssignment
+	}
+	for _, m := range g.members {
+		m.assignment = byMember[m.id]
+	}
+	g.saving = true
+	generation := g.generation
+	g.saveRoster(func(code protocol.Code) {
+		if g.coordinator.groups[g.name] != g || g.generation != generation || g.phase != assigning {
+			return
+		}
+		if g.turnAway(code); code == protocol.None {
+			g.phase = stable
+		} else {
+			g.rebalance()
+		}
+	})
+}
+
+func (g *group) answerSync(m *member, code protocol.Code) {
+	call := m.syncing
+	m.syncing, m.heardAt = nil, g.coordinator.now
+	response := call.Body.ResponseKind().(*kmsg.SyncGroupResponse)
+	if response.ErrorCode = code; code == protocol.None {
+		response.ProtocolType, response.Protocol, response.MemberAssignment = new(g.kind), new(g.strategy), m.assignment
+	}
+	call.Answer(response)
+}
+
+func (c *Coordinator) heartbeat(call Call, request *kmsg.HeartbeatRequest) {
+	response := request.ResponseKind().(*kmsg.HeartbeatResponse)
+	g, _, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	if response.ErrorCode = code; code == protocol.None && g.phase == gathering {
+		response.ErrorCode = protocol.RebalanceInProgress
+	}
+	call.Answer(response)
+}
+
+func (c *Coordinator) leave(call Call, request *kmsg.LeaveGroupRequest) {
+	response := request.ResponseKind().(*kmsg.LeaveGroupResponse)
+	defer call.Answer(response)
+	if response.ErrorCode = c.readiness(); response.ErrorCode != protocol.None {
+		return
+	}
+	leave := func(id string, instance *string) protocol.Code {
+		g, code := c.find(request.Group, protocol.UnknownMemberID)
+		if g == nil {
+			return code
+		}
+		leaver, code := g.identify(id, instance)
+		g.dismiss(protocol.UnknownMemberID, func(m *member) bool { return m == leaver })
+		return code
+	}
+	if request.Version < 3 {
+		response.ErrorCode = leave(request.MemberID, nil)
+	}
+	for _, m := range request.Members {
+		response.Members = append(response.Members, kmsg.LeaveGroupResponseMember{
+			MemberID: m.MemberID, InstanceID: m.InstanceID, ErrorCode: leave(m.MemberID, m.InstanceID),
+		})
+	}
+}
