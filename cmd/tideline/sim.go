@@ -50,6 +50,7 @@ func newSimCommand() *cobra.Command {
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
 	set.IntVar(&flags.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	set.IntVar(&flags.stopAfter, "stop-after", 0, "stop once this many seeds have failed")
+	command.AddCommand(newExploreCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
 	for _, pair := range [][]string{{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"json", "trace"}} {
 		command.MarkFlagsMutuallyExclusive(pair...)

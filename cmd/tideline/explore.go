@@ -1,0 +1,74 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/sim/explore"
+)
+
+func newExploreCommand() *cobra.Command {
+	var (
+		bounds explore.Bounds
+		asJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "explore",
+		Short: "Try every order of events for three replicas, within bounds",
+		Long: "Elects a first leader among three replicas of the real consensus code, and then tries every order of\n" +
+			"elections, entries, disk writes, messages and power losses that the bounds allow. Exits 1 on a broken rule.\n" +
+			"Each further event multiplies the time and memory that it takes.",
+		Example: "  tideline sim explore\n  tideline sim explore --entries 1 --power-losses 0 --rollbacks 1",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := bounds.Check(); err != nil {
+				return exitError{exitUsage, err}
+			}
+			report := explore.Run(command.Context(), bounds, func(sofar explore.Report) {
+				if sofar.Steps%(1<<26) == 0 {
+					fmt.Fprintf(command.ErrOrStderr(), "%d states so far\n", sofar.States)
+				}
+			})
+			var err error
+			if asJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				writeExploration(command.OutOrStdout(), report)
+			}
+			if report.Broken != "" {
+				return errors.New("a rule was broken")
+			}
+			return errors.Join(err, command.Context().Err())
+		},
+	}
+	set := command.Flags()
+	set.IntVar(&bounds.Elections, "elections", 2, "elections after the first")
+	set.IntVar(&bounds.Entries, "entries", 2, "entries proposed")
+	set.IntVar(&bounds.PowerLosses, "power-losses", 1, "restarts that lose unsynced writes")
+	set.IntVar(&bounds.Rollbacks, "rollbacks", 0, "restarts that lose everything, unnoticed")
+	set.BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	return command
+}
+
+func writeExploration(out io.Writer, report explore.Report) {
+	b := report.Bounds
+	fmt.Fprintf(out, "Bounds: 3 replicas; after the first leader, %d elections, %d entries, %d power losses, %d rollbacks.\n",
+		b.Elections, b.Entries, b.PowerLosses, b.Rollbacks)
+	fmt.Fprintf(out, "Covered %d states of the cluster in %d steps, up to %d events deep, from %d states of one replica.\n",
+		report.States, report.Steps, report.Deepest, report.ReplicaStates)
+	for i, line := range report.Story {
+		fmt.Fprintf(out, "%4d. %s\n", i+1, line)
+	}
+	switch {
+	case report.Broken != "":
+		fmt.Fprintln(out, "Broken:", report.Broken)
+	case report.Complete:
+		fmt.Fprintln(out, "That is every state within the bounds, and none breaks a rule.")
+	default:
+		fmt.Fprintln(out, "Stopped before the end.")
+	}
+}
