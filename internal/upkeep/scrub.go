@@ -18,10 +18,11 @@ const (
 
 type scrubbing struct{ disk, archive sweep }
 
-// sweep is one endless pass over a range of the log.
+// sweep is pass after pass over a range of the log. Each ends where the range did when it began. A pass that chased
+// the end of a log which grows faster than the scrub reads would never come back to the start.
 type sweep struct {
-	at      wire.Position
-	started bool
+	at, end wire.Position
+	passes  int
 	busy    bool
 	nextAt  time.Duration
 }
@@ -54,13 +55,16 @@ func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	if s.busy || u.now < s.nextAt || whole.From >= whole.To {
 		return
 	}
-	if !s.started {
+	if s.passes == 0 {
 		// From a random segment, so that replicas which restart often still cover everything.
 		span := uint32(whole.To.Segment() - whole.From.Segment())
-		s.at, s.started = (whole.From.Segment() + wire.Segment(u.Random.Uint32N(span+1))).Start(), true
+		s.at, s.end, s.passes = (whole.From.Segment() + wire.Segment(u.Random.Uint32N(span+1))).Start(), whole.To, 1
 	}
-	if s.at = max(s.at, whole.From); s.at >= whole.To {
-		s.at, s.nextAt = 0, u.now+passPauses*pause
+	if s.at = max(s.at, whole.From); s.at >= min(s.end, whole.To) {
+		if s.passes > 1 { // The first was only part of one.
+			s.nextAt = u.now + passPauses*pause
+		}
+		s.at, s.end, s.passes = 0, whole.To, s.passes+1
 		return
 	}
 	s.busy = true
