@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	maxColdJobs = 8
 	// turnChunks bounds the copying done in one Advance, so that readers cannot hold up the log.
 	turnChunks = 4
 )
@@ -31,7 +30,7 @@ type Config struct {
 	// Pause is the least time between messages to a read that is keeping up. It trades a little delay for far fewer
 	// messages when the log is busy, and costs nothing when it is not.
 	Pause time.Duration
-	// Patience is how long a linearizable read waits for a leader.
+	// Patience is how long a linearizable read waits for a leader, and the least that any waits for the archive.
 	Patience time.Duration
 }
 
@@ -57,10 +56,11 @@ type Feed struct {
 	stirred   []*audience
 	newest    *read // The head of a list of all reads that have begun.
 
-	ready    []*read // Have credit, and may have something to send.
-	resting  []*read // In the order that their pauses end.
-	cold     []*read // Need a job.
-	coldJobs int
+	ready   []*read // Have credit, and may have something to send.
+	resting []*read // In the order that their pauses end.
+
+	disk, archive lane
+	vigil         vigil
 }
 
 type audience struct {
@@ -112,9 +112,7 @@ func (f *Feed) Advance() {
 		f.ready = f.ready[1:]
 		budget -= f.serveFromCache(r)
 	}
-	for ; len(f.cold) > 0 && f.coldJobs < maxColdJobs; f.cold = f.cold[1:] {
-		f.serveFromDevices(f.cold[0])
-	}
+	f.serveCold()
 }
 
 // WakeAt is when Advance next has work to do, if that is before the limit.
@@ -148,30 +146,11 @@ func (f *Feed) serveFromCache(r *read) (bytes int) {
 	}
 	entries, err := f.plan(r).run(cache{f.node.Log()})
 	if errors.Is(err, errNotCached) {
-		f.cold = append(f.cold, r)
+		f.disk.waiting = append(f.disk.waiting, r)
 		return 0
 	}
 	f.deliver(r, entries, err)
 	return len(entries.Data)
-}
-
-func (f *Feed) serveFromDevices(r *read) {
-	if r.closed {
-		return
-	}
-	f.coldJobs++
-	pull, reader := f.plan(r), f.archives.NewReader()
-	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (wire.Entries, error) {
-		reader.Devices = devices
-		return pull.run(reader)
-	}, func(entries wire.Entries, err error) {
-		f.coldJobs--
-		f.board.Trace(notice.ReadFromDisk)
-		f.archives.Review(reader)
-		if !r.closed {
-			f.deliver(r, entries, err)
-		}
-	})
 }
 
 func (f *Feed) plan(r *read) *pull {
