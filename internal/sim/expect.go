@@ -38,6 +38,10 @@ func (w *world) expect(a action) {
 		met = w.runUntil(deadline, w.ledger.Forked)
 	case plan.ExpectConvergence:
 		w.expectConvergence()
+	case plan.ExpectRestore, plan.ExpectForce:
+		if err := w.rehearseDisaster(a.who); err != nil {
+			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, w.describe())
+		}
 	}
 	if !met {
 		failure.Raise(failure.Expected, "%v\n%s", a.Step, w.describe())

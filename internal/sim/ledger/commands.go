@@ -166,8 +166,11 @@ func (l *Ledger) Removed() place.Set { return l.removed }
 func (l *Ledger) Batches() []wire.Delivery { return l.batches }
 
 // Oldest is the first index that the operator's retention rule has not deleted.
-func (l *Ledger) Oldest() wire.Index {
-	if at := l.find(l.deleted.Start()); at < len(l.committed) {
+func (l *Ledger) Oldest() wire.Index { return l.IndexAt(l.deleted.Start()) }
+
+// IndexAt is how many committed entries lie before a frame boundary.
+func (l *Ledger) IndexAt(position wire.Position) wire.Index {
+	if at := l.find(position); at < len(l.committed) {
 		return l.committed[at].FirstIndex()
 	}
 	return wire.Index(len(l.entries))

@@ -151,6 +151,9 @@ const (
 	ExpectUnconfirmed Verb = "expect an unconfirmed term" // So far in the run.
 	ExpectLoss        Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
 	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
+	// These two found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
+	ExpectRestore Verb = "expect a restore to keep the archived log"
+	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
 )
 
 // Verbs lists every verb.
@@ -163,6 +166,6 @@ func Verbs() []Verb {
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,
 		HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
-		ExpectConvergence,
+		ExpectConvergence, ExpectRestore, ExpectForce,
 	}
 }

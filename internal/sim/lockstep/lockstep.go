@@ -1,0 +1,162 @@
+// Package lockstep drives replicas in the plainest way there is: one thread, no faults, and every message and job done
+// by the next round. It is for tests and benchmarks that need real logs on devices of their own choosing.
+package lockstep
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	roundTime = time.Millisecond
+	// patience is virtual, and only ends a wait that would never end.
+	patience = 10 * time.Minute
+	// connection is the one client's, on every replica.
+	connection replica.Connection = 1
+)
+
+// Cluster is some running replicas. Its zero value has none.
+type Cluster struct {
+	Members []*Member
+	now     time.Duration
+}
+
+// Member is a replica with one client.
+type Member struct {
+	*replica.Replica
+	id      wire.NodeID
+	devices store.Devices
+	inbox   []replica.Event
+	replies []wire.Message
+}
+
+// Start recovers a replica and adds it.
+func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
+	opened, err := replica.Open(config, devices.Disk, [2]uint64{uint64(config.Node), uint64(c.now)})
+	if err != nil {
+		return err
+	}
+	m := &Member{Replica: opened, id: config.Node, devices: devices}
+	m.send(&wire.Hello{Version: wire.ProtocolVersion})
+	c.Members = append(c.Members, m)
+	return nil
+}
+
+func (m *Member) send(message wire.Message) {
+	m.inbox = append(m.inbox, replica.FromClient{Connection: connection, Message: message})
+}
+
+func (c *Cluster) round() error {
+	c.now += roundTime
+	now := replica.Now{Steady: c.now, Wall: c.now.Milliseconds()}
+	for _, m := range c.Members {
+		for _, event := range m.inbox {
+			m.Step(now, event)
+		}
+		m.inbox = nil
+		effects := m.Flush(now)
+		if effects.Halt != nil {
+			return fmt.Errorf("replica %d: %w", m.id, effects.Halt)
+		}
+		for _, job := range effects.Jobs {
+			job.Run(m.devices)
+			m.inbox = append(m.inbox, replica.JobDone{Job: job})
+		}
+		for _, envelope := range effects.ToPeers {
+			for _, to := range c.Members {
+				if to.id == envelope.To {
+					to.inbox = append(to.inbox, replica.FromPeer{Envelope: envelope})
+				}
+			}
+		}
+		for _, reply := range effects.ToClients {
+			m.replies = append(m.replies, reply.Message)
+		}
+	}
+	return nil
+}
+
+// Until runs rounds until the condition holds.
+func (c *Cluster) Until(met func() bool) error {
+	for deadline := c.now + patience; !met(); {
+		if c.now > deadline {
+			return errors.New("the condition was never met")
+		}
+		if err := c.round(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Wait lets virtual time pass.
+func (c *Cluster) Wait(length time.Duration) error {
+	end := c.now + length
+	return c.Until(func() bool { return c.now >= end })
+}
+
+// Write has the leader decide the requests, once there is one, and returns their results in the order they came.
+func (c *Cluster) Write(requests ...wire.Write) (results []*wire.Result, err error) {
+	var leader *Member
+	err = c.Until(func() bool {
+		for _, m := range c.Members {
+			if status := m.Status(); status.Role == wire.Leader && status.Standing == wire.Proven {
+				leader = m
+			}
+		}
+		return leader != nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, request := range requests {
+		request.Routing().ID = wire.RequestID(i + 1)
+		leader.send(request)
+	}
+	err = c.Until(func() bool {
+		for _, reply := range leader.replies {
+			if result, ok := reply.(*wire.Result); ok {
+				results = append(results, result)
+			}
+		}
+		leader.replies = nil
+		return len(results) == len(requests)
+	})
+	return results, err
+}
+
+// Read returns every batch of some streams, or of the whole log, from one replica once it answers readers.
+func (c *Cluster) Read(m *Member, streams ...string) (batches []wire.Delivery, err error) {
+	if err := c.Until(func() bool { return m.Status().Standing == wire.Proven }); err != nil {
+		return nil, err
+	}
+	m.send(&wire.ReadRequest{ID: 1, Streams: streams, Linearizable: true, Credit: 1 << 30})
+	var done bool
+	var failure error
+	err = c.Until(func() bool {
+		for _, reply := range m.replies {
+			switch reply := reply.(type) {
+			case *wire.Entries:
+				failure, done = reply.Deliveries(func(d wire.Delivery) { batches = append(batches, d) }), reply.Done()
+			case *wire.Result:
+				failure = fmt.Errorf("%v: %s", reply.Code, reply.Detail)
+			}
+		}
+		m.replies = nil
+		return done || failure != nil
+	})
+	return batches, errors.Join(err, failure)
+}
+
+// Append is the request to save one value.
+func Append(client string, sequence wire.Sequence, stream string, value []byte) *wire.AppendRequest {
+	return &wire.AppendRequest{Append: wire.Append{
+		Client: client, Sequence: sequence,
+		Batches: []wire.StreamBatch{{Stream: stream, Batch: wire.NewBatch(wire.Record{Value: value})}},
+	}}
+}
