@@ -32,7 +32,7 @@ func startCluster(t *testing.T, changes ...func(*config.Config)) cluster {
 	}}), t}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -40,13 +40,13 @@ func must(t *testing.T, err error) {
 }
 
 // patient is the context for a wait that has no promised deadline.
-func patient(t *testing.T) context.Context {
+func patient(t testing.TB) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
 	for ctx := patient(t); !holds(); time.Sleep(10 * time.Millisecond) {
 		if ctx.Err() != nil {

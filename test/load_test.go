@@ -28,11 +28,12 @@ var streams = []string{"orders", "shipments", "invoices"}
 // load is clients that write, follow and ask for the end without pause, and the record of all that they saw.
 type load struct {
 	cluster
-	began       time.Time
-	stopWriting context.CancelFunc
-	writing     sync.WaitGroup
-	stopReading context.CancelFunc
-	reading     sync.WaitGroup
+	began        time.Time
+	stopWriting  context.CancelFunc
+	writing      sync.WaitGroup
+	whileReading context.Context
+	stopReading  context.CancelFunc
+	reading      sync.WaitGroup
 
 	mutex   sync.Mutex
 	history *audit.History
@@ -43,19 +44,18 @@ type load struct {
 // startLoad returns once every writer has saved something.
 func (c cluster) startLoad() *load {
 	l := &load{cluster: c, began: time.Now(), history: audit.NewHistory(rand.Uint64(), 0)}
-	var writing, reading context.Context
+	var writing context.Context
 	writing, l.stopWriting = context.WithCancel(c.t.Context())
-	reading, l.stopReading = context.WithCancel(c.t.Context())
+	l.whileReading, l.stopReading = context.WithCancel(c.t.Context())
 	for _, followed := range [][]string{nil, streams[:1], streams[1:]} {
-		log, record := c.client(client.Config{}), l.history.Read(fmt.Sprint("reader of ", followed), followed, 0)
-		l.reading.Go(func() { l.follow(reading, log, record) })
+		l.addReader(fmt.Sprint("reader of ", followed), followed)
 	}
 	for number := range writers {
 		log, record := c.client(client.Config{}), l.history.Writer(fmt.Sprint("writer ", number))
 		l.writing.Go(func() { l.write(writing, log, number, record) })
 	}
 	log := c.client(client.Config{})
-	l.reading.Go(func() { l.watchEnd(reading, log) })
+	l.reading.Go(func() { l.watchEnd(l.whileReading, log) })
 	c.t.Cleanup(l.reading.Wait)
 	l.flows()
 	return l
@@ -124,6 +124,15 @@ func audited(entry client.Entry) *audit.Entry {
 		Offset: wire.Offset(entry.Offset),
 		Record: wire.Record{Time: entry.Time.UnixMilli(), Key: entry.Key, Value: entry.Value},
 	}
+}
+
+// addReader follows some streams from index 0.
+func (l *load) addReader(name string, followed []string) {
+	log := l.client(client.Config{})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	record := l.history.Read(name, followed, 0)
+	l.reading.Go(func() { l.follow(l.whileReading, log, record) })
 }
 
 func (l *load) follow(ctx context.Context, log *client.Client, record *audit.Read) {

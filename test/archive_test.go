@@ -1,0 +1,181 @@
+package test
+
+import (
+	"errors"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"tideline/client"
+	"tideline/internal/audit"
+	"tideline/internal/config"
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+func retainLittle(settings *config.Config) { settings.SegmentMB, settings.RetainMB = 1, 2 }
+
+// bucket is an S3 server that can misbehave.
+type bucket struct {
+	url              string
+	honest           http.Handler
+	slow, down, lies atomic.Bool
+}
+
+func startBucket(t *testing.T) *bucket {
+	backend := s3mem.New()
+	must(t, backend.CreateBucket("log"))
+	b := &bucket{honest: gofakes3.New(backend).Server()}
+	server := httptest.NewServer(b)
+	t.Cleanup(server.Close)
+	b.url = server.URL
+	return b
+}
+
+func (b *bucket) configure(settings *config.Config) {
+	settings.Archive = config.Archive{S3: &config.S3{Endpoint: b.url, Region: "here", Bucket: "log", AccessKey: "a", SecretKey: "s"}}
+}
+
+func (b *bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	if b.down.Load() {
+		http.Error(response, "down", http.StatusServiceUnavailable)
+		return
+	}
+	answer := httptest.NewRecorder()
+	b.honest.ServeHTTP(answer, request)
+	for b.slow.Load() && request.Context().Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	body := answer.Body.Bytes()
+	for at := 0; at < len(body) && answer.Code == http.StatusPartialContent && b.lies.Load(); at += 100 {
+		body[at] ^= 1
+	}
+	maps.Copy(response.Header(), answer.Header())
+	response.WriteHeader(answer.Code)
+	response.Write(body)
+}
+
+// drops waits until no reachable replica has the segment, and so only the archive does.
+func (l *load) drops(segment wire.Segment) {
+	l.t.Helper()
+	l.grow(4)
+	for _, node := range l.roles() {
+		until(l.t, node, "drops a segment", func(s *wire.Status) bool { return s.FirstLocal > segment })
+	}
+}
+
+// A wiped replica joins too, which must do without the segments that the others have dropped.
+func TestReaderFromZeroCrossesArchiveDiskAndTail(t *testing.T) {
+	for _, name := range []string{"directory", "s3"} {
+		t.Run(name, func(t *testing.T) {
+			changes := []func(*config.Config){retainLittle}
+			if name == "s3" {
+				changes = append(changes, startBucket(t).configure)
+			}
+			load := startCluster(t, changes...).startLoad()
+			load.drops(2)
+			load.addReader("late reader", nil)
+			load.addReader("late reader of one stream", streams[2:])
+			wiped := load.roles()[1]
+			must(t, wiped.Wipe())
+			load.start(wiped)
+			load.whole(wiped)
+			load.flows()
+			load.audit()
+		})
+	}
+}
+
+func TestBadArchiveCostsOnlyTime(t *testing.T) {
+	for name, fault := range map[string]func(*bucket) *atomic.Bool{
+		"hung":  func(b *bucket) *atomic.Bool { return &b.slow },
+		"down":  func(b *bucket) *atomic.Bool { return &b.down },
+		"lying": func(b *bucket) *atomic.Bool { return &b.lies },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := startBucket(t)
+			load := startCluster(t, retainLittle, bucket.configure).startLoad()
+			load.drops(0)
+			for _, node := range load.Nodes() {
+				must(t, node.Restart()) // Or it would still have the first entries in memory.
+			}
+			fault(bucket).Store(true)
+			unsealed := load.status(load.leader()).Commit.Segment() + 1
+			load.addReader("patient reader", nil)
+			load.grow(6)
+			load.resumes()
+
+			var failure error
+			for entry, err := range load.client(client.Config{Timeout: 2 * time.Second}).Read(patient(t), client.Query{}) {
+				if failure = err; err == nil {
+					t.Fatalf("entry %d was read from an archive that cannot have given it", entry.Index)
+				}
+			}
+			if !errors.Is(failure, client.ErrUnavailable) || !strings.Contains(failure.Error(), "archive") {
+				t.Errorf("the reader should be told that the archive is the trouble, but got: %v", failure)
+			}
+			for _, node := range load.Nodes() {
+				if s := load.status(node); s.Archived > unsealed || s.FirstLocal > s.Archived {
+					t.Errorf("%v counts on an unverified copy of segment %d: %+v", node, unsealed, s)
+				}
+			}
+			fault(bucket).Store(false)
+			load.drops(unsealed)
+			load.audit()
+		})
+	}
+}
+
+func TestScrubMendsTheArchive(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.SegmentMB = 1 })
+	c.command(strings.Repeat(strings.Repeat("x", 100_000)+"\n", 15), "append", "--stream", "s").done()
+	leader := c.leader()
+	until(t, leader, "records a copy", func(s *wire.Status) bool { return s.Archived > 0 })
+	object := filepath.Join(leader.Config.Archive.Dir, store.ArchiveName(wire.History{{Cluster: leader.Config.Cluster}}, 0))
+	c.scribble(object, 0)
+	must(t, leader.Restart()) // Which begins a pass. The next is otherwise most of a minute away.
+	eventually(t, "the object is put right", func() bool { return !scribbled(object) })
+}
+
+func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {
+	load := startCluster(t).startLoad()
+	for _, node := range load.Nodes() {
+		must(t, node.FillDisk(true))
+	}
+	probe, refusal := load.bystander("probe", client.Config{Timeout: 2 * time.Second}), error(nil)
+	eventually(t, "an append is refused", func() bool {
+		_, _, refusal = probe.try(0, 500_000)
+		return errors.Is(refusal, client.ErrRefused)
+	})
+	if !errors.Is(refusal, client.ErrDiskFull) {
+		t.Errorf("the refusal does not blame the disks: %v", refusal)
+	}
+	old := load.leader()
+	load.notices(old, notice.DiskFilled)
+	old.Kill()
+	load.leader()
+	load.command("x\n", "append", "--stream", "s", "--timeout", "2s").fails(3, "full")
+	read := audit.NewRead("reader of full disks", nil, 0)
+	for entry, err := range probe.Read(patient(t), client.Query{Linearizable: true}) {
+		must(t, err)
+		read.Deliver(audited(entry))
+	}
+	if read.Next == 0 || read.Broken != nil {
+		t.Errorf("the reader came to index %d: %v", read.Next, read.Broken)
+	}
+	for _, node := range load.roles() {
+		must(t, node.FillDisk(false))
+	}
+	load.resumes()
+	load.start(old)
+	load.audit()
+}

@@ -1,0 +1,155 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/local"
+	"tideline/internal/wire"
+)
+
+const risk = "--may-lose-acknowledged-appends"
+
+// lines are the values of appends with these sequence numbers. Ten of them fill a small segment.
+func lines(from, to int) (text string) {
+	for number := from; number <= to; number++ {
+		text += fmt.Sprintln(number, strings.Repeat("x", 100_000))
+	}
+	return text
+}
+
+func (c cluster) appendLines(from, to int) outcome {
+	c.t.Helper()
+	return c.command(lines(from, to), "append", "--stream", "s", "--client-id", "billing", "--seq", fmt.Sprint(from))
+}
+
+// hasLines requires every running replica to give exactly the first lines.
+func (c cluster) hasLines(count int) {
+	c.t.Helper()
+	for _, node := range c.roles() {
+		c.whole(node)
+		if got := c.command("", "read", "--stream", "s", "--node", idOf(node), "--linearizable").done(); got != lines(1, count) {
+			c.t.Fatalf("%v has %d lines, which are not the first %d", node, strings.Count(got, "\n"), count)
+		}
+	}
+}
+
+// salvaged is what restore or force-restart made and said.
+type salvaged struct {
+	seed    string
+	cluster wire.ClusterID
+	kept    int
+}
+
+func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
+	c.t.Helper()
+	s.seed = filepath.Join(c.t.TempDir(), "new.seed")
+	said := run(c.t, "", append(command, "--config", node.ConfigPath, "--seed", s.seed)...).done()
+	c.t.Log(said)
+	found := regexp.MustCompile(`(?s)every entry from index (\d+) on.*cluster = "(\w+)"`).FindStringSubmatch(said)
+	fmt.Sscan(found[1], &s.kept)
+	must(c.t, s.cluster.UnmarshalText([]byte(found[2])))
+	return s
+}
+
+func (c cluster) plant(node *local.Node, s salvaged) outcome {
+	c.t.Helper()
+	settings := node.Config
+	settings.Cluster = s.cluster
+	must(c.t, settings.Save(node.ConfigPath))
+	got := run(c.t, "", "found", "--config", node.ConfigPath, "--seed", s.seed)
+	if got.code == 0 {
+		node.Config = settings
+	}
+	must(c.t, node.Config.Save(node.ConfigPath))
+	return got
+}
+
+func (c cluster) refound(s salvaged, nodes ...*local.Node) {
+	c.t.Helper()
+	for _, node := range nodes {
+		c.plant(node, s).done()
+	}
+	c.start(nodes...)
+}
+
+// The second restore has to find the first cluster's segments through the second's.
+func TestRestoreFromTheArchiveTwice(t *testing.T) {
+	c := startCluster(t, retainLittle)
+	kept := 0
+	for range 2 {
+		old := c.client(client.Config{})
+		issued, err := old.Append(t.Context(), client.Record{Stream: "other"})
+		must(t, err)
+		c.appendLines(kept+1, kept+55).done()
+		until(t, c.leader(), "has archived all it can", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })
+		c.appendLines(kept+56, kept+56).done()
+		c.Kill()
+		for _, node := range c.Nodes() {
+			must(t, node.Wipe())
+		}
+
+		restored := c.salvage(c.Node(1), "restore")
+		run(t, "", "found", "--config", c.Node(1).ConfigPath, "--seed", restored.seed).fails(1, restored.cluster.String())
+		c.refound(restored, c.Nodes()...)
+		fresh := c.client(client.Config{})
+		end, err := fresh.End(patient(t), "s")
+		must(t, err)
+		last, err := fresh.LastSequence(patient(t), "billing")
+		if err != nil || int(end.Index) != restored.kept || last != end.Offsets[0] || int(last) < kept+30 {
+			t.Fatalf("restore promised %d entries; the end is %+v and the last number %d: %v", restored.kept, end, last, err)
+		}
+		kept = int(last)
+		c.hasLines(kept)
+		c.appendLines(kept+2, kept+2).fails(3, fmt.Sprint(kept+1))
+		if _, err := old.End(patient(t)); !errors.Is(err, client.ErrWrongCluster) {
+			t.Errorf("a client of the dead cluster got %v", err)
+		}
+		if _, err := fresh.LastSequence(patient(t), issued.ClientID); !errors.Is(err, client.ErrClientRetired) {
+			t.Errorf("the old history's client ID gave %v", err)
+		}
+	}
+}
+
+func TestThreeDisksLostNeedAForcedRestart(t *testing.T) {
+	c := startCluster(t, retainLittle)
+	nodes := c.Nodes()
+	best, behind := nodes[0], nodes[1]
+	c.appendLines(1, 50).done()
+	c.hasLines(50)
+	behind.Kill()
+	c.appendLines(51, 52).done()
+	c.hasLines(52)
+	for _, node := range nodes[2:] {
+		must(t, node.Wipe())
+	}
+	must(t, c.Start())
+	if got := c.command("x\n", "append", "--stream", "other", "--timeout", "3s"); got.code != 3 {
+		t.Fatalf("with three disks lost an append should be refused, but: %+v", got)
+	}
+	force := []string{"force-restart", "--config", best.ConfigPath, "--seed", os.DevNull}
+	run(t, "", force...).fails(2, risk)
+	run(t, "", append(force, risk)...).fails(1, "another process is using")
+	c.Kill()
+
+	forced := c.salvage(best, "force-restart", risk)
+	if forced.kept != 52 {
+		t.Fatalf("the best survivor has 52 entries, and %d are kept", forced.kept)
+	}
+	c.refound(forced, best, nodes[2], nodes[3], nodes[4])
+	c.start(behind) // Still of the old cluster.
+	// A new client belongs to the first cluster that answers. It learns the old replica's address all the same.
+	run(t, lines(53, 80), "append", "--addr", best.Config.Addr, "--stream", "s", "--client-id", "billing", "--seq", "53").done()
+	if s := c.status(behind); s.Leader != 0 || s.Entries > 52 {
+		t.Errorf("a replica of the dead cluster was let in: %+v", s)
+	}
+	behind.Kill()
+	c.refound(forced, behind)
+	c.hasLines(80)
+}

@@ -1,0 +1,72 @@
+package test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline/internal/local"
+	"tideline/internal/wire"
+)
+
+// join starts a new replica, and has the member command bring it in with these first arguments.
+func (c cluster) join(arguments ...string) *local.Node {
+	c.t.Helper()
+	node, err := c.AddNode()
+	must(c.t, err)
+	c.start(node)
+	c.command("", append(append([]string{"member"}, arguments...), "--config", node.ConfigPath)...).done()
+	return node
+}
+
+func (c cluster) hasVoters(want ...*local.Node) {
+	c.t.Helper()
+	voters := wire.Membership{Members: c.status(c.leader()).Members}.Voters()
+	if len(voters) != len(want) || slices.ContainsFunc(want, func(n *local.Node) bool { return !slices.Contains(voters, n.ID()) }) {
+		c.t.Fatalf("the voters are %v, not %v", voters, want)
+	}
+}
+
+func TestAddAMemberAndRemoveTheLeader(t *testing.T) {
+	load := startCluster(t, retainLittle).startLoad()
+	load.drops(0)
+	load.join("add")
+	load.hasVoters(load.Nodes()...)
+	load.resumes()
+	nodes := load.roles()
+	load.command("", "member", "remove", idOf(nodes[0])).done()
+	load.resumes()
+	must(t, nodes[0].Wait(patient(t)))
+	load.hasVoters(nodes[1:]...)
+	load.audit()
+}
+
+// In the end nothing listens at any address that the load's clients were given.
+func TestReplaceEveryMember(t *testing.T) {
+	load := startCluster(t).startLoad()
+	founders := load.roles()
+	founders[4].Kill()
+	var successors []*local.Node
+	for _, old := range founders {
+		successors = append(successors, load.join("replace", idOf(old)))
+		load.resumes()
+		if old.Running() {
+			must(t, old.Wait(patient(t)))
+		}
+	}
+	load.hasVoters(successors...)
+	load.audit()
+}
+
+func TestChangeThatWouldLoseTheMajorityIsRefused(t *testing.T) {
+	load := startCluster(t).startLoad()
+	nodes := load.roles()
+	kill(nodes[3:]...)
+	load.flows()
+	for _, needed := range nodes[:2] {
+		load.command("", "member", "remove", idOf(needed)).fails(3, "no majority")
+	}
+	load.hasVoters(nodes...)
+	load.command("", "member", "remove", idOf(nodes[4])).done()
+	load.resumes()
+	load.audit()
+}

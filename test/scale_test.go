@@ -1,0 +1,196 @@
+package test
+
+// These benchmarks build a large log with one replica in this process, and then measure the real program on it.
+// journal/scale.md has their figures. Run them with: go test ./test -run '^$' -bench . -benchtime 5x -timeout 30m
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/client"
+	"tideline/internal/host/disk"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/replica"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// lone is a cluster of one replica, which may be run as a process or in lockstep.
+type lone struct {
+	*testing.B
+	cluster *local.Cluster
+	node    *local.Node
+}
+
+func newLone(b *testing.B) lone {
+	cluster, err := local.Open(local.Options{Dir: b.TempDir(), Binary: localtest.Binary(b), Replicas: 1})
+	must(b, err)
+	b.Cleanup(cluster.Close)
+	return lone{b, cluster, cluster.Node(1)}
+}
+
+// meteredDisk counts reads.
+type meteredDisk struct {
+	store.Disk
+	reads, bytes int
+}
+
+func (d *meteredDisk) Read(name string, offset int64, length int) ([]byte, error) {
+	d.reads, d.bytes = d.reads+1, d.bytes+length
+	return d.Disk.Read(name, offset, length)
+}
+
+// drive runs the replica in this process, without its archive or its scrub, for as long as the work takes.
+func (l lone) drive(limits replica.Limits, work func(*lockstep.Cluster, *meteredDisk)) {
+	directory, err := disk.Open(l.node.Config.DataDir, true)
+	must(l, err)
+	defer directory.Close()
+	settings, metered, driver := l.node.Config.Replica(), &meteredDisk{Disk: directory}, new(lockstep.Cluster)
+	settings.HasArchive, settings.Limits, settings.Timing.ScrubPause = false, limits, 1000*time.Hour
+	must(l, driver.Start(settings, store.Devices{Disk: metered}))
+	must(l, driver.Wait(time.Second))
+	work(driver, metered)
+}
+
+// build makes appends in groups that arrive together, and ends with a checkpoint.
+func (l lone) build(limits replica.Limits, groups, each int, request func(number int) wire.Write) {
+	l.drive(limits, func(driver *lockstep.Cluster, _ *meteredDisk) {
+		for group := range groups {
+			requests := make([]wire.Write, each)
+			for i := range requests {
+				requests[i] = request(group*each + i)
+			}
+			results, err := driver.Write(requests...)
+			if must(l, err); results[each-1].Code != wire.OK {
+				l.Fatalf("%+v", results[each-1])
+			}
+		}
+		must(l, driver.Wait(3*time.Minute))
+	})
+}
+
+// restart reports the time from starting the process until it answers, and its memory once it has saved an append.
+func (l lone) restart() {
+	var answering time.Duration
+	for l.Loop() {
+		began := time.Now()
+		must(l, l.node.Start())
+		answering += time.Since(began)
+		log, err := client.New(client.Config{Addrs: l.cluster.Addrs()})
+		must(l, err)
+		_, err = log.Append(l.Context(), client.Record{Stream: "after"})
+		must(l, err)
+		log.Close()
+		l.ReportMetric(float64(l.node.Usage().PeakBytes)/1e6, "peak-MB")
+		l.node.Kill()
+	}
+	l.ReportMetric(answering.Seconds()*1000/float64(l.N), "ms-to-answer")
+}
+
+func BenchmarkRestart(b *testing.B) {
+	for _, segments := range []int{0, 32768} {
+		b.Run(fmt.Sprint(segments, " segments"), func(b *testing.B) {
+			l, limits := newLone(b), replica.DefaultLimits()
+			limits.SegmentBytes = wire.BlockBytes // So that each frame is one.
+			l.build(limits, segments, 1, func(number int) wire.Write {
+				return lockstep.Append("", 0, fmt.Sprint("stream-", number%40), make([]byte, 1000))
+			})
+			l.restart()
+		})
+	}
+	b.Run("the longest replay", func(b *testing.B) {
+		l := newLone(b)
+		l.drive(replica.DefaultLimits(), func(driver *lockstep.Cluster, _ *meteredDisk) {
+			for range 110 {
+				requests := make([]wire.Write, 1000)
+				for i := range requests {
+					requests[i] = lockstep.Append("", 0, fmt.Sprint("stream-", i%40), make([]byte, 1000))
+				}
+				_, err := driver.Write(requests...)
+				must(b, err)
+			}
+		})
+		l.restart()
+	})
+}
+
+func BenchmarkRareStream(b *testing.B) {
+	for _, size := range []struct{ log, rare int }{{32_000, 200}, {256_000, 200}, {2_048_000, 200}, {256_000, 2000}} {
+		b.Run(fmt.Sprint(size.rare, " of ", size.log), func(b *testing.B) {
+			l := newLone(b)
+			l.build(replica.DefaultLimits(), size.log/1000, 1000, func(number int) wire.Write {
+				if number%(size.log/size.rare) == 0 {
+					return lockstep.Append("", 0, "rare", make([]byte, 1000))
+				}
+				return lockstep.Append("", 0, fmt.Sprint("stream-", number%40), make([]byte, 1000))
+			})
+			l.drive(replica.DefaultLimits(), func(driver *lockstep.Cluster, metered *meteredDisk) {
+				metered.reads, metered.bytes = 0, 0
+				for b.Loop() {
+					batches, err := driver.Read(driver.Members[0], "rare")
+					if must(b, err); len(batches) != size.rare {
+						b.Fatalf("read %d entries", len(batches))
+					}
+				}
+				b.ReportMetric(float64(metered.reads)/float64(b.N), "reads/op")
+				b.ReportMetric(float64(metered.bytes)/float64(b.N), "disk-bytes/op")
+			})
+		})
+	}
+}
+
+func BenchmarkMillionStreamsAndClients(b *testing.B) {
+	const million = 1_000_000
+	l := newLone(b)
+	l.build(replica.DefaultLimits(), million/1000, 1000, func(number int) wire.Write {
+		return lockstep.Append(fmt.Sprint("client-", number), 1, fmt.Sprint("stream-", number), []byte("value"))
+	})
+	b.Run("checkpoint", func(b *testing.B) { lone{b, l.cluster, l.node}.checkpoint() })
+	b.Run("restart", func(b *testing.B) { lone{b, l.cluster, l.node}.restart() })
+	b.Run("join", func(b *testing.B) { lone{b, l.cluster, l.node}.join(million) })
+}
+
+// checkpoint reports apart the one step that holds up the replica.
+func (l lone) checkpoint() {
+	directory, err := disk.Open(l.node.Config.DataDir, true)
+	must(l, err)
+	defer directory.Close()
+	survey, err := store.TakeSurvey(directory)
+	must(l, err)
+	log, err := state.Decode(survey.State)
+	must(l, err)
+	var freezing time.Duration
+	for l.Loop() {
+		began := time.Now()
+		snapshot := log.Freeze()
+		freezing += time.Since(began)
+		_, err := survey.Manifest.Checkpoint.WriteNext(directory, snapshot.Mark, snapshot.Encode())
+		must(l, err)
+	}
+	l.ReportMetric(freezing.Seconds()*1000/float64(l.N), "ms-paused")
+	l.ReportMetric(float64(len(survey.State))/1e6, "state-MB")
+}
+
+// join reports how long an empty replica takes to have the state. One operation lasts until it has the log too.
+func (l lone) join(count uint64) {
+	must(l, l.node.Start())
+	log, err := client.New(client.Config{Addrs: l.cluster.Addrs()})
+	must(l, err)
+	defer log.Close()
+	var joining time.Duration
+	for l.Loop() {
+		node, err := l.cluster.AddNode()
+		must(l, err)
+		must(l, node.Start())
+		began := time.Now()
+		must(l, log.AddMember(l.Context(), client.Member{ID: int(node.ID()), Addr: node.Config.Addr, Peer: node.Config.Peer}))
+		until(l, node, "has the state", func(s *wire.Status) bool { return s.Streams >= count && s.Clients >= count })
+		joining += time.Since(began)
+		until(l, node, "votes", func(s *wire.Status) bool { return s.Role == wire.Follower && s.Standing == wire.Proven })
+	}
+	l.ReportMetric(joining.Seconds()*1000/float64(l.N), "ms-to-join")
+}
