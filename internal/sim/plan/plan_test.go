@@ -22,6 +22,7 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 	seen := map[plan.Verb]bool{
 		plan.SwapDisk: true, plan.AlienDisk: true, plan.ExpectAppends: true, plan.ExpectNoAppend: true,
 		plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
+		plan.ExpectRestore: true, plan.ExpectForce: true,
 	}
 	for seed := range uint64(300) {
 		for _, step := range plan.Draw(seed).Steps {
