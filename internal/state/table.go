@@ -45,11 +45,11 @@ func (t *table[T]) edit(name string) *T {
 		return &t.own(slot).value
 	}
 	assert.That(name != "", "a row has a name")
-	slot := t.used
+	var slot int
 	if last := len(t.free) - 1; last >= 0 {
 		slot, t.free = t.free[last], t.free[:last]
-	} else if t.used++; slot%pageRows == 0 {
-		t.pages, t.owned = append(t.pages, new(page[T])), append(t.owned, true)
+	} else {
+		slot = t.extend()
 	}
 	if t.slots == nil {
 		t.slots = make(map[string]int)
@@ -58,6 +58,15 @@ func (t *table[T]) edit(name string) *T {
 	added := t.own(slot)
 	added.name = name
 	return &added.value
+}
+
+// extend gives out a slot that has never been used.
+func (t *table[T]) extend() (slot int) {
+	if t.used%pageRows == 0 {
+		t.pages, t.owned = append(t.pages, new(page[T])), append(t.owned, true)
+	}
+	t.used++
+	return t.used - 1
 }
 
 func (t *table[T]) remove(name string) {
@@ -99,13 +108,20 @@ func (f frozen[T]) encode(c *wire.Codec, fields func(*T, *wire.Codec)) {
 	}
 }
 
+// decode fills an empty table. A replica waits for it when it starts and when it joins. The map is made last, at its
+// full size, because growing it row by row took most of that time.
 func (t *table[T]) decode(c *wire.Codec, fields func(*T, *wire.Codec)) {
 	for range c.Count(0) {
-		var name string
-		if c.Text(&name); name == "" || t.get(name) != nil {
+		added := t.at(t.extend())
+		if c.Text(&added.name); added.name == "" {
 			c.Require(false)
 			return
 		}
-		fields(t.edit(name), c)
+		fields(&added.value, c)
 	}
+	t.slots = make(map[string]int, t.used)
+	for slot := range t.used {
+		t.slots[t.at(slot).name] = slot
+	}
+	c.Require(len(t.slots) == t.used)
 }
