@@ -66,7 +66,11 @@ type machine struct {
 	strict  bool
 	hasGap  bool
 	side    int
-	ticket  ReadTicket
+	checked int  // Committed frames of this run that have been compared with the others'.
+	damaged bool // It has been rolled back or emptied, and not admitted since.
+
+	ticket     ReadTicket
+	ticketOwed int // How many frames were committed when the read began.
 }
 
 // cluster runs nodes on a network that takes no time. No follower stands until the script says so.
@@ -79,6 +83,8 @@ type cluster struct {
 	machines  []*machine
 	boots     wire.Boot
 	committed []wire.Frame // By anyone, ever.
+	// intercept, if set, takes over the network, and leaves followers to stand by their own timers.
+	intercept func(*wire.Envelope)
 }
 
 func (c *cluster) printf(format string, args ...any) {
@@ -93,6 +99,7 @@ func (c *cluster) start(m *machine) {
 	m.disk = &fakeStorage{asked: platter{saved.hard.Restarted(log.Last()), slices.Clone(saved.frames)}, unsaved: true}
 	m.disk.flush()
 	c.boots++
+	m.checked = 0
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
@@ -119,18 +126,30 @@ func (c *cluster) turn(m *machine) (busy bool) {
 		m.Receive(envelope)
 	}
 	busy, m.inbox = len(m.inbox) > 0, nil
-	if f, following := m.role.(*follower); following {
+	if f, following := m.role.(*follower); following && c.intercept == nil {
 		f.deadline = math.MaxInt64
 	}
 	m.Advance()
 	for _, envelope := range m.Emit() {
-		if to := c.machines[envelope.To-1]; to.Node != nil && to.side == m.side {
-			to.inbox, busy = append(to.inbox, envelope), true
+		if c.intercept != nil {
+			c.intercept(envelope)
+		} else {
+			busy = c.deliver(envelope) || busy
 		}
 	}
+	m.damaged = m.damaged && (m.disk.saved.hard.Standing != wire.Proven)
 	c.report(m)
 	c.checkCommitted(m)
 	return m.disk.flush() || busy
+}
+
+func (c *cluster) deliver(envelope *wire.Envelope) bool {
+	to := c.machines[envelope.To-1]
+	if to.Node == nil || to.side != c.machines[envelope.From-1].side {
+		return false
+	}
+	to.inbox = append(to.inbox, envelope)
+	return true
 }
 
 func (c *cluster) report(m *machine) {
@@ -138,20 +157,29 @@ func (c *cluster) report(m *machine) {
 		if posted.Level != notice.Trace && posted.Name != notice.LeaderFound {
 			c.printf("n%d: %s", m.id, posted.Name)
 		}
+		if posted.Name == notice.DiskRolledBack && !m.damaged {
+			c.t.Fatalf("%s\nn%d is intact, and was accused", &c.output, m.id)
+		}
 	}
 	if m.ticket != 0 && m.ReadsReady() >= m.ticket {
 		m.ticket = 0
 		c.printf("n%d: read is ready with %d frames", m.id, frameCount(m.log.Commit().End))
+		if frameCount(m.log.Commit().End) < m.ticketOwed {
+			c.t.Fatalf("%s\nn%d served a stale read: %d frames were committed before it", &c.output, m.id, m.ticketOwed)
+		}
 	}
 	if expelled := m.Expelled(); expelled != nil {
 		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
+		if !expelled.Removed {
+			c.t.Fatalf("%s\nn%d holds committed frames that its leader lacks", &c.output, m.id)
+		}
 	}
 }
 
 // checkCommitted holds every script to the one order, whatever output it expects.
 func (c *cluster) checkCommitted(m *machine) {
-	for i, frame := range m.disk.asked.frames[:frameCount(m.log.Commit().End)] {
-		if i == len(c.committed) {
+	for ; m.checked < frameCount(m.log.Commit().End); m.checked++ {
+		if i, frame := m.checked, m.disk.asked.frames[m.checked]; i == len(c.committed) {
 			c.committed = append(c.committed, frame)
 		} else if !slices.Equal(frame, c.committed[i]) {
 			c.t.Fatalf("%s\nn%d committed frame %d of term %d, where one of term %d was committed",

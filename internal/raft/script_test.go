@@ -62,10 +62,11 @@ func (c *cluster) command(verb string, args []string) {
 		for id := range wire.NodeID(c.number(args[0])) {
 			c.founders = c.founders.With(wire.Member{ID: id + 1})
 		}
+		founded := platter{hard: HardState{Standing: wire.Unproven}}
 		for range c.founders.Members {
 			c.machines = append(c.machines, &machine{
 				id: wire.NodeID(len(c.machines) + 1), strict: slices.Contains(args, "strict"),
-				disk: &fakeStorage{saved: platter{hard: HardState{Standing: wire.Unproven}}},
+				disk: &fakeStorage{saved: founded}, image: founded,
 			})
 			c.start(c.machines[len(c.machines)-1])
 		}
@@ -133,7 +134,7 @@ func (c *cluster) commandNode(verb string, m *machine) {
 	case "propose":
 		m.Propose([]wire.Command{&wire.OpenClient{}}, 0)
 	case "read":
-		m.ticket = m.BeginRead()
+		m.ticket, m.ticketOwed = m.BeginRead(), len(c.committed)
 	case "pause", "resume": // Envelopes wait for a paused node.
 		m.paused = verb == "pause"
 	case "stall", "unstall": // The disk.
@@ -149,10 +150,10 @@ func (c *cluster) commandNode(verb string, m *machine) {
 	case "image":
 		m.image = m.disk.saved
 	case "rollback": // Restarts from the image.
-		m.disk.saved = m.image
+		m.disk.saved, m.damaged = m.image, true
 		c.start(m)
 	case "wipe": // Restarts empty.
-		m.disk.saved = platter{}
+		m.disk.saved, m.damaged = platter{}, true
 		c.start(m)
 	default:
 		c.t.Fatalf("unknown command %q", verb)
