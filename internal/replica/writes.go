@@ -38,14 +38,22 @@ type origin struct {
 func (w *writes) idle() bool { return len(w.queue) == 0 && len(w.rounds) == 0 }
 
 func sizeOf(request wire.Write) int {
-	const bookkeeping = 256
+	const bookkeeping, perCondition = 256, 24
+	size := bookkeeping
 	switch request := request.(type) {
 	case *wire.AppendRequest:
-		return bookkeeping + wire.EstimateSize(&request.Append)
+		size += wire.EstimateSize(&request.Append)
+		for _, condition := range request.Conditions {
+			size += perCondition + len(condition.Stream)
+		}
+	case *wire.ClientRequest:
+		size += len(request.Client)
+	case *wire.MemberRequest:
+		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.GroupRequest:
-		return bookkeeping + wire.EstimateSize(&request.ChangeGroup)
+		size += wire.EstimateSize(&request.ChangeGroup)
 	}
-	return bookkeeping
+	return size
 }
 
 func (r *Replica) enqueue(from origin, request wire.Write) {
