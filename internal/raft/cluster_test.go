@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -77,6 +78,7 @@ type machine struct {
 type cluster struct {
 	t         *testing.T
 	output    strings.Builder
+	lost      []string // The kinds of body that the network drops.
 	quiet     bool
 	now       time.Duration
 	founders  wire.Membership
@@ -145,7 +147,8 @@ func (c *cluster) turn(m *machine) (busy bool) {
 
 func (c *cluster) deliver(envelope *wire.Envelope) bool {
 	to := c.machines[envelope.To-1]
-	if to.Node == nil || to.side != c.machines[envelope.From-1].side {
+	if to.Node == nil || to.side != c.machines[envelope.From-1].side ||
+		slices.Contains(c.lost, reflect.TypeOf(envelope.Body).Elem().Name()) {
 		return false
 	}
 	to.inbox = append(to.inbox, envelope)

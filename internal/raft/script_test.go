@@ -88,6 +88,8 @@ func (c *cluster) command(verb string, args []string) {
 		for _, m := range c.machines {
 			m.side = 0
 		}
+	case "lose": // [BODY...]: these kinds, and no others.
+		c.lost = args
 	case "wait": // DURATION
 		duration, err := time.ParseDuration(args[0])
 		c.require(err)

@@ -95,6 +95,30 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// The worst power loss ruins every block that was being written.
+func TestATornManifestLeavesThePreviousOne(t *testing.T) {
+	r := newRig(t, 1)
+	for range 3 {
+		r.enterTerm()
+		r.drain()
+		var written []int64
+		r.disk.After = func(operation disk.Operation) {
+			if operation.Verb == disk.Write {
+				written = append(written, operation.Offset)
+			}
+		}
+		r.enterTerm()
+		r.drain()
+		r.disk.After = nil
+		for _, at := range written {
+			r.disk.FlipBit("manifest", at, 0)
+		}
+		if hard := r.open().Manifest.Hard; hard.Term != r.term-1 || hard.Standing != wire.Unproven {
+			t.Fatalf("came back %v in term %d, not %d", hard.Standing, hard.Term, r.term-1)
+		}
+	}
+}
+
 func TestAFailedSyncPromisesNothingMore(t *testing.T) {
 	for seed := range uint64(30) {
 		r := newRig(t, seed)
