@@ -32,10 +32,9 @@ func (n *Node) mayStand() bool {
 
 // Challenge stands against a leader that is alive but of no use to this replica's clients. It begins with a trial, so
 // it disturbs nobody unless it can win.
-func (n *Node) Challenge() {
+func (n *Node) Challenge(reason string) {
 	if _, following := n.role.(*follower); following && n.mayStand() {
-		n.board.Warn(notice.LeaderChallenged, "standing against replica %d: clients cannot reach it, and it does not "+
-			"answer the writes that are passed on for them", n.Leader())
+		n.board.Warn(notice.LeaderChallenged, "standing against replica %d: %s", n.Leader(), reason)
 		n.standForTrial(true)
 	}
 }

@@ -14,6 +14,9 @@ type follower struct {
 	leader   wire.NodeID // 0 until one is heard in this term.
 	heardAt  time.Duration
 	deadline time.Duration // When to stand, if nothing is heard.
+	// challengeAt is when to stand although the leader is heard, unless it serves. A leader that does not serve gives up
+	// sooner than that by itself, but only if its clock is sound.
+	challengeAt time.Duration
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -42,6 +45,10 @@ func (n *Node) becomeFollowerKeepingDeadline() {
 
 func (f *follower) postpone() {
 	f.deadline = f.after(f.config.ElectionTimeout, f.config.ElectionTimeout*2/3)
+}
+
+func (f *follower) postponeChallenge() {
+	f.challengeAt = f.after(5*f.config.ElectionTimeout+f.Conditions.CatchUpTime, f.config.ElectionTimeout)
 }
 
 func (f *follower) leaderGone() {
@@ -73,6 +80,7 @@ func (f *follower) hear(leader *peer) {
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
 		*f = follower{Node: f.Node, leader: leader.id}
 		f.leaderFoundAt = f.now
+		f.postponeChallenge()
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
 			// This disk may have forgotten a vote in this term. The next run starts Unproven, so this need not be saved.
@@ -88,6 +96,9 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	f.learnCommit(heartbeat.Commit)
 	if heartbeat.Working {
 		f.stalledSince = f.now
+	}
+	if heartbeat.Working && !heartbeat.Leaving {
+		f.postponeChallenge()
 	}
 	if heartbeat.Admit {
 		f.admit()
@@ -152,6 +163,8 @@ func (f *follower) advance() {
 	if f.now >= f.deadline && f.mayStand() {
 		f.standForTrial(false)
 		f.role.advance() // A lone voter needs nobody's answer.
+	} else if f.Leader() != 0 && f.now >= f.challengeAt {
+		f.Challenge("it has long taken no writes")
 	}
 }
 

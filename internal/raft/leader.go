@@ -198,7 +198,8 @@ func (l *leader) emit() {
 		if round != 0 || admit != p.toldAdmit || p.toldCommit < min(l.log.Commit().End, p.next.End) {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
-				Commit: p.toldCommit, Round: round, Working: l.working(), Admit: admit, Reached: l.sightingOf(p.id),
+				Commit: p.toldCommit, Round: round, Leaving: l.handover != nil, Working: l.working(),
+				Admit: admit, Reached: l.sightingOf(p.id),
 			})
 		}
 	}

@@ -44,7 +44,7 @@ func (r *Replica) forward(leader wire.NodeID, w write) {
 	case waited < timeout:
 		return
 	case r.now-f.neglectedSince > 3*timeout:
-		r.node.Challenge()
+		r.node.Challenge("clients cannot reach it, and it neglects the writes that are passed on for them")
 	}
 	f.timed = timedForward{w.origin.connection, w.request.Routing().ID, r.node.Term(), r.now}
 }

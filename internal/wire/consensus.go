@@ -55,6 +55,7 @@ type Reject struct {
 type Heartbeat struct {
 	Commit  Position
 	Round   uint64 // If not 0, the follower replies. Replies confirm leadership for reads.
+	Leaving bool   // The leader is handing over, and takes no writes meanwhile.
 	Working bool   // The leader has committed a frame of its own term, and is not stuck.
 	Admit   bool   // The receiver has caught up enough to become Proven.
 	Reached Mark   // The leader's sighting of the receiver.
@@ -129,6 +130,7 @@ func (r *Reject) Fields(c *Codec) {
 func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Commit)
 	Uint(c, &h.Round)
+	c.Bool(&h.Leaving)
 	c.Bool(&h.Working)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
