@@ -27,6 +27,9 @@ func Draw(seed uint64) *Plan {
 
 	d.wait(time.Second)
 	d.add(Step{Verb: BackUp, Who: All})
+	if d.Replicas == 5 && chance.New(seed, "opening", 0).OneIn(50) {
+		d.outrunCommit()
+	}
 	for range chance.Between(d.random, 1, 3) {
 		d.note = "Faults."
 		for range chance.Scale(d.random, 3, 16) {

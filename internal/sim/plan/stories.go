@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/notice"
 	"tideline/internal/sim/chance"
+	"tideline/internal/wire"
 )
 
 // The episodes in this file take several steps, because chance alone would seldom line their faults up.
@@ -94,6 +95,24 @@ func (d *drawing) forget() {
 		Step{Verb: Crash, Who: absent, For: 20 * time.Millisecond},
 	)
 	d.wait(time.Second)
+}
+
+// outrunCommit has replica 5 sent a snapshot of frames that it already holds. For that, its log must run further ahead
+// of its commit position than the cache is long, and end in frames that the next leader lacks.
+func (d *drawing) outrunCommit() {
+	const block, millisecond = wire.BlockBytes, time.Millisecond
+	limits, mix := &d.Replica.Limits, &d.Traffic
+	limits.FramesInFlight, limits.UncommittedBytes, limits.WindowBytes, limits.CacheBytes = 64, 64*block, 64*block, 8*block
+	mix.Burst, mix.Pause = 1, time.Duration(mix.Writers)*5*millisecond
+	d.add(
+		Step{Verb: HandOver, Who: "1"}, Step{Verb: Wait, Time: 500 * millisecond},
+		Step{Verb: Stall, Who: All, Whom: "1", For: 170 * millisecond}, Step{Verb: Wait, Time: 120 * millisecond},
+		Step{Verb: Mute, Who: "1", Whom: "2,3,4", For: 40 * millisecond}, Step{Verb: Wait, Time: 40 * millisecond},
+		Step{Verb: Cut, Who: "5", Whom: Others, For: 600 * millisecond},
+		Step{Verb: Filter, What: "Replicate", Who: "1", For: 100 * millisecond}, Step{Verb: Wait, Time: 80 * millisecond},
+		Step{Verb: Crash, Who: "1", For: time.Second}, Step{Verb: Filter, What: "Ack", Who: All, For: time.Second},
+		Step{Verb: Wait, Time: time.Second},
+	)
 }
 
 // rescue tests promise 5, with the two outsiders left as they are or broken afresh.
