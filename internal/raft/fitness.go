@@ -57,6 +57,9 @@ func (l *leader) resignIfUnfit() bool {
 		// Heartbeats can flow while a hung disk or a broken data connection keeps anything from committing.
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: nothing has committed for %v", l.hard.Term, l.now-l.movedAt)
 		l.restUntil = l.now + 3*timeout
+	case l.handover != nil && l.now >= l.handover.deadline && l.OutOfRoom() && l.enrol(l.handover.to).pulse.SeesRoom:
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: others have room on disk, but did not take over", l.hard.Term)
+		l.restUntil = l.now + 3*timeout
 	default:
 		l.offerIfHandicapped()
 		return false
