@@ -92,14 +92,22 @@ func (r *run) addFaults(f *report.Figures) {
 		f.Faults = append(f.Faults, r.faultFigures(done, f.UsualP99))
 	}
 	for _, at := range r.watch.elections() {
-		blamed := slices.ContainsFunc(faults, func(done *fault) bool {
-			// A survey bears the time at which it began.
-			return done.fired != 0 && done.fired-surveyTimeout <= at && at <= done.undone+audit.ResumeWithin
-		})
+		blamed := slices.ContainsFunc(faults, func(done *fault) bool { return done.explainsElection(at) })
 		if !blamed && at <= r.measured.Until {
 			f.ElectionsWithoutFault++
 		}
 	}
+}
+
+// explainsElection is true only near a fault's two ends: a replica that has been away for a while explains nothing.
+// A slow disk is still there, so it can cause one at any time.
+func (f *fault) explainsElection(at time.Duration) bool {
+	// A survey bears the time at which it began, which may be a little before what it saw.
+	within := func(from, until time.Duration) bool {
+		return from-surveyTimeout <= at && at <= until+audit.ResumeWithin
+	}
+	return f.fired != 0 &&
+		(within(f.fired, f.fired) || within(f.undoing, f.undone) || f.Do == workload.SlowDisk && within(f.fired, f.undone))
 }
 
 func (r *run) faultFigures(done *fault, usual score.Milliseconds) report.Fault {

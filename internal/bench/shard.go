@@ -28,6 +28,7 @@ type shard struct {
 	closing   sync.WaitGroup
 	bytes     int // Of all unanswered appends.
 	failures  int
+	stopped   bool
 
 	records         []wire.Record
 	values          []byte
@@ -74,7 +75,7 @@ func (s *shard) prefill(ctx context.Context, entries int64) error {
 			entries -= count
 		}
 		s.wait(ctx, math.MaxInt64)
-		s.collect(0)
+		s.collect()
 	}
 	if s.waits.Flush(); s.failures > 0 {
 		return errors.New("the log did not save all of prefill_entries")
@@ -100,21 +101,23 @@ func (s *shard) produce(ctx context.Context) {
 		}
 	}
 	for now := r.now(); min(due, now) < r.measured.Until && ctx.Err() == nil; now = r.now() {
-		next := s.renew(now)
+		next := s.renew(min(now, r.measured.Until))
 		for due <= now && due < r.measured.Until && ctx.Err() == nil {
 			s.offer(s.producers[s.weights.Draw(s.random)], due)
 			due = r.measured.From + arrivals.After(due-r.measured.From)
 		}
-		s.collect(r.measured.Until)
+		s.collect()
 		s.wait(ctx, min(due, next, r.measured.Until))
 	}
-	for deadline := r.measured.Until + patience; s.bytes > 0 && r.now() < deadline && ctx.Err() == nil; s.collect(0) {
+	deadline := r.measured.Until + patience
+	for s.collect(); s.bytes > 0 && r.now() < deadline && ctx.Err() == nil; s.collect() {
 		s.wait(ctx, deadline)
 	}
 }
 
 // stop gives up whatever is still unanswered or unsent.
 func (s *shard) stop() {
+	s.stopped = true
 	for _, p := range s.producers {
 		for _, due := range p.backlog {
 			s.waits.Add(score.Sample{
@@ -127,12 +130,13 @@ func (s *shard) stop() {
 		s.close(c)
 	}
 	s.closing.Wait()
-	s.collect(0)
+	s.collect()
 	s.waits.Flush()
 	s.lateness.Flush()
 }
 
-// wait returns at the given time, or sooner if there is an answer and time to spare.
+// wait returns at the given time, or sooner if there is an answer and time to spare. Only the first answer since a
+// collect wakes it, so there must be a collect between any two waits.
 func (s *shard) wait(ctx context.Context, until time.Duration) {
 	left := until - s.run.now()
 	if left <= timerSlop {
@@ -200,8 +204,8 @@ func (s *shard) post(answered reply) {
 	}
 }
 
-// collect records the answers that have come. With in_flight, each that came before refillUntil makes another due.
-func (s *shard) collect(refillUntil time.Duration) {
+// collect records the answers that have come. With in_flight, each makes another due while the clock runs.
+func (s *shard) collect() {
 	s.mutex.Lock()
 	s.inbox, s.handled = s.handled[:0], s.inbox
 	s.mutex.Unlock()
@@ -220,7 +224,7 @@ func (s *shard) collect(refillUntil time.Duration) {
 		}
 		s.closeIfSpent(c)
 		s.sendBacklog(p)
-		if s.group.InFlight > 0 && answered.at < refillUntil {
+		if s.group.InFlight > 0 && answered.at < s.run.measured.Until && !s.stopped {
 			s.offer(p, answered.at)
 		}
 	}
