@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tideline/internal/assert"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/mutants/bugs"
+)
+
+const probePackage = "tideline/internal/sim/mutants/probe"
+
+// hunt is a search for a seed that fails with a bug, and passes without it.
+type hunt struct {
+	*lab
+	bug     bugs.Bug
+	variant variant
+	first   int // A seed to try before those from 1, or 0.
+	limit   int
+
+	probe, control string
+
+	seeds   int // How many it took.
+	seed    int // The one that caught the bug, or 0.
+	failure *failure.Failure
+	cost    time.Duration
+	elapsed time.Duration
+}
+
+// variant is what is taken away besides the bug's being planted.
+type variant struct{ unmasked, noAssertions bool }
+
+func (h *hunt) takenAway() (edits []bugs.Edit) {
+	if h.variant.unmasked {
+		edits = slices.Clone(h.bug.Unmask)
+	}
+	if h.variant.noAssertions {
+		edits = append(edits, bugs.NoAssertions)
+	}
+	return edits
+}
+
+// assertion is the rule of the production assertion that caught the bug, if it was one.
+func (h *hunt) assertion() (rule string, fired bool) {
+	if h.seed == 0 || h.failure.Check != failure.NoPanic {
+		return "", false
+	}
+	line, _, _ := strings.Cut(h.failure.Evidence, "\n")
+	return strings.CutPrefix(line, assert.Failure("").Error())
+}
+
+func (h *hunt) search(ctx context.Context) (err error) {
+	if h.probe, err = h.build(ctx, probePackage, slices.Concat(h.bug.Edits, h.takenAway())); err != nil {
+		return err
+	}
+	defer os.Remove(h.probe)
+	defer func(began time.Time) { h.elapsed = time.Since(began) }(time.Now())
+	if h.first != 0 {
+		err = h.try(ctx, h.first, 1)
+	}
+	// A long hunt takes more cores, since the short ones have left them free.
+	for next := 1; err == nil && h.seed == 0 && next <= h.limit; {
+		count := min(1+next/8, 2*cap(h.cores), h.limit+1-next)
+		err, next = h.try(ctx, next, count), next+count
+	}
+	return err
+}
+
+// try runs some consecutive seeds at once, and counts those up to the first that catches the bug.
+func (h *hunt) try(ctx context.Context, first, count int) error {
+	var group errgroup.Group
+	runs := make([]run, count)
+	for i := range runs {
+		group.Go(func() (err error) {
+			runs[i], err = h.run(ctx, h.probe, first+i)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, outcome := range runs {
+		if h.seeds, h.cost = h.seeds+1, h.cost+outcome.cost; outcome.failure == nil {
+			continue
+		}
+		if passes, err := h.passesWithoutBug(ctx, first+i); err != nil {
+			return err
+		} else if passes {
+			h.seed, h.failure = first+i, outcome.failure
+			break
+		}
+	}
+	return nil
+}
+
+// passesWithoutBug keeps a real bug, or the lack of a second defence, from being taken for a catch.
+func (h *hunt) passesWithoutBug(ctx context.Context, seed int) (passes bool, err error) {
+	if len(h.takenAway()) > 0 && h.control == "" {
+		if h.control, err = h.build(ctx, probePackage, h.takenAway()); err != nil {
+			return false, err
+		}
+	}
+	control := h.control
+	if control == "" {
+		control = h.unchanged
+	}
+	outcome, err := h.run(ctx, control, seed)
+	if outcome.failure != nil && !h.variant.unmasked {
+		fmt.Fprintf(os.Stderr, "seed %d fails with no bug planted, so it catches none: %s\n", seed, outcome.failure.Check)
+	}
+	return outcome.failure == nil, err
+}

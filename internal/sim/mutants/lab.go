@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/mutants/bugs"
+)
+
+// stuckAfter is the real time after which a seed is taken to be in an endless loop.
+const stuckAfter = 5 * time.Minute
+
+// lab builds and runs programs, on no more than its share of the cores.
+type lab struct {
+	root      string // Of the module.
+	scratch   string
+	unchanged string // The probe with nothing planted.
+	cores     chan struct{}
+}
+
+// occupy waits for a core, and returns the function that gives it back.
+func (l *lab) occupy() func() {
+	l.cores <- struct{}{}
+	return func() { <-l.cores }
+}
+
+// build compiles a main package with the edits, and returns the path of the program.
+func (l *lab) build(ctx context.Context, main string, edits []bugs.Edit) (string, error) {
+	defer l.occupy()()
+	folder, err := os.MkdirTemp(l.scratch, "")
+	if err != nil {
+		return "", err
+	}
+	overlay, err := bugs.Overlay(l.root, folder, edits)
+	if err != nil {
+		return "", err
+	}
+	program := filepath.Join(folder, "program")
+	// Debugging information would double the time that a build takes.
+	command := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-trimpath", "-buildvcs=false",
+		"-gcflags=tideline/...=-dwarf=false", "-ldflags=-s -w", "-o", program, main)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOMAXPROCS=1")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("it does not compile, which catches nothing: %w\n%s", err, output)
+	}
+	return program, nil
+}
+
+// run is the outcome of one seed.
+type run struct {
+	failure *failure.Failure
+	cost    time.Duration // Of processor time.
+}
+
+// run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
+func (l *lab) run(ctx context.Context, probe string, seed int) (outcome run, err error) {
+	defer l.occupy()()
+	limited, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	command := exec.CommandContext(limited, probe, "-seed", strconv.Itoa(seed))
+	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), os.Stderr
+	output, err := command.Output()
+	switch {
+	case ctx.Err() == nil && limited.Err() != nil:
+		return run{&failure.Failure{Check: failure.Ends, Evidence: "it loops in no virtual time"}, stuckAfter}, nil
+	case err != nil:
+		return outcome, fmt.Errorf("seed %d: %w", seed, err)
+	}
+	outcome.cost = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	return outcome, json.Unmarshal(output, &outcome.failure)
+}

@@ -1,0 +1,21 @@
+// Probe runs one seed of the ordinary sweep, and prints its failure as JSON, or null. It is what each bug is planted
+// in, because it builds in a fraction of the time that the whole program takes.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"log"
+	"os"
+
+	"tideline/internal/sim"
+	"tideline/internal/sim/plan"
+)
+
+func main() {
+	seed := flag.Uint64("seed", 1, "the seed to run")
+	flag.Parse()
+	if err := json.NewEncoder(os.Stdout).Encode(sim.Run(plan.Draw(*seed), nil).Failure); err != nil {
+		log.Fatal(err)
+	}
+}
