@@ -3,7 +3,7 @@
 # The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
 
-.PHONY: build test lint unit race sweep
+.PHONY: mutants build test lint unit race sweep
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
@@ -31,3 +31,7 @@ endif
 
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)
+
+# Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
+mutants:
+	go run ./internal/sim/mutants $(BUGS)
