@@ -110,7 +110,8 @@ func (w *world) damageBlock(n *node, a action) bool {
 func (n *node) blocksOf(part string) (blocks []block) {
 	const tailBlocks = 3
 	for _, name := range n.Disk.Names() {
-		if _, isSegment := ledger.SegmentOf(name); isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part) {
+		_, isSegment := ledger.SegmentOf(name)
+		if isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part) {
 			for _, offset := range n.Disk.Written(name) {
 				blocks = append(blocks, block{name, offset})
 			}

@@ -180,7 +180,10 @@ func (d *drawing) stallClients() {
 
 func (d *drawing) upsetDisk() {
 	d.add(chance.Pick(d.random,
-		Step{Verb: SlowDisk, Who: d.someOrAll(), Time: chance.Scale(d.random, time.Millisecond, 300*time.Millisecond), For: d.length()},
+		Step{
+			Verb: SlowDisk, Who: d.someOrAll(), Time: chance.Scale(d.random, time.Millisecond, 300*time.Millisecond),
+			For: d.length(),
+		},
 		Step{Verb: HangDisk, Who: d.victim, For: d.length()},
 		Step{Verb: FailDisk, Who: d.victim, What: pickWord(d.random, "sync sync write read allocate sync-directory remove")},
 	))

@@ -134,6 +134,7 @@ func (d *drawing) rescue() {
 }
 
 func (d *drawing) lastingFault(who Target) Step {
+	const vital = "Replicate Ack Heartbeat Ballot TakeOver Forwarded SnapshotChunk"
 	whom := chance.Pick(d.random, All, Clients, d.one(), d.one()+","+d.one(), d.one()+","+d.one()+","+Clients)
 	return chance.Pick(d.random,
 		Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: who},
@@ -146,7 +147,7 @@ func (d *drawing) lastingFault(who Target) Step {
 		Step{Verb: Flap, Who: who, Whom: whom, Time: chance.Scale(d.random, 10*time.Millisecond, time.Second)},
 		Step{Verb: Lose, Who: who, N: chance.Between(d.random, 10, 90)},
 		Step{Verb: Delay, Who: who, Time: chance.Scale(d.random, 20*time.Millisecond, 400*time.Millisecond)},
-		Step{Verb: Filter, Who: who, What: pickWord(d.random, "Replicate Ack Heartbeat Ballot TakeOver Forwarded SnapshotChunk")},
+		Step{Verb: Filter, Who: who, What: pickWord(d.random, vital)},
 		Step{Verb: Drift, Who: who, N: chance.Pick(d.random, -900, 5000)},
 	)
 }

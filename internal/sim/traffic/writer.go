@@ -117,7 +117,8 @@ func (w *writer) compose() *attempt {
 			records[i] = w.drawRecord()
 			w.record.Add(stream, &records[i], w.now())
 		}
-		fresh.request.Batches = append(fresh.request.Batches, wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(records...)})
+		part := wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(records...)}
+		fresh.request.Batches = append(fresh.request.Batches, part)
 	}
 	if w.identity == numbered {
 		w.journal = append(w.journal, fresh)
@@ -211,7 +212,8 @@ func (w *writer) askLastSequence() {
 		sent.open = false
 	}
 	w.submit(&caller.Call{Request: request, Timeout: w.timeout()}, handlers{done: func(outcome *caller.Outcome) {
-		if last := outcome.Result.Sequence; outcome.Verdict == caller.Succeeded && (last < least || int(last) > len(w.journal)) {
+		last := outcome.Result.Sequence
+		if outcome.Verdict == caller.Succeeded && (last < least || int(last) > len(w.journal)) {
 			w.wrong("was told its last number is %d, with %d saved and %d sent", last, least, len(w.journal))
 		}
 	}})
