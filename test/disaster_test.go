@@ -58,23 +58,15 @@ func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	return s
 }
 
-func (c cluster) plant(node *local.Node, s salvaged) outcome {
-	c.t.Helper()
-	settings := node.Config
-	settings.Cluster = s.cluster
-	must(c.t, settings.Save(node.ConfigPath))
-	got := run(c.t, "", "found", "--config", node.ConfigPath, "--seed", s.seed)
-	if got.code == 0 {
-		node.Config = settings
-	}
-	must(c.t, node.Config.Save(node.ConfigPath))
-	return got
-}
-
+// refound takes the runbook's steps on these replicas, and makes its two likeliest mistakes on the way.
 func (c cluster) refound(s salvaged, nodes ...*local.Node) {
 	c.t.Helper()
 	for _, node := range nodes {
-		c.plant(node, s).done()
+		run(c.t, "", "found", "--config", node.ConfigPath, "--seed", s.seed).fails(1, s.cluster.String())
+		node.Config.Cluster = s.cluster
+		must(c.t, node.Config.Save(node.ConfigPath))
+		run(c.t, "", "found", "--config", node.ConfigPath).fails(2, "--seed")
+		run(c.t, "", "found", "--config", node.ConfigPath, "--seed", s.seed).done()
 	}
 	c.start(nodes...)
 }
@@ -96,7 +88,6 @@ func TestRestoreFromTheArchiveTwice(t *testing.T) {
 		}
 
 		restored := c.salvage(c.Node(1), "restore")
-		run(t, "", "found", "--config", c.Node(1).ConfigPath, "--seed", restored.seed).fails(1, restored.cluster.String())
 		c.refound(restored, c.Nodes()...)
 		fresh := c.client(client.Config{})
 		end, err := fresh.End(patient(t), "s")

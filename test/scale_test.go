@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/config"
 	"tideline/internal/host/disk"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
@@ -27,7 +28,11 @@ type lone struct {
 }
 
 func newLone(b *testing.B) lone {
-	cluster, err := local.Open(local.Options{Dir: b.TempDir(), Binary: localtest.Binary(b), Replicas: 1})
+	cluster, err := local.Open(local.Options{
+		Dir: b.TempDir(), Binary: localtest.Binary(b), Replicas: 1,
+		// With an archive it would set about uploading the whole log, and hold a segment in memory for each upload.
+		Configure: func(settings *config.Config) { settings.Archive = config.Archive{} },
+	})
 	must(b, err)
 	b.Cleanup(cluster.Close)
 	return lone{b, cluster, cluster.Node(1)}
@@ -44,13 +49,13 @@ func (d *meteredDisk) Read(name string, offset int64, length int) ([]byte, error
 	return d.Disk.Read(name, offset, length)
 }
 
-// drive runs the replica in this process, without its archive or its scrub, for as long as the work takes.
+// drive runs the replica in this process, without its scrub, for as long as the work takes.
 func (l lone) drive(limits replica.Limits, work func(*lockstep.Cluster, *meteredDisk)) {
 	directory, err := disk.Open(l.node.Config.DataDir, true)
 	must(l, err)
 	defer directory.Close()
 	settings, metered, driver := l.node.Config.Replica(), &meteredDisk{Disk: directory}, new(lockstep.Cluster)
-	settings.HasArchive, settings.Limits, settings.Timing.ScrubPause = false, limits, 1000*time.Hour
+	settings.Limits, settings.Timing.ScrubPause = limits, 1000*time.Hour
 	must(l, driver.Start(settings, store.Devices{Disk: metered}))
 	must(l, driver.Wait(time.Second))
 	work(driver, metered)

@@ -22,9 +22,12 @@ func newFoundCommand() *cobra.Command {
 			"See 'tideline restore' and 'tideline force-restart'.",
 		Example: "  tideline found --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) (err error) {
-		if seed != "" {
+		switch {
+		case seed != "":
 			err = host.Plant(settings, seed)
-		} else {
+		case config.IsSeeded(settings.Cluster):
+			err = usageErrorf("cluster %v starts from a seed: give it with --seed", settings.Cluster)
+		default:
 			err = host.Found(settings)
 		}
 		if err != nil {

@@ -63,7 +63,7 @@ func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage,
 		if len(salvage.Damage) > 0 && !*despite {
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
-		seed := salvage.Seed(config.NewClusterID(), settings.WireMembers())
+		seed := salvage.Seed(config.NewSeededID(), settings.WireMembers())
 		if err := writeNew(*path, seed.Encode()); err != nil {
 			return err
 		}
@@ -91,8 +91,8 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage) {
 	}
 	fmt.Fprintf(out, `LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.
          Their indexes and offsets will be given to other entries.
-CLIENTS  of the old cluster are turned away, and must be restarted. Every issued client ID has expired.
-         A named ID goes on from the last of its sequence numbers that was kept.
+CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first.
+         Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
 `, log.Entries())
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)

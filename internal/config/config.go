@@ -77,12 +77,25 @@ const (
 // Default is a configuration in which only the keys that have no default are missing.
 func Default() Config { return Config{DirectIO: true, CreateTopics: true} }
 
+// The ID of a cluster that starts from a seed begins with these four digits. That is how the found command knows to
+// refuse an operator who has left the seed out, and would otherwise found the cluster with an empty log.
+const seededPrefix, prefixShift = 0x5eed, 48
+
 // NewClusterID draws the ID of a new history.
-func NewClusterID() wire.ClusterID {
-	var random [8]byte
-	rand.Read(random[:])
-	return wire.ClusterID(max(binary.LittleEndian.Uint64(random[:]), 1))
+func NewClusterID() (id wire.ClusterID) {
+	for id == 0 || IsSeeded(id) {
+		var random [8]byte
+		rand.Read(random[:])
+		id = wire.ClusterID(binary.LittleEndian.Uint64(random[:]))
+	}
+	return id
 }
+
+// NewSeededID draws the ID of a history that carries on from a dead one.
+func NewSeededID() wire.ClusterID { return seededPrefix<<prefixShift | NewClusterID()%(1<<prefixShift) }
+
+// IsSeeded reports whether the ID has the form of NewSeededID's.
+func IsSeeded(id wire.ClusterID) bool { return id>>prefixShift == seededPrefix }
 
 // Wire is the member as the protocol describes it.
 func (m Member) Wire() wire.Member {

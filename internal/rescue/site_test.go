@@ -105,7 +105,7 @@ func (s *site) plant(seed *Seed, i int) error {
 
 // seed passes through a file's bytes, and cuts what the log should hold down to what the salvage says it keeps.
 func (s *site) seed(salvage *Salvage) *Seed {
-	s.values, s.id = s.values[:salvage.State.Entries()], s.id+1<<56
+	s.values, s.id = s.values[:salvage.State.Entries()], s.id+1<<32
 	seed, err := DecodeSeed(salvage.Seed(s.id, members).Encode())
 	must(s.T, err)
 	return seed

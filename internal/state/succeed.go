@@ -3,7 +3,7 @@ package state
 import "tideline/internal/wire"
 
 // leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
-const leastIssuedLeap = 1 << 40
+const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
 
 // Succeed makes this the first state of a cluster that carries on from a dead one.
 //
@@ -17,6 +17,6 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 		}
 	}
 	s.liveIssued = 0
-	s.Issued += leastIssuedLeap + uint64(cluster)>>10
+	s.Issued += leastIssuedLeap + uint64(cluster)%leapSpread
 	s.Membership = membership
 }
