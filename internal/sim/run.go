@@ -75,14 +75,15 @@ func failureOf(value any, stack []byte) *failure.Failure {
 
 // audit judges the clients' history against the log that the ledger saw committed.
 func (w *world) audit() {
-	const smallHistory = 500
+	const smallHistory, longestSearch = 500, 500_000
 	history, log := w.traffic.History, w.ledger.Entries()
 	verdict := audit.Check(history, log)
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
 	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory {
-		if w.outcome.SecondOpinion = true; !opinion.Linearizable(history, log) {
+		linearizable, decided := opinion.Within(longestSearch, history, log)
+		if w.outcome.SecondOpinion = decided; decided && !linearizable {
 			failure.Raise(failure.SecondOpinion, "it disagrees with the audit")
 		}
 	}

@@ -21,6 +21,13 @@ type step func(length int) (legal bool, after int)
 // Linearizable reports whether the history's operations, each taking effect at one instant of its call, could have
 // built the log.
 func Linearizable(history *audit.History, log []audit.Entry) bool {
+	linearizable, _ := Within(math.MaxInt, history, log)
+	return linearizable
+}
+
+// Within is Linearizable with a limit on the search's steps, which overlapping calls can make exponentially many.
+// Unlike a timeout, the limit ends the same searches on every machine.
+func Within(steps int, history *audit.History, log []audit.Entry) (linearizable, decided bool) {
 	stamps := make([]audit.Stamp, len(log))
 	present := make(map[audit.Stamp]bool)
 	for i := range log {
@@ -52,11 +59,17 @@ func Linearizable(history *audit.History, log []audit.Entry) bool {
 		operation.Input = step(func(length int) (bool, int) { return wire.Index(length) == sighting.End, length })
 		operations = append(operations, operation)
 	}
-	return porcupine.CheckOperations(porcupine.Model{
+	linearizable = porcupine.CheckOperations(porcupine.Model{
 		Init: func() any { return 0 },
-		Step: func(state, input, _ any) (bool, any) { return input.(step)(state.(int)) },
+		Step: func(state, input, _ any) (bool, any) {
+			if steps--; steps < 0 {
+				return false, state
+			}
+			return input.(step)(state.(int))
+		},
 		Hash: func(state any) uint64 { return uint64(state.(int)) },
 	}, operations)
+	return linearizable, steps >= 0
 }
 
 func appendStep(log []audit.Entry, stamps []audit.Stamp, first audit.Stamp, sent *audit.Append,
