@@ -22,6 +22,12 @@ replicas what they hold shares their mistakes.
 - **Promise 5 follows one fresh append,** from a client that has lived through the faults. That is stricter than "some
   append is acknowledged", which is all that the audit of a real run asks.
 
+## Speed
+
+The aim was 500,000 events a second on a core. `go test ./internal/sim -bench Seeds -cpu 1` gave 190,000 to 260,000 on a
+32-core VM that others were loading heavily, and it has not been measured on a quiet one. The profile is flat. About a
+quarter is allocation, and most of the rest is production code: reads from disk, the scrub, the codec and checksums.
+
 ## Wrong guesses
 
 - That frames are first seen in order. A leader can send a frame to a follower that has just restarted before it has
@@ -29,5 +35,7 @@ replicas what they hold shares their mistakes.
 - That safety bugs would come first. Nearly all that the first sweeps found were in promise 5, each needing an outsider
   that is alive enough to keep votes or loyalty and too broken to be of use. Killing and cutting off found none of them.
 - That a scenario of an unwitnessed rollback only has to kill the witnesses. A pulse still on the wire witnessed it.
+- That a small history is cheap for porcupine. Stale reads overlap everything, and one history of under 500 operations
+  took it 30 GB. Its search is now bounded by steps, which unlike a timeout is the same on every machine.
 - That chance would send a replica a snapshot of frames that it already holds. It did twice in about 5,000 seeds, so
   one five-replica seed in fifty now opens with a story that leads there.
