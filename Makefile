@@ -11,7 +11,7 @@ build:
 test: lint unit race sweep
 
 lint:
-	@unformatted=$$(gofmt -l client cmd internal test); \
+	@unformatted=$$(gofmt -l assay client cmd internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	go vet ./...
 	GOOS=darwin go vet ./...

@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"kafka"},
 	{"host", "client"},
 	{"local", "demo"},
-	{"bench"},
+	{"bench", "assay"},
 	{"cmd", "test", "lint"},
 }
 

@@ -1,0 +1,91 @@
+// Assay audits a Tideline cluster from the outside. It is not part of the tideline program. See docs/audit.md.
+//
+//	assay record --addr A,B --dir history --machine 1 --duration 5m --rate 50000
+//	assay check --dir history --faults faults.json
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/assay/check"
+	"tideline/assay/record"
+)
+
+func main() {
+	root := &cobra.Command{Use: "assay", Short: "Audit a Tideline cluster from the outside", SilenceUsage: true}
+	root.AddCommand(recordCommand(), checkCommand())
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+func recordCommand() *cobra.Command {
+	var load record.Load
+	command := &cobra.Command{
+		Use:   "record --addr A,B",
+		Short: "Load a new cluster, and record all that is sent and answered",
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := os.MkdirAll(load.Dir, 0o755); err != nil {
+				return err
+			}
+			return record.Run(command.Context(), load)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
+	flags.StringVar(&load.Dir, "dir", "history", "where to write the history")
+	flags.Uint32Var(&load.Machine, "machine", 0, "a small number that no other recorder of this history has")
+	flags.Uint64Var(&load.Seed, "seed", 1, "the seed of the workload's choices")
+	flags.DurationVar(&load.Duration, "duration", time.Minute, "how long to append")
+	flags.IntVar(&load.Rate, "rate", 50_000, "appends a second")
+	flags.IntVar(&load.Writers, "writers", 100, "clients that share the rate")
+	flags.IntVar(&load.Followers, "followers", 300, "clients that follow one stream each")
+	flags.Uint64Var(&load.Reread, "reread", 100_000, "how many of the last entries every replica must serve at the end")
+	command.MarkFlagRequired("addr")
+	return command
+}
+
+func checkCommand() *cobra.Command {
+	var dir, schedule string
+	var skew time.Duration
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Hold a history to the promises, and exit with 1 if it breaks one",
+		RunE: func(command *cobra.Command, _ []string) error {
+			faults, err := readFaults(schedule)
+			if err != nil {
+				return err
+			}
+			report, err := check.History(dir, faults, skew)
+			if err != nil {
+				return err
+			}
+			if len(report.Broken) > 0 {
+				err = errors.New("the history does not pass")
+			}
+			return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&dir, "dir", "history", "the files of every recorder")
+	flags.StringVar(&schedule, "faults", "", "a JSON list of check.Fault (default: there were none)")
+	flags.DurationVar(&skew, "skew", 100*time.Millisecond, "how far the machines' clocks may differ")
+	return command
+}
+
+func readFaults(path string) (faults []check.Fault, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(data, &faults)
+	return faults, err
+}
