@@ -5,6 +5,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -26,6 +27,7 @@ func main() {
 
 func recordCommand() *cobra.Command {
 	var load record.Load
+	var duration time.Duration
 	command := &cobra.Command{
 		Use:   "record --addr A,B",
 		Short: "Load a new cluster, and record all that is sent and answered",
@@ -33,7 +35,9 @@ func recordCommand() *cobra.Command {
 			if err := os.MkdirAll(load.Dir, 0o755); err != nil {
 				return err
 			}
-			return record.Run(command.Context(), load)
+			ctx, cancel := context.WithTimeout(command.Context(), duration)
+			defer cancel()
+			return record.Run(ctx, load)
 		},
 	}
 	flags := command.Flags()
@@ -41,7 +45,7 @@ func recordCommand() *cobra.Command {
 	flags.StringVar(&load.Dir, "dir", "history", "where to write the history")
 	flags.Uint32Var(&load.Machine, "machine", 0, "a small number that no other recorder of this history has")
 	flags.Uint64Var(&load.Seed, "seed", 1, "the seed of the workload's choices")
-	flags.DurationVar(&load.Duration, "duration", time.Minute, "how long to append")
+	flags.DurationVar(&duration, "duration", time.Minute, "how long to append")
 	flags.IntVar(&load.Rate, "rate", 50_000, "appends a second")
 	flags.IntVar(&load.Writers, "writers", 100, "clients that share the rate")
 	flags.IntVar(&load.Followers, "followers", 300, "clients that follow one stream each")

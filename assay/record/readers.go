@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"tideline/assay/history"
@@ -38,7 +39,7 @@ func (a *actor) followEverything(ctx context.Context) {
 func (a *actor) followStream(ctx context.Context) {
 	stream := uint16(a.random.IntN(fencedStream + 1))
 	for ctx.Err() == nil {
-		a.read(ctx, a.Duration, stream, a.frontier.Load(), client.Query{Follow: true})
+		a.read(ctx, math.MaxInt64, stream, a.frontier.Load(), client.Query{Follow: true})
 		time.Sleep(breath)
 	}
 }

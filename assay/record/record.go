@@ -20,7 +20,6 @@ type Load struct {
 	Dir       string
 	Machine   uint32 // Different for each recorder of a history.
 	Seed      uint64
-	Duration  time.Duration
 	Rate      int    // Appends a second, from the pipelining writers together.
 	Writers   int    // Pipelining writers. A quarter of them have short timeouts.
 	Followers int    // Readers of one stream each, beside the one that reads everything.
@@ -56,13 +55,11 @@ type actor struct {
 	file   *history.File
 }
 
-// Run records until the duration is over and the readers have caught up. The faults must end before the duration does.
-func Run(ctx context.Context, load Load) error {
+// Run appends until the context ends, and returns once the readers have caught up. The faults must end first.
+func Run(writing context.Context, load Load) error {
 	r := &recorder{Load: load}
 	r.replicas.Store(&[]int{0})
-	writing, stopWriting := context.WithTimeout(ctx, load.Duration)
-	defer stopWriting()
-	reading, stopReading := context.WithTimeout(ctx, load.Duration+2*patience)
+	reading, stopReading := context.WithCancel(context.WithoutCancel(writing))
 	defer stopReading()
 
 	var busy, following sync.WaitGroup
@@ -78,6 +75,7 @@ func Run(ctx context.Context, load Load) error {
 	busy.Go(func() { r.watchMembers(writing) })
 	busy.Wait()
 
+	defer time.AfterFunc(2*patience, stopReading).Stop()
 	r.start(reading, &busy, 1, history.CreateReads, (*actor).findEnd)
 	busy.Wait()
 	for _, replica := range *r.replicas.Load() {
