@@ -33,10 +33,13 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	n.sendOnceSaved(from, ballot)
 }
 
-// wastedVoteOn reports whether a candidate has this replica's vote and is back for more before anyone else has had a
-// turn. Each vote puts off the voter's own candidacy, so one that never hears its ballots could block all elections.
+// wastedVoteOn reports whether a candidate has had this term's vote or loyalty, and is back for more before anyone else
+// has had a turn. One that never hears its ballots, or wins and cannot commit, could otherwise block all the others.
 func (n *Node) wastedVoteOn(candidate wire.NodeID) bool {
 	f, following := n.role.(*follower)
+	if following && f.leader == candidate {
+		return n.now-f.heardAt < n.config.ElectionTimeout*5/3
+	}
 	return following && f.leader == 0 && n.hard.Vote == candidate && n.now < f.deadline
 }
 
