@@ -129,7 +129,7 @@ func awaitVote(ctx context.Context, log *client.Client, id int, progress io.Writ
 			switch {
 			case learner == nil:
 				return fmt.Errorf("replica %d was removed before it could vote", id)
-			case !learner.Learner:
+			case !learner.Learner && learner.Replaces == 0:
 				return nil
 			}
 			report = describeCatchUp(learner, leader)

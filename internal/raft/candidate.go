@@ -78,7 +78,7 @@ func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send f
 // voters, and those may all have been rolled back to before it.
 func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
 	for _, member := range membership.Members {
-		if member.Learner && len(membership.Voters())%2 == 0 {
+		if member.Learner && len(membership.Seats())%2 == 0 {
 			ids = append(ids, member.ID)
 		}
 	}
@@ -130,7 +130,7 @@ func (c *candidate) advance() {
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (c *candidate) mandate(allowance time.Duration) mandate {
 	voters := c.log.Membership().Voters()
-	won := tally(c.votes, len(voters), len(c.learners) == 0)
+	won := tally(c.votes, c.log.seats, len(c.learners) == 0)
 	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		return c.inTouch(p) && (slices.Contains(voters, p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
 	})
@@ -138,7 +138,7 @@ func (c *candidate) mandate(allowance time.Duration) mandate {
 		if awaited {
 			return noMandate
 		}
-		wider := tally(asUnproven(c.votes), len(voters), len(c.learners) == 0)
+		wider := tally(asUnproven(c.votes), c.log.seats, len(c.learners) == 0)
 		if wider != noMandate && c.hasUnprovenVote() {
 			won = wider
 		}

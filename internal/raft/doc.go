@@ -38,6 +38,6 @@
 //
 // # Left out
 //
-// There are no leases, so no answer depends on a clock. There is no joint consensus: a replacement removes the old
-// voter and then promotes the new one.
+// There are no leases, so no answer depends on a clock. Joint consensus is only for replacing one voter by another,
+// where it comes down to the two sharing a wire.Seat.
 package raft

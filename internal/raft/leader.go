@@ -145,18 +145,16 @@ func (l *leader) advanceCommit() {
 	}
 }
 
-// quorumValue is the greatest value that a majority of the voters have reached, among those that count.
+// quorumValue is the greatest value that a majority of the seats have reached, among those that count.
 func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 	var buffer [wire.MaxMembers]T
 	values := buffer[:0]
-	for _, p := range l.members {
-		if p.voter {
-			var reached T
-			if l.counts(p) {
-				reached = value(p)
-			}
-			values = append(values, reached)
+	for _, seat := range l.log.seats {
+		var reached T
+		if one, other := l.progressOf(seat[0]), l.progressOf(seat[1]); l.counts(one) && l.counts(other) {
+			reached = min(value(one), value(other))
 		}
+		values = append(values, reached)
 	}
 	slices.Sort(values)
 	return values[len(values)-majority(len(values))]

@@ -28,6 +28,7 @@ type Log struct {
 	committedMembership wire.Membership
 	membership          wire.Membership // The latest, which is the one in force.
 	membershipEnd       wire.Position   // The end of the frame that announced it.
+	seats               []wire.Seat     // Its seats.
 }
 
 type cached struct {
@@ -39,8 +40,9 @@ type cached struct {
 func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
 		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
-		committedMembership: base.Membership, membership: base.Membership,
+		committedMembership: base.Membership,
 	}
+	l.setMembership(base.Membership, 0)
 	for _, frame := range frames {
 		l.append(frame)
 	}
@@ -128,8 +130,12 @@ func (l *Log) append(frame wire.Frame) {
 
 func (l *Log) adopt(frame wire.Frame) {
 	if membership := frame.Membership(); membership != nil {
-		l.membership, l.membershipEnd = *membership, frame.End()
+		l.setMembership(*membership, frame.End())
 	}
+}
+
+func (l *Log) setMembership(membership wire.Membership, end wire.Position) {
+	l.membership, l.membershipEnd, l.seats = membership, end, membership.Seats()
 }
 
 func (l *Log) truncate(to wire.Mark) {
@@ -139,7 +145,7 @@ func (l *Log) truncate(to wire.Mark) {
 	clear(l.frames[keep:])
 	l.frames = l.frames[:keep]
 	l.history = l.history.Before(to.End)
-	l.membership, l.membershipEnd = l.committedMembership, 0
+	l.setMembership(l.committedMembership, 0)
 	for _, frame := range l.frames[l.search(l.commit.End):] {
 		l.adopt(frame.Frame)
 	}

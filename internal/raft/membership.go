@@ -12,8 +12,9 @@ import (
 // ErrChangeLater means that a membership change should be asked for again shortly, perhaps of another leader.
 var ErrChangeLater = errors.New("another change is under way")
 
-// Changes go one voter at a time, each only once the last has committed and the leader has committed in its own term.
-// Any two majorities of neighbouring memberships then overlap. A leader never removes itself: it hands over first.
+// Changes go one step at a time, each only once the last has committed and the leader has committed in its own term.
+// A step adds or removes one seat, or begins or ends the sharing of one, so any two majorities of neighbouring
+// memberships overlap. A leader never removes itself: it hands over first.
 
 // AddMember proposes a new learner. The node must be Accepting.
 func (n *Node) AddMember(member wire.Member) error {
@@ -28,11 +29,9 @@ func (n *Node) AddMember(member wire.Member) error {
 		return fmt.Errorf("a cluster has at most %d members", wire.MaxMembers)
 	case member.Replaces != 0 && !membership.IsVoter(member.Replaces):
 		return fmt.Errorf("replica %d is not a voter, so it cannot be replaced", member.Replaces)
-	case member.Replaces != 0 && len(membership.Voters()) == 1:
-		return errors.New("the only voter cannot be replaced in one step: add the new replica, then remove the old")
 	}
 	member.Learner = true
-	return l.change(membership.With(member), fmt.Sprintf("adding replica %d as a learner", member.ID))
+	return l.changeAsAsked(membership.With(member), fmt.Sprintf("adding replica %d as a learner", member.ID))
 }
 
 // RemoveMember proposes that a member leave. The node must be Accepting.
@@ -44,25 +43,33 @@ func (n *Node) RemoveMember(id wire.NodeID) error {
 		}
 		return fmt.Errorf("replica %d is not a member", id)
 	}
-	return l.change(membership.Without(id), fmt.Sprintf("removing replica %d", id))
+	return l.changeAsAsked(membership.Without(id), fmt.Sprintf("removing replica %d", id))
 }
 
-// advanceMembership takes the next step for a learner that has caught up.
+func (l *leader) changeAsAsked(next wire.Membership, why string) error {
+	if _, sharing := l.log.Membership().Heir(); sharing {
+		return ErrChangeLater
+	}
+	return l.change(next, why)
+}
+
+// advanceMembership takes the next step for a learner that has caught up. A step that cannot be taken now is tried again.
 func (l *leader) advanceMembership() {
 	membership := l.log.Membership()
+	if heir, sharing := membership.Heir(); sharing {
+		old := heir.Replaces
+		heir.Replaces = 0
+		_ = l.change(membership.Without(old).With(heir), fmt.Sprintf("removing replica %d in favour of %d", old, heir.ID))
+		return
+	}
 	for _, member := range membership.Members {
 		if !member.Learner || !l.healthy(l.progressOf(member.ID)) {
 			continue
 		}
-		var err error
-		if membership.IsVoter(member.Replaces) {
-			err = l.change(membership.Without(member.Replaces),
-				fmt.Sprintf("removing replica %d, since replica %d is ready to replace it", member.Replaces, member.ID))
-		} else {
-			member.Learner, member.Replaces = false, 0
-			err = l.change(membership.With(member), fmt.Sprintf("giving replica %d a vote", member.ID))
+		if member.Learner = false; !membership.IsVoter(member.Replaces) {
+			member.Replaces = 0
 		}
-		if err == nil || l.handover != nil {
+		if l.change(membership.With(member), fmt.Sprintf("giving replica %d a vote", member.ID)) == nil {
 			return
 		}
 	}
@@ -72,15 +79,15 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if l.log.membershipEnd > l.log.Commit().End {
 		return ErrChangeLater
 	}
-	voters, healthy := next.Voters(), 0
-	for _, id := range voters {
-		if l.healthy(l.progressOf(id)) {
+	seats, healthy := next.Seats(), 0
+	for _, seat := range seats {
+		if l.healthy(l.progressOf(seat[0])) && l.healthy(l.progressOf(seat[1])) {
 			healthy++
 		}
 	}
-	if healthy < majority(len(voters)) {
+	if healthy < majority(len(seats)) {
 		return fmt.Errorf("only %d of the %d voters that would remain are caught up and in touch, which is no majority",
-			healthy, len(voters))
+			healthy, len(seats))
 	}
 	if !next.IsVoter(l.config.ID) {
 		if l.now >= l.fitness.nextOfferAt {
@@ -89,7 +96,7 @@ func (l *leader) change(next wire.Membership, why string) error {
 		}
 		return ErrChangeLater
 	}
-	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, voters)
+	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
 	l.reviseMembers()
 	return nil

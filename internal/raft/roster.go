@@ -28,6 +28,8 @@ type peer struct {
 	pulse      wire.Pulse // Its latest.
 	pulsed     bool
 	owedPulse  bool
+	// awaitedAt is when its log was first found better than a candidate's, in any run.
+	awaitedAt time.Duration
 }
 
 func (n *Node) find(id wire.NodeID) *peer {
@@ -62,7 +64,7 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 	p := n.enrol(envelope.From)
 	if p.boot != envelope.FromBoot {
 		// Boot numbers have no order, so a late envelope can bring back an ended run. That only costs time.
-		*p = peer{id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true}
+		*p = peer{id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true, awaitedAt: p.awaitedAt}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
 	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
@@ -149,18 +151,13 @@ func (n *Node) heardWithin(p *peer, period time.Duration) bool {
 // majorityAmong reports whether this replica and the peers in touch that pass the test are as many as a majority.
 // It ignores who the voters are, because this replica's idea of that may be out of date.
 func (n *Node) majorityAmong(test func(*peer) bool) bool {
-	count, voters := 1, 0
+	count := 1
 	for _, p := range n.peers {
 		if n.inTouch(p) && p.standing != wire.Lost && test(p) {
 			count++
 		}
 	}
-	for _, member := range n.log.Membership().Members {
-		if !member.Learner {
-			voters++
-		}
-	}
-	return count >= majority(voters)
+	return count >= majority(len(n.log.seats))
 }
 
 func (n *Node) majorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }

@@ -68,16 +68,20 @@ func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
 }
 
 // awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
-// One that cannot win in a second grace period is as good as unreachable, and must not block the rest.
-func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) bool {
-	if n.now-n.stalledSince >= 2*n.config.Grace {
-		return false
-	}
+// Each gets one turn in a stall: a grace period, from when it is first needed and could win. One that cannot win in that
+// time is as good as unreachable, and must not block the rest.
+func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) (awaits bool) {
 	for _, p := range n.peers {
-		if p.id != candidate && p.standing != wire.Lost && n.heardWithin(p, n.config.Grace) && p.pulse.Last.Compare(last) > 0 {
+		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) || p.pulse.Last.Compare(last) <= 0 {
+			continue
+		}
+		if p.awaitedAt <= n.stalledSince {
+			p.awaitedAt = n.now
+		}
+		if n.now < max(p.awaitedAt, n.stalledSince+n.config.Grace)+n.config.Grace {
 			n.board.Trace(notice.BetterLogAwaited)
-			return true
+			awaits = true
 		}
 	}
-	return false
+	return awaits
 }

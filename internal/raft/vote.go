@@ -69,10 +69,27 @@ type vote struct {
 	waited   bool
 }
 
-// tally finds the strongest mandate in the votes of a membership with this many voters.
-func tally(votes []vote, voters int, learnersAgree bool) mandate {
-	var proven, granted, lost, waited int
+// voteOf is a seat's vote, which is the weaker of its holders'.
+func voteOf(seat wire.Seat, votes []vote) vote {
+	var held [2]vote
 	for _, v := range votes {
+		for i := range held {
+			if v.from == seat[i] {
+				held[i] = v
+			}
+		}
+	}
+	one, other := held[0], held[1]
+	return vote{
+		standing: min(one.standing, other.standing), granted: one.granted && other.granted, waited: one.waited && other.waited,
+	}
+}
+
+// tally finds the strongest mandate in the votes.
+func tally(votes []vote, seats []wire.Seat, learnersAgree bool) mandate {
+	var proven, granted, lost, waited int
+	for _, seat := range seats {
+		v := voteOf(seat, votes)
 		if !v.granted {
 			continue
 		}
@@ -86,10 +103,10 @@ func tally(votes []vote, voters int, learnersAgree bool) mandate {
 			waited++
 		}
 	}
-	switch needed := majority(voters); {
+	switch needed := majority(len(seats)); {
 	case proven >= needed:
 		return byProven
-	case granted == voters && learnersAgree && granted-lost >= needed:
+	case granted == len(seats) && learnersAgree && granted-lost >= needed:
 		return byAll
 	case waited >= needed:
 		return unconfirmed

@@ -36,7 +36,7 @@ type HandoverRequest struct {
 // MemberRequest changes the membership. Asking for what is already so succeeds, which makes it safe to retry.
 //
 // With Add, the replica joins as a learner and the request is answered. The leader gives it a vote once it has caught
-// up, and removes Add.Replaces, if that is set, just before. With Remove, the replica leaves at once.
+// up, and then removes Add.Replaces, if that is set. With Remove, the replica leaves at once.
 type MemberRequest struct {
 	Route
 	Add    Member

@@ -11,7 +11,7 @@ type Member struct {
 	HTTP  string
 	// Learner marks a member that is still catching up. The leader gives it a vote once it has.
 	Learner bool
-	// Replaces names a voter that leaves when this learner is ready.
+	// Replaces names the voter whose seat this member takes. Between its promotion and that voter's removal, they share it.
 	Replaces NodeID
 }
 
@@ -47,6 +47,34 @@ func (m Membership) Voters() []NodeID {
 		}
 	}
 	return voters
+}
+
+// Seat is one vote in a quorum: its holder, twice over, or two replicas that must both agree. Sharing a seat is joint
+// consensus for one replacement: a majority of seats is a majority both with the old voter and with the new.
+type Seat [2]NodeID
+
+// Seats lists the votes that quorums are counted in.
+func (m Membership) Seats() []Seat {
+	seats := make([]Seat, 0, len(m.Members))
+	for _, member := range m.Members {
+		if !member.Learner && !m.IsVoter(member.Replaces) {
+			seats = append(seats, Seat{member.ID, member.ID})
+		}
+	}
+	if heir, sharing := m.Heir(); sharing {
+		seats[slices.Index(seats, Seat{heir.Replaces, heir.Replaces})][1] = heir.ID
+	}
+	return seats
+}
+
+// Heir is the voter, if any, that still shares a seat with the one it replaces. There is at most one.
+func (m Membership) Heir() (Member, bool) {
+	for _, member := range m.Members {
+		if !member.Learner && m.IsVoter(member.Replaces) {
+			return member, true
+		}
+	}
+	return Member{}, false
 }
 
 // With adds the member, or updates it if its ID is present.

@@ -63,15 +63,20 @@ func (l *Ledger) look(frame *sealed) {
 	}
 }
 
+func (s *sealed) hasQuorumIn(copies place.Set) bool {
+	before, after := s.sides[0], s.sides[1]
+	return (copies&before).Count() >= before.Majority() && (copies&after).Count() >= after.Majority()
+}
+
 // onMajority allows for a change of membership: a leader counts by the latest one in its log, which may be later than
 // the frame.
 func (l *Ledger) onMajority(frame *sealed) bool {
 	copies := frame.holders | frame.destroyed
-	if (copies & frame.voters).Count() >= frame.voters.Majority() {
+	if frame.hasQuorumIn(copies) {
 		return true
 	}
 	for _, later := range l.memberships {
-		if later.Start() > frame.Start() && (copies&later.voters).Count() >= later.voters.Majority() {
+		if later.Start() > frame.Start() && later.hasQuorumIn(copies) {
 			return true
 		}
 	}

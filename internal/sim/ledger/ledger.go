@@ -60,7 +60,8 @@ type sealed struct {
 	wire.Frame
 	order     int // Its place in Ledger.sealed.
 	parent    *sealed
-	voters    place.Set // As of this frame.
+	voters    place.Set    // As of this frame.
+	sides     [2]place.Set // The voters before and after a replacement that is under way. Otherwise both are all of them.
 	committed bool
 
 	holders   place.Set // Disks on which it was last seen synced.
@@ -93,13 +94,18 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		return
 	}
 	fresh := &sealed{Frame: frame, order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
+	fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
 	if fresh.parent != nil {
-		fresh.voters = fresh.parent.voters
+		fresh.voters, fresh.sides = fresh.parent.voters, fresh.parent.sides
 	} else if frame.Start() != 0 {
 		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
+		fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
+		if heir, sharing := membership.Heir(); sharing {
+			fresh.sides = [2]place.Set{fresh.voters &^ place.SetOf(heir.ID), fresh.voters &^ place.SetOf(heir.Replaces)}
+		}
 	}
 	l.sealed, l.byMark[frame.Mark()] = append(l.sealed, fresh), fresh
 	l.seen[identify(frame)] = true
