@@ -27,6 +27,8 @@ type Codec struct {
 	at       int
 	decoding bool
 	failed   bool
+	// maxElements, if not 0, bounds each list. An element can take twenty times more memory than it took bytes.
+	maxElements int
 }
 
 // Marshal appends the value's encoding to buffer.
@@ -37,8 +39,10 @@ func Marshal(buffer []byte, value Value) []byte {
 }
 
 // Unmarshal fills the value from data, all of which must be used.
-func Unmarshal(data []byte, value Value) error {
-	c := Codec{data: data, decoding: true}
+func Unmarshal(data []byte, value Value) error { return unmarshal(data, value, 0) }
+
+func unmarshal(data []byte, value Value, maxElements int) error {
+	c := Codec{data: data, decoding: true, maxElements: maxElements}
 	value.Fields(&c)
 	if c.failed || c.remaining() != 0 {
 		return ErrMalformed
@@ -135,6 +139,7 @@ const trustedCount = 128
 func Each[T any](c *Codec, field *[]T, element func(*Codec, *T)) {
 	count := c.Count(len(*field))
 	if c.decoding {
+		c.Require(c.maxElements == 0 || count <= c.maxElements)
 		*field = slices.Grow((*field)[:0], min(count, trustedCount))
 	}
 	for i := 0; i < count && !c.failed; i++ {

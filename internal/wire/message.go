@@ -171,7 +171,7 @@ func Decode(data []byte) (Message, error) {
 		return nil, fmt.Errorf("%w: the message's checksum does not match", ErrMalformed)
 	}
 	var decoded body
-	if err := Unmarshal(encoded, &decoded); err != nil {
+	if err := unmarshal(encoded, &decoded, MaxMessageBytes/BatchHeaderBytes); err != nil {
 		return nil, fmt.Errorf("%w: the message's fields do not parse", err)
 	}
 	return decoded.message, nil
