@@ -8,8 +8,9 @@ import (
 const (
 	// sweepRows is how many rows one call looks at, so that no call is slow however large the tables are.
 	sweepRows = 64
-	// maxBlockFanouts bounds a block, in multiples of the usual size, when a stream has run far ahead of its index.
-	maxBlockFanouts = 8
+	// maxBlockFanouts bounds a block, in multiples of the usual size. A stream gets one block for each round of
+	// commits, so this must exceed the batches that can be uncommitted at once, or a busy stream outruns its index.
+	maxBlockFanouts = 512
 )
 
 // chores is a planner's housekeeping, which keeps the state's size bounded.
