@@ -13,6 +13,8 @@ import (
 const (
 	// fillers work at once, each on its own segment, so that reading, sending and writing overlap.
 	fillers = 3
+	// maxFillers includes those that are stuck because nobody in reach has their segment. They must not hold up the rest.
+	maxFillers = 32
 	// fillChunks is the size of one step, in chunks.
 	fillChunks = 2
 	// Filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic: it may use
@@ -36,6 +38,7 @@ type filler struct {
 	sources  []source // The first is in use.
 	busy     bool     // A job is running.
 	asked    bool     // A peer has been asked.
+	stuck    bool     // Every source has failed since it last made progress.
 	resumeAt time.Duration
 }
 
@@ -80,13 +83,19 @@ func (u *Upkeep) fill() {
 // hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
 // land on top of a filled frame.
 func (u *Upkeep) hireFillers() {
-	f := &u.filling
+	f, vacancies := &u.filling, fillers
+	for _, w := range f.fillers {
+		if !w.stuck {
+			vacancies--
+		}
+	}
+	vacancies = min(vacancies, maxFillers-len(f.fillers))
 	for _, gap := range u.missing() {
-		for gap.To = min(gap.To, u.settled()); gap.From < gap.To && len(f.fillers) < fillers; {
+		for gap.To = min(gap.To, u.settled()); gap.From < gap.To && vacancies > 0; {
 			segment := gap.From.Segment()
 			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
 			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
-				f.fillers = append(f.fillers, &filler{rest: part})
+				f.fillers, vacancies = append(f.fillers, &filler{rest: part}), vacancies-1
 			}
 			gap.From = part.To
 		}
@@ -111,7 +120,7 @@ func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
 func (u *Upkeep) nextSource(w *filler) {
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
 	if len(w.sources) == 0 {
-		w.resumeAt = u.now + u.config.Retry
+		w.stuck, w.resumeAt = true, u.now+u.config.Retry
 	}
 }
 
@@ -185,7 +194,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 		default:
 			u.Board.Trace(origin)
 			u.Store.SetMissing(u.missing().Without(store.Range{From: w.rest.From, To: reached}))
-			w.rest.From = reached
+			w.rest.From, w.stuck = reached, false
 		}
 	})
 }
