@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -58,6 +59,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		return nil, err
 	}
 	m.Generation++
+	m.Salt = cmp.Or(m.Salt, salt) // A directory is founded without one.
 	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
 	switch {
@@ -116,7 +118,7 @@ func Found(disk Disk, owner Owner, state []byte) error {
 		return errors.New("the data directory has been used before, and a cluster is founded only on empty ones")
 	}
 	m = &Manifest{
-		Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: uint64(owner.Cluster) + uint64(owner.Node),
+		Generation: 1, Cluster: owner.Cluster, Node: owner.Node,
 		Hard: raft.HardState{Standing: wire.Unproven},
 	}
 	if m.Checkpoint, err = m.Checkpoint.WriteNext(disk, wire.Mark{}, state); err != nil {

@@ -37,7 +37,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 	}
 	m := &Manifest{
 		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node,
-		Salt: uint64(owner.Cluster) + uint64(owner.Node), Hard: raft.HardState{Term: mark.Term, Standing: wire.Unproven},
+		Hard:  raft.HardState{Term: mark.Term, Standing: wire.Unproven},
 		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}),
 	}
 	if m.Checkpoint, err = old.Checkpoint.WriteNext(disk, mark, state); err != nil {
