@@ -56,9 +56,10 @@ flight has a live leader among them, who holds the frame. A forgotten vote has a
 is too high to grant. And having answered, each has left the old term and can finish nothing in it.
 
 **The grace period** is 1.2 s, counted by each voter from when it has had a majority in touch and no working leader. A
-voter that has heard from a better log than the candidate's waits for a second grace period, in which that replica can
+voter that has heard from a better log than the candidate's gives that replica a grace period of its own in which to
 win. It does not wait longer, because promise 5 lets the other two replicas do anything, including being audible and
-useless. So "unreachable" means silent for 1.2 s, or unable to win an election in 2.4 s.
+useless. So "unreachable" means silent for 1.2 s, or unable to win an election in a further 1.2 s. At first that second
+period ran from the start of the stall. A review showed that a holder returning after a long stall then got none.
 
 **Witnesses** turn most rollbacks into Lost disks before any of that matters. A leader records the (term, position) that
 each Proven replica has acknowledged, and replicas gossip and save these sightings. Within a term an acknowledged position
@@ -71,12 +72,18 @@ terms, so that the two histories do not share a term and the one that clients ar
 
 ## What was left out
 
-- Joint consensus. A disk is replaced without any change of membership, and a machine is replaced in two single steps,
-  five voters to four to five, with the newcomer caught up first. Every quorum along the way is three.
+- General joint consensus. A disk is replaced without any change of membership. I first replaced a machine in single
+  steps, five voters to four to five, thinking it enough that every quorum is three. A review found the moment at four,
+  in which two deaths stop the cluster; going through six has a like moment. For one replacement, a majority of both the
+  old five and the new five is the same as three of five *seats*, one of which needs both its holders. That took about
+  forty lines.
+- Repair of a sector that cannot be read at all, between the checkpoint and the end of the log. The replica refuses to
+  start, and the operator empties its directory. Calling it Lost would let one passing fault on shared storage end a
+  cluster.
 - Repair before start-up. Damage between the checkpoint and the end of the log makes a replica Lost, though the rest of
   its disk is good. Three replicas damaged in that stretch at once stop the cluster. Frequent checkpoints keep the
   stretch short; damage anywhere else is repaired in place and costs no vote.
 
 ## What the simulator found
 
-See [docs/simulator.md](../docs/simulator.md) for every bug. Those that changed this protocol are listed below.
+[docs/simulator.md](../docs/simulator.md) lists every bug. [recovery-review.md](recovery-review.md) has two more, found by reading.

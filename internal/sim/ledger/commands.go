@@ -94,6 +94,7 @@ func (l *Ledger) apply(frame *sealed) {
 			for _, member := range command.Members {
 				l.learners |= place.SetOf(member.ID) &^ frame.voters
 			}
+			l.learners |= frame.voters &^ frame.sides[0]
 		case *wire.Archived:
 			l.checkArchive(command.Before)
 		case *wire.Deleted:
@@ -156,7 +157,7 @@ func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start(
 // Archived is the segment before which the archive should hold everything.
 func (l *Ledger) Archived() wire.Segment { return l.archived }
 
-// Learners are the members without a vote in the committed membership.
+// Learners are the members without a vote of their own in the committed membership.
 func (l *Ledger) Learners() place.Set { return l.learners }
 
 // Removed are the replicas that the committed log has removed.
