@@ -37,7 +37,8 @@ func (s *State) Freeze() *Snapshot {
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
-	data := wire.Marshal(make([]byte, headerBytes), s)
+	const usualRowBytes = 40
+	data := wire.Marshal(make([]byte, headerBytes, headerBytes+usualRowBytes*(s.streams.count+s.clients.count)), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	return data

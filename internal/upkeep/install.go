@@ -10,6 +10,9 @@ import (
 	"tideline/internal/wire"
 )
 
+// maxReservedBytes bounds the memory that is set aside on the word of one chunk.
+const maxReservedBytes = 1 << 30
+
 // receiving is a snapshot that a follower is gathering or installing.
 type receiving struct {
 	term       wire.Term
@@ -26,6 +29,7 @@ func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk
 	r := u.receiving
 	if r == nil || !r.installing && (r.term != envelope.Term || r.mark.End < chunk.Mark.End) {
 		r = &receiving{term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
+		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
 		u.receiving = r
 	}
 	if r.mark != chunk.Mark || r.term != envelope.Term || r.total != chunk.Total {
