@@ -23,10 +23,11 @@ func (c cluster) alone(node *local.Node, act func()) {
 }
 
 func TestInterruptedCatchUpGoesOn(t *testing.T) {
+	lag := beyondTheCache(t)
 	load := startCluster(t).startLoad()
 	straggler := load.roles()[4]
 	straggler.Kill()
-	load.grow(beyondTheCache)
+	load.grow(lag)
 	// With a slow disk the gap lasts for several of the seconds at which progress is saved.
 	load.alone(straggler, func() { must(t, straggler.SlowDisk(100*time.Millisecond)) })
 	gap := until(t, straggler, "has a gap", func(s *wire.Status) bool { return s.MissingBytes > 0 }).MissingBytes

@@ -226,11 +226,17 @@ func TestScrubRepairsWhatNobodyReads(t *testing.T) {
 	run(t, "", "inspect", nodes[1].Config.DataDir).done()
 }
 
-// beyondTheCache is enough log that a replica which missed it has to join by snapshot.
-var beyondTheCache = replica.DefaultLimits().CacheBytes>>20 + 8
+// beyondTheCache is enough megabytes of log that a replica which missed them has to join by snapshot.
+func beyondTheCache(t *testing.T) int {
+	if testing.Short() {
+		t.Skip("this much log takes minutes under the race detector; the run without -short has this test")
+	}
+	return replica.DefaultLimits().CacheBytes>>20 + 8
+}
 
 // The straggler is needed at once, and must then lead with what the snapshot told it of the client IDs.
 func TestSurvivorFarBehind(t *testing.T) {
+	lag := beyondTheCache(t)
 	load := startCluster(t).startLoad()
 	straggler := load.roles()[4]
 	straggler.Kill()
@@ -238,7 +244,7 @@ func TestSurvivorFarBehind(t *testing.T) {
 	batch, first, err := named.try(1, 10)
 	must(t, err)
 	must(t, named.Retire(t.Context(), "gone"))
-	load.grow(beyondTheCache)
+	load.grow(lag)
 	kill(load.roles()[:2]...)
 	load.start(straggler)
 	load.resumes()

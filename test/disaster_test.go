@@ -17,11 +17,12 @@ import (
 const risk = "--may-lose-acknowledged-appends"
 
 // lines are the values of appends with these sequence numbers. Ten of them fill a small segment.
-func lines(from, to int) (text string) {
+func lines(from, to int) string {
+	var text strings.Builder
 	for number := from; number <= to; number++ {
-		text += fmt.Sprintln(number, strings.Repeat("x", 100_000))
+		fmt.Fprintln(&text, number, strings.Repeat("x", 100_000))
 	}
-	return text
+	return text.String()
 }
 
 func (c cluster) appendLines(from, to int) outcome {

@@ -5,6 +5,7 @@ package test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -79,7 +80,13 @@ func (l lone) build(limits replica.Limits, groups, each int, request func(number
 }
 
 // restart reports the time from starting the process until it answers, and its memory once it has saved an append.
+// Most of that is garbage from recovery, so it also reports what a replica in this process holds on to.
 func (l lone) restart() {
+	before, live := liveBytes(), 0.0
+	l.drive(replica.DefaultLimits(), func(driver *lockstep.Cluster, _ *meteredDisk) {
+		live = liveBytes() - before
+		runtime.KeepAlive(driver)
+	})
 	var answering time.Duration
 	for l.Loop() {
 		began := time.Now()
@@ -94,6 +101,15 @@ func (l lone) restart() {
 		l.node.Kill()
 	}
 	l.ReportMetric(answering.Seconds()*1000/float64(l.N), "ms-to-answer")
+	l.ReportMetric(live/1e3, "live-KB")
+}
+
+func liveBytes() float64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second empties the pools.
+	runtime.ReadMemStats(&memory)
+	return float64(memory.HeapAlloc)
 }
 
 func BenchmarkRestart(b *testing.B) {

@@ -1,0 +1,57 @@
+# Carrying on from a dead cluster
+
+2027-01-04
+
+## The problem
+
+When every disk is lost, or three of five, the protocol rightly stops. Whatever restarts it is run once in years, by
+someone under stress, and has to give five machines exactly the same log to start from.
+
+## Options
+
+1. **Each machine restores for itself.** The fewest steps. But an archive that fails or lies to one machine gives two
+   different logs under one cluster ID, and nothing would notice. It is also no use to a cluster with no archive.
+2. **One machine restores as the only voter, and the others join as learners.** No divergence. But a learner votes only
+   once it has no gap, so with 2 TB retained, appends would be acknowledged on one disk for hours.
+3. **Salvage once into a seed, and found every machine from that.** Chosen. It costs the operator one file to copy.
+
+A seed holds only the state. Each founder starts with the whole log listed as missing, and the ordinary fill keeps what
+checks out on its disk and fetches the rest. So five replicas vote at once, no new way of moving log was written, and
+restore and forced restart differ only in where the state comes from. Salvaging only reads, so it is its own dry run.
+These options were compared by argument. Only the third was built.
+
+## Mistakes that are refused
+
+The old ID left in a config. Another list of members. A cut-off seed. A seed made on the worse survivor and planted
+over the better. `found` without `--seed`, which would found an empty log: a seeded ID begins with `5eed` so that this
+can be seen. Not refused: emptying the only survivor before the others have filled in.
+
+## Not replaying 2 TB
+
+The state goes to the archive with every 16th segment, as part of that upload, so it needed no new order, report or
+command. The stride doubles until states take under 1/64 of the archive, since nothing there is ever deleted. The state
+is the uploader's present one, which is ahead of the archive. So a restore takes the newest that the segments bear out,
+and it is common for the newest of all to be passed over. A test restores 150 segments from at most 24 objects, and
+gets the same bytes from each older state and from a full replay.
+
+## Client IDs
+
+Issued IDs count up, so the new history would give a lost ID to someone else, whose appends would then be taken for
+retries. The count leaps by 2^40 and by the low 48 bits of the new cluster's ID. A fixed leap is not enough: restoring
+the same archive twice would issue the same IDs twice.
+
+## What the tests found
+
+- A new client binds to the first cluster that answers. With a replica of the dead cluster still running, a client that
+  was given its address bound to that and was refused by the rest. That is safe, and the runbook says to stop them.
+- 347 drawn plans were cut off at a random step and followed by a restore, or a forced restart from replicas 1 and 2.
+  329 founded a cluster with everything owed. In 9 there was nothing to salvage, and the command said so. In the other
+  9 the best survivor had joined by snapshot and still had a gap, which it reported. Those ended there.
+
+## Known limits
+
+- A survivor's uncommitted tail is kept, because it may have been acknowledged. If that tail seals a segment, the
+  segment is filed under the dead cluster. Should the dead cluster have archived another segment of that number, the
+  salvage sees it and prefers it. But if the archive was unreadable and the operator went on despite that, or the dead
+  cluster runs again, one can overwrite the other.
+- A gap that no survivor and no archive can fill stays for ever, and nothing after it is archived.
