@@ -3,12 +3,12 @@
 # The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
 
-.PHONY: mutants build test lint unit race sweep
+.PHONY: mutants build test lint unit race sweep clients
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-test: lint unit race sweep
+test: lint unit race sweep clients
 
 lint:
 	@unformatted=$$(gofmt -l assay client cmd internal test); \
@@ -35,3 +35,8 @@ sweep: build
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:
 	go run ./internal/sim/mutants $(BUGS)
+
+# Kafka clients in Java, Python, Node and C, Kafka's own tools, and franz-go's own tests.
+clients:
+	test/kafka/clients/install
+	go test -tags clients -count 1 -timeout 15m -run '^TestClient' ./test/kafka

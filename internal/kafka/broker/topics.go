@@ -30,6 +30,11 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 		answer := &response.Topics[i]
 		answer.Default()
 		answer.Topic, answer.NumPartitions = topic.Topic, topic.NumPartitions
+		answer.Configs = mapped(settings, func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
+			return kmsg.CreateTopicsResponseTopicConfig{
+				Name: fixed.name, Value: &fixed.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig),
+			}
+		})
 		if topic.NumPartitions == -1 {
 			answer.NumPartitions = int32(max(1, len(topic.ReplicaAssignment)))
 		}

@@ -1,0 +1,127 @@
+//go:build clients
+
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// installed is a path in the folder that clients/install fills.
+func installed(name string) string {
+	path, _ := filepath.Abs(filepath.Join("../../.clients", name))
+	return path
+}
+
+func java(arguments ...string) []string {
+	return append([]string{"java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1",
+		"-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", installed("java") + "/*"}, arguments...)
+}
+
+func execute(ctx context.Context, input io.Reader, words ...string) (string, error) {
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	command.Env = append(os.Environ(), "PYTHONPATH="+installed("python"), "NODE_PATH="+installed("node/node_modules"))
+	var out, complaints strings.Builder
+	command.Stdin, command.Stdout, command.Stderr = input, &out, &complaints
+	if err := command.Run(); err != nil {
+		return out.String(), fmt.Errorf("%s: %w\n%s", strings.Join(words, " "), err, complaints.String())
+	}
+	return out.String(), nil
+}
+
+// program is a client in another process. Its command lines have BROKERS, TOPIC, GROUP and COUNT filled in.
+type program struct {
+	command              []string
+	producing, consuming string
+}
+
+func example(command ...string) program {
+	return program{command, "produce BROKERS TOPIC", "consume BROKERS TOPIC GROUP COUNT"}
+}
+
+func (p program) words(line string, brokers []string, topic, group string, count int) []string {
+	blanks := strings.NewReplacer("BROKERS", strings.Join(brokers, ","), "TOPIC", topic, "GROUP", group, "COUNT", strconv.Itoa(count))
+	return slices.Concat(p.command, strings.Fields(blanks.Replace(line)))
+}
+
+func (p program) produce(ctx context.Context, brokers []string, topic string, lines io.Reader) error {
+	_, err := execute(ctx, lines, p.words(p.producing, brokers, topic, "", 0)...)
+	return err
+}
+
+func (p program) consume(ctx context.Context, brokers []string, topic, group string, count int) ([]string, error) {
+	out, err := execute(ctx, nil, p.words(p.consuming, brokers, topic, group, count)...)
+	return strings.Fields(out), err
+}
+
+func TestClientJava(t *testing.T)    { trial(t, example(java("clients/java/Example.java")...)) }
+func TestClientPython(t *testing.T)  { trial(t, example("python3", "clients/python/example.py")) }
+func TestClientKafkaJS(t *testing.T) { trial(t, example("node", "clients/node/example.js")) }
+
+func TestClientKcat(t *testing.T) {
+	trial(t, program{
+		[]string{"kcat"},
+		"-b BROKERS -P -E -t TOPIC -z gzip -X enable.idempotence=true -X socket.timeout.ms=1000 -X api.version.request.timeout.ms=1000 " +
+			"-X socket.connection.setup.timeout.ms=1000 -X topic.metadata.refresh.interval.ms=1000 -X metadata.max.age.ms=900000",
+		"-b BROKERS -G GROUP -c COUNT -X auto.offset.reset=earliest TOPIC",
+	})
+}
+
+func TestClientKafkasOwnTools(t *testing.T) {
+	c := startCluster(t)
+	tool := func(class, input, arguments string, wanted ...string) string {
+		t.Helper()
+		line := "org.apache.kafka.tools." + class + " --bootstrap-server " + c.brokers[0] + " " + arguments
+		out := get(execute(c.ctx, strings.NewReader(input), java(strings.Fields(line)...)...))(t)
+		for _, pattern := range wanted {
+			if !regexp.MustCompile(pattern).MatchString(out) {
+				t.Fatalf("%s should print %q, but printed:\n%s", line, pattern, out)
+			}
+		}
+		return out
+	}
+	const topics, groups = "TopicCommand", "consumer.group.ConsumerGroupCommand"
+	tool(topics, "", "--create --topic orders --partitions 2 --replication-factor 3", "Created topic orders")
+	tool(topics, "", "--alter --topic orders --partitions 3")
+	tool(topics, "", "--describe --topic orders", "PartitionCount: 3", `Partition: 2\s+Leader: \d\s+Replicas: 1,2,3,4,5`)
+	tool("ConsoleProducer", "a\nb\nc\n", "--topic orders")
+	tool("consumer.ConsoleConsumer", "", "--topic orders --group billing --from-beginning --max-messages 3", "a\n", "b\n", "c\n")
+	tool("ProducerPerformance", "", "--topic orders --num-records 20000 --record-size 100 --throughput -1", "20000 records sent")
+	tool("ConsumerPerformance", "", "--topic orders --group speed --num-records 20003 --timeout 120000", ", 20003, ")
+	tool(groups, "", "--list", "billing", "speed")
+	tool(groups, "", "--group billing --topic orders --reset-offsets --to-earliest --execute", `billing\s+orders\s+2\s+0`)
+	tool(groups, "", "--describe --group billing", `billing\s+orders\s+2\s+0\s+\d+`)
+	tool(groups, "", "--delete --group billing", "was successful")
+	tool(topics, "", "--delete --topic orders")
+	if out := tool(topics, "", "--list"); out != "_all\n" {
+		t.Fatalf("after the deletion the topics are %q", out)
+	}
+}
+
+// TestClientFranzGosOwnSuite runs all of it but the tests that need what Tideline does not have. Those of share groups
+// and of the new group protocol skip themselves.
+func TestClientFranzGosOwnSuite(t *testing.T) {
+	c := startCluster(t)
+	leftOut := []string{
+		"TestTxnEtl",       // Transactions.
+		"TestConsumeRegex", // A topic named __consumer_offsets.
+		"TestIssueFetchLargerThanBrokerMaxReadBytes", // A record of 5 MiB.
+	}
+	out, err := execute(c.ctx, nil, "env", "-C", installed("franz-go/source"),
+		"KGO_SEEDS="+strings.Join(c.brokers, ","), "KGO_TEST_RECORDS=50000", "KGO_LOG_LEVEL=none",
+		installed("franz-go/kgo.test"), "-test.v", "-test.parallel=8", "-test.skip=^("+strings.Join(leftOut, "|")+")$")
+	passed := strings.Count(out, "\n--- PASS")
+	t.Logf("%d passed, and %d skipped themselves", passed, strings.Count(out, "\n--- SKIP"))
+	if err != nil || passed < 150 {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}

@@ -1,0 +1,122 @@
+package kafka
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("work", 4)
+	admin := c.admin()
+	join := func() *kgo.Client {
+		return c.franz(kgo.ConsumeTopics("work"), kgo.ConsumerGroup("crew"), kgo.HeartbeatInterval(100*time.Millisecond),
+			kgo.Balancers(kgo.RangeBalancer()), kgo.DisableAutoCommit())
+	}
+	awaitShares := func(members int) {
+		c.eventually(fmt.Sprint(members, " members share the topic"), func() bool {
+			groups, _ := admin.DescribeGroups(c.ctx, "crew")
+			crew := groups["crew"]
+			return crew.State == "Stable" && len(crew.Members) == members && len(crew.AssignedPartitions()["work"]) == 4
+		})
+	}
+	first, second := join(), join()
+	awaitShares(2)
+	_, err := admin.DeleteGroup(c.ctx, "crew")
+	requireError(t, err, kerr.NonEmptyGroup)
+
+	c.eventually("both members know it", func() bool {
+		_, one := first.GroupMetadata()
+		_, other := second.GroupMetadata()
+		return one == other
+	})
+	member, generation := first.GroupMetadata()
+	c.leader().Kill()
+	commit := func(generation int32) error {
+		request := &kmsg.OffsetCommitRequest{Group: "crew", MemberID: member, Generation: generation, Topics: []kmsg.OffsetCommitRequestTopic{{
+			Topic: "work", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 3, Offset: int64(generation)}},
+		}}}
+		return kerr.ErrorForCode(get(request.RequestWith(c.ctx, first))(t).Topics[0].Partitions[0].ErrorCode)
+	}
+	must(t, commit(generation))
+	requireError(t, commit(generation-1), kerr.IllegalGeneration)
+
+	second.Close()
+	awaitShares(1)
+	first.Close()
+	c.Kill()
+	must(t, c.Start())
+	c.leader()
+	if saved, _ := get(admin.FetchOffsets(c.ctx, "crew"))(t).Lookup("work", 3); saved.At != int64(generation) {
+		t.Fatalf("after a restart the committed offset is %d, not %d", saved.At, generation)
+	}
+	get(admin.DeleteGroup(c.ctx, "crew"))(t)
+	if saved := get(admin.FetchOffsets(c.ctx, "crew"))(t); len(saved) != 0 {
+		t.Fatalf("a deleted group has the offsets %v", saved)
+	}
+}
+
+// askUntil repeats a request on new connections until the answer will do.
+func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good func(Response) bool) (response Response) {
+	c.eventually(fmt.Sprintf("%T is answered", request), func() (ok bool) {
+		toLeader := c.dial(c.leader())
+		defer toLeader.Close()
+		response, ok = toLeader.ask(request).(Response)
+		return ok && good(response)
+	})
+	return response
+}
+
+func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
+	const groups, connections = 3000, 30
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	list := &kmsg.ListGroupsRequest{Version: 2}
+	askUntil(c, list, func(listed *kmsg.ListGroupsResponse) bool { return listed.ErrorCode == 0 })
+	// each sends every group's request, on a few connections at once, before it reads any response.
+	each := func(request func(number int, name string) kmsg.Request, check func(number int, response kmsg.Response) int16) {
+		leader, lines, requests := c.leader(), []line{}, []kmsg.Request{}
+		for range connections {
+			lines = append(lines, c.dial(leader))
+		}
+		for number := range groups {
+			requests = append(requests, request(number, fmt.Sprint("group-", number)))
+			lines[number%connections].send(requests[number])
+		}
+		for number, request := range requests {
+			must(t, kerr.ErrorForCode(check(number, lines[number%connections].receive(request))))
+		}
+	}
+	var members [groups]string
+	each(func(_ int, name string) kmsg.Request {
+		return &kmsg.JoinGroupRequest{Version: 3, Group: name, SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
+			Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+	}, func(number int, response kmsg.Response) int16 {
+		members[number] = response.(*kmsg.JoinGroupResponse).MemberID
+		return response.(*kmsg.JoinGroupResponse).ErrorCode
+	})
+	each(func(number int, name string) kmsg.Request {
+		return &kmsg.SyncGroupRequest{Version: 3, Group: name, MemberID: members[number], Generation: 1}
+	}, func(_ int, response kmsg.Response) int16 { return response.(*kmsg.SyncGroupResponse).ErrorCode })
+
+	c.leader().Kill()
+	askUntil(c, list, func(listed *kmsg.ListGroupsResponse) bool { return len(listed.Groups) == groups })
+	each(func(number int, name string) kmsg.Request {
+		return &kmsg.OffsetCommitRequest{Version: 7, Group: name, MemberID: members[number], Generation: 1,
+			Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}}}}
+	}, func(_ int, response kmsg.Response) int16 {
+		return response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
+	})
+	each(func(_ int, name string) kmsg.Request { return &kmsg.OffsetFetchRequest{Version: 5, Group: name} },
+		func(number int, response kmsg.Response) int16 {
+			if offset := response.(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0].Offset; offset != int64(number) {
+				t.Fatalf("group %d has offset %d", number, offset)
+			}
+			return 0
+		})
+}

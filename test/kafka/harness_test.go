@@ -1,0 +1,155 @@
+package kafka
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/client"
+	"tideline/internal/config"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+)
+
+// cluster is five running replicas and a native client, with methods that fail the test instead of returning errors.
+type cluster struct {
+	*local.Cluster
+	t       *testing.T
+	ctx     context.Context // Ends only a test that hangs.
+	native  *client.Client
+	brokers []string
+}
+
+func startCluster(t *testing.T, changes ...func(*config.Config)) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, Cluster: localtest.Start(t, local.Options{Configure: func(settings *config.Config) {
+		settings.SegmentMB = 2
+		for _, change := range changes {
+			change(settings)
+		}
+	}})}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
+	t.Cleanup(cancel)
+	c.ctx, c.native = ctx, get(client.New(client.Config{Addrs: c.Addrs()}))(t)
+	t.Cleanup(func() { c.native.Close() })
+	for _, node := range c.Nodes() {
+		c.brokers = append(c.brokers, node.Config.Kafka)
+	}
+	return c
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// get is must for a call that also returns a value.
+func get[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		must(t, err)
+		return value
+	}
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.t.Helper()
+	for ; !holds(); time.Sleep(10 * time.Millisecond) {
+		if c.ctx.Err() != nil {
+			c.t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+func (c *cluster) leader() *local.Node { return get(c.Settle(c.ctx))(c.t) }
+
+func (c *cluster) follower() *local.Node { return c.Node(c.leader().ID()%5 + 1) }
+
+func (c *cluster) franz(options ...kgo.Opt) *kgo.Client {
+	options = append([]kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.AllowAutoTopicCreation()}, options...)
+	kafka := get(kgo.NewClient(append(options, franzTiming...)...))(c.t)
+	c.t.Cleanup(kafka.Close)
+	return kafka
+}
+
+func (c *cluster) admin() *kadm.Client { return kadm.NewClient(c.franz()) }
+
+func (c *cluster) createTopic(name string, partitions int32) {
+	get(c.admin().CreateTopic(c.ctx, partitions, -1, nil, name))(c.t)
+}
+
+// entries reads a stream through the native door.
+func (c *cluster) entries(stream string) (entries []client.Entry) {
+	reader := get(c.native.Open(c.ctx, client.Query{Streams: []string{stream}, Linearizable: true}))(c.t)
+	defer reader.Close()
+	for {
+		entry, err := reader.Next(c.ctx)
+		if errors.Is(err, io.EOF) {
+			return entries
+		}
+		must(c.t, err)
+		entries = append(entries, entry)
+	}
+}
+
+func (c *cluster) poll(consumer *kgo.Client, count int) (records []*kgo.Record) {
+	c.t.Helper()
+	for len(records) < count {
+		fetches := consumer.PollRecords(c.ctx, count-len(records))
+		must(c.t, fetches.Err())
+		records = append(records, fetches.Records()...)
+	}
+	return records
+}
+
+// line is a bare connection to one broker, for requests that no client would send.
+type line struct {
+	net.Conn
+	t *testing.T
+}
+
+func (c *cluster) dial(node *local.Node) line {
+	connection := get(net.Dial("tcp", node.Config.Kafka))(c.t)
+	c.t.Cleanup(func() { connection.Close() })
+	deadline, _ := c.ctx.Deadline()
+	connection.SetDeadline(deadline)
+	return line{connection, c.t}
+}
+
+func encode(request kmsg.Request) []byte {
+	return new(kmsg.RequestFormatter).AppendRequest(nil, request, 1)
+}
+
+func (l line) send(request kmsg.Request) { get(l.Write(encode(request)))(l.t) }
+
+// receive returns the response to a request of an inflexible version, or nil if the broker hung up.
+func (l line) receive(request kmsg.Request) kmsg.Response {
+	l.t.Helper()
+	var header [8]byte
+	_, err := io.ReadFull(l, header[:])
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	must(l.t, err)
+	body := make([]byte, binary.BigEndian.Uint32(header[:])-4)
+	get(io.ReadFull(l, body))(l.t)
+	response := request.ResponseKind()
+	must(l.t, response.ReadFrom(body))
+	return response
+}
+
+func (l line) ask(request kmsg.Request) kmsg.Response {
+	l.t.Helper()
+	l.send(request)
+	return l.receive(request)
+}

@@ -1,0 +1,208 @@
+package kafka
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/client"
+	"tideline/internal/config"
+	"tideline/internal/kafka/broker"
+	"tideline/internal/wire"
+)
+
+func requireError(t *testing.T, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("got %v, and want %v", got, want)
+	}
+}
+
+// content is what every door must agree on.
+func content(record *kgo.Record) string {
+	return fmt.Sprintf("%#v %#v %#v %d", record.Key, record.Value, record.Headers, record.Timestamp.UnixMilli())
+}
+
+func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
+	c := startCluster(t)
+	var sent []*kgo.Record
+	for _, codec := range []kgo.CompressionCodec{
+		kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
+	} {
+		records := []*kgo.Record{
+			{Key: []byte("key"), Value: bytes.Repeat([]byte("value"), 200), Headers: []kgo.RecordHeader{{Key: "null"}, {Key: "h", Value: []byte("v")}}},
+			{Key: []byte("null value")},
+			{Key: []byte{}, Value: []byte{}},
+		}
+		must(t, c.franz(kgo.DefaultProduceTopic("mixed"), kgo.ProducerBatchCompression(codec)).ProduceSync(c.ctx, records...).FirstErr())
+		sent = append(sent, records...)
+	}
+	native := client.Record{Stream: "native", Key: []byte("k"), Time: time.UnixMilli(7), Headers: []client.Header{{Name: "h", Value: []byte("v")}}}
+	get(c.native.Append(c.ctx, native))(t)
+	sent = append(sent, &kgo.Record{Topic: "native", Key: native.Key, Timestamp: native.Time, Headers: []kgo.RecordHeader{{Key: "h", Value: []byte("v")}}})
+
+	entries := append(c.entries("mixed"), c.entries("native")...)
+	fetched := append(c.poll(c.franz(kgo.ConsumeTopics("mixed")), len(sent)-1), c.poll(c.franz(kgo.ConsumeTopics("native")), 1)...)
+	whole := c.poll(c.franz(kgo.ConsumeTopics(wire.WholeLogTopic)), len(sent))
+	var codecs []uint8
+	for i, record := range sent {
+		entry := entries[i]
+		read := &kgo.Record{Key: entry.Key, Value: entry.Value, Timestamp: entry.Time}
+		for _, header := range entry.Headers {
+			read.Headers = append(read.Headers, kgo.RecordHeader{Key: header.Name, Value: header.Value})
+		}
+		if len(fetched[i].Headers) == 0 {
+			fetched[i].Headers = nil
+		}
+		if content(read) != content(record) || content(fetched[i]) != content(record) || fetched[i].Offset != int64(entry.Offset) {
+			t.Errorf("sent %s\nread %s\nfetched %s", content(record), content(read), content(fetched[i]))
+		}
+		record.Headers = append(record.Headers, kgo.RecordHeader{Key: broker.StreamHeader, Value: []byte(record.Topic)})
+		if content(whole[i]) != content(record) || whole[i].Offset != int64(entry.Index) {
+			t.Errorf("the whole log has %s at %d, not %s at %d", content(whole[i]), whole[i].Offset, content(record), entry.Index)
+		}
+		codecs = append(codecs, fetched[i].Attrs.CompressionType())
+	}
+	if slices.Sort(codecs); len(slices.Compact(codecs)) != 5 {
+		t.Errorf("batches should be stored as they were sent, but these codecs came back: %v", codecs)
+	}
+	requireError(t, c.franz().ProduceSync(c.ctx, &kgo.Record{Topic: wire.WholeLogTopic}).FirstErr(), kerr.InvalidTopicException)
+}
+
+func TestDeletingATopicHidesItAndRewritesNothing(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.CreateTopics = false })
+	admin := c.admin()
+	produce := func(value string) (int64, error) {
+		producer := c.franz(kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(0))
+		record, err := producer.ProduceSync(c.ctx, &kgo.Record{Topic: "orders", Partition: 1, Value: []byte(value)}).First()
+		return record.Offset, err
+	}
+	_, err := produce("too soon")
+	requireError(t, err, kerr.UnknownTopicOrPartition)
+	_, err = admin.CreateTopic(c.ctx, 2, -1, map[string]*string{"cleanup.policy": new("compact")}, "orders")
+	requireError(t, err, kerr.InvalidConfig)
+	c.createTopic("orders", 2)
+	_, err = admin.CreateTopic(c.ctx, 2, -1, nil, "orders")
+	requireError(t, err, kerr.TopicAlreadyExists)
+	get(produce("old"))(t)
+	get(admin.DeleteTopic(c.ctx, "orders"))(t)
+
+	must(t, c.Stop())
+	must(t, c.Start())
+	c.leader()
+	if names := get(c.admin().ListTopics(c.ctx))(t).Names(); len(names) != 0 {
+		t.Fatalf("the topics are %v", names)
+	}
+	c.createTopic("orders", 2)
+	if offset := get(produce("new"))(t); offset != 1 {
+		t.Fatalf("the new record has offset %d", offset)
+	}
+	if first := c.poll(c.franz(kgo.ConsumeTopics("orders")), 1)[0]; string(first.Value) != "new" {
+		t.Fatalf("the topic begins with %q", first.Value)
+	}
+	if entries := c.entries("orders#1"); len(entries) != 2 {
+		t.Fatalf("the stream has %d entries", len(entries))
+	}
+}
+
+func TestOffsetsAreFoundByTime(t *testing.T) {
+	c := startCluster(t)
+	producer := c.franz(kgo.DefaultProduceTopic("timed"))
+	for _, times := range [][]int64{{10, 20, 30}, {25, 50}} {
+		var records []*kgo.Record
+		for _, millis := range times {
+			records = append(records, &kgo.Record{Timestamp: time.UnixMilli(millis)})
+		}
+		must(t, producer.ProduceSync(c.ctx, records...).FirstErr())
+	}
+	for _, topic := range []string{"timed", wire.WholeLogTopic} {
+		for millis, want := range map[int64]int64{0: 0, 20: 1, 21: 2, 31: 4, 51: 5} {
+			if got, _ := get(kadm.NewClient(producer).ListOffsetsAfterMilli(c.ctx, millis, topic))(t).Lookup(topic, 0); got.Offset != want {
+				t.Errorf("in %s time %d is at offset %d, not %d", topic, millis, got.Offset, want)
+			}
+		}
+	}
+}
+
+func fetchFrom(topic string, offset int64) *kmsg.FetchRequest {
+	return &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{{
+		Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}},
+	}}}
+}
+
+func (l line) fetch(topic string, offset int64) kmsg.FetchResponseTopicPartition {
+	return l.ask(fetchFrom(topic, offset)).(*kmsg.FetchResponse).Topics[0].Partitions[0]
+}
+
+func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
+	c := startCluster(t)
+	get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
+	leader, steered := c.leader(), map[int32]bool{}
+	for toLeader := c.dial(leader); len(steered) < 4 && c.ctx.Err() == nil; {
+		if part := toLeader.fetch("s", 0); part.PreferredReadReplica > 0 && len(part.RecordBatches) == 0 {
+			steered[part.PreferredReadReplica] = true
+		}
+	}
+	for id := range steered {
+		follower := c.dial(c.Node(wire.NodeID(id)))
+		c.eventually("the follower serves", func() bool { return len(follower.fetch("s", 0).RecordBatches) > 0 })
+		if part := follower.fetch("s", 2); part.ErrorCode != kerr.OffsetOutOfRange.Code {
+			t.Errorf("a fetch beyond the true end gave %+v", part)
+		}
+	}
+
+	request := produceOf("s", wire.NewBatch(wire.Record{}))
+	response := get(request.RequestWith(c.ctx, c.franz().Broker(int(c.follower().ID()))))(t)
+	part := response.Topics[0].Partitions[0]
+	if part.ErrorCode != kerr.NotLeaderForPartition.Code || part.CurrentLeader.LeaderID != int32(leader.ID()) ||
+		fmt.Sprintf("%s:%d", response.Brokers[0].Host, response.Brokers[0].Port) != leader.Config.Kafka {
+		t.Errorf("a follower answered a produce with %+v", response)
+	}
+}
+
+// TestALaggingReplicaNeverSaysOutOfRange has a frozen follower wake to a fetch of an offset that it has not heard of.
+func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
+	c := startCluster(t)
+	get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
+	for round := int64(1); round <= 5; round++ {
+		follower := c.follower()
+		consumer := c.dial(follower)
+		consumer.fetch("s", 0)
+		must(t, follower.Pause())
+		var last client.Receipt
+		for range 20 {
+			last = get(c.native.Append(c.ctx, client.Record{Stream: "s", Value: make([]byte, 100_000)}))(t)
+		}
+		request := fetchFrom("s", int64(last.Offset))
+		consumer.send(request)
+		must(t, follower.Resume())
+		if response, ok := consumer.receive(request).(*kmsg.FetchResponse); ok {
+			if code := response.Topics[0].Partitions[0].ErrorCode; code != 0 && code != kerr.NotLeaderForPartition.Code {
+				t.Fatal(kerr.ErrorForCode(code))
+			}
+		}
+	}
+}
+
+func TestTransactionsAreRefusedAtOnce(t *testing.T) {
+	c := startCluster(t)
+	requireError(t, c.franz(kgo.TransactionalID("t")).BeginTransaction(), kerr.TransactionalIDAuthorizationFailed)
+	var advertised []kmsg.Key
+	for _, api := range c.dial(c.leader()).ask(new(kmsg.ApiVersionsRequest)).(*kmsg.ApiVersionsResponse).ApiKeys {
+		if key := kmsg.Key(api.ApiKey); key == kmsg.EndTxn || key == kmsg.ConsumerGroupHeartbeat || key == kmsg.Produce {
+			advertised = append(advertised, key)
+		}
+	}
+	if !reflect.DeepEqual(advertised, []kmsg.Key{kmsg.Produce}) {
+		t.Errorf("advertised: %v", advertised)
+	}
+}
