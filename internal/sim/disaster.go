@@ -89,10 +89,15 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, kept, owed wire.Index) er
 		if err != nil {
 			return err
 		}
-		for i, want := range w.ledger.Batches() {
-			if want.Index < owed && (i >= len(batches) || !bytes.Equal(batches[i].Batch, want.Batch)) {
-				return fmt.Errorf("the new replica %d lacks the batch at index %d", member.Status().Node, want.Index)
+		var lacking error
+		w.ledger.Batches(func(want wire.Delivery) {
+			if lacking == nil && want.Index < owed && (len(batches) == 0 || !bytes.Equal(batches[0].Batch, want.Batch)) {
+				lacking = fmt.Errorf("the new replica %d lacks the batch at index %d", member.Status().Node, want.Index)
 			}
+			batches = batches[min(1, len(batches)):]
+		})
+		if lacking != nil {
+			return lacking
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@
 // bottom up:
 //
 //	chance, timeline   random streams; virtual time and coroutines
+//	blob               bytes, kept small and shared
 //	place, trace       who is where; what happened, as a hash and for observers
 //	disk, network      devices that fail in every way their contracts allow
 //	machine            a replica's process, driven as package host drives a real one

@@ -76,12 +76,16 @@ func failureOf(value any, stack []byte) *failure.Failure {
 // audit judges the clients' history against the log that the ledger saw committed.
 func (w *world) audit() {
 	const smallHistory, longestSearch = 500, 500_000
-	history, log := w.traffic.History, w.ledger.Entries()
-	verdict := audit.Check(history, log)
+	history := w.traffic.History
+	checker := audit.NewChecker(audit.Scope{}, history)
+	w.ledger.Entries(checker.Next)
+	verdict := checker.Finish()
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
 	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory {
+		var log []audit.Entry
+		w.ledger.Entries(func(entry *audit.Entry) { log = append(log, *entry) })
 		linearizable, decided := opinion.Within(longestSearch, history, log)
 		if w.outcome.SecondOpinion = decided; decided && !linearizable {
 			failure.Raise(failure.SecondOpinion, "it disagrees with the audit")

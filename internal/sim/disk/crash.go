@@ -46,20 +46,21 @@ func (d *Disk) settle(f *file, odds severity) {
 		f.durable.size = max(f.durable.size, f.visible.size)
 	}
 	for _, waiting := range f.unsynced {
-		switch fate := d.random.IntN(8); {
-		case fate < odds.kept:
-			f.save(waiting.number, waiting.data)
-		case fate < odds.kept+odds.torn:
-			f.save(waiting.number, d.tear(f.durable.get(waiting.number), waiting.data))
+		for at := waiting.from; at < waiting.to; at += blockBytes {
+			switch fate := d.random.IntN(8); {
+			case fate < odds.kept:
+				f.save(waiting.cut(at, at+blockBytes))
+			case fate < odds.kept+odds.torn:
+				f.save(extentOf(d.Pool, at, d.tear(f.durable.block(at), waiting.block(at))))
+			}
 		}
 	}
 	f.unsynced = nil
 }
 
 // tear mixes a block's old and new contents: by sectors, at any byte, or with noise.
-func (d *Disk) tear(old, fresh block) block {
-	torn, written := old.whole(), fresh.whole()
-	cut := d.random.IntN(max(len(fresh), 1))
+func (d *Disk) tear(torn, written []byte) []byte {
+	cut := d.random.IntN(max(used(written), 1))
 	switch d.random.IntN(4) {
 	case 0:
 		for at := 0; at < blockBytes; at += sectorBytes {
@@ -77,5 +78,5 @@ func (d *Disk) tear(old, fresh block) block {
 			torn[at] = byte(d.random.Uint32())
 		}
 	}
-	return newBlock(torn)
+	return torn
 }

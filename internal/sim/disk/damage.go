@@ -8,39 +8,43 @@ import (
 // Written lists the offsets of the file's durable blocks that are not all zeros: the places where damage can matter.
 func (d *Disk) Written(name string) (offsets []int64) {
 	if f := d.files[name]; f != nil {
-		for number, data := range f.durable.blocks {
-			if len(data) > 0 {
-				offsets = append(offsets, int64(number)*blockBytes)
+		next := int64(0)
+		for _, part := range f.durable.pieces {
+			for next = max(next, blockAt(part.at)); next < part.end(); next += blockBytes {
+				if used(f.durable.block(next)) > 0 {
+					offsets = append(offsets, next)
+				}
 			}
 		}
 	}
 	return offsets
 }
 
+func blockAt(offset int64) int64 { return offset - offset%blockBytes }
+
 // FlipBit damages one bit, from 0 to 7, of a byte in an existing file.
 func (d *Disk) FlipBit(name string, offset int64, bit int) {
-	f, number := d.files[name], int(offset/blockBytes)
-	data := f.durable.get(number).whole()
+	data := d.files[name].durable.block(blockAt(offset))
 	data[offset%blockBytes] ^= 1 << bit
-	f.damage(number, newBlock(data))
+	d.damage(name, offset, data)
 }
 
 // Stale returns the block at an offset to what it held before it was last written, as if that write had been lost.
 func (d *Disk) Stale(name string, offset int64) {
-	f, number := d.files[name], int(offset/blockBytes)
-	f.damage(number, f.earlier.get(number))
+	d.damage(name, offset, d.files[name].earlier.block(blockAt(offset)))
 }
 
 // Misdirect overwrites one block with a copy of another, as if a write had gone to the wrong place.
 func (d *Disk) Misdirect(name string, offset int64, sourceName string, sourceOffset int64) {
-	d.files[name].damage(int(offset/blockBytes), d.files[sourceName].durable.get(int(sourceOffset/blockBytes)))
+	d.damage(name, offset, d.files[sourceName].durable.block(blockAt(sourceOffset)))
 }
 
 // damage changes a durable block. A write to it that is still on its way hides the damage, and will repair it.
-func (f *file) damage(number int, data block) {
-	f.durable.set(number, data)
-	if !slices.ContainsFunc(f.unsynced, func(waiting write) bool { return waiting.number == number }) {
-		f.visible.set(number, data)
+func (d *Disk) damage(name string, offset int64, data []byte) {
+	f, damaged := d.files[name], extentOf(d.Pool, blockAt(offset), data)
+	f.durable.set(damaged)
+	if !slices.ContainsFunc(f.unsynced, func(waiting write) bool { return waiting.from <= offset && offset < waiting.to }) {
+		f.visible.set(damaged)
 	}
 }
 

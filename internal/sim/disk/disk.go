@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tideline/internal/assert"
+	"tideline/internal/sim/blob"
 	"tideline/internal/store"
 )
 
@@ -15,6 +16,8 @@ type Disk struct {
 	Hooks
 	// Capacity is how many bytes the files may take in all; 0 is no limit.
 	Capacity int64
+	// Pool holds what is written. Disks that are given the same one share their memory.
+	Pool *blob.Pool
 
 	random   *rand.Rand
 	files    map[string]*file // What the running process sees.
@@ -41,16 +44,17 @@ type file struct {
 	ghosts   bool // The cache shows writes that a failed sync gave up on.
 }
 
-// write is one block that is not yet durable.
+// write is one that is not yet durable.
 type write struct {
 	serial uint64
-	number int
-	data   block
+	extent
 }
 
 // New returns an empty disk. The seed decides what its failures do.
 func New(seed uint64) *Disk {
-	return &Disk{random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*file{}, durable: map[string]*file{}}
+	return &Disk{
+		Pool: new(blob.Pool), random: rand.New(rand.NewPCG(seed, 0)), files: map[string]*file{}, durable: map[string]*file{},
+	}
 }
 
 func (d *Disk) next() uint64 {
@@ -123,14 +127,13 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	if err := d.makeRoom(name, f, offset+int64(operation.Length)); err != nil {
 		return err
 	}
-	blocks := split(parts, operation.Length)
+	written := extentOf(d.Pool, offset, parts...)
 	if failure != nil {
-		blocks = blocks[:d.random.IntN(len(blocks)+1)]
+		written = written.cut(offset, offset+blockBytes*int64(d.random.IntN(operation.Length/blockBytes+1)))
 	}
-	for i, data := range blocks {
-		number := int(offset/blockBytes) + i
-		f.visible.set(number, data)
-		f.unsynced = append(f.unsynced, write{serial: d.next(), number: number, data: data})
+	if written.to > offset {
+		f.visible.set(written)
+		f.unsynced = append(f.unsynced, write{d.next(), written})
 	}
 	return failure
 }
@@ -166,7 +169,7 @@ func (d *Disk) Sync(name string) error {
 	}
 	saved := 0
 	for ; saved < len(f.unsynced) && f.unsynced[saved].serial < called; saved++ {
-		f.save(f.unsynced[saved].number, f.unsynced[saved].data)
+		f.save(f.unsynced[saved].extent)
 	}
 	f.unsynced = slices.Delete(f.unsynced, 0, saved)
 	f.durable.size = max(f.durable.size, min(size, f.visible.size))
@@ -176,18 +179,16 @@ func (d *Disk) Sync(name string) error {
 	return nil
 }
 
-func (f *file) save(number int, data block) {
-	if old := f.durable.get(number); old != nil {
-		f.earlier.set(number, old)
-	}
-	f.durable.set(number, data)
+func (f *file) save(written extent) {
+	f.earlier.set(f.durable.cut(written.from, written.to))
+	f.durable.set(written)
 }
 
 // dropCache leaves visible only what is durable or still on its way.
 func (f *file) dropCache() {
 	f.visible, f.ghosts = f.durable.clone(), false
 	for _, waiting := range f.unsynced {
-		f.visible.set(waiting.number, waiting.data)
+		f.visible.set(waiting.extent)
 	}
 }
 
@@ -276,11 +277,21 @@ func (d *Disk) Durable(name string, offset int64, length int) []byte {
 	return nil
 }
 
-// Holds reports whether Durable would return these bytes, and whether Visible would too.
-func (d *Disk) Holds(name string, offset int64, data []byte) (durable, visible bool) {
+// Holds reports whether Durable would return the start of a blob, and whether Visible would too.
+func (d *Disk) Holds(name string, offset int64, length int, want blob.Blob) (durable, visible bool) {
 	f := d.files[name]
-	durable = f != nil && d.durable[name] == f && f.durable.equals(offset, data)
-	return durable, durable && (len(f.unsynced) == 0 && !f.ghosts || f.visible.equals(offset, data))
+	durable = f != nil && d.durable[name] == f && f.durable.holds(offset, length, want)
+	return durable, durable && (len(f.unsynced) == 0 && !f.ghosts || f.visible.holds(offset, length, want))
+}
+
+// Unsynced is how many bytes have been written to a file and are not yet durable.
+func (d *Disk) Unsynced(name string) (total int64) {
+	if f := d.files[name]; f != nil {
+		for _, waiting := range f.unsynced {
+			total += waiting.to - waiting.from
+		}
+	}
+	return total
 }
 
 func sortedKeys[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
-	"tideline/internal/audit"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/wire"
@@ -13,8 +11,7 @@ import (
 
 // implied is what the committed frames add up to.
 type implied struct {
-	entries  []audit.Entry
-	batches  []wire.Delivery
+	batches  []batch
 	clients  map[string]wire.Sequence
 	learners place.Set
 	removed  place.Set
@@ -118,20 +115,6 @@ func (l *Ledger) number(saved *wire.Append) {
 	l.clients[saved.Client] = saved.Sequence
 }
 
-func (l *Ledger) addBatch(batch wire.Delivery) {
-	l.batches = append(l.batches, batch)
-	entry := audit.Entry{Index: batch.Index, Stream: batch.Stream, Offset: batch.Batch.Offset()}
-	err := batch.Batch.Records(func(record *wire.Record) {
-		entry.Record = *record
-		l.entries = append(l.entries, entry)
-		entry.Index++
-		entry.Offset++
-	})
-	if err != nil {
-		l.fail(failure.Checksummed, "the batch at index %d: %v", batch.Index, err)
-	}
-}
-
 func (l *Ledger) checkArchive(before wire.Segment) {
 	archive := l.rules.Archive
 	if archive == nil {
@@ -144,7 +127,7 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 			break
 		}
 		at := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, l.nameOf(segment)) })
-		if at < 0 || !bytes.Equal(archive.Stored(names[at], frame.Address().Within(), len(frame.Frame)), frame.Frame) {
+		if at < 0 || !frame.is(archive.Stored(names[at], frame.Address().Within(), frame.length)) {
 			l.fail(failure.ArchivedIntact, "the archive lacks the frame %v", frame.Mark())
 		}
 	}
@@ -163,9 +146,6 @@ func (l *Ledger) Learners() place.Set { return l.learners }
 // Removed are the replicas that the committed log has removed.
 func (l *Ledger) Removed() place.Set { return l.removed }
 
-// Batches is the committed log, batch by batch.
-func (l *Ledger) Batches() []wire.Delivery { return l.batches }
-
 // Oldest is the first index that the operator's retention rule has not deleted.
 func (l *Ledger) Oldest() wire.Index { return l.IndexAt(l.deleted.Start()) }
 
@@ -174,5 +154,5 @@ func (l *Ledger) IndexAt(position wire.Position) wire.Index {
 	if at := l.find(position); at < len(l.committed) {
 		return l.committed[at].FirstIndex()
 	}
-	return wire.Index(len(l.entries))
+	return l.Count()
 }

@@ -21,7 +21,7 @@ type watchedDisk struct {
 
 // Watch adds a machine's disk.
 func (l *Ledger) Watch(where place.Place, watched *disk.Disk) {
-	l.disks[where] = &watchedDisk{Disk: watched}
+	l.disks[where], watched.Pool = &watchedDisk{Disk: watched}, &l.pool
 	l.present |= place.SetOf(where)
 }
 
@@ -42,15 +42,19 @@ func (l *Ledger) nameOf(segment wire.Segment) string {
 	return l.names[segment]
 }
 
+func (l *Ledger) lookOn(d *disk.Disk, frame *sealed) (synced, kept bool) {
+	return d.Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.length, frame.blob)
+}
+
 // holds reports whether the frame, which has passed wire.ParseFrame, is synced on a disk byte for byte.
 func (l *Ledger) holds(where place.Place, frame *sealed) bool {
-	synced, _ := l.disks[where].Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.Frame)
+	synced, _ := l.lookOn(l.disks[where].Disk, frame)
 	return synced
 }
 
 // keeps is holds, except that it is false as soon as something else is on its way to replace the frame.
 func (l *Ledger) keeps(where place.Place, frame *sealed) bool {
-	_, kept := l.disks[where].Holds(l.nameOf(frame.Start().Segment()), frame.Address().Within(), frame.Frame)
+	_, kept := l.lookOn(l.disks[where].Disk, frame)
 	return kept
 }
 
@@ -105,7 +109,7 @@ func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
 	}
 	for at := l.find(from); at < len(l.committed) && l.committed[at].Start() < to; at++ {
 		frame := l.committed[at]
-		if frame.holders.Has(where) && frame.Address()+wire.Position(len(frame.Frame)) > from && l.recheck(where, frame) {
+		if frame.holders.Has(where) && frame.Address()+wire.Position(frame.length) > from && l.recheck(where, frame) {
 			l.disks[where].rewritten = append(l.disks[where].rewritten, frame)
 		}
 	}

@@ -9,11 +9,10 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 
-	"tideline/internal/audit"
+	"tideline/internal/sim/blob"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -41,6 +40,7 @@ type Ledger struct {
 	disks    [place.Limit]*watchedDisk
 	present  place.Set
 	names    []string // Of segments.
+	pool     blob.Pool
 
 	sealed      []*sealed // In the order seen.
 	seen        map[identity]bool
@@ -57,7 +57,7 @@ type Ledger struct {
 
 // sealed is a frame that some leader sealed.
 type sealed struct {
-	wire.Frame
+	stored
 	order     int // Its place in Ledger.sealed.
 	parent    *sealed
 	voters    place.Set    // As of this frame.
@@ -88,18 +88,19 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
 	if known := l.byMark[frame.Mark()]; known != nil {
-		if !bytes.Equal(known.Frame, frame) && !l.excuseTerm(frame.Term()) {
+		if !known.is(frame) && !l.excuseTerm(frame.Term()) {
 			l.fail(failure.OneFrame, "two frames end at %v", frame.Mark())
 		}
 		return
 	}
-	fresh := &sealed{Frame: frame, order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
+	fresh := &sealed{order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
 	fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
 	if fresh.parent != nil {
 		fresh.voters, fresh.sides = fresh.parent.voters, fresh.parent.sides
 	} else if frame.Start() != 0 {
 		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
+	fresh.stored = stored{Frame: frame, mark: frame.Mark(), length: len(frame), blob: l.pool.Share(frame)}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
 		fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
@@ -159,6 +160,7 @@ func (l *Ledger) commit(last *sealed) {
 		frame.committed, l.committed = true, append(l.committed, frame)
 		l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
 		l.apply(frame)
+		frame.shed()
 	}
 }
 
@@ -177,9 +179,6 @@ func (l *Ledger) End() wire.Position {
 
 // Frames is how many frames are committed.
 func (l *Ledger) Frames() int { return len(l.committed) }
-
-// Entries is the committed log, deleted entries included.
-func (l *Ledger) Entries() []audit.Entry { return l.entries }
 
 // Voters are the voters of the committed membership.
 func (l *Ledger) Voters() place.Set {

@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"slices"
 	"time"
 
 	"tideline/internal/audit"
@@ -95,13 +94,7 @@ func (r *read) start(first *wire.Entries) {
 
 // firstBatch is the index of the first batch of the read's streams, from an index on, that has reached a time.
 func (r *read) firstBatch(from wire.Index, time int64) wire.Index {
-	for _, batch := range r.Ledger.Batches() {
-		if batch.Index >= from && batch.Batch.MaxTime() >= time &&
-			(len(r.request.Streams) == 0 || slices.Contains(r.request.Streams, batch.Stream)) {
-			return batch.Index
-		}
-	}
-	return wire.Forever
+	return r.Ledger.FirstBatch(r.request.Streams, from, time)
 }
 
 func (r *read) finish(outcome *caller.Outcome) {

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"tideline/internal/audit"
+	"tideline/internal/sim/blob"
+	"tideline/internal/sim/failure"
+	"tideline/internal/wire"
+)
+
+// stored is a frame's bytes. The blob has them all, and is the very one that the disks hold.
+type stored struct {
+	wire.Frame // Only its header, once it has committed.
+	mark       wire.Mark
+	length     int
+	blob       blob.Blob
+}
+
+// Mark and End stand in for the frame's own, which need its length.
+func (s *stored) Mark() wire.Mark    { return s.mark }
+func (s *stored) End() wire.Position { return s.mark.End }
+
+func (s *stored) shed() { s.Frame = slices.Clone(s.Frame[:wire.FrameHeaderBytes]) }
+
+func (s *stored) is(frame []byte) bool {
+	if len(s.Frame) == s.length {
+		return string(s.Frame) == string(frame) // At once, if they are the same memory.
+	}
+	return len(frame) == s.length && s.blob.Begins(frame)
+}
+
+func (s *stored) whole() wire.Frame {
+	frame := make(wire.Frame, s.length)
+	s.blob.Fill(frame, 0)
+	return frame
+}
+
+// batch is what is needed of a committed batch to tell where a read should start.
+type batch struct {
+	stream string
+	index  wire.Index
+	time   int64
+	latest int64 // The latest time in the log up to here.
+}
+
+func (l *Ledger) addBatch(added wire.Delivery) {
+	fresh := batch{added.Stream, added.Index, added.Batch.MaxTime(), added.Batch.MaxTime()}
+	if len(l.batches) > 0 {
+		fresh.latest = max(fresh.latest, l.batches[len(l.batches)-1].latest)
+	}
+	l.batches = append(l.batches, fresh)
+	if err := added.Batch.Records(func(*wire.Record) {}); err != nil {
+		l.fail(failure.Checksummed, "the batch at index %d: %v", added.Index, err)
+	}
+}
+
+// FirstBatch is the index of the first committed batch of some streams, or with none of any, that lies at or after an
+// index and has reached a time. It is wire.Forever if there is none.
+func (l *Ledger) FirstBatch(streams []string, from wire.Index, time int64) wire.Index {
+	at := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].index >= from && l.batches[i].latest >= time })
+	for _, b := range l.batches[at:] {
+		if b.time >= time && (len(streams) == 0 || slices.Contains(streams, b.stream)) {
+			return b.index
+		}
+	}
+	return wire.Forever
+}
+
+// Batches visits the committed log, deleted batches included.
+func (l *Ledger) Batches(visit func(wire.Delivery)) {
+	for _, frame := range l.committed {
+		_ = frame.whole().Batches(visit) // It was parsed as it committed.
+	}
+}
+
+// Entries is Batches, entry by entry.
+func (l *Ledger) Entries(visit func(*audit.Entry)) {
+	var entry audit.Entry
+	l.Batches(func(next wire.Delivery) {
+		entry = audit.Entry{Index: next.Index, Stream: next.Stream, Offset: next.Batch.Offset()}
+		_ = next.Batch.Records(func(record *wire.Record) { // So was this.
+			entry.Record = *record
+			visit(&entry)
+			entry.Index++
+			entry.Offset++
+		})
+	})
+}
+
+// Count is how many entries are committed.
+func (l *Ledger) Count() wire.Index {
+	if len(l.committed) == 0 {
+		return 0
+	}
+	return l.committed[len(l.committed)-1].EndIndex()
+}
