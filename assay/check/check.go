@@ -49,6 +49,7 @@ type Report struct {
 	Linearizable, AfterRestart         int // Reads that were held to promises 3 and 6.
 	Faults                             map[string]int
 	Pauses                             []Pause // The longest, of any steady writer while a majority was connected.
+	Silence                            Pause   // The longest of all writers together.
 	Calm                               Calm
 }
 
@@ -89,7 +90,7 @@ func History(dir string, faults []Fault, skew time.Duration) (Report, error) {
 		return Report{}, err
 	}
 	c.checkPauses(pace)
-	c.Calm = pace.calm()
+	c.Silence, c.Calm = c.longestSilence(), pace.calm()
 	for _, fault := range faults {
 		if fault.Kind != "" {
 			c.Faults[fault.Kind]++

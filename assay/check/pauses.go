@@ -110,12 +110,7 @@ func (c *checker) checkPauses(p *pace) {
 	worst := map[history.Instant]Pause{} // By the second in which it began.
 	for number, writer := range p.writers {
 		for _, gap := range append(writer.gaps, span{writer.lastSaved, writer.lastEnded}) {
-			var longest span
-			for _, whole := range connected {
-				if part := (span{max(gap.from, whole.from), min(gap.to, whole.to)}); part.length() > longest.length() {
-					longest = part
-				}
-			}
+			longest := gap.within(connected)
 			if longest.length() > promisedPause {
 				c.broke(Paused, "writer %d had nothing saved from %v to %v", number, longest.from, longest.to)
 			}
@@ -130,6 +125,38 @@ func (c *checker) checkPauses(p *pace) {
 	}
 	slices.SortFunc(c.Pauses, func(a, b Pause) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	c.Pauses = c.Pauses[:min(len(c.Pauses), pausesShown)]
+}
+
+// longestSilence is the longest pause of the cluster as a whole: a time in which no writer at all had a success.
+func (c *checker) longestSilence() (longest Pause) {
+	var times []history.Instant
+	for _, line := range c.acks.machines {
+		for i := 1; i < len(line.ends); i++ {
+			if line.ends[i] > line.ends[i-1] {
+				times = append(times, line.origin+history.Instant(i*grain))
+			}
+		}
+	}
+	slices.Sort(times)
+	connected := connectedSpans(c.faults)
+	for i := 1; i < len(times); i++ {
+		if gap := (span{times[i-1], times[i]}); gap.length() > shortestPause {
+			if gap = gap.within(connected); gap.length().Seconds() > longest.Seconds {
+				longest = Pause{From: gap.from.String(), Seconds: gap.length().Seconds()}
+			}
+		}
+	}
+	return longest
+}
+
+// within is the longest part of the span that lies in one of the others.
+func (s span) within(others []span) (longest span) {
+	for _, other := range others {
+		if part := (span{max(s.from, other.from), min(s.to, other.to)}); part.to-part.from > longest.to-longest.from {
+			longest = part
+		}
+	}
+	return longest
 }
 
 func (s span) length() time.Duration { return s.to.Sub(s.from) }
