@@ -44,7 +44,7 @@ the same archive twice would issue the same IDs twice.
 
 - A new client binds to the first cluster that answers. With a replica of the dead cluster still running, a client that
   was given its address bound to that and was refused by the rest. That is safe, and the runbook says to stop them.
-- 347 drawn plans were cut off at a random step and followed by a restore, or a forced restart from replicas 1 and 2.
+- 347 drawn plans that damage no bytes were cut short, and followed by a restore or a forced restart from 1 and 2.
   329 founded a cluster with everything owed. In 9 there was nothing to salvage, and the command said so. In the other
   9 the best survivor had joined by snapshot and still had a gap, which it reported. Those ended there.
 

@@ -14,10 +14,10 @@ One real process, from its start until it answers on its port. The page cache is
 | log | to answer | peak resident memory | live heap after recovery |
 | --- | --- | --- | --- |
 | empty | 33-191 ms | 53-70 MB | 9 KB |
-| 32,768 segments of one frame | 86-114 ms | 62 MB | 129 KB |
-| 110 MB since the last checkpoint | 191-1,117 ms | 226-251 MB | 113 MB, which is the cache |
+| 32,768 segments of one frame | 86-190 ms | 62-66 MB | 129 KB |
+| 110 MB since the last checkpoint | 191-1,117 ms | 221-251 MB | 113 MB, which is the cache |
 
-The number of segments costs nothing that shows in the process. The 120 KB is mostly 40 streams' loose pointers, which
+The number of segments costs nothing that shows in the process. The 120 KB is about what 40 streams' loose pointers take, and those
 are bounded. What a restart does pay for is the log since the last checkpoint, at most 128 MB, and on this machine
 that once took more than a second.
 
