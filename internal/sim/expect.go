@@ -100,6 +100,8 @@ func (w *world) expectConvergence() {
 		}
 	}
 
+	w.expectDelivery()
+
 	var served place.Set
 	voters := w.ledger.Voters()
 	for where := range voters.All() {
@@ -107,6 +109,20 @@ func (w *world) expectConvergence() {
 	}
 	if !w.runUntil(deadline+patience, func() bool { return voters&^served&^w.ledger.Removed() == 0 || w.ledger.Forked() }) {
 		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, w.describe())
+	}
+}
+
+// expectDelivery waits for the followers of the log, for as long as they are moving.
+func (w *world) expectDelivery() {
+	for name, reached := w.traffic.Behind(); name != "" && !w.ledger.Forked(); name, reached = w.traffic.Behind() {
+		const lookEvery = 100 * time.Millisecond
+		for deadline := w.now() + patience; !w.ledger.Forked(); w.runFor(lookEvery) {
+			if still, at := w.traffic.Behind(); still != name || at != reached {
+				break
+			} else if w.now() > deadline {
+				failure.Raise(failure.Delivered, "%s is stuck at index %d\n%s", name, reached, w.describe())
+			}
+		}
 	}
 }
 

@@ -78,6 +78,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			w.foundOn(n, cluster+1)
 		}
 	})
+	w.replaced(n, a.Verb)
 	n.foreign, n.fate = a.Verb == plan.SwapDisk || a.Verb == plan.AlienDisk, ""
 	w.lasts(a.For, func() { w.start(n) })
 	return true
@@ -102,6 +103,7 @@ func (w *world) damageBlock(n *node, a action) bool {
 			n.Disk.Misdirect(victim.name, victim.offset, source.name, source.offset)
 		}
 	})
+	n.scarred, n.rolledBackTo = true, nil
 	n.damage = append(n.damage, damage{victim, n.contentOf(victim)})
 	return true
 }
@@ -138,13 +140,14 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 		}
 	}
 	if job != store.JobFlush.String() {
+		n.writing = n.writing && job != "open"
 		return
 	}
 	switch segment, isSegment := ledger.SegmentOf(operation.Name); {
 	case !isSegment:
 	case operation.Verb == disk.Write && !n.writing:
 		n.batch, n.writing = segment.Start()+wire.Position(operation.Offset), true
-	case operation.Verb == disk.Sync && n.writing:
+	case operation.Verb == disk.Sync && n.writing && !n.DeviceFailed():
 		n.syncedBatch, n.writing = n.batch, false
 	}
 }

@@ -32,6 +32,9 @@ func (w *world) operate(a action) bool {
 	switch a.Verb {
 	case plan.CrashClient:
 		w.traffic.Crash(a.N)
+	case plan.Quiet:
+		w.traffic.Pause(true)
+		w.lasts(a.For, func() { w.traffic.Pause(false) })
 	case plan.HandOver:
 		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
 	case plan.Add, plan.Remove, plan.Replace:

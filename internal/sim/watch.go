@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
+	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
@@ -26,15 +28,35 @@ type request struct {
 	id         wire.RequestID
 }
 
+// question is what is remembered of a request until it is answered.
+type question struct {
+	at      conduct.Moment
+	appends bool
+	content ledger.Content
+}
+
 // Asked implements machine.Watcher.
 func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
-	if asked, ok := message.(*wire.AppendRequest); ok {
-		w.nodes[m.Place].asked[request{connection, asked.ID}] = ledger.ContentOf(&asked.Append)
+	asked, q := w.nodes[m.Place].asked, question{at: w.conduct.Now()}
+	switch message := message.(type) {
+	case *wire.AppendRequest:
+		q.appends, q.content = true, ledger.ContentOf(&message.Append)
+		asked[request{connection, message.ID}] = q
+	case *wire.ClientRequest:
+		asked[request{connection, message.ID}] = q
+	case *wire.ReadRequest:
+		if message.Linearizable {
+			asked[request{connection, message.ID}] = q
+		}
+	case *wire.EndRequest:
+		if message.Linearizable {
+			asked[request{connection, message.ID}] = q
+		}
 	}
 }
 
 // Flushed implements machine.Watcher.
-func (w *world) Flushed(m *machine.Machine, before *wire.Status, effects *replica.Effects) {
+func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	n, status := w.nodes[m.Place], m.Status
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
@@ -58,6 +80,15 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, effects *replic
 	if before == nil || status.Commit != before.Commit {
 		w.ledger.Believes(m.Place, status.Commit, n.led, leading)
 	}
+	w.heard = w.heard[:0]
+	for _, event := range events {
+		if from, isPeer := event.(replica.FromPeer); isPeer {
+			w.heard = append(w.heard, from.Envelope)
+		}
+	}
+	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
+	w.conduct.Check(round)
+	w.checkPromises(n, round)
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)
 	}
@@ -65,17 +96,32 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, effects *replic
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {
+	key, current := request{connection: out.Connection}, true
 	switch message := out.Message.(type) {
 	case *wire.Result:
-		key := request{out.Connection, message.ID}
-		if content, isAppend := n.asked[key]; isAppend && message.Code.Saved() {
-			w.ledger.Acknowledged(n.Place, content, message)
+		key.id, current = message.ID, slices.Contains(restOnTheLog, message.Code)
+		if q := n.asked[key]; q.appends && message.Code.Saved() {
+			w.ledger.Acknowledged(n.Place, q.content, message)
 		}
-		delete(n.asked, key)
-	case *wire.Entries, *wire.End:
-		if n.Status.Standing != wire.Proven {
-			failure.Raise(failure.OnlyProvenAnswer, "replica %v is %v", n.Place, n.Status.Standing)
-		}
+	case *wire.Entries:
+		key.id = message.ID
+		n.mustBeProven()
+	case *wire.End:
+		key.id = message.ID
+		n.mustBeProven()
+	}
+	if q, asked := n.asked[key]; asked && current {
+		w.conduct.Confirmed(n.Place, q.at, out.Message)
+	}
+	delete(n.asked, key)
+}
+
+// restOnTheLog are the results that only a leader which knows that it still leads may give.
+var restOnTheLog = []wire.Code{wire.OK, wire.Duplicate, wire.SequenceGap, wire.ClientRetired, wire.ConditionFailed}
+
+func (n *node) mustBeProven() {
+	if n.Status.Standing != wire.Proven {
+		failure.Raise(failure.OnlyProvenAnswer, "replica %v is %v", n.Place, n.Status.Standing)
 	}
 }
 
@@ -83,6 +129,7 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 func (w *world) Operated(m *machine.Machine, job string, operation disk.Operation) {
 	w.ledger.Operated(m.Place, operation)
 	w.followDamage(w.nodes[m.Place], job, operation)
+	w.rehearseSometimes(w.nodes[m.Place], job, operation)
 }
 
 // Exited implements machine.Watcher.

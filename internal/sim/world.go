@@ -6,6 +6,7 @@ import (
 	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/machine"
@@ -30,11 +31,16 @@ type world struct {
 	network  *network.Network
 	site     *machine.Site
 	ledger   *ledger.Ledger
+	conduct  *conduct.Monitor
 	traffic  *traffic.Traffic
 
 	nodes    [place.Limit]*node
 	founders place.Set
 	machines place.Set // Those that exist so far.
+
+	heard       []*wire.Envelope // Only to spare each round an allocation.
+	rehearsals  *chance.Stream
+	candidacies map[candidacy]wire.Mark
 
 	script
 	changes
@@ -46,8 +52,9 @@ type node struct {
 	wanted bool   // Its supervisor restarts it if it exits.
 	fate   string // Why it has stopped for good, if it has.
 	led    wire.Term
-	asked  map[request]ledger.Content // Appends that it has not yet answered.
+	asked  map[request]question // What it has not yet answered.
 	harms
+	promises
 }
 
 func newWorld(p *plan.Plan, observer trace.Observer) *world {
@@ -66,6 +73,8 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	w.ledger = ledger.New(rules, w.recorder)
 	w.ledger.OnFork = w.endHistory
+	w.conduct = conduct.New(w.ledger, p.Replica.Timing.Grace)
+	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
 
 	everyMachine := p.Replicas
 	for _, step := range p.Steps {
@@ -112,7 +121,7 @@ func (w *world) addMachine(where place.Place) *node {
 	for seed := range (w.traffic.Machines &^ place.SetOf(where)).All() {
 		config.Seeds = append(config.Seeds, seed.Node())
 	}
-	n := &node{Machine: w.site.New(config), asked: map[request]ledger.Content{}}
+	n := &node{Machine: w.site.New(config), asked: map[request]question{}}
 	w.ledger.Watch(where, n.Disk)
 	w.nodes[where], w.machines = n, w.machines|place.SetOf(where)
 	return n

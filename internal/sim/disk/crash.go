@@ -13,6 +13,29 @@ func (d *Disk) Crash() {
 // or removal is kept or undone. How harshly is drawn for each file, since a harsh loss can mask a mild one.
 func (d *Disk) PowerLoss() { d.cutPower(d.drawSeverity) }
 
+// AfterPowerLoss is a copy of the disk as a power loss now might leave it. The disk itself is untouched.
+func (d *Disk) AfterPowerLoss(seed uint64) *Disk {
+	copied, copies := New(seed), map[*file]*file{}
+	copyOf := func(f *file) *file {
+		if copies[f] == nil {
+			copies[f] = &file{
+				identity: f.identity, visible: content{size: f.visible.size}, durable: f.durable.clone(), unsynced: f.unsynced,
+			}
+		}
+		return copies[f]
+	}
+	for name, f := range d.durable {
+		copied.durable[name] = copyOf(f)
+	}
+	for _, change := range d.unsynced {
+		change.file = copyOf(change.file)
+		copied.unsynced = append(copied.unsynced, change)
+	}
+	copied.serial = d.serial
+	copied.PowerLoss()
+	return copied
+}
+
 // LoseUnsynced is the power loss in which nothing unsynced survives.
 func (d *Disk) LoseUnsynced() { d.cutPower(func() severity { return severity{} }) }
 

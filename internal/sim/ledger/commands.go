@@ -140,6 +140,11 @@ func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start(
 // Archived is the segment before which the archive should hold everything.
 func (l *Ledger) Archived() wire.Segment { return l.archived }
 
+// Client is a client ID's last committed number, and whether it has been retired.
+func (l *Ledger) Client(id string) (last wire.Sequence, ended bool) {
+	return l.clients[id], l.clients[id] == retired
+}
+
 // Learners are the members without a vote of their own in the committed membership.
 func (l *Ledger) Learners() place.Set { return l.learners }
 

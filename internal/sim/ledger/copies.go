@@ -67,20 +67,15 @@ func (l *Ledger) look(frame *sealed) {
 	}
 }
 
-func (s *sealed) hasQuorumIn(copies place.Set) bool {
-	before, after := s.sides[0], s.sides[1]
-	return (copies&before).Count() >= before.Majority() && (copies&after).Count() >= after.Majority()
-}
-
 // onMajority allows for a change of membership: a leader counts by the latest one in its log, which may be later than
 // the frame.
 func (l *Ledger) onMajority(frame *sealed) bool {
 	copies := frame.holders | frame.destroyed
-	if frame.hasQuorumIn(copies) {
+	if frame.sides.HaveMajorityIn(copies) {
 		return true
 	}
 	for _, later := range l.memberships {
-		if later.Start() > frame.Start() && later.hasQuorumIn(copies) {
+		if later.Start() > frame.Start() && later.sides.HaveMajorityIn(copies) {
 			return true
 		}
 	}
@@ -176,6 +171,28 @@ func (l *Ledger) Harm(where place.Place, fault func()) {
 			frame.destroyed |= place.SetOf(where)
 		}
 	}
+}
+
+// Lacks samples the committed frames in a range, evenly, and returns one that a disk has not synced.
+func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.Mark, found bool) {
+	const samples = 32
+	first, end := l.find(from), l.find(to)
+	for at := first; at < end; at += 1 + (end-first)/samples {
+		frame := l.committed[at]
+		if synced, _ := l.lookOn(d, frame); !synced {
+			return frame.Mark(), true
+		}
+	}
+	return wire.Mark{}, false
+}
+
+// Synced reports whether a replica has synced the frame that ends at a position in the log of a term's leader.
+func (l *Ledger) Synced(where place.Place, term wire.Term, end wire.Position) bool {
+	frame := l.byMark[wire.Mark{Term: term, End: end}]
+	if frame == nil {
+		frame = l.latest[term].endingBy(end)
+	}
+	return frame != nil && l.holds(where, frame)
 }
 
 // FirstMissing is the start of the first committed frame, from a position on, that the disk should hold and does not.

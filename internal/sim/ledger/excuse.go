@@ -26,6 +26,7 @@ func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
 	if l.rules.StrictRecovery {
 		failure.Raise(failure.StrictWaits, "{%v} elected the leader of term %d", voters, frame.Term())
 	}
+	frame.unconfirmed = true
 	if l.unconfirmed++; voters&l.RolledBack != 0 {
 		l.tainted = append(l.tainted, frame)
 	}

@@ -48,6 +48,7 @@ type Ledger struct {
 	latest      map[wire.Term]*sealed
 	byContent   map[Content][]placement
 	memberships []*sealed
+	electorates []Sides // All that any frame has named.
 	leaders     map[wire.Term]place.Place
 
 	committed []*sealed
@@ -60,9 +61,13 @@ type sealed struct {
 	stored
 	order     int // Its place in Ledger.sealed.
 	parent    *sealed
-	voters    place.Set    // As of this frame.
-	sides     [2]place.Set // The voters before and after a replacement that is under way. Otherwise both are all of them.
+	voters    place.Set // As of this frame.
+	sides     Sides
 	committed bool
+
+	opening     *sealed       // The first frame of its term.
+	changedAt   wire.Position // The end of the last frame, up to this one, that changed the voters.
+	unconfirmed bool
 
 	holders   place.Set // Disks on which it was last seen synced.
 	destroyed place.Set // Disks on which it was synced until an injected fault.
@@ -81,7 +86,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
 		rules: rules, recorder: recorder, implied: implied{clients: map[string]wire.Sequence{}},
 		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
-		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{},
+		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }
 
@@ -94,7 +99,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 		return
 	}
 	fresh := &sealed{order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
-	fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
+	fresh.sides = Sides{fresh.voters, fresh.voters}
 	if fresh.parent != nil {
 		fresh.voters, fresh.sides = fresh.parent.voters, fresh.parent.sides
 	} else if frame.Start() != 0 {
@@ -103,11 +108,12 @@ func (l *Ledger) Saw(frame wire.Frame) {
 	fresh.stored = stored{Frame: frame, mark: frame.Mark(), length: len(frame), blob: l.pool.Share(frame)}
 	if membership := frame.Membership(); membership != nil {
 		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
-		fresh.sides = [2]place.Set{fresh.voters, fresh.voters}
+		fresh.sides = Sides{fresh.voters, fresh.voters}
 		if heir, sharing := membership.Heir(); sharing {
-			fresh.sides = [2]place.Set{fresh.voters &^ place.SetOf(heir.ID), fresh.voters &^ place.SetOf(heir.Replaces)}
+			fresh.sides = Sides{fresh.voters &^ place.SetOf(heir.ID), fresh.voters &^ place.SetOf(heir.Replaces)}
 		}
 	}
+	l.checkChange(fresh)
 	l.sealed, l.byMark[frame.Mark()] = append(l.sealed, fresh), fresh
 	l.seen[identify(frame)] = true
 	if latest := l.latest[frame.Term()]; latest == nil || latest.End() < frame.End() {
@@ -129,16 +135,23 @@ func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Te
 	if l.forked || commit == 0 || commit <= l.End() && !leading {
 		return
 	}
-	frame := l.latest[led]
-	for frame != nil && frame.End() > commit {
-		frame = frame.parent
-	}
-	switch {
+	switch frame := l.latest[led].endingBy(commit); {
 	case frame != nil && frame.End() == commit:
+		if commit > l.End() && frame.Term() != led {
+			l.fail(failure.CommitsOwnTerm, "replica %v, in term %d, committed up to %v", replica, led, frame.Mark())
+		}
 		l.commit(frame)
 	case commit > l.End():
 		l.fail(failure.CommitIsReal, "replica %v says %v is committed, but the log ends at %v", replica, commit, l.End())
 	}
+}
+
+// endingBy is the last frame on the way to this one that ends by a position, or nil.
+func (s *sealed) endingBy(end wire.Position) *sealed {
+	for s != nil && s.End() > end {
+		s = s.parent
+	}
+	return s
 }
 
 func (l *Ledger) commit(last *sealed) {

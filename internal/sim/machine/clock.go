@@ -29,6 +29,9 @@ func (c *Clock) now() replica.Now {
 	}
 }
 
+// Steady is what the steady clock reads.
+func (c *Clock) Steady() time.Duration { return c.now().Steady }
+
 // when is the true time at which the steady clock will have reached a reading, if its drift stays as it is.
 func (c *Clock) when(reading time.Duration) time.Duration {
 	wait := min(reading-c.now().Steady, time.Hour)

@@ -45,8 +45,8 @@ type Speeds struct {
 type Watcher interface {
 	// Asked is called with each client's message before the replica has it.
 	Asked(*Machine, replica.Connection, wire.Message)
-	// Flushed is called before the effects are carried out. Machine.Status is up to date.
-	Flushed(m *Machine, before *wire.Status, effects *replica.Effects)
+	// Flushed is called before the effects of a round's events are carried out. Machine.Status is up to date.
+	Flushed(m *Machine, before *wire.Status, events []replica.Event, effects *replica.Effects)
 	// Operated is called after each disk operation, with the kind of job that made it.
 	Operated(m *Machine, job string, operation disk.Operation)
 	// Exited is called when a process has ended by its own choice, or failed to start.
@@ -87,6 +87,9 @@ func (s *Site) New(config replica.Config) *Machine {
 
 // Running reports whether there is a process, though it may be frozen or still recovering.
 func (m *Machine) Running() bool { return m.process != nil }
+
+// DeviceFailed reports whether the running process has had an operation of its disk fail.
+func (m *Machine) DeviceFailed() bool { return m.process != nil && m.process.deviceFailed }
 
 // Start powers the machine and starts a process, unless there is one.
 func (m *Machine) Start() {

@@ -67,12 +67,12 @@ func (p *process) round() {
 	for _, event := range p.inbox {
 		p.replica.Step(now, event)
 	}
-	clear(p.inbox)
-	p.inbox = p.inbox[:0]
 	effects, before := p.replica.Flush(now), m.Status
 	m.Status = p.replica.Status()
 	p.report(before, effects)
-	m.site.Watcher.Flushed(m, before, effects)
+	m.site.Watcher.Flushed(m, before, p.inbox, effects)
+	clear(p.inbox)
+	p.inbox = p.inbox[:0]
 
 	p.busyUntil = m.site.Timeline.Now() + m.random.Latency(m.site.Speeds.Step)
 	p.alarm.Set(max(m.Clock.when(effects.WakeAt), p.busyUntil))

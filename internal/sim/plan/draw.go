@@ -16,12 +16,7 @@ import (
 // hide one another: a cluster that is always being partitioned never gets far into a snapshot.
 func Draw(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
-	for _, episode := range d.episodes() {
-		for range chance.Pick(d.random, 0, 0, 0, 1, 1, 4) {
-			d.swarm = append(d.swarm, episode)
-		}
-	}
-	d.swarm = append(d.swarm, d.stopOne)
+	d.drawSwarm()
 	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
 	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
 
@@ -32,6 +27,7 @@ func Draw(seed uint64) *Plan {
 	}
 	for range chance.Between(d.random, 1, 3) {
 		d.note = "Faults."
+		d.weather()
 		for range chance.Scale(d.random, 3, 16) {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()
@@ -45,10 +41,27 @@ func Draw(seed uint64) *Plan {
 	return d.Plan
 }
 
+// drawSwarm gives half of the seeds only a few kinds of fault, so that each kind is now and then repeated many times.
+func (d *drawing) drawSwarm() {
+	d.swarm = []func(){d.stopOne}
+	if d.random.OneIn(2) {
+		for range chance.Between(d.random, 1, 3) {
+			episode := chance.Pick(d.random, d.episodes()...)
+			d.swarm = append(d.swarm, episode, episode, episode)
+		}
+		return
+	}
+	for _, episode := range d.episodes() {
+		for range chance.Pick(d.random, 0, 0, 0, 1, 1, 4) {
+			d.swarm = append(d.swarm, episode)
+		}
+	}
+}
+
 func drawSettings(seed uint64) Settings {
 	r := chance.New(seed, "settings", 0)
 	s := Settings{
-		Seed: seed, MayLose: true, Replicas: chance.Pick(r, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1),
+		Seed: seed, MayLose: true, Rehearse: true, Replicas: chance.Pick(r, 5, 5, 5, 5, 5, 5, 5, 3, 3, 1),
 		Latency: chance.Scale(r, 50*time.Microsecond, 3*time.Millisecond),
 		Speeds: machine.Speeds{
 			Step:    chance.Scale(r, 5*time.Microsecond, 200*time.Microsecond),
@@ -60,7 +73,7 @@ func drawSettings(seed uint64) Settings {
 			Writers: chance.Between(r, 2, 6), Readers: chance.Between(r, 1, 4), Streams: chance.Scale(r, 1, 40),
 			Pause: chance.Scale(r, 15*time.Millisecond, 120*time.Millisecond), Burst: chance.Scale(r, 1, 8),
 			ValueBytes: chance.Scale(r, 8, 600), ConditionalPercent: chance.Pick(r, 0, 2, 10, 40),
-			ReadWindowBytes: chance.Scale(r, 256, 64<<10),
+			ReadWindowBytes: chance.Scale(r, 256, 64<<10), Followers: chance.Pick(r, 0, 0, 1, 2),
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
@@ -99,5 +112,9 @@ func drawLimits(r *chance.Stream) replica.Limits {
 		IssuedClients:    chance.Scale(r, 4, 64),
 	}
 	limits.CacheBytes = limits.UncommittedBytes * chance.Scale(r, 2, 16)
+	if r.OneIn(3) { // Long tails that never commit, and snapshots that meet them.
+		limits.FramesInFlight, limits.UncommittedBytes = chance.Scale(r, 4, 64), block*chance.Scale(r, 16, 64)
+		limits.CacheBytes = block * chance.Scale(r, 2, 32)
+	}
 	return limits
 }

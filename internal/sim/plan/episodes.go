@@ -29,6 +29,7 @@ func (d *drawing) episodes() []func() {
 		d.partition, d.mute, d.degrade, d.filter, d.stallClients,
 		d.upsetDisk, d.fillDisks, d.upsetArchive, d.damage, d.replaceDirectory,
 		d.handOver, d.changeMembers, d.churnLeaders, d.strandLeader, d.lagThenReturn, d.crashInRecovery, d.forget,
+		d.rivals, d.linger, d.hideLeader, d.quiet,
 	}
 }
 
@@ -165,6 +166,21 @@ func (d *drawing) degrade() {
 	d.add(step)
 }
 
+// weather lasts for a whole round, so that every other fault meets late and repeated messages, or a poor archive.
+func (d *drawing) weather() {
+	for _, verb := range []Verb{Duplicate, Reorder} {
+		if d.random.OneIn(4) {
+			d.add(Step{Verb: verb, Who: All, N: chance.Scale(d.random, 1, 30)})
+		}
+	}
+	if d.Replica.HasArchive && d.random.OneIn(3) {
+		d.add(Step{Verb: chance.Pick(d.random, FailArchive, WrongArchive), N: chance.Scale(d.random, 2, 30)})
+	}
+}
+
+// quiet stops the traffic, which otherwise mends a lost wake-up within milliseconds.
+func (d *drawing) quiet() { d.add(Step{Verb: Quiet, For: 2 * d.length()}) }
+
 func (d *drawing) filter() {
 	d.add(Step{Verb: Filter, What: pickWord(d.random, peerMessages), Who: d.someOrAll(), For: d.length()})
 }
@@ -206,6 +222,9 @@ func (d *drawing) damage() {
 		Verb: chance.Pick(d.random, FlipBit, FlipBit, Stale, Misdirect), Who: d.victim, N: d.random.Below(1000),
 		What: pickWord(d.random, "log log tail tail manifest checkpoint"),
 	})
+	for range chance.Pick(d.random, 0, 0, 0, 10) {
+		d.add(Step{Verb: FlipBit, Who: d.victim, What: "log", N: d.random.Below(1000)})
+	}
 	if d.random.OneIn(2) {
 		d.stopOne()
 	}

@@ -84,6 +84,7 @@ const (
 	Leap        Verb = "leap the clock of WHO by TIME"
 	Skew        Verb = "skew the date of WHO by TIME"
 	CrashClient Verb = "crash client N"
+	Quiet       Verb = "quiet the clients"
 )
 
 // Faults of the network. Those that name only WHO affect all of its links.
@@ -160,7 +161,7 @@ const (
 func Verbs() []Verb {
 	return []Verb{
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
-		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient,
+		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet,
 		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,

@@ -19,6 +19,8 @@ type Settings struct {
 	Speeds  machine.Speeds
 	Traffic traffic.Mix
 
+	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
+	Rehearse bool
 	// MayLose lets the run pass although it loses entries in the one way that is excused.
 	MayLose bool
 	// MayHalt lets faults impair a majority of disks.
@@ -58,6 +60,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
+		{"rehearse", &s.Rehearse},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},
 
@@ -74,7 +77,8 @@ func (s *Settings) list() []setting {
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
 		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive},
 
-		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"streams", &mix.Streams}, {"append-pause", &mix.Pause},
+		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"followers", &mix.Followers},
+		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
 		{"read-window-bytes", &mix.ReadWindowBytes},
 	}

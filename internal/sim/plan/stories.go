@@ -45,6 +45,45 @@ func (d *drawing) churnLeaders() {
 	}
 }
 
+// rivals makes several replicas time out at one instant, which their random timeouts are there to prevent.
+func (d *drawing) rivals() {
+	d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: Leader, For: d.length()})
+	for range chance.Between(d.random, 1, 3) {
+		d.wait(2 * d.Latency)
+		d.add(Step{Verb: Leap, Who: chance.Pick(d.random, All, All, d.one()+","+d.one()+","+d.one()), Time: time.Second})
+		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.ElectionStarted, notice.ElectionWon)), 500*time.Millisecond)
+	}
+	if d.random.OneIn(2) {
+		d.strike()
+	}
+}
+
+// linger holds messages back until whoever they are for has restarted, or has lost its place and won it again.
+func (d *drawing) linger() {
+	const moment = 60 * time.Millisecond
+	if d.random.OneIn(2) {
+		d.add(Step{Verb: Stall, Who: chance.Pick(d.random, All, d.one()), Whom: d.victim, For: 3 * moment})
+		d.wait(moment)
+		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.victim, For: time.Millisecond})
+		return
+	}
+	d.add(
+		Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace},
+		Step{Verb: Stall, Who: chance.Pick(d.random, Other, d.one()), Whom: It, For: 3 * moment},
+		Step{Verb: Stall, Who: It, Whom: d.one(), For: 3 * moment},
+	)
+	for _, successor := range []Target{d.one(), It} {
+		d.wait(moment / 2)
+		d.add(Step{Verb: HandOver, Who: successor})
+	}
+}
+
+// hideLeader leaves clients no way to the leader but through its followers.
+func (d *drawing) hideLeader() {
+	d.add(Step{Verb: Cut, Who: Leader, Whom: Clients, For: time.Second + d.length()})
+	d.wait(time.Second)
+}
+
 // strandLeader leaves a leader with some clients, to pile up frames that cannot commit and to be asked stale questions.
 func (d *drawing) strandLeader() {
 	length := 500*time.Millisecond + d.length()
@@ -54,6 +93,10 @@ func (d *drawing) strandLeader() {
 			Step{Verb: SlowDisk, Who: Leader, Time: 200 * time.Millisecond, For: length + d.length()},
 			Step{Verb: Drift, Who: Leader, N: -900, For: length},
 		))
+	} else if d.random.OneIn(2) {
+		// It sleeps through the election, and wakes to all the news at once.
+		d.Steps[len(d.Steps)-1].For = 100 * time.Millisecond
+		d.add(Step{Verb: Wait, Time: 90 * time.Millisecond}, Step{Verb: Freeze, Who: Leader, For: length})
 	}
 	if d.random.OneIn(2) {
 		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.SuffixTruncated, notice.SnapshotInstalled)), 2*length)
@@ -117,7 +160,9 @@ func (d *drawing) outrunCommit() {
 
 // rescue tests promise 5, with the two outsiders left as they are or broken afresh.
 func (d *drawing) rescue() {
-	d.wait(d.pace)
+	if d.random.OneIn(2) { // Otherwise it meets the logs just as the last fault left them.
+		d.wait(d.pace)
+	}
 	d.note = "Promise 5: a bare majority is connected, and the rest stay broken."
 	d.add(Step{Verb: Rescue, Who: chance.Pick(d.random, Leader, Leader, d.one())})
 	for _, outsider := range []Target{OutsiderA, OutsiderB} {

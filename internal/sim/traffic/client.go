@@ -23,6 +23,7 @@ type client struct {
 
 	caller *caller.Caller
 	links  []*link
+	tries
 }
 
 // handlers is a call's Tag.
@@ -56,6 +57,7 @@ func (c *client) restart(clientID string) {
 	for machine := range c.Machines.All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}
+	c.tries = newTries()
 	c.caller, c.links = caller.New(config, [2]uint64{c.random.Uint64(), c.random.Uint64()}), nil
 }
 
@@ -77,6 +79,7 @@ func (c *client) flush() {
 	}
 	for _, send := range effects.Sends {
 		if at := c.find(send.Link); at >= 0 {
+			c.noteSent(send.Message)
 			c.links[at].connection.ToServer.Send(send.Message)
 		}
 	}
@@ -109,6 +112,7 @@ func (c *client) timeout() time.Duration {
 }
 
 func (l *link) Receive(message wire.Message) {
+	l.client.noteReceived(message)
 	l.client.caller.Received(l.client.now(), l.number, message)
 	l.client.flush()
 }

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/caller"
@@ -39,4 +40,29 @@ func (t *Traffic) ReadCopy(replica place.Place, then func(whole bool)) {
 	t.operator.read(&caller.Call{Request: request, Node: replica.Node()}, 0, func(outcome *caller.Outcome) {
 		then(outcome.Verdict == caller.Succeeded)
 	})
+}
+
+// inquire asks about a client ID from any time in the run. Writers alone would never try one that is long retired.
+func (c *client) inquire() {
+	const pausesBetween = 8
+	c.Timeline.After(c.random.Latency(pausesBetween*c.mix.Pause), c.inquire)
+	if c.paused || len(c.ids) == 0 {
+		return
+	}
+	id := c.ids[c.random.Below(len(c.ids))]
+	least, _ := c.Ledger.Client(id)
+	request := &wire.ClientRequest{Action: wire.LastSequence, Client: id}
+	c.submit(&caller.Call{Request: request, Timeout: c.timeout()}, handlers{done: func(outcome *caller.Outcome) {
+		most, retired := c.Ledger.Client(id)
+		if result := outcome.Result; result.Code == wire.ClientRetired && !retired ||
+			outcome.Verdict == caller.Succeeded && (result.Sequence < least || result.Sequence > most) {
+			c.wrong("was told of client %q: %v, %d. The log had it at %d, and now at %d", id, result.Code, result.Sequence, least, most)
+		}
+	}})
+}
+
+func (t *Traffic) noteID(id string) {
+	if !slices.Contains(t.ids, id) {
+		t.ids = append(t.ids, id)
+	}
 }

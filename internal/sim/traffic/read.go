@@ -21,7 +21,7 @@ type read struct {
 }
 
 // read submits a read whose user takes each delivery after about the given pause.
-func (c *client) read(call *caller.Call, pause time.Duration, then func(*caller.Outcome)) {
+func (c *client) read(call *caller.Call, pause time.Duration, then func(*caller.Outcome)) *read {
 	r := &read{client: c, call: call, request: call.Request.(*wire.ReadRequest), began: c.now(), known: c.end}
 	running := c.caller
 	c.submit(call, handlers{
@@ -38,6 +38,7 @@ func (c *client) read(call *caller.Call, pause time.Duration, then func(*caller.
 			then(outcome)
 		},
 	})
+	return r
 }
 
 func (r *read) deliver(entries *wire.Entries) {

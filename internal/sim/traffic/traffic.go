@@ -18,6 +18,7 @@ import (
 // Mix is how much traffic there is. The sizes and times are typical ones, around which each client draws its own.
 type Mix struct {
 	Writers, Readers   int
+	Followers          int // Readers that follow the log from start to end.
 	Streams            int
 	Pause              time.Duration // Between one writer's bursts.
 	Burst              int           // Appends in a burst.
@@ -45,15 +46,17 @@ type Traffic struct {
 	Saved       int
 	LatestSaved time.Duration
 
-	mix      Mix
-	streams  []string
-	offsets  map[string]wire.Offset // Where clients last heard that each stream ends.
-	end      wire.Index             // The end of the log, as far as acknowledgements show.
-	paused   bool
-	stopped  bool
-	crashers []func()
-	probe    *writer
-	operator *client
+	mix       Mix
+	streams   []string
+	offsets   map[string]wire.Offset // Where clients last heard that each stream ends.
+	end       wire.Index             // The end of the log, as far as acknowledgements show.
+	paused    bool
+	stopped   bool
+	crashers  []func()
+	ids       []string // The client IDs that appends have been saved under.
+	followers []*follower
+	probe     *writer
+	operator  *client
 }
 
 // Start sets the clients going.
@@ -79,11 +82,22 @@ func Start(setting Setting, mix Mix) *Traffic {
 		t.crashers = append(t.crashers, r.crash)
 		r.rest()
 	}
+	for number := range mix.Followers {
+		f := &follower{client: t.newClient("follower", number)}
+		t.followers = append(t.followers, f)
+		f.restart("")
+		f.begin()
+	}
+	if mix.Readers > 0 {
+		inquirer := t.newClient("inquirer", 1)
+		inquirer.restart("")
+		inquirer.inquire()
+	}
 	return t
 }
 
 // Pause keeps the clients from starting anything new, or lets them.
-func (t *Traffic) Pause(paused bool) { t.paused = paused }
+func (t *Traffic) Pause(paused bool) { t.paused = paused || t.stopped }
 
 // Stop ends the history. Only the probe goes on, unrecorded.
 func (t *Traffic) Stop() { t.paused, t.stopped = true, true }

@@ -183,6 +183,7 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 	case outcome.Verdict == caller.Succeeded:
 		w.Saved, w.LatestSaved = w.Saved+1, max(w.LatestSaved, sent.began)
 		w.id, sent.saved = outcome.Client, true
+		w.noteID(w.id)
 		for w.unsaved < len(w.journal) && w.journal[w.unsaved].saved {
 			w.unsaved++
 		}

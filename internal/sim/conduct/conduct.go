@@ -1,0 +1,163 @@
+// Package conduct checks what replicas say to one another against the rules of the protocol, at the instant they say it.
+//
+// Most mistakes in consensus lose an entry only if several more faults then line up, which may take a million seeds.
+// But the mistake itself shows at once: a vote that is not yet on disk, a commit that no majority acknowledged, a read
+// that no majority confirmed. The rules here are those that journal/recovery-protocol.md argues from. They are judged
+// from envelopes alone, and share no code with package raft.
+package conduct
+
+import (
+	"time"
+
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// Monitor watches one cluster.
+type Monitor struct {
+	ledger *ledger.Ledger
+	grace  time.Duration
+
+	runs   [place.Limit]*run // The latest of each replica.
+	byBoot map[wire.Boot]*run
+	terms  map[wire.Term]*term
+	acks   map[wire.Sighting]bool // Every acknowledgement that was sent.
+	votes  [place.Limit]map[wire.Term]wire.NodeID
+
+	moment     Moment
+	answeredAt [place.Limit]Moment // When each replica last answered a leader.
+	answers    map[forwarded]bool
+}
+
+// run is one process of a replica.
+type run struct {
+	place     place.Place
+	boot      wire.Boot
+	startedAt time.Duration // By its own clock.
+	before    int           // How many frames the ledger had seen when it started.
+	proven    bool
+	acked     wire.Position
+	addressed place.Set // Those that have sent this very run something other than a pulse.
+	peers     [place.Limit]peer
+}
+
+// peer is what a run has heard from another replica.
+type peer struct {
+	boot wire.Boot
+	// The latest pulse, and when that came.
+	last     wire.Mark
+	pulsedAt time.Duration
+	lost     bool
+	// The latest acknowledgement, and the latest that makes this run a witness.
+	acked, witnessed wire.Mark
+}
+
+// term is what was said in one term.
+type term struct {
+	ballots []ballot
+	judged  bool // Its election has been checked.
+	acked   map[*run]wire.Position
+}
+
+// Round is one round of a replica: what it was given, and what came of it.
+type Round struct {
+	Clock         time.Duration // The replica's own.
+	Before, After *wire.Status  // Before is nil in a run's first round.
+	Heard, Sent   []*wire.Envelope
+}
+
+// New returns a monitor. The grace period is the replicas'.
+func New(ledger *ledger.Ledger, grace time.Duration) *Monitor {
+	return &Monitor{
+		ledger: ledger, grace: grace, byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
+		acks: map[wire.Sighting]bool{}, answers: map[forwarded]bool{},
+	}
+}
+
+// Check judges a round. The ledger must have been told of it first.
+func (m *Monitor) Check(round Round) {
+	if m.ledger.Forked() {
+		return
+	}
+	where, status := place.Place(round.After.Node), round.After
+	if round.Before == nil {
+		m.runs[where] = &run{place: where, startedAt: round.Clock, before: m.ledger.Seen()}
+		if m.votes[where] == nil || m.ledger.Impaired.Has(where) {
+			m.votes[where] = map[wire.Term]wire.NodeID{}
+		}
+	}
+	r := m.runs[where]
+	if r.boot == 0 && len(round.Sent) > 0 {
+		r.boot = round.Sent[0].FromBoot
+		m.byBoot[r.boot] = r
+	}
+	for _, envelope := range round.Heard {
+		r.hear(envelope, round)
+	}
+	if status.Role == wire.Leader {
+		r.acked = max(r.acked, status.Durable)
+	}
+	if status.Standing == wire.Proven && !r.proven {
+		r.proven = true
+		m.checkAdmission(r, round)
+	}
+	for _, envelope := range round.Sent {
+		m.checkSent(r, envelope, round)
+	}
+	if status.Role == wire.Leader {
+		m.checkMandate(r, status)
+		m.checkCommit(r, round)
+	}
+}
+
+func (r *run) hear(envelope *wire.Envelope, round Round) {
+	from := &r.peers[envelope.From]
+	if from.boot != envelope.FromBoot {
+		from.boot, from.last = envelope.FromBoot, wire.Mark{}
+	}
+	from.lost = from.lost || envelope.Standing == wire.Lost
+	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
+		from.last, from.pulsedAt = pulse.Last, round.Clock
+	} else if envelope.ToBoot == r.boot {
+		r.addressed |= place.SetOf(envelope.From)
+		r.witness(from, envelope, round)
+	}
+}
+
+func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
+	switch body := envelope.Body.(type) {
+	case *wire.Pulse:
+		m.checkMembers(body, round.After)
+		m.checkSightings(r, envelope, body)
+	case *wire.VoteRequest:
+		if !body.Trial {
+			m.vote(r, body.Term, envelope.From)
+		}
+	case *wire.Ballot:
+		r.checkAddressed(envelope)
+		if body.Granted && !body.Trial {
+			m.ballot(r, envelope, body.Term)
+		} else if body.Granted && body.Waited {
+			m.checkWaited(r, envelope, round)
+		}
+	case *wire.Ack:
+		m.answer(r, envelope)
+		m.checkAck(r, envelope, body.Match)
+	case *wire.HeartbeatReply:
+		m.answer(r, envelope)
+	case *wire.Heartbeat:
+		if admitted := m.byBoot[envelope.ToBoot]; body.Admit && admitted != nil {
+			m.checkCaughtUp(admitted)
+		}
+	case *wire.Forwarded:
+		m.checkAnsweredOnce(envelope, body)
+	}
+}
+
+func (m *Monitor) term(number wire.Term) *term {
+	if m.terms[number] == nil {
+		m.terms[number] = &term{acked: map[*run]wire.Position{}}
+	}
+	return m.terms[number]
+}

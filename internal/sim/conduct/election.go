@@ -1,0 +1,88 @@
+package conduct
+
+import (
+	"slices"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// ballot is a vote that was granted in an election, or from a Lost replica, an abstention.
+type ballot struct {
+	from     *run
+	to       wire.NodeID
+	standing wire.Standing
+}
+
+func (m *Monitor) vote(r *run, number wire.Term, candidate wire.NodeID) {
+	if earlier := m.votes[r.place][number]; earlier != 0 && earlier != candidate {
+		failure.Raise(failure.OneVote, "replica %v voted for %d and for %d in term %d", r.place, earlier, candidate, number)
+	}
+	m.votes[r.place][number] = candidate
+}
+
+func (m *Monitor) ballot(r *run, envelope *wire.Envelope, number wire.Term) {
+	m.vote(r, number, envelope.To)
+	t := m.term(number)
+	t.ballots = append(t.ballots, ballot{r, envelope.To, envelope.Standing})
+}
+
+// checkMandate judges an election once the leader's first frame shows who the voters are, and what it claims.
+func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
+	t := m.term(status.Term)
+	sides, unconfirmed, opened := m.ledger.Opening(status.Term)
+	if t.judged || !opened {
+		return
+	}
+	t.judged = true
+	voters := sides[0] | sides[1]
+	var heard, intact, proven place.Set
+	for _, b := range append(slices.Clip(t.ballots), ballot{leader, status.Node, status.Standing}) {
+		if from := place.SetOf(b.from.place) & voters; b.to == status.Node {
+			if heard |= from; b.standing != wire.Lost {
+				intact |= from
+			}
+			if b.standing == wire.Proven {
+				proven |= from
+			}
+		}
+	}
+	if !sides.HaveMajorityIn(proven) && (!sides.HaveMajorityIn(intact) || heard != voters && !unconfirmed) {
+		failure.Raise(failure.Mandated, "replica %v leads term %d (unconfirmed: %t). Of the voters {%v}, {%v} granted; "+
+			"{%v} of those were not Lost, and {%v} Proven", leader.place, status.Term, unconfirmed, voters, heard, intact, proven)
+	}
+}
+
+// checkWaited judges a voter's word, in a trial, that no better log has come forward. It knows only that the wait
+// began no sooner than the run.
+func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
+	running := round.Clock - r.startedAt
+	if running < m.grace {
+		failure.Raise(failure.Patient, "replica %v says that it has waited, and has run for %v", r.place, running)
+	}
+	if running >= 2*m.grace || len(round.Heard) != 1 { // In a longer round, a pulse may have come after the request.
+		return
+	}
+	request, asked := round.Heard[0].Body.(*wire.VoteRequest)
+	for other := range (place.Machines &^ place.SetOf(ballot.To) &^ m.ledger.Removed()).All() {
+		if p := &r.peers[other]; asked && !p.lost && round.Clock-p.pulsedAt < m.grace && p.last.Compare(request.Last) > 0 {
+			failure.Raise(failure.Patient, "replica %v would settle for a log at %v, and has just heard of %v from replica %v",
+				r.place, request.Last, p.last, other)
+		}
+	}
+}
+
+// checkMembers sees that a replica goes by the latest membership in its log.
+func (m *Monitor) checkMembers(pulse *wire.Pulse, status *wire.Status) {
+	var voters place.Set
+	for i := range status.Members {
+		if !status.Members[i].Learner {
+			voters |= place.SetOf(status.Members[i].ID)
+		}
+	}
+	if logged, known := m.ledger.VotersAt(pulse.Last); known && logged != voters {
+		failure.Raise(failure.MembersByLog, "replica %d takes {%v} for the voters, and its log, at %v, says {%v}",
+			status.Node, voters, pulse.Last, logged)
+	}
+}

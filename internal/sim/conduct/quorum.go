@@ -1,0 +1,83 @@
+package conduct
+
+import (
+	"slices"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// Moment orders requests and the answers to leaders, however close in time they are.
+type Moment uint64
+
+// Now is the present moment.
+func (m *Monitor) Now() Moment { return m.moment }
+
+func (m *Monitor) answer(r *run, envelope *wire.Envelope) {
+	r.checkAddressed(envelope)
+	m.moment++
+	m.answeredAt[r.place] = m.moment
+}
+
+// Confirmed judges an answer that claims to be current: a majority must have answered a leader since it was asked.
+func (m *Monitor) Confirmed(by place.Place, asked Moment, answer wire.Message) {
+	var since place.Set
+	for where := range place.Machines.All() {
+		if m.answeredAt[where] > asked {
+			since |= place.SetOf(where)
+		}
+	}
+	for leader := range place.Machines.All() {
+		if m.ledger.Forked() || m.ledger.IsMajority(since|place.SetOf(leader)) {
+			return
+		}
+	}
+	failure.Raise(failure.Confirmed, "replica %v gave a %T, and only {%v} have answered a leader since it was asked for",
+		by, answer, since)
+}
+
+func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position) {
+	if leader := m.ledger.LeaderOf(envelope.Term); leader.Node() != envelope.To {
+		failure.Raise(failure.Acknowledged, "replica %v follows %d in term %d, which is not its leader",
+			r.place, envelope.To, envelope.Term)
+	}
+	t := m.term(envelope.Term)
+	t.acked[r], r.acked = max(t.acked[r], match), max(r.acked, match)
+	m.acks[wire.Sighting{Node: envelope.From, Reached: wire.Mark{Term: envelope.Term, End: match}}] = true
+}
+
+// checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader.
+func (m *Monitor) checkCommit(leader *run, round Round) {
+	before, after := round.Before, round.After
+	if before == nil || before.Role != wire.Leader || before.Term != after.Term || before.Commit == after.Commit {
+		return
+	}
+	t, counted := m.term(after.Term), place.SetOf(leader.place)
+	for r, acked := range t.acked {
+		elected := func(b ballot) bool { return b.from == r && b.standing != wire.Lost }
+		if acked >= after.Commit && (r.proven || slices.ContainsFunc(t.ballots, elected)) {
+			counted |= place.SetOf(r.place)
+		}
+	}
+	if !m.ledger.IsMajority(counted) {
+		failure.Raise(failure.Acknowledged, "replica %v committed %v in term %d, and of those that count only {%v} had it",
+			leader.place, after.Commit, after.Term, counted)
+	}
+}
+
+// forwarded names a write that a follower passed on.
+type forwarded struct {
+	by, via    wire.Boot
+	connection uint64
+	id         wire.RequestID
+}
+
+func (m *Monitor) checkAnsweredOnce(envelope *wire.Envelope, answer *wire.Forwarded) {
+	write := forwarded{envelope.FromBoot, envelope.ToBoot, answer.Connection, answer.Result.ID}
+	if m.answers[write] {
+		failure.Raise(failure.DecidedOnce, "replica %d answered request %d, passed on by %d, twice",
+			envelope.From, write.id, envelope.To)
+	}
+	m.answers[write] = true
+}

@@ -1,0 +1,59 @@
+package conduct
+
+import (
+	"slices"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+func (r *run) checkAddressed(reply *wire.Envelope) {
+	if !r.addressed.Has(place.Place(reply.To)) {
+		failure.Raise(failure.OwnMail, "replica %v sent a %T to %d, which has asked this run nothing", r.place, reply.Body, reply.To)
+	}
+}
+
+func (m *Monitor) checkCaughtUp(r *run) {
+	if fresh, committed := m.ledger.CommittedAfter(r.before); !committed || r.acked < fresh {
+		failure.Raise(failure.Admitted, "replica %v has acknowledged %v. A frame has committed since it started: %t, at %v",
+			r.place, r.acked, committed, fresh)
+	}
+}
+
+// checkAdmission judges the round in which a run becomes Proven. A gap that it leaves unchanged was there throughout.
+func (m *Monitor) checkAdmission(r *run, round Round) {
+	m.checkCaughtUp(r)
+	if before := round.Before; before != nil && before.Standing == wire.Lost && before.MissingBytes > 0 &&
+		round.After.MissingBytes == before.MissingBytes {
+		failure.Raise(failure.Admitted, "replica %v was Lost, and still lacks %d bytes", r.place, before.MissingBytes)
+	}
+}
+
+// witness notes a Proven replica's acknowledgement to this run, if it is news to the leader of its term.
+func (r *run) witness(from *peer, envelope *wire.Envelope, round Round) {
+	ack, isAck := envelope.Body.(*wire.Ack)
+	if !isAck {
+		return
+	}
+	if reached := (wire.Mark{Term: envelope.Term, End: ack.Match}); reached.Compare(from.acked) > 0 {
+		from.acked = reached
+		if envelope.Standing == wire.Proven && round.After.Role == wire.Leader && round.After.Term == envelope.Term {
+			from.witnessed = reached
+		}
+	}
+}
+
+// checkSightings sees that a pulse tells its receiver how far it was seen to come: no less, and nothing made up.
+func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pulse) {
+	sighting, to := wire.Sighting{Node: envelope.To}, place.Place(envelope.To)
+	if at := slices.IndexFunc(pulse.Sightings, func(s wire.Sighting) bool { return s.Node == envelope.To }); at >= 0 {
+		if sighting = pulse.Sightings[at]; !m.acks[sighting] && m.ledger.LeaderOf(sighting.Reached.Term) != to {
+			failure.Raise(failure.Witnessed, "replica %v says that %v acknowledged %v, which it never did",
+				r.place, to, sighting.Reached)
+		}
+	}
+	if seen := r.peers[to].witnessed; sighting.Reached.Compare(seen) < 0 && m.ledger.Steady().Has(to) {
+		failure.Raise(failure.Witnessed, "replica %v saw %v acknowledge %v, and tells it of %v", r.place, to, seen, sighting.Reached)
+	}
+}

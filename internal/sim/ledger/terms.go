@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// Sides are the voters before and after a replacement that is under way. Otherwise both are all of them.
+type Sides [2]place.Set
+
+// HaveMajorityIn reports whether some replicas are a majority of both sides.
+func (s Sides) HaveMajorityIn(some place.Set) bool {
+	return (some&s[0]).Count() >= s[0].Majority() && (some&s[1]).Count() >= s[1].Majority()
+}
+
+// checkChange places a fresh frame among the terms and memberships, and judges any change of voters that it makes.
+func (l *Ledger) checkChange(fresh *sealed) {
+	parent := fresh.parent
+	if fresh.opening = fresh; parent == nil {
+		return
+	}
+	if fresh.changedAt = parent.changedAt; parent.Term() == fresh.Term() {
+		fresh.opening = parent.opening
+	}
+	if fresh.sides == parent.sides {
+		return
+	}
+	settled := max(fresh.opening.End(), fresh.changedAt)
+	if (fresh.sides[0]^parent.sides[1]).Count() > 1 || fresh.Commit() < settled {
+		l.fail(failure.OneChange, "the frame %v changes {%v} to {%v}, and the log is committed to %v",
+			fresh.Mark(), parent.voters, fresh.voters, fresh.Commit())
+	}
+	if fresh.changedAt = fresh.End(); !slices.Contains(l.electorates, fresh.sides) {
+		l.electorates = append(l.electorates, fresh.sides)
+	}
+}
+
+// LeaderOf is the replica that led a term, or 0.
+func (l *Ledger) LeaderOf(term wire.Term) place.Place { return l.leaders[term] }
+
+// Opening describes a term's first frame, if it has been seen.
+func (l *Ledger) Opening(term wire.Term) (sides Sides, unconfirmed, seen bool) {
+	if latest := l.latest[term]; latest != nil {
+		return latest.opening.sides, latest.opening.unconfirmed, true
+	}
+	return Sides{}, false, false
+}
+
+// VotersAt are the voters of a log that ends at the mark, if its last frame has been seen.
+func (l *Ledger) VotersAt(mark wire.Mark) (voters place.Set, seen bool) {
+	if frame := l.byMark[mark]; frame != nil {
+		return frame.voters, true
+	}
+	return 0, false
+}
+
+// IsMajority reports whether some replicas are a majority of any voters that there have been.
+func (l *Ledger) IsMajority(some place.Set) bool {
+	return slices.ContainsFunc(l.electorates, func(sides Sides) bool { return sides.HaveMajorityIn(some) })
+}
+
+// Steady are the voters that every membership has had.
+func (l *Ledger) Steady() place.Set {
+	steady := l.rules.Founders
+	for _, sides := range l.electorates {
+		steady &= sides[0] & sides[1]
+	}
+	return steady
+}
+
+// Seen is how many frames have been seen.
+func (l *Ledger) Seen() int { return len(l.sealed) }
+
+// CommittedAfter is the end of the first committed frame that was not among the first so many to be seen.
+func (l *Ledger) CommittedAfter(seen int) (end wire.Position, found bool) {
+	if at := sort.Search(len(l.committed), func(i int) bool { return l.committed[i].order >= seen }); at < len(l.committed) {
+		return l.committed[at].End(), true
+	}
+	return 0, false
+}

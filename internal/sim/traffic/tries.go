@@ -1,0 +1,48 @@
+package traffic
+
+import (
+	"tideline/internal/sim/failure"
+	"tideline/internal/wire"
+)
+
+// tries watches one client's appends on the wire. An append that takes a second number while a try under the first may
+// yet land can be saved twice, though it seldom is.
+type tries struct {
+	inDoubt map[*byte]*numbering // By the append's first byte, which every try shares.
+	sent    map[wire.RequestID]*byte
+}
+
+type numbering struct {
+	client   string
+	sequence wire.Sequence
+	open     int
+}
+
+func newTries() tries { return tries{map[*byte]*numbering{}, map[wire.RequestID]*byte{}} }
+
+func (c *client) noteSent(message wire.Message) {
+	request, appends := message.(*wire.AppendRequest)
+	if !appends || c.stopped {
+		return
+	}
+	key := &request.Batches[0].Batch[0]
+	first := c.inDoubt[key]
+	if first == nil {
+		first = &numbering{client: request.Client, sequence: request.Sequence}
+	} else if first.client != request.Client || first.sequence != request.Sequence {
+		failure.Raise(failure.KeepsNumber, "%s sent number %d of %q again as number %d of %q",
+			c.name, first.sequence, first.client, request.Sequence, request.Client)
+	}
+	first.open++
+	c.inDoubt[key], c.sent[request.ID] = first, key
+}
+
+func (c *client) noteReceived(message wire.Message) {
+	if result, isResult := message.(*wire.Result); isResult && result.Code != wire.Unknown && c.sent[result.ID] != nil {
+		key := c.sent[result.ID]
+		delete(c.sent, result.ID)
+		if c.inDoubt[key].open--; c.inDoubt[key].open == 0 {
+			delete(c.inDoubt, key)
+		}
+	}
+}
