@@ -15,6 +15,25 @@ type fitness struct {
 	watchedSince time.Duration
 	nextOfferAt  time.Duration
 	rounds       []sentRound // About one for each heartbeat's interval, oldest first.
+
+	// timed is a position that the leader's own disk has held since timedSince. The followers should commit it soon after.
+	timed      wire.Position
+	timedSince time.Duration
+}
+
+// crawlBytes is so little that no healthy network is slow to carry it.
+const crawlBytes = 1 << 20
+
+// crawls reports whether writes are piling up behind a leader that waits long for its followers to take very little,
+// as it does when its own links lose packets. Under mere overload much is in flight, or its own disk is slow too.
+func (l *leader) crawls() bool {
+	f := &l.fitness
+	if l.log.Commit().End >= f.timed {
+		f.timed, f.timedSince = l.storage.Durable(), l.now
+	}
+	_, inFlight := l.log.Uncommitted()
+	return l.Conditions.QueueWait > 2*l.config.ElectionTimeout+l.Conditions.CatchUpTime &&
+		l.now-f.timedSince > 3*l.config.Heartbeat && inFlight < crawlBytes
 }
 
 type sentRound struct {
@@ -59,6 +78,9 @@ func (l *leader) resignIfUnfit() bool {
 		l.restUntil = l.now + 3*timeout
 	case l.handover != nil && l.now >= l.handover.deadline && l.OutOfRoom() && l.enrol(l.handover.to).pulse.SeesRoom:
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: others have room on disk, but did not take over", l.hard.Term)
+		l.restUntil = l.now + 3*timeout
+	case l.crawls():
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: writes have waited %v for slow links", l.hard.Term, l.Conditions.QueueWait)
 		l.restUntil = l.now + 3*timeout
 	default:
 		l.offerIfHandicapped()

@@ -34,6 +34,8 @@ type Conditions struct {
 	DiskHung bool
 	HasGap   bool // Some older log is missing or not yet verified.
 	Leaving  bool // The replica is shutting down, so it should not lead.
+	// QueueWait is how long the oldest write has waited for this leader to decide it.
+	QueueWait time.Duration
 	// CatchUpTime is how long a snapshot may fairly hold up commits.
 	CatchUpTime time.Duration
 }

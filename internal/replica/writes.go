@@ -14,9 +14,10 @@ type writes struct {
 	queue       []write
 	queuedBytes int
 
-	planner *state.Planner // Nil unless this replica has led and committed in term.
-	term    wire.Term
-	rounds  []*round
+	planner       *state.Planner // Nil unless this replica has led and committed in term.
+	term          wire.Term
+	rounds        []*round
+	decidingSince time.Duration
 
 	choresAt  time.Duration
 	readsSeen raft.ReadTicket
@@ -36,6 +37,14 @@ type origin struct {
 }
 
 func (w *writes) idle() bool { return len(w.queue) == 0 && len(w.rounds) == 0 }
+
+// queueWait counts only time in this replica's term of deciding, since a write may also have waited for its election.
+func (r *Replica) queueWait() time.Duration {
+	if w := &r.writes; w.planner != nil && len(w.queue) > 0 {
+		return r.now - max(w.queue[0].arrivedAt, w.decidingSince)
+	}
+	return 0
+}
 
 func sizeOf(request wire.Write) int {
 	const bookkeeping, perCondition = 256, 24
@@ -98,6 +107,7 @@ func (r *Replica) advanceWrites() {
 	}
 	if w.planner == nil && r.node.Accepting() {
 		limits := r.config.Limits
+		w.decidingSince = r.now
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(),
