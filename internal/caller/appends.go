@@ -41,6 +41,7 @@ const (
 	undecided numbering = iota
 	byCaller
 	byUser
+	byNobody
 )
 
 // callBytes is about what a call costs beyond its entries, so that tiny appends are bounded too.
@@ -71,6 +72,8 @@ func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 	probe := wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions}
 	if request.Sequence != 0 {
 		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence
+	} else if c.config.Unnumbered {
+		wanted = byNobody
 	}
 	if refusal := probe.Check(); refusal != nil {
 		return refusal
@@ -120,7 +123,7 @@ func (c *Caller) sendAppends() {
 		if call.write.settled {
 			continue
 		}
-		if call.write.sequence == 0 {
+		if call.write.sequence == 0 && a.numbering == byCaller {
 			if a.next == 0 || a.spent != nil {
 				return
 			}

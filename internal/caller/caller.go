@@ -18,6 +18,11 @@ type Config struct {
 	Keep        int            // The least number of latest results that the log should remember.
 	BufferBytes int            // Appends that may be unsettled at once: see HasRoom.
 	WindowBytes int            // Entries that one read may have delivered but not consumed.
+
+	// Tethered keeps to the only seed, which forwards writes if it does not lead. It is for a door on that replica.
+	Tethered bool
+	// Unnumbered sends appends without a client ID. One that is in doubt cannot be sent again, and ends as Unknown.
+	Unnumbered bool
 }
 
 // The defaults for a Config.

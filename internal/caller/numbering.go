@@ -10,6 +10,9 @@ import (
 // tidyAppends regroups a halted pipeline, and sees that waiting appends get a client ID that they can use.
 func (c *Caller) tidyAppends() {
 	a := &c.appends
+	if a.numbering == byNobody {
+		c.abandonDoubtful()
+	}
 	if a.halted && a.inFlight == 0 {
 		c.regroup()
 	} else if a.litter > c.config.BufferBytes {
@@ -32,6 +35,17 @@ func (c *Caller) tidyAppends() {
 		c.errands = append(c.errands, a.opening)
 	case !wanted && a.opening != nil:
 		c.stopOpening()
+	}
+}
+
+// abandonDoubtful ends the unnumbered appends that another try could save twice.
+func (c *Caller) abandonDoubtful() {
+	for _, call := range slices.Clone(c.appends.queue.items()) {
+		if call.write.inDoubt && !call.write.inFlight && !call.write.settled {
+			c.fail(call, Answered, &wire.Result{Code: wire.Unknown, Detail: "the leader was lost while the append was in " +
+				"flight, and without a client ID and sequence number it cannot safely be sent again"})
+			c.settle(call)
+		}
 	}
 }
 

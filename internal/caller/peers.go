@@ -71,7 +71,7 @@ func (c *Caller) connectedTo(node wire.NodeID) *peer {
 
 // learn notes a replica's address. A new one takes a random place in the order, which is what spreads readers.
 func (c *Caller) learn(node wire.NodeID, addr string) {
-	known := false
+	known := c.config.Tethered && len(c.peers) > 0
 	for _, p := range c.peers {
 		if p.addr == addr && p.link == 0 {
 			p.node = node

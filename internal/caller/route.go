@@ -60,9 +60,12 @@ func (c *Caller) flushWrites() {
 	c.tidyAppends() // Steering may have given up some tries.
 	c.sendErrands()
 	c.sendAppends()
-	if r.forward {
-		c.overdue(forwardAfter)
-	}
+	c.forwardLost()
+}
+
+// forwardLost reports whether to give up on a forwarded try. That gains nothing if it cannot be sent again.
+func (c *Caller) forwardLost() bool {
+	return c.route.forward && !c.config.Unnumbered && c.overdue(forwardAfter)
 }
 
 // steer keeps the route pointed at the leader, and reports whether tries may be sent on it.
@@ -72,7 +75,7 @@ func (c *Caller) steer() bool {
 	if r.peer != nil && r.peer.leads() && !r.forward && !stalled {
 		return true
 	}
-	if r.forward && c.overdue(forwardAfter) {
+	if c.forwardLost() {
 		c.passOver(r.peer)
 		c.loseRoute()
 		r.pause = firstPause
@@ -139,7 +142,7 @@ func (c *Caller) bestRoute() (best *peer, forward bool) {
 			best = p
 		}
 	}
-	if best != nil && (r.forward || c.due(r.progressAt+forwardAfter)) {
+	if best != nil && (r.forward || c.config.Tethered || c.due(r.progressAt+forwardAfter)) {
 		return best, true
 	}
 	return nil, false

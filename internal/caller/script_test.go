@@ -19,7 +19,7 @@ var rewrite = flag.Bool("rewrite", false, "update the expected output in testdat
 // TestScripts plays the stories in testdata. A line that starts with ">" is a command, and the indented lines after
 // it are what the caller did, with the time in milliseconds. In commands, N is a list of replicas such as 1,2.
 //
-//	client [id= seeds=N buffer= window=]          starts again, with replica 1 leading
+//	client [id= seeds=N buffer= ...]              starts again, with replica 1 leading
 //	up|down|silent|cut N                          changes what replicas do, or breaks their connections
 //	view N [term= leader= reading= cluster=]      changes what they say
 //	append|read|handover CALL [timeout= ...]      submits a call
@@ -141,6 +141,7 @@ func (s *script) run(verb, subject, object string) {
 
 func (s *script) begin() {
 	config := Config{ClientID: s.options["id"], BufferBytes: s.number("buffer", 0), WindowBytes: s.number("window", 1000)}
+	config.Tethered, config.Unnumbered = s.number("tethered", 0) == 1, s.number("unnumbered", 0) == 1
 	for _, node := range nodesIn(cmp.Or(s.options["seeds"], "1")) {
 		config.Seeds = append(config.Seeds, addrOf(node))
 	}
