@@ -29,6 +29,7 @@ var streams = []string{"orders", "shipments", "invoices"}
 type load struct {
 	cluster
 	began        time.Time
+	whileWriting context.Context
 	stopWriting  context.CancelFunc
 	writing      sync.WaitGroup
 	whileReading context.Context
@@ -41,22 +42,26 @@ type load struct {
 	latest [writers]time.Duration
 }
 
+func (c cluster) newLoad() *load {
+	l := &load{cluster: c, began: time.Now(), history: audit.NewHistory(rand.Uint64(), 0)}
+	l.whileWriting, l.stopWriting = context.WithCancel(c.t.Context())
+	l.whileReading, l.stopReading = context.WithCancel(c.t.Context())
+	c.t.Cleanup(l.reading.Wait)
+	return l
+}
+
 // startLoad returns once every writer has saved something.
 func (c cluster) startLoad() *load {
-	l := &load{cluster: c, began: time.Now(), history: audit.NewHistory(rand.Uint64(), 0)}
-	var writing context.Context
-	writing, l.stopWriting = context.WithCancel(c.t.Context())
-	l.whileReading, l.stopReading = context.WithCancel(c.t.Context())
+	l := c.newLoad()
 	for _, followed := range [][]string{nil, streams[:1], streams[1:]} {
 		l.addReader(fmt.Sprint("reader of ", followed), followed)
 	}
 	for number := range writers {
 		log, record := c.client(client.Config{}), l.history.Writer(fmt.Sprint("writer ", number))
-		l.writing.Go(func() { l.write(writing, log, number, record) })
+		l.writing.Go(func() { l.write(l.whileWriting, log, number, record) })
 	}
 	log := c.client(client.Config{})
 	l.reading.Go(func() { l.watchEnd(l.whileReading, log) })
-	c.t.Cleanup(l.reading.Wait)
 	l.flows()
 	return l
 }

@@ -111,6 +111,7 @@ func describeDev(out io.Writer, cluster *local.Cluster, dir string, leader *loca
 	strings.NewReplacer(
 		"TIDELINE", ownName(),
 		"ADDRS", strings.Join(addrs[:len(addrs)/2+1], ","),
+		"WEB", "http://"+cluster.Nodes()[0].Config.HTTP,
 		"STREAM", demo.Stream,
 		"LEADER", filepath.Join(dir, leader.String()),
 	).WriteString(out, `
@@ -121,7 +122,12 @@ In another terminal, try:
   echo 'hello' | TIDELINE append --addr $addr --stream STREAM
   TIDELINE read --addr $addr --stream STREAM --follow
 
-While that read runs, kill the leader, and bring it back:
+Or with nothing but curl:
+
+  curl WEB/v1/append/STREAM -d 'hello'
+  curl -N 'WEB/v1/follow?stream=STREAM'
+
+While the first read runs, kill the leader, and bring it back:
 
   kill -9 $(cat LEADER.pid)
   TIDELINE serve --config LEADER.toml

@@ -26,6 +26,7 @@ import (
 	"tideline/internal/kafka"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/replica"
+	"tideline/internal/web"
 )
 
 const (
@@ -102,6 +103,9 @@ func connect(
 	go native.Serve(ctx, machine.clients, hub, log)
 	if machine.kafka != nil {
 		go kafka.Serve(ctx, machine.kafka, hub, broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}, log)
+	}
+	if machine.web != nil {
+		go web.Serve(ctx, machine.web, web.Options{Cluster: settings.Cluster, Node: settings.ID, Hub: hub, Log: log})
 	}
 	return &loop{
 		replica: core,

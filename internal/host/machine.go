@@ -21,7 +21,7 @@ type machine struct {
 	devices        store.Devices
 	network        socket.Network
 	clients, peers net.Listener
-	kafka          net.Listener // Nil if the replica has no such door.
+	kafka, web     net.Listener // Nil if the replica has no such door.
 	undo           []func() error
 }
 
@@ -59,6 +59,11 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	if settings.Kafka != "" {
 		if m.kafka, err = m.listen(settings.Listening(settings.Kafka)); err != nil {
+			return err
+		}
+	}
+	if settings.HTTP != "" {
+		if m.web, err = m.listen(settings.Listening(settings.HTTP)); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,8 @@ var layers = [][]string{
 	{"sim", "host/socket"}, // So the simulator cannot reach a socket.
 	{"host/queue"},
 	{"host/session"},
-	{"kafka"},
+	{"monitor"},
+	{"kafka", "web"},
 	{"host", "client"},
 	{"local", "demo"},
 	{"bench", "assay"},

@@ -1,0 +1,123 @@
+package web
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"tideline/internal/wire"
+)
+
+const (
+	// maxBodyBytes leaves room for the largest append in base64.
+	maxBodyBytes = 16 << 20
+	// maxItems bounds the lines of a body, or its JSON values. Each takes far more memory parsed than written.
+	maxItems = 1 << 18
+
+	// memoryBytes is for all bodies together. A body is charged for its copies: as it came, parsed, as a batch and as
+	// a message. The first freeBytes are not charged, so that large requests cannot shut small ones out.
+	memoryBytes  = 512 << 20
+	freeBytes    = 64 << 10
+	bodyCopies   = 4
+	bytesPerItem = 512
+)
+
+// hold charges the visit for memory until it ends.
+func (v *visit) hold(size int) error {
+	charge := max(v.held+int64(size)-freeBytes, 0) - max(v.held-freeBytes, 0)
+	if !v.memory.TryAcquire(charge) {
+		return refuse(wire.Busy, "too many large requests are in progress")
+	}
+	v.held += int64(size)
+	return nil
+}
+
+func (v *visit) releaseMemory() { v.memory.Release(max(v.held-freeBytes, 0)) }
+
+// body takes memory only as bytes arrive, so a client that promises much and sends nothing costs little.
+func (v *visit) body() ([]byte, error) {
+	var data []byte
+	for max(int64(len(data)), v.request.ContentLength) <= maxBodyBytes {
+		if len(data) == cap(data) {
+			more := min(max(len(data), 2<<10), maxBodyBytes+1-len(data))
+			if err := v.hold(bodyCopies * more); err != nil {
+				return nil, err
+			}
+			data = slices.Grow(data, more)
+		}
+		count, err := v.request.Body.Read(data[len(data):cap(data)])
+		data = data[:len(data)+count]
+		if err == io.EOF && len(data) <= maxBodyBytes {
+			v.control.SetReadDeadline(time.Time{})
+			return data, nil
+		} else if err != nil && err != io.EOF {
+			return nil, refuse(wire.Invalid, "the body did not arrive whole: %v", err)
+		}
+	}
+	return nil, refuse(wire.TooLarge, "a body has at most %d bytes", maxBodyBytes)
+}
+
+func (v *visit) holdItems(count int) error {
+	if count > maxItems {
+		return refuse(wire.TooLarge, "a body has at most %d lines or JSON values: split the append", maxItems)
+	}
+	return v.hold(count * bytesPerItem)
+}
+
+// decodeBody is strict. What a lenient decoder would drop or replace, such as a misspelt condition or a byte that is
+// not text, would change what is saved.
+func (v *visit) decodeBody(into any) error {
+	data, err := v.body()
+	if err != nil {
+		return err
+	}
+	values, wellFormed := survey(data)
+	if !wellFormed || !utf8.Valid(data) {
+		return refuse(wire.Invalid, "the body is not valid Unicode: send bytes that are not text as value_base64")
+	}
+	if err := v.holdItems(values); err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return refuse(wire.Invalid, "the body is not the JSON that /v1/openapi.yaml describes: %v", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return refuse(wire.Invalid, "the body goes on after its JSON object")
+	}
+	return nil
+}
+
+// survey counts about how many values some JSON has, without building them. It also finds an escape that is half of
+// a surrogate pair, which encoding/json would silently turn into another character.
+func survey(data []byte) (values int, wellFormed bool) {
+	quoted, secondHalfAt := false, -1
+	for at := 0; at < len(data); at++ {
+		if (at == secondHalfAt) != (data[at] == '\\' && escapes(data[at:], "cdefCDEF")) {
+			return 0, false
+		}
+		switch data[at] {
+		case '"':
+			quoted = !quoted
+		case ',':
+			if !quoted {
+				values++
+			}
+		case '\\':
+			if escapes(data[at:], "89abAB") {
+				secondHalfAt = at + len(`\ud800`)
+			}
+			at++
+		}
+	}
+	return values + 1, true
+}
+
+// escapes reports whether the text begins with \ud and one of the digits.
+func escapes(text []byte, digits string) bool {
+	return len(text) > 3 && text[1] == 'u' && text[2]|0x20 == 'd' && bytes.ContainsAny(text[3:4], digits)
+}

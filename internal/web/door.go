@@ -1,0 +1,127 @@
+// Package web is the HTTP door: the log's API, and the places where an operator looks at a replica. docs/http.md says
+// what clients get, and openapi.yaml says it exactly.
+//
+//	request ── admit ── handler ── caller.Caller ── session ── replica
+//
+// Each request is a short-lived client of this replica alone. Package caller decides, as it does for the Go client,
+// when to try again and whether a failure is refused or unknown. A follower passes writes on to the leader.
+//
+// Security has three places to stand. TLS wraps the listener. Every request passes through admit, which says who sent
+// it. And whatever a request does to the log reaches the replica through the session that visit.open starts.
+package web
+
+import (
+	"context"
+	_ "embed"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tideline/internal/host/session"
+	"tideline/internal/wire"
+)
+
+const (
+	// maxVisits bounds the requests in progress. Each may hold a small body, or one window of entries.
+	maxVisits      = 4096
+	maxHeaderBytes = 512 << 10 // Enough for a read that names as many streams as it may.
+
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// transferTimeout is how long a client has to send a body, or to take one part of a response.
+	transferTimeout = 30 * time.Second
+)
+
+//go:embed openapi.yaml
+var description []byte
+
+// Options join the door to its replica.
+type Options struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+	Hub     *session.Hub
+	Log     *slog.Logger
+}
+
+// door is what all requests share.
+type door struct {
+	Options
+	visits  *semaphore.Weighted
+	memory  *semaphore.Weighted
+	origins *http.CrossOriginProtection
+}
+
+// route is one operation. Its handler returns an error only if it has not begun to answer.
+type route struct {
+	pattern string
+	openTo  audience
+	handle  func(*visit) error
+}
+
+func routes() []route {
+	return []route{
+		{"POST /v1/append", users, (*visit).appendMany},
+		{"POST /v1/append/{stream}", users, (*visit).appendRaw},
+		{"POST /v1/clients", users, (*visit).issueClient},
+		{"GET /v1/clients/{id}", users, (*visit).lastSequence},
+		{"DELETE /v1/clients/{id}", users, (*visit).retireClient},
+		{"GET /v1/read", users, (*visit).read},
+		{"GET /v1/follow", users, (*visit).follow},
+		{"GET /v1/end", users, (*visit).end},
+		{"GET /v1/hash", users, (*visit).hash},
+		{"GET /v1/status", users, (*visit).status},
+		{"GET /v1/openapi.yaml", anyone, (*visit).describe},
+		{"GET /healthz", anyone, (*visit).health},
+		{"GET /readyz", anyone, (*visit).readiness},
+	}
+}
+
+// Serve serves clients until the context ends.
+func Serve(ctx context.Context, listener net.Listener, options Options) {
+	server := &http.Server{
+		Handler:           newHandler(options),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelWarn),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	server.Serve(listener)
+}
+
+func newHandler(options Options) http.Handler {
+	d := &door{
+		Options: options, origins: http.NewCrossOriginProtection(),
+		visits: semaphore.NewWeighted(maxVisits), memory: semaphore.NewWeighted(memoryBytes),
+	}
+	mux := http.NewServeMux()
+	for _, route := range routes() {
+		mux.HandleFunc(route.pattern, func(response http.ResponseWriter, request *http.Request) {
+			d.serve(route, response, request)
+		})
+	}
+	return mux
+}
+
+func (d *door) serve(route route, response http.ResponseWriter, request *http.Request) {
+	v := newVisit(d, response, request)
+	defer v.releaseMemory()
+	err := v.admit(route.openTo)
+	switch {
+	case err != nil:
+	case d.visits.TryAcquire(1):
+		defer d.visits.Release(1)
+		err = route.handle(v)
+	default:
+		err = refuse(wire.Busy, "this replica is serving %d requests, which is its limit: try another", maxVisits)
+	}
+	if err != nil {
+		v.fail(err)
+	}
+}
+
+func (v *visit) describe() error { return v.send(http.StatusOK, "application/yaml", description) }

@@ -1,0 +1,375 @@
+openapi: 3.0.3
+info:
+  title: Tideline
+  version: "1"
+  description: |
+    One ordered, replicated, append-only log. Any replica takes any request.
+
+    A write ends in one of three ways. **Saved** is 200: it is on the disks of a majority. **Unknown** is 504: it may
+    be in the log, or may get there yet. **Refused** is any other status whose body says `"outcome": "refused"`: this
+    request changed nothing and never will. Treat a broken connection, and any answer without an outcome, as unknown.
+    A refusal says nothing about an earlier request whose outcome was unknown.
+
+    Parameters and fields that are not described here are refused.
+paths:
+  /v1/append:
+    post:
+      operationId: append
+      summary: Save entries, in any streams, together or not at all
+      parameters: [$ref: "#/components/parameters/timeout", $ref: "#/components/parameters/cluster"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}
+      responses: &appendResponses
+        "200":
+          description: Saved. A retry older than the log remembers has no index or offset.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+        "400": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "410": {$ref: "#/components/responses/Refused"}
+        "412": {$ref: "#/components/responses/Refused"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        "507": {$ref: "#/components/responses/Refused"}
+  /v1/append/{stream}:
+    post:
+      operationId: appendRaw
+      summary: Save the body, byte for byte, as one entry's value
+      parameters:
+        - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: lines, in: query, schema: {type: boolean}, description: "Save one entry for each line, all together."}
+        - {name: client, in: query, schema: {type: string}}
+        - {name: sequence, in: query, schema: {$ref: "#/components/schemas/Number"}}
+        - {name: remember, in: query, schema: {$ref: "#/components/schemas/Number"}}
+        - name: if_next_offset
+          in: query
+          description: Save only if the stream has exactly this many entries.
+          schema: {$ref: "#/components/schemas/Number"}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      requestBody:
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses: *appendResponses
+  /v1/clients:
+    post:
+      operationId: issueClient
+      summary: Get a fresh client ID, which may expire once it is idle
+      parameters: [$ref: "#/components/parameters/timeout", $ref: "#/components/parameters/cluster"]
+      responses: &clientResponses
+        "200":
+          description: Done.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Client"}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/clients/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: lastSequence
+      summary: The last sequence number saved under a client ID, linearizably, or 0
+      responses: *clientResponses
+    delete:
+      operationId: retireClient
+      summary: End a client ID for ever
+      responses: *clientResponses
+  /v1/read:
+    get:
+      operationId: read
+      summary: Read entries, in the log's order, up to the end that the log had when the read began
+      description: If the replica fails after the answer has begun, the connection breaks.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/from_offset"
+        - $ref: "#/components/parameters/from_time"
+        - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/linearizable"
+        - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
+        - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
+        - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line."}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The entries.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+            text/plain: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/follow:
+    get:
+      operationId: follow
+      summary: Read entries without end, as server-sent events
+      description: |
+        Each event's data is an Entry. Its ID is the cluster, a colon, and the index to go on from. The first event has
+        only an ID. An event of type `problem`, whose data is a Refusal, ends the stream: the replica can serve no more,
+        or has had no leader for the timeout.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/from_offset"
+        - $ref: "#/components/parameters/from_time"
+        - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/linearizable"
+        - name: Last-Event-ID
+          in: header
+          description: Go on after this event, whatever the parameters say. An ID from another history gets 409.
+          schema: {type: string}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200": {description: The events., content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/end:
+    get:
+      operationId: end
+      summary: Where the log and some streams end, linearizably
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: Figures from one instant.
+          content: {application/json: {schema: {$ref: "#/components/schemas/End"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/hash:
+    get:
+      operationId: hash
+      summary: A hash of some entries in this replica's own copy
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - {name: until, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The hash, which is the same on every replica that has the same entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hash"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: This replica's view of itself and of the cluster
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This description
+      responses:
+        "200": {description: OpenAPI., content: {application/yaml: {}}}
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the process works at all
+      responses: &probeResponses
+        "200": {description: It is so., content: {text/plain: {schema: {type: string}}}}
+        "503": {$ref: "#/components/responses/Refused"}
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether the replica has caught up and is in touch with a leader
+      responses: *probeResponses
+components:
+  parameters:
+    timeout:
+      name: timeout
+      in: query
+      description: How long to go on trying, such as 500ms or 1m. At most 5m.
+      schema: {type: string, default: 10s}
+    cluster:
+      name: Tideline-Cluster
+      in: header
+      description: The history that the client has seen, from the header of this name in any answer. Another gives 409.
+      schema: {type: string}
+    stream:
+      name: stream
+      in: query
+      description: Repeat it for several streams. A read that names none is of the whole log.
+      schema: {type: array, maxItems: 1024, items: {type: string}}
+    from:
+      name: from
+      in: query
+      description: The index to start at. The default is the oldest entry that has not been deleted.
+      schema: {$ref: "#/components/schemas/Number"}
+    from_offset:
+      name: from_offset
+      in: query
+      description: The offset to start at, in the only stream named.
+      schema: {$ref: "#/components/schemas/Number"}
+    from_time:
+      name: from_time
+      in: query
+      description: The time to start at, in RFC 3339 or in milliseconds since 1970. Name one stream, or none.
+      schema: {type: string}
+    from_end: {name: from_end, in: query, description: Start after the latest entry., schema: {type: boolean}}
+    linearizable:
+      name: linearizable
+      in: query
+      description: Include every append that was acknowledged before the read began.
+      schema: {type: boolean}
+  responses:
+    Refused:
+      description: The request changed nothing, and never will.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
+    Unknown:
+      description: The request may have taken effect, or may yet. Repeat it with the same client and sequence.
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [outcome, reason, detail]
+            properties:
+              outcome: {type: string, enum: [unknown]}
+              reason: {type: string, enum: [unknown]}
+              detail: {type: string}
+  schemas:
+    Number: {type: integer, format: int64, minimum: 0}
+    Append:
+      type: object
+      additionalProperties: false
+      required: [entries]
+      properties:
+        entries: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Record"}}
+        if:
+          type: array
+          description: Save only if each of these streams has exactly so many entries.
+          items:
+            type: object
+            additionalProperties: false
+            required: [stream, next_offset]
+            properties: {stream: {type: string}, next_offset: {$ref: "#/components/schemas/Number"}}
+        client: {type: string, description: With a sequence number it makes the request safe to repeat.}
+        sequence: {type: integer, format: int64, minimum: 1, description: "From 1, without gaps."}
+        remember: {type: integer, minimum: 0, description: "How many of the client's indexes to keep, from 5 to 4096."}
+    Record:
+      type: object
+      description: A key or value is given as text, or in base64, or not at all, which means null.
+      additionalProperties: false
+      required: [stream]
+      properties:
+        stream: &name {type: string, minLength: 1, maxLength: 255}
+        time: &time {type: integer, format: int64, description: Milliseconds since 1970. The default is now.}
+        key: &text {type: string, nullable: true}
+        key_base64: &binary {type: string, format: byte}
+        value: *text
+        value_base64: *binary
+        headers: &headers {type: array, items: {$ref: "#/components/schemas/Header"}}
+    Entry:
+      type: object
+      description: A saved record. Bytes are given as text if they are UTF-8, and otherwise in base64.
+      additionalProperties: false
+      required: [index, offset, stream, time]
+      properties:
+        index: {$ref: "#/components/schemas/Number"}
+        offset: {$ref: "#/components/schemas/Number"}
+        stream: *name
+        time: *time
+        key: *text
+        key_base64: *binary
+        value: *text
+        value_base64: *binary
+        headers: *headers
+    Header:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties: {name: {type: string}, value: *text, value_base64: *binary}
+    Receipt:
+      type: object
+      description: The place of the first entry. The others follow it in the log without a gap.
+      additionalProperties: false
+      required: [outcome]
+      properties:
+        outcome: {type: string, enum: [saved]}
+        index: {$ref: "#/components/schemas/Number"}
+        offset: {$ref: "#/components/schemas/Number"}
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [outcome, reason, detail]
+      properties:
+        outcome: {type: string, enum: [refused]}
+        reason:
+          type: string
+          enum: [invalid, forbidden, sequence_gap, wrong_cluster, client_retired, gone, condition_failed, too_large,
+                 beyond_the_end, busy, unavailable, disk_full]
+        detail: {type: string, description: For people.}
+        stream: {type: string, description: With condition_failed.}
+        next_offset: {$ref: "#/components/schemas/Number"}
+        last_sequence: {$ref: "#/components/schemas/Number"}
+        end: {$ref: "#/components/schemas/Number"}
+    Client:
+      type: object
+      additionalProperties: false
+      required: [client]
+      properties:
+        client: {type: string}
+        last_sequence: {$ref: "#/components/schemas/Number"}
+        retired: {type: boolean}
+    Listing:
+      type: object
+      description: There is more to read, from next, while next is less than end.
+      additionalProperties: false
+      required: [cluster, entries, next, end]
+      properties:
+        cluster: {type: string}
+        entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
+        next: {$ref: "#/components/schemas/Number"}
+        end: {$ref: "#/components/schemas/Number"}
+    End:
+      type: object
+      additionalProperties: false
+      required: [end, next_offsets]
+      properties:
+        end: {$ref: "#/components/schemas/Number"}
+        next_offsets: {type: object, additionalProperties: {$ref: "#/components/schemas/Number"}}
+    Hash:
+      type: object
+      additionalProperties: false
+      required: [node, from, until, sha256]
+      properties:
+        node: {type: integer}
+        from: {$ref: "#/components/schemas/Number"}
+        until: {$ref: "#/components/schemas/Number"}
+        sha256: {type: string}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [cluster, id, role, standing, term, leader, members, entries]
+      properties:
+        cluster: {type: string}
+        id: {type: integer}
+        role: {type: string, enum: [leader, follower, candidate, learner]}
+        standing: {type: string, enum: [proven, unproven, lost], description: How far its disk is trusted.}
+        term: {$ref: "#/components/schemas/Number"}
+        leader: {type: integer, description: 0 if it is not in touch with one.}
+        members:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              id: {type: integer}
+              addr: {type: string}
+              kafka: {type: string}
+              http: {type: string}
+              voter: {type: boolean}
+        entries: {$ref: "#/components/schemas/Number"}
+        streams: {$ref: "#/components/schemas/Number"}
+        clients: {$ref: "#/components/schemas/Number"}
+        missing_bytes: {$ref: "#/components/schemas/Number"}
+        first_local_segment: {$ref: "#/components/schemas/Number"}
+        archived_segments: {$ref: "#/components/schemas/Number"}
+        disk_full: {type: boolean}
+        unconfirmed_resumes: {$ref: "#/components/schemas/Number"}

@@ -1,0 +1,81 @@
+package web
+
+import (
+	"net/http"
+
+	"tideline/internal/wire"
+)
+
+// statusReply is one replica's view of itself and of the cluster.
+type statusReply struct {
+	Cluster  wire.ClusterID `json:"cluster"`
+	ID       wire.NodeID    `json:"id"`
+	Role     string         `json:"role"`
+	Standing string         `json:"standing"`
+	Term     wire.Term      `json:"term"`
+	Leader   wire.NodeID    `json:"leader"`
+	Members  []member       `json:"members"`
+
+	Entries      wire.Index   `json:"entries"`
+	Streams      uint64       `json:"streams"`
+	Clients      uint64       `json:"clients"`
+	MissingBytes uint64       `json:"missing_bytes"`
+	FirstLocal   wire.Segment `json:"first_local_segment"`
+	Archived     wire.Segment `json:"archived_segments"`
+	DiskFull     bool         `json:"disk_full"`
+	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
+}
+
+type member struct {
+	ID    wire.NodeID `json:"id"`
+	Addr  string      `json:"addr"`
+	Kafka string      `json:"kafka"`
+	HTTP  string      `json:"http"`
+	Voter bool        `json:"voter"`
+}
+
+func (v *visit) ownStatus() (*wire.Status, error) {
+	return ask[*wire.Status](v, &wire.StatusRequest{ID: 1})
+}
+
+func (v *visit) status() error {
+	s, err := v.ownStatus()
+	if err != nil {
+		return err
+	}
+	return v.reply(statusOf(s))
+}
+
+func statusOf(s *wire.Status) *statusReply {
+	reply := &statusReply{
+		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
+		Leader: s.Leader, Members: []member{}, Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
+		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
+		Unconfirmed: s.Unconfirmed,
+	}
+	for _, m := range s.Members {
+		reply.Members = append(reply.Members, member{m.ID, m.Addr, m.Kafka, m.HTTP, !m.Learner})
+	}
+	return reply
+}
+
+// health fails only if restarting the process could help: the replica's goroutine does not answer.
+func (v *visit) health() error {
+	if _, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); err != nil {
+		return err
+	}
+	return v.send(http.StatusOK, "text/plain", []byte("alive\n"))
+}
+
+// readiness says whether to send clients here.
+func (v *visit) readiness() error {
+	switch pong, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); {
+	case err != nil:
+		return err
+	case !pong.Reading:
+		return refuse(wire.Unavailable, "this replica has not caught up since it started")
+	case pong.Leader == 0:
+		return refuse(wire.Unavailable, "this replica is not in touch with a leader")
+	}
+	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
+}

@@ -1,0 +1,144 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+	"github.com/getkin/kin-openapi/routers/gorillamux"
+
+	"tideline/internal/local"
+)
+
+// api is a client of the HTTP door that holds every answer to the description which the door serves.
+type api struct {
+	t           *testing.T
+	description *openapi3.T
+	router      routers.Router
+}
+
+func (c cluster) api() api {
+	c.t.Helper()
+	response, err := http.Get(urlOf(c.Node(1), "/v1/openapi.yaml"))
+	must(c.t, err)
+	defer response.Body.Close()
+	description, err := openapi3.NewLoader().LoadFromIoReader(response.Body)
+	must(c.t, err)
+	must(c.t, description.Validate(c.t.Context()))
+	router, err := gorillamux.NewRouter(description)
+	must(c.t, err)
+	return api{c.t, description, router}
+}
+
+func urlOf(node *local.Node, path string) string { return "http://" + node.Config.HTTP + path }
+
+// answer has the status 0 if the connection failed.
+type answer struct {
+	t      *testing.T
+	status int
+	body   string
+}
+
+// call makes a request such as "GET /v1/end". Headers are pairs of a name and a value.
+func (a api) call(node *local.Node, line, body string, headers ...string) answer {
+	a.t.Helper()
+	request := a.request(a.t.Context(), node, line, body, headers...)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return answer{a.t, 0, err.Error()}
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return answer{a.t, 0, err.Error()}
+	}
+	if err := a.conforms(a.request(a.t.Context(), node, line, body, headers...), response, data); err != nil {
+		a.t.Errorf("%s departs from the description: %v", line, err)
+	}
+	return answer{a.t, response.StatusCode, string(data)}
+}
+
+func (a api) request(ctx context.Context, node *local.Node, line, body string, headers ...string) *http.Request {
+	method, path, _ := strings.Cut(line, " ")
+	request, _ := http.NewRequestWithContext(ctx, method, urlOf(node, path), strings.NewReader(body))
+	request.Header.Set("Content-Type", "application/json")
+	if strings.HasPrefix(path, "/v1/append/") {
+		request.Header.Set("Content-Type", "application/octet-stream")
+	}
+	for ; len(headers) > 0; headers = headers[2:] {
+		request.Header.Set(headers[0], headers[1])
+	}
+	return request
+}
+
+// conforms checks the response, and also the request if the door accepted it.
+func (a api) conforms(request *http.Request, response *http.Response, body []byte) error {
+	route, path, err := a.router.FindRoute(request)
+	if err != nil {
+		return err
+	}
+	asked := &openapi3filter.RequestValidationInput{Request: request, PathParams: path, Route: route}
+	if response.StatusCode == http.StatusOK {
+		if err := openapi3filter.ValidateRequest(request.Context(), asked); err != nil {
+			return err
+		}
+	}
+	return openapi3filter.ValidateResponse(request.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: asked, Status: response.StatusCode, Header: response.Header,
+		Body: io.NopCloser(bytes.NewReader(body)), Options: &openapi3filter.Options{IncludeResponseStatus: true},
+	})
+}
+
+// is requires a status, and a body with all of these phrases.
+func (a answer) is(status int, phrases ...string) answer {
+	a.t.Helper()
+	for _, phrase := range append(phrases, "") {
+		if a.status != status || !strings.Contains(a.body, phrase) {
+			a.t.Fatalf("want status %d and %q, got %d and %.2000s", status, phrases, a.status, a.body)
+		}
+	}
+	return a
+}
+
+func (a answer) decode(into any) {
+	a.t.Helper()
+	if err := json.Unmarshal([]byte(a.body), into); err != nil {
+		a.t.Errorf("%v in %.2000s", err, a.body)
+	}
+}
+
+// event is one server-sent event. Its data is empty if it only gave an ID.
+type event struct{ id, kind, data string }
+
+// events yields whole events until the stream ends for any reason.
+func (a api) events(ctx context.Context, node *local.Node, query, lastID string) func(func(event) bool) {
+	return func(yield func(event) bool) {
+		response, err := http.DefaultClient.Do(a.request(ctx, node, "GET /v1/follow?"+query, "", "Last-Event-ID", lastID))
+		if err != nil {
+			return
+		}
+		defer response.Body.Close()
+		fields := map[string]string{}
+		for lines := bufio.NewReader(response.Body); response.StatusCode == http.StatusOK; {
+			line, err := lines.ReadString('\n')
+			if name, value, _ := strings.Cut(strings.TrimSuffix(line, "\n"), ": "); line != "\n" {
+				fields[name] = value
+			} else if next := (event{fields["id"], fields["event"], fields["data"]}); next != (event{}) && !yield(next) {
+				return
+			} else {
+				clear(fields)
+			}
+			if err != nil {
+				return
+			}
+		}
+	}
+}
