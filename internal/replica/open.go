@@ -45,6 +45,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 
 	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
 	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
+	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
 	}, &r.jobs, &r.board)

@@ -29,7 +29,7 @@ func (r *Replica) maySeal() bool {
 	frames, bytes := log.Uncommitted()
 	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds &&
 		(r.store.HasRoom(log.Last().End) || r.node.OutOfRoom()) &&
-		(frames < limits.FramesInFlight || r.writes.queuedBytes >= limits.FrameBytes)
+		(frames < limits.FramesInFlight || r.writes.queue.bytes >= limits.FrameBytes)
 }
 
 const maxRounds = 1024
@@ -38,13 +38,13 @@ const maxRounds = 1024
 func (r *Replica) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
 	next, entries, size := round{commands: r.chores(hasRoom)}, 0, 0
-	if len(w.queue) == 0 && len(next.commands) == 0 {
+	if w.queue.empty() && len(next.commands) == 0 {
 		return false
 	}
-	next.decided = make([]decided, 0, min(len(w.queue), 1024))
-	for len(w.queue) > 0 && size < r.config.Limits.FrameBytes && r.node.Accepting() {
-		head := w.dequeue()
-		size += sizeOf(head.request)
+	next.decided = make([]decided, 0, min(w.queue.count, 1024))
+	for !w.queue.empty() && size < r.config.Limits.FrameBytes && r.node.Accepting() {
+		head := w.queue.pop()
+		size, w.decidedAt = size+head.size, r.now
 		decision, hold := r.decide(head, hasRoom)
 		if decision.Command != nil {
 			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries

@@ -11,37 +11,24 @@ import (
 // writes is the path of every request that the leader decides. A write waits in the queue, where nothing has happened
 // to it and it can still be refused. Then it is decided and joins a round, which is answered when its frame commits.
 type writes struct {
-	queue       []write
-	queuedBytes int
+	queue queue
 
 	planner       *state.Planner // Nil unless this replica has led and committed in term.
 	term          wire.Term
 	rounds        []*round
 	decidingSince time.Duration
+	decidedAt     time.Duration // When a write was last decided.
 
 	choresAt  time.Duration
 	readsSeen raft.ReadTicket
 }
 
-type write struct {
-	origin    origin
-	request   wire.Write
-	arrivedAt time.Duration
-}
-
-// origin is where a result must go: to a connection of this replica, or if via is set, of that run of a follower.
-type origin struct {
-	connection Connection
-	via        wire.NodeID
-	boot       wire.Boot
-}
-
-func (w *writes) idle() bool { return len(w.queue) == 0 && len(w.rounds) == 0 }
+func (w *writes) idle() bool { return w.queue.empty() && len(w.rounds) == 0 }
 
 // queueWait counts only time in this replica's term of deciding, since a write may also have waited for its election.
 func (r *Replica) queueWait() time.Duration {
-	if w := &r.writes; w.planner != nil && len(w.queue) > 0 {
-		return r.now - max(w.queue[0].arrivedAt, w.decidingSince)
+	if w := &r.writes; w.planner != nil && !w.queue.empty() {
+		return r.now - max(w.queue.peek().arrivedAt, w.decidingSince)
 	}
 	return 0
 }
@@ -66,24 +53,17 @@ func sizeOf(request wire.Write) int {
 }
 
 func (r *Replica) enqueue(from origin, request wire.Write) {
-	w := write{from, request, r.now}
+	w, waiting := write{from, request, sizeOf(request), r.now}, &r.writes.queue
 	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
 		r.answer(w, *appending.Check())
 		return
 	}
-	if r.writes.queuedBytes >= r.config.Limits.QueueBytes {
+	// A full queue still has some room for clients that have nothing in it.
+	if limit := r.config.Limits.QueueBytes; waiting.bytes >= limit && (waiting.has(from) || waiting.bytes >= limit+limit/4) {
 		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 		return
 	}
-	r.writes.queue = append(r.writes.queue, w)
-	r.writes.queuedBytes += sizeOf(request)
-}
-
-func (w *writes) dequeue() write {
-	head := w.queue[0]
-	w.queue[0], w.queue = write{}, w.queue[1:]
-	w.queuedBytes -= sizeOf(head.request)
-	return head
+	waiting.push(w)
 }
 
 func (r *Replica) answer(w write, result wire.Result) {
@@ -119,21 +99,23 @@ func (r *Replica) advanceWrites() {
 }
 
 // turnAway empties the queue when another replica leads. Otherwise it lets writes wait a little, since the end of an
-// election or a handover is usually near, and the client then hears at once where to go.
+// election or a handover is usually near, and the client then hears at once where to go. A leader that is merely
+// overloaded refuses nothing: to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
 func (r *Replica) turnAway() {
 	leader, timeout := r.node.Leader(), r.config.Timing.ElectionTimeout
-	for len(r.writes.queue) > 0 {
-		switch head := r.writes.queue[0]; {
-		case leader == r.config.Node && r.now-head.arrivedAt < 6*timeout, leader == 0 && r.now-head.arrivedAt < timeout:
+	for !r.writes.queue.empty() {
+		switch head := r.writes.queue.peek(); {
+		case leader == r.config.Node && r.now-max(head.arrivedAt, r.writes.decidedAt) < 6*timeout,
+			leader == 0 && r.now-head.arrivedAt < timeout:
 			return
 		case leader == r.config.Node && r.node.OutOfRoom():
-			r.answer(r.writes.dequeue(), state.RefuseFull().Result)
+			r.answer(r.writes.queue.pop(), state.RefuseFull().Result)
 		case leader == r.config.Node:
-			r.answer(r.writes.dequeue(), wire.Result{Code: wire.Busy, Detail: "the leader is overloaded"})
+			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"})
 		case leader != 0 && head.request.Routing().Forward && head.origin.via == 0:
-			r.forward(leader, r.writes.dequeue())
+			r.forward(leader, r.writes.queue.pop())
 		default:
-			r.answer(r.writes.dequeue(), wire.Result{Code: wire.NotLeader})
+			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.NotLeader})
 		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 	// MaxOpenReads bounds the reads that one connection has open.
 	MaxOpenReads = 4096
 	// MinKeep and MaxKeep bound how many of a client's latest results the log remembers.
-	MinKeep, MaxKeep = 5, 4096
+	MinKeep, MaxKeep = 5, 1024
 	// MaxMembers bounds the replicas of one cluster, learners included.
 	MaxMembers = 16
 )

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
+	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
+	for i := range 100 {
+		q.push(write{origin: flood, size: 100, arrivedAt: time.Duration(i)})
+	}
+	q.push(write{origin: huge, size: 5000})
+	q.push(write{origin: small, size: 100})
+
+	servedAfter, flooded := map[origin]int{}, 0
+	for !q.empty() {
+		switch w := q.pop(); {
+		case w.origin != flood:
+			servedAfter[w.origin] = flooded
+		case w.arrivedAt != time.Duration(flooded):
+			t.Fatalf("the flood's write %d came out in place %d", w.arrivedAt, flooded)
+		default:
+			flooded++
+		}
+	}
+	if flooded != 100 || servedAfter[small] != 10 || servedAfter[huge] != 50 || q.bytes != 0 || len(q.lines) != 0 {
+		t.Errorf("%d of the flood served; the others after %v; %d bytes left", flooded, servedAfter, q.bytes)
+	}
+}
