@@ -135,6 +135,19 @@ func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
 	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit}
 }
 
+// Needed is the start of the oldest frame that a follower in touch has yet to be sent from the cache.
+func (n *Node) Needed() wire.Position {
+	needed := n.log.Last().End
+	if l, leads := n.role.(*leader); leads {
+		for _, p := range l.members {
+			if known := n.find(p.id); known != nil && n.inTouch(known) && !l.straggles(p) {
+				needed = min(needed, p.next.End)
+			}
+		}
+	}
+	return needed
+}
+
 // Stragglers lists the followers in touch that need frames which have left the cache. Only a leader has any.
 func (n *Node) Stragglers() []wire.NodeID {
 	l, leads := n.role.(*leader)

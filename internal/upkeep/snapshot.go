@@ -22,6 +22,7 @@ type sending struct {
 	mark      wire.Mark
 	data      []byte // Nil while it is being encoded.
 	receivers []*receiver
+	usedAt    time.Duration
 }
 
 type receiver struct {
@@ -41,10 +42,13 @@ func (u *Upkeep) sendSnapshots() {
 	switch {
 	case s != nil && s.data == nil:
 	case len(stragglers) == 0:
-		u.sending = nil
+		if s != nil && u.now-s.usedAt > u.config.Retry { // A receiver may only have been quiet for a moment.
+			u.sending = nil
+		}
 	case s == nil || s.term != u.Node.Term() || s.mark.End < u.Node.Log().CacheStart():
 		u.takeSnapshot()
 	default:
+		s.usedAt = u.now
 		s.receivers = slices.DeleteFunc(s.receivers, func(r *receiver) bool { return !slices.Contains(stragglers, r.id) })
 		for _, id := range stragglers {
 			if s.find(id) == nil {

@@ -126,16 +126,15 @@ func (u *Upkeep) MissingBytes() (total uint64) {
 	return total
 }
 
-// evict trims the cache. While a snapshot is on its way the frames after it are kept longer, or else its receiver
-// would find itself behind again.
+// evict trims the cache. Frames are kept longer for a follower that is still working through them, or whose snapshot is
+// on its way. Otherwise one that has just joined would find itself behind again, and need another.
 func (u *Upkeep) evict() {
-	log, limit := u.Node.Log(), u.settled()
+	log, needed, stateBytes := u.Node.Log(), u.Node.Needed(), int(u.Store.Manifest().Checkpoint.Length)
 	if u.sending != nil {
-		log.Evict(min(limit, u.sending.mark.End), u.config.CacheBytes)
-		log.Evict(limit, 3*u.config.CacheBytes+len(u.sending.data))
-	} else {
-		log.Evict(limit, u.config.CacheBytes)
+		needed = min(needed, u.sending.mark.End)
 	}
+	log.Evict(min(u.settled(), needed), u.config.CacheBytes)
+	log.Evict(u.settled(), 3*u.config.CacheBytes+4*stateBytes)
 }
 
 // NewReader makes a reader of the committed log as it now stands, for one job.
