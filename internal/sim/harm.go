@@ -61,6 +61,9 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack) {
 		return false
 	}
+	if a.Verb == plan.RollBack && w.ledger.WasAlone(n.Place) {
+		return false // That would roll back every disk of the cluster as it then was, which is no minority.
+	}
 	w.cutPower(n)
 	w.ledger.Harm(n.Place, func() {
 		switch a.Verb {

@@ -18,6 +18,12 @@ func (w *world) joining() place.Set { return w.added &^ w.ledger.Voters() &^ w.l
 
 func (w *world) leaving() place.Set { return w.dismissed &^ w.ledger.Removed() }
 
+// mayBeRemoved goes by the committed log. After an excused fork the ledger no longer follows that, and it goes by what
+// the operator asked for.
+func (w *world) mayBeRemoved(where place.Place) bool {
+	return w.ledger.Removed().Has(where) || w.ledger.Forked() && w.dismissed.Has(where)
+}
+
 // survives reports whether a majority of disks stays intact, however the changes under way turn out.
 func (w *world) survives(impaired, leaving place.Set) bool {
 	worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)

@@ -139,7 +139,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 	switch {
 	case n.foreign:
 		n.fate = refused
-	case errors.Is(reason, replica.ErrRemoved) && w.ledger.Removed().Has(m.Place):
+	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(m.Place):
 		n.fate = removed
 	case errors.Is(reason, replica.ErrForked) && w.ledger.ExcuseFork():
 		n.fate = forked

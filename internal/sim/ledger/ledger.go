@@ -201,6 +201,12 @@ func (l *Ledger) Voters() place.Set {
 	return l.committed[len(l.committed)-1].voters
 }
 
+// WasAlone reports whether a replica has ever been the only voter.
+func (l *Ledger) WasAlone(replica place.Place) bool {
+	alone := place.SetOf(replica)
+	return l.rules.Founders == alone || slices.ContainsFunc(l.memberships, func(s *sealed) bool { return s.voters == alone })
+}
+
 // fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.
 func (l *Ledger) fail(check failure.Check, format string, arguments ...any) {
 	if !l.forked {
