@@ -26,6 +26,8 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 		}
 		if request.ListTopics {
 			catalog.Topics, catalog.Next = f.state.ListTopics(request.From)
+		} else if request.ListStreams {
+			catalog.Topics = f.state.SampleStreams()
 		} else {
 			for _, name := range request.Topics {
 				catalog.Topics = append(catalog.Topics, f.state.Topic(name))

@@ -59,6 +59,17 @@ func (s *State) ListTopics(from uint64) (page []wire.TopicView, next uint64) {
 	return page, 0
 }
 
+// SampleStreams describes the oldest streams, whatever their names, as topics of one partition.
+func (s *State) SampleStreams() (views []wire.TopicView) {
+	for slot := range min(s.streams.used, wire.SampledStreams) {
+		stream := s.streams.at(slot)
+		views = append(views, wire.TopicView{
+			Name: stream.name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{stream.value.End.Offset},
+		})
+	}
+	return views
+}
+
 func (s *State) setTopic(command *wire.SetTopic) {
 	*s.topics.edit(command.Name) = command.Topic
 	s.streams.edit(command.Name) // So that listing the streams finds an empty topic too.

@@ -3,6 +3,9 @@ package wire
 // MaxCatalogTopics bounds the topics that one CatalogRequest names, and one page of a listing.
 const MaxCatalogTopics = 1 << 14
 
+// SampledStreams is few enough to list every second without holding up appends.
+const SampledStreams = 256
+
 // CatalogRequest asks a replica about the cluster and about some topics and groups.
 type CatalogRequest struct {
 	ID           RequestID
@@ -13,6 +16,8 @@ type CatalogRequest struct {
 	From       uint64
 	Group      string // If not empty, asks for this group's bookmarks, but for those in deleted topics.
 	ListGroups bool   // Asks for every group instead, whole.
+	// ListStreams asks for the first SampledStreams streams instead of topics, each shown as a topic of one partition.
+	ListStreams bool
 }
 
 // Catalog answers a CatalogRequest with figures from one instant.
@@ -55,6 +60,7 @@ func (r *CatalogRequest) Fields(c *Codec) {
 	Uint(c, &r.From)
 	c.Text(&r.Group)
 	c.Bool(&r.ListGroups)
+	c.Bool(&r.ListStreams)
 }
 
 func (catalog *Catalog) Fields(c *Codec) {

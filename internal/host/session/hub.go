@@ -41,6 +41,7 @@ type Hub struct {
 	mutex    sync.Mutex
 	sessions map[replica.Connection]*Session
 	last     replica.Connection
+	tally    Tally
 	relief   chan struct{} // Not nil while sessions wait for unanswered to fall.
 }
 
@@ -63,13 +64,13 @@ func (h *Hub) Open(onEnd func()) *Session {
 func (h *Hub) Deliver(messages []replica.ToClient) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for len(messages) > 0 {
+	for now := clock(); len(messages) > 0; {
 		run := 1
 		for run < len(messages) && messages[run].Connection == messages[0].Connection {
 			run++
 		}
 		if session := h.sessions[messages[0].Connection]; session != nil {
-			session.deliver(messages[:run])
+			session.deliver(messages[:run], now)
 		}
 		messages = messages[run:]
 	}

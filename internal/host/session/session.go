@@ -2,6 +2,7 @@ package session
 
 import (
 	"sync"
+	"time"
 
 	"tideline/internal/host/queue"
 	"tideline/internal/replica"
@@ -21,7 +22,7 @@ type Session struct {
 	events         []replica.Event // Submit's scratch space.
 
 	mutex      sync.Mutex
-	writes     map[wire.RequestID]int // The size of each unanswered write.
+	writes     map[wire.RequestID]pending
 	unanswered int
 	replies    []wire.Message
 	unsent     int // The size of replies, and of those that the last Receive returned.
@@ -83,14 +84,18 @@ func (s *Session) charge(messages []wire.Message) bool {
 	if s.ended {
 		return false
 	}
-	total := 0
+	total, now := 0, clock()
 	for _, message := range messages {
 		if write, ok := message.(wire.Write); ok && !write.Routing().Forward {
 			if s.writes == nil {
-				s.writes = map[wire.RequestID]int{}
+				s.writes = map[wire.RequestID]pending{}
 			}
-			size := sizeOf(message)
-			s.writes[write.Routing().ID] += size
+			size, id := sizeOf(message), write.Routing().ID
+			waiting := pending{size: s.writes[id].size + size}
+			if _, isAppend := write.(*wire.AppendRequest); isAppend {
+				waiting.since = now
+			}
+			s.writes[id] = waiting
 			total += size
 		}
 	}
@@ -98,7 +103,7 @@ func (s *Session) charge(messages []wire.Message) bool {
 	return true
 }
 
-func (s *Session) deliver(messages []replica.ToClient) {
+func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, outgoing := range messages {
@@ -106,7 +111,9 @@ func (s *Session) deliver(messages []replica.ToClient) {
 			return
 		}
 		if result, ok := outgoing.Message.(*wire.Result); ok {
-			s.addUnanswered(-s.writes[result.ID])
+			write := s.writes[result.ID]
+			s.addUnanswered(-write.size)
+			s.hub.tally.count(write, result.Code, now)
 			delete(s.writes, result.ID)
 		}
 		s.enqueue(outgoing.Message)
