@@ -31,6 +31,7 @@ endif
 
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)
+	bin/tideline sim --seeds $(SEEDS) --kafka
 
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:

@@ -23,6 +23,7 @@ import (
 type simFlags struct {
 	seed, seeds, scenario string
 	json, trace, plan     bool
+	kafka                 bool
 	workers, stopAfter    int
 }
 
@@ -45,6 +46,7 @@ func newSimCommand() *cobra.Command {
 	set.StringVar(&flags.seed, "seed", "", "run one seed")
 	set.StringVar(&flags.seeds, "seeds", "", "run the seeds `A..B`, both included")
 	set.StringVar(&flags.scenario, "scenario", "", "run a scenario, or a `file` ending in .plan, under any seeds given")
+	set.BoolVar(&flags.kafka, "kafka", false, "add Kafka clients to each seed's plan")
 	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
 	set.BoolVar(&flags.trace, "trace", false, "print every event")
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
@@ -52,7 +54,7 @@ func newSimCommand() *cobra.Command {
 	set.IntVar(&flags.stopAfter, "stop-after", 0, "stop once this many seeds have failed")
 	command.AddCommand(newExploreCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
-	for _, pair := range [][]string{{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"json", "trace"}} {
+	for _, pair := range [][]string{{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"json", "trace"}, {"kafka", "scenario"}} {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
 	return command
@@ -88,6 +90,9 @@ func (f *simFlags) run(command *cobra.Command) error {
 
 func (f *simFlags) options() (options sweep.Options, err error) {
 	options = sweep.Options{Plan: plan.Draw, Workers: max(f.workers, 1), StopAfter: f.stopAfter}
+	if f.kafka {
+		options.Plan, options.Arguments = plan.DrawWithKafka, "--kafka "
+	}
 	if f.scenario != "" {
 		written, err := loadScenario(f.scenario)
 		if err != nil {

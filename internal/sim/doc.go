@@ -11,6 +11,7 @@
 //	machine            a replica's process, driven as package host drives a real one
 //	ledger             the true log, read from the disks' bytes, and the checks of durability
 //	traffic            clients, and the history that package audit judges
+//	kafka              the Kafka door, and a model of its clients
 //	plan               settings and a script of faults: drawn from a seed, or written by hand
 //	sim                carries out a plan
 //	scenario, sweep    the hand-written plans; many seeds on many cores

@@ -82,6 +82,7 @@ func (w *world) expectConvergence() {
 	const lookEvery, scrubRounds = 50 * time.Millisecond, 4
 	w.traffic.Pause(true)
 	defer w.traffic.Pause(false)
+	w.awaitKafka(lookEvery)
 	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency
 	deadline := w.now() + 4*patience + scrubRounds*time.Duration(w.ledger.Frames())*perFrame
 
@@ -122,6 +123,18 @@ func (w *world) expectDelivery() {
 			} else if w.now() > deadline {
 				failure.Raise(failure.Delivered, "%s is stuck at index %d\n%s", name, reached, w.describe())
 			}
+		}
+	}
+}
+
+// awaitKafka shows that Kafka's clients are not left stuck. No speed is promised, so they need only keep moving.
+func (w *world) awaitKafka(lookEvery time.Duration) {
+	var last string
+	for movedAt := w.now(); w.kafka.Waiting() != "" && !w.ledger.Forked(); w.runFor(lookEvery) {
+		if waiting := w.kafka.Waiting(); waiting != last {
+			last, movedAt = waiting, w.now()
+		} else if w.now()-movedAt > 6*patience {
+			failure.Raise(failure.Converges, "through the Kafka door, %s\n%s", waiting, w.describe())
 		}
 	}
 }

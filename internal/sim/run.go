@@ -10,6 +10,7 @@ import (
 	"tideline/internal/audit/opinion"
 	"tideline/internal/notice"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
@@ -45,7 +46,7 @@ func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
 			w.recorder.Say(trace.Broken, 0, string(outcome.Failure.Check))
 		}
 		w.site.Coroutines.Close()
-		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved
+		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved+w.kafka.Saved()
 		outcome.Unconfirmed, outcome.Excused = w.ledger.Unconfirmed(), w.ledger.Forked()
 	}()
 	w.found()
@@ -77,13 +78,14 @@ func failureOf(value any, stack []byte) *failure.Failure {
 func (w *world) audit() {
 	const smallHistory, longestSearch = 500, 500_000
 	history := w.traffic.History
-	checker := audit.NewChecker(audit.Scope{}, history)
+	w.kafka.Audit()
+	checker := audit.NewChecker(audit.Scope{Foreign: kafka.Writes}, history)
 	w.ledger.Entries(checker.Next)
 	verdict := checker.Finish()
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
-	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory {
+	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 {
 		var log []audit.Entry
 		w.ledger.Entries(func(entry *audit.Entry) { log = append(log, *entry) })
 		linearizable, decided := opinion.Within(longestSearch, history, log)

@@ -69,6 +69,17 @@ func TestSameHashInEveryProcess(t *testing.T) {
 	}
 }
 
+func TestKafkaClients(t *testing.T) {
+	t.Parallel()
+	options := sweep.Options{First: 1, Last: 12, Plan: plan.DrawWithKafka, Arguments: "--kafka ", Workers: 4}
+	if testing.Short() {
+		options.First = options.Last
+	}
+	if once, again := mustPass(t, options), mustPass(t, options); once.TraceHash != again.TraceHash {
+		t.Errorf("the same seeds gave %v and then %v", once.TraceHash, again.TraceHash)
+	}
+}
+
 func TestRunDependsOnlyOnThePlansText(t *testing.T) {
 	t.Parallel()
 	drawn := plan.Draw(17)

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/network"
@@ -33,6 +34,7 @@ type world struct {
 	ledger   *ledger.Ledger
 	conduct  *conduct.Monitor
 	traffic  *traffic.Traffic
+	kafka    *kafka.Clients
 
 	nodes    [place.Limit]*node
 	founders place.Set
@@ -85,13 +87,14 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.traffic = traffic.Start(traffic.Setting{
 		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
 	}, p.Traffic)
+	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	return w
 }
 
 func firstMachines(count int) place.Set { return (1<<(count+1) - 1) & place.Machines }
 
 func memberAt(where place.Place) wire.Member {
-	return wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr()}
+	return wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr(), Kafka: where.Addr() + ":9092"}
 }
 
 // found creates the cluster, and starts its replicas at about the same time.
@@ -123,6 +126,7 @@ func (w *world) addMachine(where place.Place) *node {
 	}
 	n := &node{Machine: w.site.New(config), asked: map[request]question{}}
 	w.ledger.Watch(where, n.Disk)
+	w.kafka.Host(n.Machine)
 	w.nodes[where], w.machines = n, w.machines|place.SetOf(where)
 	return n
 }

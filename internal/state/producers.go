@@ -52,8 +52,8 @@ func (p *producer) add(mark wire.Producer, batch wire.Batch) {
 }
 
 // judge answers a batch that the producer does not expect. Only one whose records are all in the log is a success.
-func (p *producer) judge(mark wire.Producer, count uint32) wire.Result {
-	behind := (p.next - mark.Sequence) & sequenceMask
+func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result {
+	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
 		return refusal(wire.StaleEpoch, "producer %d has moved on from epoch %d to %d", mark.ID, mark.Epoch, p.epoch)
@@ -65,7 +65,7 @@ func (p *producer) judge(mark wire.Producer, count uint32) wire.Result {
 	var distance uint32
 	for i := range producerWindow {
 		if distance += p.counts[i]; distance == behind && p.counts[i] == count {
-			return wire.Result{Code: wire.OK, Offset: p.offsets[i]}
+			return wire.Result{Code: wire.Duplicate, Stream: part.Stream, Offset: p.offsets[i]}
 		}
 	}
 	return wire.Result{Code: wire.Duplicate}
@@ -116,7 +116,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	case !sender.known() && mark.ID <= p.forgotten:
 		return Decision{Result: refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, part.Stream)}
 	}
-	result := sender.judge(mark, uint32(part.Batch.Count()))
+	result := sender.judge(mark, part)
 	if result.Code == wire.SequenceGap && !hasRoom {
 		return RefuseFull() // The batch before it was most likely refused for that reason.
 	}

@@ -8,7 +8,8 @@ type Code uint8
 const (
 	// OK is success.
 	OK Code = iota
-	// Duplicate is success for a retry so old that its index is no longer remembered.
+	// Duplicate is success for a retry so old that its index is no longer remembered. Of a Kafka producer's
+	// batch only the offset is ever remembered, and if it still is, Result.Stream and Result.Offset give it.
 	Duplicate
 	// Unknown means that the leader lost its place while the write was in flight. It may yet commit.
 	Unknown

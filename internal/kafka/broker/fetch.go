@@ -21,8 +21,9 @@ const (
 	cursorLife = 10 * time.Second
 	// leaderlessLimit is how long a replica keeps its consumers without a leader. It outlasts an election.
 	leaderlessLimit = 1500 * time.Millisecond
-	// openingGrace is how much longer than it asked a fetch waits for the replica's first word on a new read.
-	openingGrace = time.Second
+	// openingWait is the least that a fetch waits for the replica's first word on a new read. It must be short: a client
+	// that times out loses its reads, and would never see the end of a slow one from the archive.
+	openingWait  = 50 * time.Millisecond
 	maxFetchWait = 20 * time.Second
 )
 
@@ -45,10 +46,10 @@ type fetcher struct {
 // poll is a fetch whose partitions have been looked up.
 type poll struct {
 	*exchange
-	request *kmsg.FetchRequest
-	parts   []polled
-	until   time.Duration
-	urgent  bool // It has an error or a redirection to tell.
+	request      *kmsg.FetchRequest
+	parts        []polled
+	began, until time.Duration
+	urgent       bool // It has an error or a redirection to tell.
 }
 
 type polled struct {
@@ -114,7 +115,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	x.response = response
 	x.awaited++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
-	f.poll = &poll{exchange: x, request: request, until: f.now + wait}
+	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
 	readFrom, count := f.steer(request), 0
 	for _, topic := range request.Topics {
 		count += len(topic.Partitions)
@@ -179,6 +180,10 @@ func (f *fetcher) seek(at partition, offset wire.Offset, window int) *cursor {
 		}
 		f.tell(read)
 	}
+	if window > r.window { // The read began in a fetch that had less room for it.
+		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(window - r.window)})
+		r.window = window
+	}
 	r.usedAt = f.now
 	return r
 }
@@ -231,7 +236,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 		bytes += r.waitingBytes
 		ready = ready || r.failure != protocol.None || r.spent >= r.window
 		if !r.answered {
-			until = p.until + openingGrace
+			until = max(until, p.began+openingWait)
 		}
 	}
 	if !ready && bytes < max(1, int(p.request.MinBytes)) && f.now < until {

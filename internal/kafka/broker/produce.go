@@ -47,10 +47,11 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 			saving.Batches = []wire.StreamBatch{{Stream: wire.PartitionStream(topic.Topic, int(sent.Partition)), Batch: batch}}
 			c.ask(x, saving, &saving.ID, func(reply wire.Message) {
 				result := reply.(*wire.Result)
-				if result.Code == wire.OK {
+				code := protocol.ProduceCode(result, batch)
+				if code == protocol.None {
 					part.BaseOffset = int64(result.Offset)
 				}
-				answer(part, protocol.ProduceCode(result.Code, batch), result.Detail)
+				answer(part, code, result.Detail)
 			})
 		}
 	}

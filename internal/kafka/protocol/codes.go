@@ -55,11 +55,14 @@ const (
 //   - One that may be gets RequestTimedOut. Kafka often says NotLeaderOrFollower, which clients read as "not written".
 //   - OutOfOrderSequenceNumber and UnknownProducerID make clients renumber the batch and send it again, so they are
 //     never said of one that the log is known to hold.
-func ProduceCode(code wire.Code, batch wire.Batch) Code {
-	switch code {
+func ProduceCode(result *wire.Result, batch wire.Batch) Code {
+	switch result.Code {
 	case wire.OK:
 		return None
 	case wire.Duplicate:
+		if result.Stream != "" {
+			return None // Its offset is known.
+		}
 		return DuplicateSequenceNumber
 	case wire.NotLeader, wire.Unavailable:
 		return NotLeaderOrFollower

@@ -25,6 +25,7 @@ const (
 	OnlyProvenAnswer Check = "only a proven replica answers readers"
 	NotAccused       Check = "an intact disk is never taken for lost"
 	RightAnswer      Check = "a request gets an answer that the log bears out"
+	KafkaAnswer      Check = "a Kafka client gets an answer that the log bears out"
 	SecondOpinion    Check = "porcupine finds the history linearizable"
 	Converges        Check = "once all is healed, every replica holds the whole log"
 	CommitsOwnTerm   Check = "a leader commits by counting copies only in its own term"

@@ -13,6 +13,7 @@ import (
 type implied struct {
 	batches  []batch
 	clients  map[string]wire.Sequence
+	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
 	archived wire.Segment
@@ -84,6 +85,8 @@ func (l *Ledger) apply(frame *sealed) {
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
+		case *wire.ForgetProducer:
+			l.expiries[*command]++
 		case *wire.RetireClient:
 			l.clients[command.Client] = retired
 		case *wire.Membership:
@@ -136,6 +139,9 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 
 // kept is where the part of the log begins that replicas may not drop.
 func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start() }
+
+// Expiries is how many times the committed log has forgotten what a Kafka producer sent to a stream.
+func (l *Ledger) Expiries(of wire.ForgetProducer) int { return l.expiries[of] }
 
 // Archived is the segment before which the archive should hold everything.
 func (l *Ledger) Archived() wire.Segment { return l.archived }

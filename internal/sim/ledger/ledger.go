@@ -84,8 +84,9 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 // New returns the ledger of a cluster that is about to be founded.
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
-		rules: rules, recorder: recorder, implied: implied{clients: map[string]wire.Sequence{}},
-		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		rules: rules, recorder: recorder,
+		implied: implied{clients: map[string]wire.Sequence{}, expiries: map[wire.ForgetProducer]int{}},
+		byMark:  map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }

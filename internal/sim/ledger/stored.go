@@ -69,8 +69,11 @@ func (l *Ledger) FirstBatch(streams []string, from wire.Index, time int64) wire.
 }
 
 // Batches visits the committed log, deleted batches included.
-func (l *Ledger) Batches(visit func(wire.Delivery)) {
-	for _, frame := range l.committed {
+func (l *Ledger) Batches(visit func(wire.Delivery)) { l.BatchesAfter(0, visit) }
+
+// BatchesAfter is Batches without the first so many frames.
+func (l *Ledger) BatchesAfter(frames int, visit func(wire.Delivery)) {
+	for _, frame := range l.committed[frames:] {
 		_ = frame.whole().Batches(visit) // It was parsed as it committed.
 	}
 }

@@ -27,6 +27,7 @@ type process struct {
 	tasks        []*task
 	parked       []*task   // Those whose operation is done, but that cannot go on yet.
 	clients      []*client // By number.
+	sessions     []*Session
 	deviceFailed bool
 }
 
@@ -98,6 +99,7 @@ func (p *process) carryOut(effects *replica.Effects) {
 	for _, out := range effects.ToClients {
 		at, open := p.find(out.Connection)
 		if !open {
+			p.deliverWithin(out)
 			continue
 		}
 		stream := &p.clients[at].connection.ToClient

@@ -79,7 +79,7 @@ func (h *hunt) try(ctx context.Context, first, count int) error {
 	runs := make([]run, count)
 	for i := range runs {
 		group.Go(func() (err error) {
-			runs[i], err = h.run(ctx, h.probe, first+i)
+			runs[i], err = h.run(ctx, h.probe, h.bug.Area, first+i)
 			return err
 		})
 	}
@@ -111,7 +111,7 @@ func (h *hunt) passesWithoutBug(ctx context.Context, seed int) (passes bool, err
 	if control == "" {
 		control = h.unchanged
 	}
-	outcome, err := h.run(ctx, control, seed)
+	outcome, err := h.run(ctx, control, h.bug.Area, seed)
 	if outcome.failure != nil && !h.variant.unmasked {
 		fmt.Fprintf(os.Stderr, "seed %d fails with no bug planted, so it catches none: %s\n", seed, outcome.failure.Check)
 	}

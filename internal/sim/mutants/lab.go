@@ -60,11 +60,11 @@ type run struct {
 }
 
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
-func (l *lab) run(ctx context.Context, probe string, seed int) (outcome run, err error) {
+func (l *lab) run(ctx context.Context, probe, area string, seed int) (outcome run, err error) {
 	defer l.occupy()()
 	limited, cancel := context.WithTimeout(ctx, stuckAfter)
 	defer cancel()
-	command := exec.CommandContext(limited, probe, "-seed", strconv.Itoa(seed))
+	command := exec.CommandContext(limited, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", area == "kafka"))
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), os.Stderr
 	output, err := command.Output()
 	switch {

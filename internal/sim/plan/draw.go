@@ -58,6 +58,13 @@ func (d *drawing) drawSwarm() {
 	}
 }
 
+// DrawWithKafka is the plan of a seed, with Kafka's clients beside the native ones.
+func DrawWithKafka(seed uint64) *Plan {
+	p := Draw(seed)
+	p.KafkaClients = chance.Between(chance.New(seed, "kafka", 0), 2, 4)
+	return p
+}
+
 func drawSettings(seed uint64) Settings {
 	r := chance.New(seed, "settings", 0)
 	s := Settings{

@@ -18,6 +18,8 @@ type Settings struct {
 	Latency time.Duration // Of the network.
 	Speeds  machine.Speeds
 	Traffic traffic.Mix
+	// KafkaClients is how many Kafka producers there are, and how many members of a consumer group.
+	KafkaClients int
 
 	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
 	Rehearse bool
@@ -80,6 +82,6 @@ func (s *Settings) list() []setting {
 		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"followers", &mix.Followers},
 		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
-		{"read-window-bytes", &mix.ReadWindowBytes},
+		{"read-window-bytes", &mix.ReadWindowBytes}, {"kafka-clients", &s.KafkaClients},
 	}
 }

@@ -99,6 +99,12 @@ func Start(setting Setting, mix Mix) *Traffic {
 // Pause keeps the clients from starting anything new, or lets them.
 func (t *Traffic) Pause(paused bool) { t.paused = paused || t.stopped }
 
+// Paused reports whether clients should start nothing new.
+func (t *Traffic) Paused() bool { return t.paused }
+
+// Stopped reports whether the history has ended.
+func (t *Traffic) Stopped() bool { return t.stopped }
+
 // Stop ends the history. Only the probe goes on, unrecorded.
 func (t *Traffic) Stop() { t.paused, t.stopped = true, true }
 

@@ -14,8 +14,13 @@ import (
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
+	kafka := flag.Bool("kafka", false, "add Kafka clients, as tideline sim --kafka does")
 	flag.Parse()
-	if err := json.NewEncoder(os.Stdout).Encode(sim.Run(plan.Draw(*seed), nil).Failure); err != nil {
+	draw := plan.Draw
+	if *kafka {
+		draw = plan.DrawWithKafka
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(sim.Run(draw(*seed), nil).Failure); err != nil {
 		log.Fatal(err)
 	}
 }

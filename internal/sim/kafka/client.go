@@ -1,0 +1,175 @@
+package kafka
+
+import (
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/broker"
+	"tideline/internal/kafka/group"
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/network"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/timeline"
+	"tideline/internal/wire"
+)
+
+// client is what producers and consumers have in common: connections, and an idea of who leads.
+type client struct {
+	*Clients
+	name   string
+	zone   place.Place
+	random *chance.Stream
+
+	connections [place.Limit]*connection
+	leader      place.Place // 0 if it must be looked up.
+}
+
+func (c *client) later(do func()) {
+	c.Timeline.After(chance.Scale(c.random, time.Millisecond, 200*time.Millisecond), do)
+}
+
+func (c *client) anyBroker() (found place.Place) {
+	for found = range c.Machines.Nth(c.random.Below(c.Machines.Count())).All() {
+	}
+	return found
+}
+
+// withLeader calls then once the client has an idea of who leads, which may be wrong.
+func (c *client) withLeader(then func()) {
+	if c.leader != 0 {
+		then()
+		return
+	}
+	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
+	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.MetadataResponse) {
+		if response != nil && len(response.Topics[0].Partitions) > 0 {
+			c.leader = place.Place(max(0, response.Topics[0].Partitions[0].Leader))
+		}
+		c.later(func() { c.withLeader(then) })
+	})
+}
+
+// timeout is sometimes short enough to give up on a request that is still on its way.
+func (c *client) timeout() time.Duration {
+	return chance.Pick(c.random, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second, 2*time.Second)
+}
+
+// send calls then once: with the response, or with nil if the connection has broken. A timeout breaks it.
+func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Request, timeout time.Duration, then func(Response)) {
+	line := c.connections[to]
+	if line == nil || line.broken {
+		line = &connection{client: c, to: to, conversation: broker.New(broker.Config{Node: to.Node(), Spread: c.random.Below(8)})}
+		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
+		c.connections[to] = line
+	}
+	answered := false
+	line.sent++
+	line.awaited = append(line.awaited, awaited{request, func(response kmsg.Response) {
+		typed, _ := response.(Response)
+		answered = true
+		then(typed)
+	}})
+	c.Timeline.After(timeout, func() {
+		if !answered {
+			line.hangUp()
+		}
+	})
+	decoded, err := protocol.Decode(kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, request, line.sent))
+	if err != nil {
+		c.wrong("%s could not be understood: %v", c.name, err)
+	}
+	line.conversation.FromClient(c.now(), decoded)
+	line.alarm.Set(c.now())
+}
+
+// connection does for one conversation what package kafka does on a real socket.
+type connection struct {
+	*client
+	to           place.Place
+	conversation *broker.Conversation
+	network      *network.Connection
+	alarm        *timeline.Alarm
+
+	sent    int32
+	awaited []awaited
+	broken  bool
+}
+
+type awaited struct {
+	request kmsg.Request
+	then    func(kmsg.Response)
+}
+
+func (c *connection) Receive(reply wire.Message) {
+	c.conversation.FromReplica(c.now(), reply)
+	c.flush()
+}
+
+func (c *connection) Closed() { c.fail() }
+
+func (c *connection) hangUp() {
+	if !c.broken {
+		stream := &c.network.ToServer
+		chance.Pick(c.random, stream.Close, stream.Close, stream.Abort)()
+		c.fail()
+	}
+}
+
+func (c *connection) fail() {
+	lost := c.awaited
+	c.broken, c.awaited = true, nil
+	for _, request := range lost {
+		c.Timeline.After(0, func() { request.then(nil) })
+	}
+}
+
+func (c *connection) flush() {
+	if c.broken {
+		return
+	}
+	effects := c.conversation.Flush(c.now())
+	c.alarm.Set(effects.WakeAt)
+	for _, message := range effects.ToReplica {
+		c.network.ToServer.Send(message)
+	}
+	for _, response := range effects.ToClient {
+		c.deliver(response)
+	}
+	if effects.ToCoordinator != nil {
+		c.callCoordinator(*effects.ToCoordinator)
+	}
+	if effects.HangUp != nil {
+		c.hangUp()
+	}
+}
+
+// deliver goes through the encoding. It relies on the clients' using versions without tagged fields.
+func (c *connection) deliver(response protocol.Response) {
+	const headerBytes = 8
+	oldest := c.awaited[0]
+	decoded := oldest.request.ResponseKind()
+	err := decoded.ReadFrom(protocol.Encode(nil, response)[headerBytes:])
+	if want := c.sent + 1 - int32(len(c.awaited)); err != nil || response.Correlation != want {
+		c.wrong("%s awaited response %d and got %d: %v", c.name, want, response.Correlation, err)
+	}
+	c.awaited = c.awaited[1:]
+	c.Timeline.After(0, func() { oldest.then(decoded) })
+}
+
+func (c *connection) callCoordinator(request protocol.Request) {
+	const transit = 20 * time.Millisecond
+	c.Timeline.After(chance.Scale(c.random, time.Microsecond, transit), func() {
+		coordinator := c.coordinators[c.to]
+		if coordinator == nil || coordinator.session.Ended() {
+			c.hangUp()
+			return
+		}
+		coordinator.FromClient(c.now(), group.Call{Request: request, Answer: func(response kmsg.Response) {
+			c.conversation.FromCoordinator(response)
+			c.alarm.Set(c.now())
+		}})
+		coordinator.flush()
+	})
+}

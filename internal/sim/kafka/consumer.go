@@ -1,0 +1,204 @@
+package kafka
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/place"
+)
+
+const session = 1500 * time.Millisecond
+
+// consumer is a member of the group. It does one thing at a time, and each step below names the next. Now and then it
+// stalls for longer than its session, and then carries on as if it still owned its partitions.
+type consumer struct {
+	*client
+	id          string
+	generation  int32
+	owned       []byte // Partitions.
+	positions   [partitions]int64
+	bookmarks   [partitions]int64 // What it knows to be committed.
+	heartbeatAt time.Duration
+	source      place.Place // The follower that it was steered to, if any.
+}
+
+// coordinate sends a request to the leader, and deals with the codes that every request about a group can get.
+func coordinate[Response kmsg.Response](
+	c *consumer, request kmsg.Request, timeout time.Duration, again func(), codeOf func(Response) protocol.Code, then func(Response),
+) {
+	c.withLeader(func() {
+		send(c.client, c.leader, request, timeout, func(response kmsg.Response) {
+			code := protocol.NotCoordinator
+			if response != nil {
+				code = codeOf(response.(Response))
+			}
+			switch code {
+			case protocol.None:
+				then(response.(Response))
+			case protocol.NotCoordinator, protocol.CoordinatorNotAvailable, protocol.CoordinatorLoadInProgress:
+				c.leader = 0
+				c.later(again)
+			case protocol.UnknownMemberID:
+				c.id = ""
+				c.later(c.join)
+			case protocol.RebalanceInProgress, protocol.IllegalGeneration, protocol.MemberIDRequired:
+				c.later(c.join)
+			default:
+				c.wrong("%s got code %d to a %T", c.name, code, request)
+			}
+		})
+	})
+}
+
+func (c *consumer) join() {
+	request := &kmsg.JoinGroupRequest{
+		Version: 5, Group: groupName, MemberID: c.id, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "deal"}},
+		SessionTimeoutMillis: int32(session.Milliseconds()), RebalanceTimeoutMillis: int32(session.Milliseconds()),
+	}
+	coordinate(c, request, 2*session, c.join, func(response *kmsg.JoinGroupResponse) protocol.Code {
+		if response.ErrorCode == protocol.MemberIDRequired {
+			c.id = response.MemberID
+		}
+		return response.ErrorCode
+	}, c.sync)
+}
+
+func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
+	c.generation = joined.Generation
+	request := &kmsg.SyncGroupRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
+	for _, member := range joined.Members {
+		request.GroupAssignment = append(request.GroupAssignment, kmsg.SyncGroupRequestGroupAssignment{MemberID: member.MemberID})
+	}
+	for partition := 0; partition < partitions && len(joined.Members) > 0; partition++ {
+		share := &request.GroupAssignment[c.random.Below(len(joined.Members))].MemberAssignment
+		*share = append(*share, byte(partition))
+	}
+	coordinate(c, request, 2*session, c.join, func(response *kmsg.SyncGroupResponse) protocol.Code { return response.ErrorCode },
+		func(response *kmsg.SyncGroupResponse) {
+			c.owned = response.MemberAssignment
+			c.assigned(c)
+			c.resume()
+		})
+}
+
+// resume finds where the group had got to.
+func (c *consumer) resume() {
+	began, request := c.now(), &kmsg.OffsetFetchRequest{Version: 5, Group: groupName, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic}}}
+	for partition := range int32(partitions) {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, partition)
+	}
+	coordinate(c, request, c.timeout(), c.resume, func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode },
+		func(response *kmsg.OffsetFetchResponse) {
+			for _, part := range response.Topics[0].Partitions {
+				c.fetchedCommit(int(part.Partition), protocol.Text(part.Metadata), part.Offset, began)
+				c.positions[part.Partition] = max(0, part.Offset)
+			}
+			c.bookmarks = c.positions
+			c.step()
+		})
+}
+
+func (c *consumer) step() {
+	if len(c.owned) > 1 {
+		c.owned = append(c.owned[1:], c.owned[0]) // Clients take turns, since the first of a fetch is served first.
+	}
+	switch {
+	case c.random.OneIn(100) && !c.Paused():
+		c.Timeline.After(2*session, c.step)
+	case len(c.owned) == 0 || c.now() >= c.heartbeatAt:
+		c.heartbeatAt = c.now() + session/4
+		request := &kmsg.HeartbeatRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
+		coordinate(c, request, c.timeout(), c.step, func(response *kmsg.HeartbeatResponse) protocol.Code { return response.ErrorCode },
+			func(*kmsg.HeartbeatResponse) { c.later(c.step) })
+	case c.random.OneIn(3) && c.positions[c.owned[0]] > c.bookmarks[c.owned[0]]:
+		c.withLeader(func() { c.commit(int(c.owned[0])) })
+	case c.random.OneIn(8):
+		c.listOffset(c.random.Below(partitions), -1, func(int64) {})
+	default:
+		c.withLeader(c.fetch)
+	}
+}
+
+func (c *consumer) commit(partition int) {
+	sent := c.committing(c, partition)
+	request := &kmsg.OffsetCommitRequest{Version: 7, Group: groupName, MemberID: c.id, Generation: c.generation}
+	request.Topics = []kmsg.OffsetCommitRequestTopic{{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{
+		Partition: int32(partition), Offset: sent.offset, Metadata: &sent.note,
+	}}}}
+	coordinate(c, request, c.timeout(), c.step, func(response *kmsg.OffsetCommitResponse) protocol.Code {
+		code := response.Topics[0].Partitions[0].ErrorCode
+		c.committed(sent, code)
+		return code
+	}, func(*kmsg.OffsetCommitResponse) {
+		c.bookmarks[partition] = sent.offset
+		c.later(c.step)
+	})
+}
+
+// listOffset asks any broker for the latest offset, which is -1, or the earliest, which is -2.
+func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
+	least := c.savedEnds[partition]
+	request := &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{{
+		Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: int32(partition), Timestamp: which}},
+	}}}
+	send(c.client, c.anyBroker(), request, c.timeout(), func(response *kmsg.ListOffsetsResponse) {
+		if c.later(c.step); response == nil || response.Topics[0].Partitions[0].ErrorCode != protocol.None {
+			return
+		}
+		offset := response.Topics[0].Partitions[0].Offset
+		if which == -1 && offset < least || offset > c.end(partition) || which == -2 && offset > c.oldest(partition) {
+			c.wrong("%s asked for offset %d of partition %d and was told %d; %d were acknowledged", c.name, which, partition, offset, least)
+		}
+		then(offset)
+	})
+}
+
+func (c *consumer) fetch() {
+	request := &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: int32(chance.Scale(c.random, 1, 64<<10))}
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
+	for _, partition := range c.owned {
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
+			Partition: int32(partition), FetchOffset: c.positions[partition], PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
+		})
+	}
+	// A consumer's idea of the leader can be so old that it names a replica that is far behind.
+	from := chance.Pick(c.random, c.source, c.source, c.source, c.anyBroker())
+	if from == 0 {
+		from = c.leader
+	}
+	send(c.client, from, request, c.timeout()+100*time.Millisecond, func(response *kmsg.FetchResponse) {
+		if response == nil {
+			c.source, c.leader = 0, 0
+		} else if at := slices.IndexFunc(response.Topics[0].Partitions, c.receive); at >= 0 {
+			partition := int(response.Topics[0].Partitions[at].Partition)
+			c.listOffset(partition, -2, func(offset int64) { c.positions[partition] = max(offset, c.positions[partition]) })
+			return
+		}
+		c.Timeline.After(chance.Scale(c.random, time.Millisecond, 50*time.Millisecond), c.step)
+	})
+}
+
+// receive takes in one partition's part of a fetch, and reports whether the consumer must reset its position.
+func (c *consumer) receive(part kmsg.FetchResponseTopicPartition) (reset bool) {
+	position := &c.positions[part.Partition]
+	switch part.ErrorCode {
+	case protocol.None:
+		if *position = c.fetched(int(part.Partition), *position, part.RecordBatches); part.PreferredReadReplica > 0 {
+			c.source = place.Place(part.PreferredReadReplica)
+		}
+	case protocol.NotLeaderOrFollower:
+		c.source, c.leader = 0, 0
+	case protocol.OffsetOutOfRange:
+		if *position >= c.oldest(int(part.Partition)) {
+			c.wrong("%s was told that offset %d of partition %d is out of range", c.name, *position, part.Partition)
+		}
+		return true
+	default:
+		c.wrong("%s got code %d to a fetch", c.name, part.ErrorCode)
+	}
+	return false
+}

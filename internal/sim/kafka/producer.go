@@ -1,0 +1,159 @@
+package kafka
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/sim/chance"
+	"tideline/internal/wire"
+)
+
+const maxInFlight = 5
+
+// producer follows Java's rules. With idempotence it retries for ever, to a new leader even while batches are in flight
+// to the old one, and when the broker rejects the number of its oldest batch it raises its epoch and renumbers.
+// Without, it tries each batch once, and believes a code that says "not written".
+type producer struct {
+	*client
+	idempotent bool
+	id         int64
+	made       int
+	queues     [partitions]queue
+}
+
+// queue is a partition's batches that await a final answer, oldest first.
+type queue struct {
+	epoch    int16
+	sequence int32 // For the next batch.
+	batches  []*batch
+	stuck    bool // The oldest batch was rejected, so all are renumbered once none is in flight.
+}
+
+// batch is some records, and what their producer was told.
+type batch struct {
+	sender    *producer
+	partition int
+	number    int // Among its sender's batches.
+	records   []wire.Record
+	sequence  int32
+	inFlight  bool
+
+	expiries int // How often the log had forgotten its sender when the batch was made.
+	saved    bool
+	offset   int64 // -1 if the producer was not told.
+	refused  bool
+}
+
+func (b *batch) String() string { return string(b.records[0].Key) }
+
+// create has every producer race to make the topic, and then get an ID.
+func (p *producer) create() {
+	request := &kmsg.CreateTopicsRequest{Version: 4, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: partitions}}}
+	send(p.client, p.anyBroker(), request, p.timeout(), func(response *kmsg.CreateTopicsResponse) {
+		if response == nil || !slices.Contains([]protocol.Code{protocol.None, protocol.TopicAlreadyExists}, response.Topics[0].ErrorCode) {
+			p.later(p.create)
+			return
+		}
+		send(p.client, p.anyBroker(), &kmsg.InitProducerIDRequest{Version: 1}, p.timeout(), func(response *kmsg.InitProducerIDResponse) {
+			if response == nil || response.ErrorCode != protocol.None {
+				p.later(p.create)
+				return
+			}
+			p.id = response.ProducerID
+			p.withLeader(p.burst)
+		})
+	})
+}
+
+func (p *producer) burst() {
+	p.Timeline.After(chance.Scale(p.random, 20*time.Millisecond, 300*time.Millisecond), p.burst)
+	for range chance.Between(p.random, 1, maxInFlight) {
+		partition := p.random.Below(p.random.Below(partitions) + 1)
+		if q := &p.queues[partition]; !p.Paused() && len(q.batches) < maxInFlight {
+			p.made++
+			b := &batch{sender: p, partition: partition, number: p.made, sequence: q.sequence, offset: -1, expiries: p.expiries(p, partition)}
+			b.records = slices.Repeat([]wire.Record{{Key: fmt.Appendf(nil, "%s/%d", p.name, p.made)}}, chance.Between(p.random, 1, 3))
+			q.batches, q.sequence, p.batches = append(q.batches, b), q.sequence+int32(len(b.records)), append(p.batches, b)
+		}
+	}
+	p.pump()
+}
+
+func (p *producer) pump() {
+	if p.leader == 0 {
+		return
+	}
+	for i := range p.queues {
+		q := &p.queues[i]
+		if q.stuck && slices.ContainsFunc(q.batches, func(b *batch) bool { return b.inFlight }) {
+			continue
+		}
+		if q.stuck {
+			q.stuck, q.epoch, q.sequence = false, q.epoch+1, 0
+			for _, b := range q.batches {
+				b.sequence, q.sequence = q.sequence, q.sequence+int32(len(b.records))
+			}
+		}
+		for _, b := range q.batches {
+			if !b.inFlight {
+				p.try(q, b)
+			}
+		}
+	}
+}
+
+func (p *producer) try(q *queue, b *batch) {
+	request := &kmsg.ProduceRequest{Version: 8, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
+		Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: int32(b.partition), Records: p.encode(q, b)}},
+	}}}
+	b.inFlight = true
+	oldest := b == q.batches[0]
+	send(p.client, p.leader, request, p.timeout(), func(response *kmsg.ProduceResponse) {
+		code := protocol.RequestTimedOut
+		if response != nil {
+			code, b.offset = response.Topics[0].Partitions[0].ErrorCode, response.Topics[0].Partitions[0].BaseOffset
+		}
+		switch b.inFlight = false; code {
+		case protocol.None, protocol.DuplicateSequenceNumber:
+			p.acknowledge(b)
+		case protocol.OutOfOrderSequenceNumber, protocol.UnknownProducerID:
+			if q.stuck = q.stuck || oldest; oldest && p.expiries(p, b.partition) == 0 {
+				p.wrong("%v was rejected with code %d, though all before it are saved and nothing has expired", b, code)
+			}
+		case protocol.NotLeaderOrFollower, protocol.NotEnoughReplicas, protocol.RequestTimedOut:
+			b.refused = !p.idempotent && code != protocol.RequestTimedOut
+			p.findLeader()
+		default:
+			p.wrong("%v got code %d, which stops a producer", b, code)
+		}
+		if b.saved || !p.idempotent {
+			q.batches = slices.DeleteFunc(q.batches, func(other *batch) bool { return other == b })
+		}
+		p.later(p.pump)
+	})
+}
+
+func (p *producer) findLeader() {
+	if p.leader != 0 {
+		p.leader = 0
+		p.withLeader(p.pump)
+	}
+}
+
+func (p *producer) encode(q *queue, b *batch) []byte {
+	const checksumAt, attributesAt = 17, 21
+	encoded := []byte(wire.NewBatch(b.records...))
+	if p.idempotent {
+		var marked kmsg.RecordBatch
+		marked.ReadFrom(encoded)
+		marked.ProducerID, marked.ProducerEpoch, marked.FirstSequence = p.id, q.epoch, b.sequence
+		encoded = marked.AppendTo(nil)
+		binary.BigEndian.PutUint32(encoded[checksumAt:], wire.Checksum(encoded[attributesAt:]))
+	}
+	return encoded
+}
