@@ -123,6 +123,9 @@ func (c *consumer) step() {
 	}
 }
 
+// readTimeout keeps a dead broker from costing the member its session. A real one has a thread for its heartbeats.
+func (c *consumer) readTimeout() time.Duration { return min(c.timeout(), session/4) }
+
 func (c *consumer) commit(partition int) {
 	sent := c.committing(c, partition)
 	request := &kmsg.OffsetCommitRequest{Version: 7, Group: groupName, MemberID: c.id, Generation: c.generation}
@@ -145,7 +148,7 @@ func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
 	request := &kmsg.ListOffsetsRequest{Version: 5, Topics: []kmsg.ListOffsetsRequestTopic{{
 		Topic: topic, Partitions: []kmsg.ListOffsetsRequestTopicPartition{{Partition: int32(partition), Timestamp: which}},
 	}}}
-	send(c.client, c.anyBroker(), request, c.timeout(), func(response *kmsg.ListOffsetsResponse) {
+	send(c.client, c.anyBroker(), request, c.readTimeout(), func(response *kmsg.ListOffsetsResponse) {
 		if c.later(c.step); response == nil || response.Topics[0].Partitions[0].ErrorCode != protocol.None {
 			return
 		}
@@ -170,7 +173,7 @@ func (c *consumer) fetch() {
 	if from == 0 {
 		from = c.leader
 	}
-	send(c.client, from, request, c.timeout()+100*time.Millisecond, func(response *kmsg.FetchResponse) {
+	send(c.client, from, request, c.readTimeout()+100*time.Millisecond, func(response *kmsg.FetchResponse) {
 		if response == nil {
 			c.source, c.leader = 0, 0
 		} else if at := slices.IndexFunc(response.Topics[0].Partitions, c.receive); at >= 0 {

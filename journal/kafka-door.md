@@ -1,0 +1,52 @@
+# The Kafka door
+
+2027-01-04
+
+## The problem
+
+Kafka's clients act on error codes without asking: one makes a producer renumber a batch and send it again, and another
+makes a consumer jump to the end. So the door can lose or repeat records while the log beneath it is faultless. Real
+clients cannot run in the simulator, which made the question how much of the door can.
+
+## What was chosen
+
+**All of it but the sockets.** A `broker.Conversation` is a pure function from Kafka requests to native messages, and the
+group coordinator is another. The host adds two goroutines and a lock for each connection. The simulator runs both with a
+model of Java's client.
+
+**A produce is an ordinary append.** A batch's header already has the producer's ID, epoch and sequence number, so the
+state reads them from there and the log needs no new command. Producer IDs are issued client IDs. The rest of that
+mechanism did not fit: Kafka counts records per partition, and its clients raise their own epoch and carry on, where an
+expired client ID is refused for ever. Kafka accepts any number from a producer that it does not know, which lets a batch
+overtake a refused one. Here a producer starts at 0, and the state keeps the highest ID that it has ever expired, to tell
+"you skipped" from "I forgot". The cost is a row for each producer and partition, in memory and in every checkpoint.
+
+**Deleting a topic moves its start.** The other options were a generation in the stream's name, which breaks "partition 0
+is the stream of that name", and offsets that begin again, which gives an entry two offsets and lets a consumer with an old
+position skip new records unless there are topic IDs. The same field serves DeleteRecords.
+
+**Rosters are in the log.** Keeping them in memory is less code, but every election would then rebalance 3,000 groups,
+and for a moment two members could own one partition. A roster is written once for each generation.
+
+**A read outlives its fetch.** Opening one for each fetch would cost the replica's goroutine a seek and a cancel each
+time, and lose the pause that batches deliveries.
+
+**A replica that cannot answer hangs up.** Clients send metadata requests down whichever connection is open, so after an
+error code they would ask the same cut-off replica again.
+
+None of these alternatives was built or measured.
+
+## What went wrong
+
+- A fetch first waited up to a second longer than asked for a new read's first reply. In the simulator, clients with
+  short timeouts then hung up, lost the read, and never saw the end of a slow one from the archive. It now waits 50 ms.
+- A read kept the credit of the fetch that opened it, however small. It now grows with later fetches.
+- The check that clients are not left stuck was wrong twice. It gave them 60 s in all, which asserted a speed. And the
+  model sent no heartbeats while it waited for a dead broker, so its members evicted each other for ever.
+- Java's admin client fails on a null list of settings in the answer to CreateTopics, though the schema allows one.
+- kafkajs with a short `requestTimeout` never left a silent leader, because a timeout does not refresh its metadata.
+  docs/kafka.md has what does work.
+
+## How well the simulator sees it
+
+`make mutants BUGS=kafka` plants mistakes in the door, and counts the seeds that it takes to catch each.
