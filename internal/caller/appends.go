@@ -131,7 +131,9 @@ func (c *Caller) sendAppends() {
 			a.next++
 		}
 		original := call.Request.(*wire.AppendRequest)
-		keep := min(max(a.sent+1, c.config.Keep, wire.MinKeep), wire.MaxKeep)
+		// By numbers and not by places in the queue, from which answered appends may have been swept.
+		unanswered := int(call.write.sequence-a.queue.items()[0].write.sequence) + 1
+		keep := min(max(unanswered, c.config.Keep, wire.MinKeep), wire.MaxKeep)
 		call.write.first = a.sent == 0
 		a.inFlight++
 		request := &wire.AppendRequest{Append: original.Append, Conditions: original.Conditions}

@@ -251,7 +251,7 @@ components:
             properties: {stream: {type: string}, next_offset: {$ref: "#/components/schemas/Number"}}
         client: {type: string, description: With a sequence number it makes the request safe to repeat.}
         sequence: {type: integer, format: int64, minimum: 1, description: "From 1, without gaps."}
-        remember: {type: integer, minimum: 0, description: "How many of the client's indexes to keep, from 5 to 4096."}
+        remember: {type: integer, minimum: 0, description: "How many of the client's indexes to keep, from 5 to 1024."}
     Record:
       type: object
       description: A key or value is given as text, or in base64, or not at all, which means null.
