@@ -106,7 +106,8 @@ func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.En
 // empty message behind them, which draws an Ack or a Reject, so that any loss is mended.
 func (l *leader) replicate(p *progress) {
 	inFlight := l.log.bytesFrom(p.windowStart) - l.log.bytesFrom(p.next.End)
-	for !l.straggles(p) && p.next.End < l.log.Last().End && inFlight < l.config.WindowBytes {
+	// Frames that have left the cache can no longer be counted, so a window that reaches back to them is full.
+	for p.windowStart >= l.log.base.End && p.next.End < l.log.Last().End && inFlight < l.config.WindowBytes {
 		if p.match == p.next.End {
 			p.probeAt = l.now + l.probeInterval()
 		}
