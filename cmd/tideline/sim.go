@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -73,8 +72,7 @@ func (f *simFlags) run(command *cobra.Command) error {
 	if f.trace {
 		options.Observer = trace.Printer(out)
 	}
-	// A run keeps little and allocates much, so collecting less often is worth the memory.
-	debug.SetGCPercent(800)
+	defer sweep.TuneCollector(options.Workers)()
 	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)
 	report := sweep.Run(command.Context(), options)
 	if f.json {

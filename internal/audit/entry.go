@@ -36,8 +36,8 @@ const (
 	partBits   = 20
 )
 
-// fill writes the stamp and then bytes derived from it over the record's value.
-func (s Stamp) fill(seed uint64, record *wire.Record) {
+// fill writes the stamp and then, unless blank, bytes derived from it over the record's value.
+func (s Stamp) fill(seed uint64, record *wire.Record, blank bool) {
 	who := uint64(s.Machine)<<(32+writerBits) | uint64(s.Writer)<<32 | uint64(s.Append)
 	what := uint64(s.Due/time.Microsecond)<<partBits | uint64(s.Part)
 	// Three Feistel rounds: every output bit depends on every input bit, and ReadStamp can run them backwards.
@@ -49,9 +49,9 @@ func (s Stamp) fill(seed uint64, record *wire.Record) {
 	binary.LittleEndian.PutUint64(head[8:], what)
 	if written := copy(record.Value, head[:]); written < StampBytes {
 		record.Key = append(record.Key[:0], head[written:]...)
-		return
+	} else if !blank {
+		fillNoise(record.Value[StampBytes:], who)
 	}
-	fillNoise(record.Value[StampBytes:], who)
 }
 
 // ReadStamp recovers a record's stamp. It fails only if the record is too short; garbage gives a garbage stamp.

@@ -66,6 +66,8 @@ type Writer struct {
 	Name string
 	// Unordered excuses a writer that has no client ID from keeping its appends in order.
 	Unordered bool
+	// Blank makes Add write only the stamp, and leave the rest of each value as it is.
+	Blank bool
 
 	Pages        [][]Append // In pages, so that growing never stops to copy them all.
 	Terms        map[AppendID]Terms
@@ -96,7 +98,7 @@ func (w *Writer) Begin(now time.Duration) AppendID {
 func (w *Writer) Add(stream string, record *wire.Record, due time.Duration) {
 	sent := w.At(w.next.Append)
 	w.next.Part, w.next.Due = sent.Entries, due
-	w.next.fill(w.seed, record)
+	w.next.fill(w.seed, record, w.Blank)
 	if sent.Entries == 0 {
 		sent.Timed = record.Time != 0
 	}

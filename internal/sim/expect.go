@@ -37,7 +37,15 @@ func (w *world) expect(a action) {
 	case plan.ExpectLoss:
 		met = w.runUntil(deadline, w.ledger.Forked)
 	case plan.ExpectConvergence:
-		w.expectConvergence()
+		w.expectConvergence(place.Machines)
+	case plan.ExpectConvergenceAt:
+		w.expectConvergence(a.who)
+	case plan.ExpectRate:
+		w.expectRate(a)
+	case plan.ExpectLate:
+		w.expectLate(a)
+	case plan.ExpectUncommitted, plan.ExpectUnacknowledged, plan.ExpectUnsynced, plan.ExpectBehind, plan.ExpectConflict:
+		w.expectAtLeast(a, w.measure(a))
 	case plan.ExpectRestore, plan.ExpectForce:
 		if err := w.rehearseDisaster(a.who); err != nil {
 			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, w.describe())
@@ -77,8 +85,8 @@ func (w *world) expectResumption() {
 	}
 }
 
-// expectConvergence leaves damage for the scrub to find, and only then reads every replica's copy.
-func (w *world) expectConvergence() {
+// expectConvergence leaves damage for the scrub to find, and only then reads the servers' copies.
+func (w *world) expectConvergence(servers place.Set) {
 	const lookEvery, scrubRounds = 50 * time.Millisecond, 4
 	w.traffic.Pause(true)
 	defer w.traffic.Pause(false)
@@ -104,7 +112,7 @@ func (w *world) expectConvergence() {
 	w.expectDelivery()
 
 	var served place.Set
-	voters := w.ledger.Voters()
+	voters := w.ledger.Voters() & servers
 	for where := range voters.All() {
 		w.readCopy(where, func() { served |= place.SetOf(where) })
 	}

@@ -39,7 +39,7 @@ type action struct {
 func (w *world) take(step plan.Step) {
 	a := action{Step: step, who: w.pick(step.Who, 0)}
 	a.whom = w.pick(step.Whom, a.who)
-	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && step.Verb != plan.ExpectState {
+	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && !strings.HasPrefix(string(step.Verb), "expect WHO") {
 		w.skip(a, "there is no "+string(step.Who))
 		return
 	}

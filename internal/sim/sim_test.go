@@ -35,14 +35,33 @@ func TestScenarios(t *testing.T) {
 	}
 	for _, name := range scenario.Names() {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			written, err := scenario.Load(name)
 			if err != nil {
 				t.Fatal(err)
 			}
-			mustPass(t, sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1})
+			options := sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1}
+			if written.Traffic.Load.Producers == 0 {
+				t.Parallel()
+			} else { // These take turns, since a seed needs up to 3 GB.
+				options.Last, options.Plan = 0, abridge(t, written).WithSeed
+				defer sweep.TuneCollector(1)()
+			}
+			mustPass(t, options)
 		})
 	}
+}
+
+// abridge cuts the ten minutes of catchup to three seconds, which still outrun the cache several times.
+func abridge(t *testing.T, fullLoad *plan.Plan) *plan.Plan {
+	if testing.Short() {
+		t.Skip("a seed at full load takes 20 seconds, and minutes with the race detector")
+	}
+	brief := strings.NewReplacer("over 10m0s", "over 3s", "lack 90000000", "lack 450000", "lack 89000000", "lack 1")
+	abridged, err := plan.Parse(brief.Replace(fullLoad.String()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return abridged
 }
 
 // TestSameHashInEveryProcess also shows that the first seeds pass. The children differ from it in how they are
@@ -105,6 +124,13 @@ func TestFalseExpectationsFail(t *testing.T) {
 		"expect notice recovery.empty":                               failure.Expected,
 		"expect 1 to be lost":                                        failure.Expected,
 		"expect an unconfirmed term":                                 failure.Expected,
+		"expect 1000 entries a second over 1s":                       failure.Expected,
+		"expect 100 entries uncommitted within 1s":                   failure.Expected,
+		"expect 100 entries unacknowledged within 1s":                failure.Expected,
+		"expect leader to have 1000000 bytes unsynced within 1s":     failure.Expected,
+		"expect 1 to lack 100 entries within 1s":                     failure.Expected,
+		"crash 1; expect 1 to hold 1 conflicting entries within 0s":  failure.Expected,
+		"expect leader to deliver 1 late Result within 1s":           failure.Expected,
 		"expect an excused loss":                                     failure.Expected,
 		rollBack + "expect 1 appends":                                failure.Expected,
 		"heal; crash 1,2,3; expect appends to resume":                failure.Check(audit.Resumes),

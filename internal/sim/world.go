@@ -63,6 +63,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w := &world{plan: p, outcome: Outcome{Notices: map[notice.Name]int{}, Faults: map[plan.Verb]int{}}}
 	w.recorder = trace.NewRecorder(&w.timeline, observer)
 	w.network = network.New(&w.timeline, w.recorder, p.Seed, p.Latency)
+	w.network.ByReference = p.ByReference
 	w.site = &machine.Site{
 		Timeline: &w.timeline, Coroutines: new(timeline.Coroutines), Recorder: w.recorder, Network: w.network,
 		Watcher: w, Seed: p.Seed, Speeds: p.Speeds,

@@ -91,11 +91,3 @@ func (l *Ledger) Entries(visit func(*audit.Entry)) {
 		})
 	})
 }
-
-// Count is how many entries are committed.
-func (l *Ledger) Count() wire.Index {
-	if len(l.committed) == 0 {
-		return 0
-	}
-	return l.committed[len(l.committed)-1].EndIndex()
-}

@@ -54,6 +54,9 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	}
 	t.onDisk = true
 	takes := m.diskRandom.Latency(typical) + chance.Between(m.diskRandom, 0, m.trouble.slowness)
+	if now := m.site.Timeline.Now(); operation.Verb == disk.Read || operation.Verb == disk.Write {
+		takes += m.bandwidth.Pass(now, operation.Length) - now
+	}
 	if err := t.await(operation, takes); err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Speeds struct {
 	Disk    time.Duration // Any operation but a sync.
 	Sync    time.Duration
 	Archive time.Duration
+	// How many bytes a second a machine can send, and its disk can read and write. 0 is no limit.
+	NetworkBytes, DiskBytes int
 }
 
 // Watcher is told what the checks need to know.
@@ -69,6 +71,7 @@ type Machine struct {
 	process        *process
 	lastConnection replica.Connection
 	trouble        diskTrouble
+	bandwidth      timeline.Bandwidth // Of the disk.
 }
 
 // New adds a machine with an empty disk and no process.
@@ -81,7 +84,8 @@ func (s *Site) New(config replica.Config) *Machine {
 	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}
 	m.Disk = disk.New(m.diskRandom.Uint64())
 	m.Disk.Hooks = disk.Hooks{Before: m.beforeOperation, After: m.afterOperation}
-	s.Network.Attach(m.Place, m)
+	m.bandwidth.BytesPerSecond = s.Speeds.DiskBytes
+	s.Network.Attach(m.Place, m, s.Speeds.NetworkBytes)
 	return m
 }
 

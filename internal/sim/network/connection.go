@@ -61,7 +61,7 @@ func (s *Stream) Send(message wire.Message) {
 		extra = retransmit
 	}
 	s.sent++
-	n.carry(&s.pipe, len(sent.data), extra, func() { s.arrive(sent) })
+	n.carry(&s.pipe, sent.size, extra, func() { s.arrive(sent) })
 }
 
 func (s *Stream) arrive(sent packet) {

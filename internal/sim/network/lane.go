@@ -26,7 +26,7 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		n.drop(l, sent, "cut")
 	case len(l.filtered) > 0 && slices.Contains(l.filtered, trace.KindOf(envelope)):
 		n.drop(l, sent, "filtered")
-	case lane.freeAt > n.timeline.Now()+longestQueue:
+	case lane.throttle.FreeAt > n.timeline.Now()+longestQueue:
 		n.drop(l, sent, "overflow")
 	case l.random.Percent(l.lose):
 		n.drop(l, sent, "lost")
@@ -36,9 +36,11 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		n.straggle(l, sent)
 	default:
 		if l.random.Percent(l.duplicate) {
-			n.straggle(l, packet{serial: sent.serial, data: slices.Clone(sent.data)})
+			again := sent
+			again.data = slices.Clone(sent.data)
+			n.straggle(l, again)
 		}
-		n.carry(lane, len(sent.data), 0, func() { n.arrive(l, sent) })
+		n.carry(lane, sent.size, 0, func() { n.arrive(l, sent) })
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package network carries messages between simulated places, always as encoded bytes.
+// Package network carries messages between simulated places, as encoded bytes.
 //
 // Replicas talk over lanes, which keep their order until trouble makes them lose, repeat or reorder envelopes.
 // A client talks over a [Connection], which like TCP never does those things, but may stall, break in the middle of a
@@ -32,12 +32,17 @@ type Host interface {
 
 // Network joins all places.
 type Network struct {
+	// ByReference hands over messages that are mostly log, as they are. They take the time that their bytes would, but
+	// are encoded only to be mangled. It halves the cost of moving 90 GB, and leaves their codec to other runs.
+	ByReference bool
+
 	timeline *timeline.Timeline
 	recorder *trace.Recorder
 	seed     uint64
 	latency  time.Duration
 
 	hosts       [place.Limit]Host
+	outlets     [place.Limit]timeline.Bandwidth
 	links       [place.Limit][place.Limit]*link
 	troubles    []*Trouble
 	protected   place.Set
@@ -59,8 +64,10 @@ func New(timeline *timeline.Timeline, recorder *trace.Recorder, seed uint64, lat
 	return &Network{timeline: timeline, recorder: recorder, seed: seed, latency: latency}
 }
 
-// Attach puts a machine at a place.
-func (n *Network) Attach(where place.Place, host Host) { n.hosts[where] = host }
+// Attach puts a machine at a place. All that it sends shares so many bytes a second, unless that is 0.
+func (n *Network) Attach(where place.Place, host Host, bytesPerSecond int) {
+	n.hosts[where], n.outlets[where].BytesPerSecond = host, bytesPerSecond
+}
 
 func (n *Network) link(from, to place.Place) *link {
 	if n.links[from][to] == nil {
@@ -73,25 +80,54 @@ func (n *Network) link(from, to place.Place) *link {
 	return n.links[from][to]
 }
 
-// packet is one encoded message on its way.
+// packet is one message on its way.
 type packet struct {
 	serial uint64
+	size   int
 	data   []byte
+	whole  wire.Message // Instead of data, if it goes by reference.
 }
 
 func (n *Network) encode(l *link, message wire.Message) packet {
 	const checksumAt = 8
-	n.buffer = wire.Encode(n.buffer[:0], message)
-	sent := packet{serial: n.recorder.Serial(), data: slices.Clone(n.buffer)}
+	sent := packet{serial: n.recorder.Serial()}
+	if n.ByReference {
+		sent.size = logBytes(message)
+	}
+	digest := uint64(sent.size)
+	if sent.size > 0 {
+		sent.whole = message
+	} else {
+		n.buffer = wire.Encode(n.buffer[:0], message)
+		sent.size, sent.data = len(n.buffer), slices.Clone(n.buffer)
+		digest = uint64(binary.LittleEndian.Uint32(sent.data[checksumAt:]))
+	}
 	n.recorder.Record(&trace.Event{Kind: trace.Sent, Place: l.from, Peer: l.to, Serial: sent.serial, Message: message},
-		uint64(binary.LittleEndian.Uint32(sent.data[checksumAt:])))
+		digest)
 	return sent
 }
 
+// logBytes is about the size of a message that carries frames or entries, which no receiver changes. Else it is 0.
+func logBytes(message wire.Message) int {
+	switch message := message.(type) {
+	case *wire.Entries:
+		return len(message.Data)
+	case *wire.Envelope:
+		switch message.Body.(type) {
+		case *wire.Replicate, *wire.Fetched:
+			return message.EstimateSize()
+		}
+	}
+	return 0
+}
+
 func (n *Network) decode(l *link, sent packet) wire.Message {
-	message, err := wire.Decode(sent.data)
-	if err != nil {
-		failure.Raise(failure.Checksummed, "message #%d from %v to %v was intact: %v", sent.serial, l.from, l.to, err)
+	message := sent.whole
+	if message == nil {
+		var err error
+		if message, err = wire.Decode(sent.data); err != nil {
+			failure.Raise(failure.Checksummed, "message #%d from %v to %v was intact: %v", sent.serial, l.from, l.to, err)
+		}
 	}
 	n.recorder.Record(&trace.Event{
 		Kind: trace.Delivered, Place: l.to, Peer: l.from, Serial: sent.serial, Message: message,
@@ -106,6 +142,9 @@ func (n *Network) drop(l *link, sent packet, reason string) {
 
 // mangle flips one of the packet's bits or cuts it short, and sees that the codec notices.
 func (n *Network) mangle(l *link, sent packet) {
+	if sent.whole != nil {
+		sent.data = wire.Encode(nil, sent.whole)
+	}
 	if at := l.random.Below(len(sent.data)); l.random.OneIn(2) {
 		sent.data[at] ^= 1 << l.random.Below(8)
 	} else {

@@ -3,14 +3,18 @@ package network
 import (
 	"slices"
 	"time"
+
+	"tideline/internal/sim/timeline"
 )
+
+const packetBytes = 1500
 
 // pipe delivers in order. While its link is stalled it holds everything back.
 type pipe struct {
 	link     *link
-	reliable bool          // A cut link stalls it too, where a lane would lose the messages.
-	freeAt   time.Duration // When the last byte given to it will have left.
-	lastAt   time.Duration // When that byte will arrive.
+	reliable bool // A cut link stalls it too, where a lane would lose the messages.
+	throttle timeline.Bandwidth
+	lastAt   time.Duration // When the last byte given to it will arrive.
 	held     []func()
 }
 
@@ -18,12 +22,14 @@ func (p *pipe) blocked() bool { return p.link.stalled || p.reliable && p.link.cu
 
 // carry calls arrive once that many bytes have crossed, after an extra delay that holds up those behind them too.
 func (n *Network) carry(p *pipe, bytes int, extra time.Duration, arrive func()) {
-	l := p.link
-	p.freeAt = max(p.freeAt, n.timeline.Now())
-	if l.bytesPerSecond > 0 {
-		p.freeAt += time.Duration(bytes) * time.Second / time.Duration(l.bytesPerSecond)
+	l, now := p.link, n.timeline.Now()
+	p.throttle.BytesPerSecond = l.bytesPerSecond
+	leftAt := p.throttle.Pass(now, bytes)
+	// Connections take turns at a machine's outlet, so a lone packet does not wait for another's megabytes.
+	if queuedUntil := n.outlets[l.from].Pass(now, bytes); bytes > packetBytes {
+		leftAt = max(leftAt, queuedUntil)
 	}
-	p.lastAt = max(p.lastAt, p.freeAt+l.random.Latency(n.latency)+l.delay+extra)
+	p.lastAt = max(p.lastAt, leftAt+l.random.Latency(n.latency)+l.delay+extra)
 	n.timeline.At(p.lastAt, func() {
 		if len(p.held) == 0 && !p.blocked() {
 			arrive()

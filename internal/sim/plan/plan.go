@@ -152,9 +152,23 @@ const (
 	ExpectUnconfirmed Verb = "expect an unconfirmed term" // So far in the run.
 	ExpectLoss        Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
 	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
+	// ExpectConvergenceAt reads the log back from only some members. All must still hold it.
+	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
 	// These two found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
 	ExpectRestore Verb = "expect a restore to keep the archived log"
 	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
+)
+
+// Expectations of a quantity, which must be at least N. With a time of 0s it must be so at this very instant.
+const (
+	ExpectRate           Verb = "expect N entries a second over TIME"         // Acknowledged to clients.
+	ExpectUncommitted    Verb = "expect N entries uncommitted within TIME"    // In the latest leader's log.
+	ExpectUnacknowledged Verb = "expect N entries unacknowledged within TIME" // In that log, and their clients not told.
+	ExpectUnsynced       Verb = "expect WHO to have N bytes unsynced within TIME"
+	ExpectBehind         Verb = "expect WHO to lack N entries within TIME" // Committed ones, on its disk.
+	ExpectConflict       Verb = "expect WHO to hold N conflicting entries within TIME"
+	// ExpectLate counts messages of an earlier term, or results that say "saved", that arrive while another leads.
+	ExpectLate Verb = "expect WHO to deliver N late WHAT within TIME"
 )
 
 // Verbs lists every verb.
@@ -167,6 +181,7 @@ func Verbs() []Verb {
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,
 		HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
-		ExpectConvergence, ExpectRestore, ExpectForce,
+		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce,
+		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
 	}
 }

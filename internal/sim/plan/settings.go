@@ -3,6 +3,7 @@ package plan
 import (
 	"time"
 
+	"tideline/internal/caller"
 	"tideline/internal/replica"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
@@ -21,6 +22,8 @@ type Settings struct {
 	// KafkaClients is how many Kafka producers there are, and how many members of a consumer group.
 	KafkaClients int
 
+	// ByReference spares the network from encoding frames and entries.
+	ByReference bool
 	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
 	Rehearse bool
 	// MayLose lets the run pass although it loses entries in the one way that is excused.
@@ -52,6 +55,15 @@ func Defaults() Settings {
 	}
 }
 
+// Production is five replicas as they are shipped, on machines with 10 Gbit/s and syncs of 2 ms, and with 500 streams.
+func Production() Settings {
+	s := Defaults()
+	s.Replica.Limits, s.Replica.Timing = replica.DefaultLimits(), replica.DefaultTiming()
+	s.Speeds.Sync, s.Speeds.NetworkBytes, s.Speeds.DiskBytes = 2*time.Millisecond, 1_250_000_000, 1_500_000_000
+	s.Traffic.Streams, s.Traffic.ReadWindowBytes, s.Traffic.LongestReadBytes = 500, caller.DefaultWindowBytes, 256<<10
+	return s
+}
+
 // setting is a field and its name in the text. The field is a pointer to a bool, a number or a duration.
 type setting struct {
 	name  string
@@ -62,7 +74,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
-		{"rehearse", &s.Rehearse},
+		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},
 
@@ -78,10 +90,16 @@ func (s *Settings) list() []setting {
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
 		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive},
+		{"network-bytes-a-second", &s.Speeds.NetworkBytes}, {"disk-bytes-a-second", &s.Speeds.DiskBytes},
 
 		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"followers", &mix.Followers},
 		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
-		{"read-window-bytes", &mix.ReadWindowBytes}, {"kafka-clients", &s.KafkaClients},
+		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
+		{"kafka-clients", &s.KafkaClients},
+
+		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
+		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},
+		{"blank-entries", &mix.Load.Blank},
 	}
 }

@@ -61,7 +61,7 @@ func (s *Step) field(word string) any {
 	return nil
 }
 
-// Parse reads a plan.
+// Parse reads a plan. The line "set as in production" replaces all settings so far with those of Production.
 func Parse(text string) (*Plan, error) {
 	p := &Plan{Settings: Defaults()}
 	var note []string
@@ -71,6 +71,8 @@ func Parse(text string) (*Plan, error) {
 		case len(words) == 0:
 		case words[0][0] == '#':
 			note = append(note, strings.TrimSpace(strings.TrimSpace(line)[1:]))
+		case slices.Equal(words, []string{"set", "as", "in", "production"}):
+			p.Settings = Production()
 		case words[0] == "set" && len(words) == 3:
 			err = p.set(words[1], words[2])
 		default:

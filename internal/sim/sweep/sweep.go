@@ -5,6 +5,8 @@ package sweep
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +32,28 @@ type Options struct {
 }
 
 // stuckAfter is the real time after which a seed is taken to be in an endless loop, which no virtual clock can notice.
-const stuckAfter = 10 * time.Minute
+// A plan at full load can be slower than real time, so one that waits long gets longer.
+func stuckAfter(p *plan.Plan) time.Duration {
+	limit := 10 * time.Minute
+	for _, step := range p.Steps {
+		if step.Verb == plan.ExpectRate {
+			limit += 10 * step.Time
+		}
+	}
+	return limit
+}
+
+// TuneCollector suits the garbage collector to sweeps, until the result is called. Most runs keep little and allocate
+// much, so the collector is given room in proportion to the workers. A run at full load keeps gigabytes, and a large
+// multiple of those would not fit.
+func TuneCollector(workers int) (restore func()) {
+	const ballastPerWorker, percent = 128 << 20, 50
+	ballast, before := make([]byte, workers*ballastPerWorker), debug.SetGCPercent(percent) // It is never touched.
+	return func() {
+		runtime.KeepAlive(ballast)
+		debug.SetGCPercent(before)
+	}
+}
 
 // Run sweeps a range of seeds. If the context ends first, the report covers the seeds that were run.
 func Run(ctx context.Context, options Options) *Report {
@@ -69,7 +92,7 @@ func Run(ctx context.Context, options Options) *Report {
 }
 
 func runOne(p *plan.Plan, observer trace.Observer) *sim.Outcome {
-	done, stuck := make(chan *sim.Outcome, 1), time.NewTimer(stuckAfter)
+	done, stuck := make(chan *sim.Outcome, 1), time.NewTimer(stuckAfter(p))
 	defer stuck.Stop()
 	go func() { done <- sim.Run(p, observer) }()
 	select {

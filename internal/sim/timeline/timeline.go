@@ -97,3 +97,17 @@ func (a *Alarm) look() {
 	a.due = Never
 	a.ring()
 }
+
+// Bandwidth is something that bytes queue for.
+type Bandwidth struct {
+	BytesPerSecond int           // 0 is no limit.
+	FreeAt         time.Duration // When all that it has been given will have passed.
+}
+
+// Pass queues some bytes, and returns when the last of them will have passed.
+func (b *Bandwidth) Pass(now time.Duration, bytes int) time.Duration {
+	if b.FreeAt = max(b.FreeAt, now); b.BytesPerSecond > 0 {
+		b.FreeAt += time.Duration(bytes) * time.Second / time.Duration(b.BytesPerSecond)
+	}
+	return b.FreeAt
+}

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"math"
 	"time"
 
 	"tideline/internal/audit"
@@ -18,15 +19,22 @@ type read struct {
 	known   wire.Index // The log had been acknowledged this far when it began.
 	record  *audit.Read
 	until   wire.Index
+	// allowance is how many more bytes its user wants.
+	allowance int
 }
 
 // read submits a read whose user takes each delivery after about the given pause.
 func (c *client) read(call *caller.Call, pause time.Duration, then func(*caller.Outcome)) *read {
 	r := &read{client: c, call: call, request: call.Request.(*wire.ReadRequest), began: c.now(), known: c.end}
 	running := c.caller
+	r.allowance = math.MaxInt
 	c.submit(call, handlers{
 		deliver: func(entries *wire.Entries) {
 			r.deliver(entries)
+			if r.allowance -= len(entries.Data); r.allowance <= 0 {
+				running.Cancel(c.now(), call)
+				c.flushSoon()
+			}
 			c.Timeline.After(c.random.Latency(pause), func() {
 				if c.caller == running && running.Consumed(call, len(entries.Data)) {
 					c.flush()

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,7 +50,8 @@ func (r *reader) begin() {
 	}
 	request := r.drawRead()
 	call.Request = request
-	r.read(call, chance.Pick(r.random, 0, 0, 0, 50*time.Millisecond), func(*caller.Outcome) { r.open-- })
+	begun := r.read(call, chance.Pick(r.random, 0, 0, 0, 50*time.Millisecond), func(*caller.Outcome) { r.open-- })
+	begun.allowance = cmp.Or(r.mix.LongestReadBytes, begun.allowance)
 	if running := r.caller; request.Until != 0 || r.random.OneIn(2) {
 		r.Timeline.After(chance.Scale(r.random, 10*time.Millisecond, 3*time.Second), func() {
 			if r.caller == running {

@@ -25,6 +25,8 @@ type Mix struct {
 	ValueBytes         int
 	ConditionalPercent int
 	ReadWindowBytes    int
+	LongestReadBytes   int // A reader gives up a read that has brought it this much, unless this is 0.
+	Load               Load
 }
 
 // Setting is the world that clients live in.
@@ -45,6 +47,8 @@ type Traffic struct {
 	// appends began.
 	Saved       int
 	LatestSaved time.Duration
+	// SavedEntries counts the entries of those appends, each once.
+	SavedEntries int
 
 	mix       Mix
 	streams   []string
@@ -77,6 +81,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 		t.crashers = append(t.crashers, w.crash)
 		w.rest()
 	}
+	t.startProducers()
 	for number := range mix.Readers {
 		r := t.newReader(t.newClient("reader", number))
 		t.crashers = append(t.crashers, r.crash)

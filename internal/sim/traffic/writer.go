@@ -28,6 +28,7 @@ type writer struct {
 	identity identity
 	lives    int
 	id       string // Its client ID, as far as it knows.
+	noted    string // The latest ID that it has added to Traffic.ids.
 	record   *audit.Writer
 	open     int // Calls that have not ended.
 
@@ -182,8 +183,15 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 	switch result := outcome.Result; {
 	case outcome.Verdict == caller.Succeeded:
 		w.Saved, w.LatestSaved = w.Saved+1, max(w.LatestSaved, sent.began)
-		w.id, sent.saved = outcome.Client, true
-		w.noteID(w.id)
+		if !sent.saved {
+			for _, part := range sent.request.Batches {
+				w.SavedEntries += part.Batch.Count()
+			}
+		}
+		if w.id, sent.saved = outcome.Client, true; w.noted != w.id {
+			w.noted = w.id
+			w.noteID(w.id)
+		}
 		for w.unsaved < len(w.journal) && w.journal[w.unsaved].saved {
 			w.unsaved++
 		}

@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// Count is how many entries are committed.
+func (l *Ledger) Count() wire.Index {
+	if len(l.committed) == 0 {
+		return 0
+	}
+	return l.committed[len(l.committed)-1].EndIndex()
+}
+
+// Proposed is how many entries are in the log of the leader that sealed a frame last, committed or not.
+func (l *Ledger) Proposed() wire.Index {
+	if len(l.sealed) == 0 {
+		return 0
+	}
+	return l.sealed[len(l.sealed)-1].EndIndex()
+}
+
+// Missing counts the committed entries that are not synced on a disk.
+func (l *Ledger) Missing(where place.Place) (entries int) {
+	for _, frame := range l.committed {
+		if !l.holds(where, frame) {
+			entries += frame.Entries()
+		}
+	}
+	return entries
+}
+
+// Conflicting counts the entries that are synced on a disk where others have been committed.
+func (l *Ledger) Conflicting(where place.Place) (entries int) {
+	for _, frame := range l.sealed {
+		if !frame.committed && frame.Start() < l.End() && l.holds(where, frame) {
+			entries += frame.Entries()
+		}
+	}
+	return entries
+}
