@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tideline/internal/caller"
+	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
 
@@ -24,7 +26,10 @@ const maxBufferBytes = 1 << 30
 type Config struct {
 	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
 	Addrs []string
-	// Dial opens connections, and is the place to add TLS. It must return once its context ends. The default is TCP.
+	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
+	TLS            *tls.Config
+	User, Password string
+	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first one that answers.
 	Cluster string
@@ -56,6 +61,10 @@ func (config *Config) check() error {
 	switch {
 	case len(config.Addrs) == 0:
 		return errors.New("a client needs the address of at least one replica")
+	case (config.User == "") != (config.Password == ""):
+		return errors.New("a user and a password go together")
+	case config.User != "" && config.TLS == nil:
+		return errors.New("a password is sent only over TLS, so the client needs the cluster's authority too")
 	case config.Timeout < 0:
 		return errors.New("a client's timeout cannot be negative")
 	case min(config.BufferBytes, config.ReadAheadBytes) < 0 ||
@@ -126,8 +135,9 @@ func New(config Config) (*Client, error) {
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {
-		c.dial = dialTCP
+		c.dial = socket.DialTCP
 	}
+	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password}.Over(c.dial)
 	return c, nil
 }
 

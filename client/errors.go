@@ -32,6 +32,8 @@ var (
 	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")
 	ErrWrongVersion    = errors.New("the cluster speaks another version of the protocol")
 	ErrUnsafe          = errors.New("the cluster cannot do that safely now")
+	ErrUnauthenticated = errors.New("the cluster does not accept the user and password")
+	ErrDenied          = errors.New("the user has no right to do that")
 	// ErrStranded means that an append under a named client ID has an unknown outcome that retrying cannot settle, or
 	// that another process is using the ID. This client will number no more appends. Find out what was saved, with
 	// LastSequence or by reading, and go on with a new Client.
@@ -100,6 +102,8 @@ var reasons = map[wire.Code]error{
 	wire.Gone:            ErrGone,
 	wire.WrongCluster:    ErrWrongCluster,
 	wire.WrongVersion:    ErrWrongVersion,
+	wire.Unauthenticated: ErrUnauthenticated,
+	wire.Denied:          ErrDenied,
 	wire.Unsafe:          ErrUnsafe,
 }
 

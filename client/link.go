@@ -15,10 +15,6 @@ import (
 // signOfLifeBytes is how much of an unfinished message shows that its connection is slow rather than dead.
 const signOfLifeBytes = 64 << 10
 
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
 // link is one connection: a goroutine that dials and then reads, and one that writes.
 type link struct {
 	client *Client

@@ -18,6 +18,7 @@ import (
 
 type benchCommand struct {
 	bench.Options
+	credentials                     credentials
 	jsonPath, htmlPath, profilePath string
 }
 
@@ -37,6 +38,8 @@ func newBenchCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
+	b.credentials.addFlags(command)
+	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
@@ -52,6 +55,9 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	}
 	if err != nil {
 		return exitError{exitUsage, err}
+	}
+	if b.Credentials, err = b.credentials.load(); err != nil {
+		return err
 	}
 	if !command.Flags().Changed("seed") {
 		b.Seed = uint64(rand.Uint32())

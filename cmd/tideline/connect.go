@@ -13,11 +13,13 @@ import (
 // connection is the flags of every command that talks to a cluster.
 type connection struct {
 	config client.Config
+	credentials
 }
 
 func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (required)")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
+	c.credentials.addFlags(command)
 }
 
 // with runs some work with a client, and gives its error an exit code and advice.
@@ -28,6 +30,11 @@ func (c *connection) with(work func(*client.Client) error) error {
 	case c.config.Timeout <= 0:
 		return usageErrorf("--timeout must be more than zero")
 	}
+	proof, err := c.credentials.load()
+	if err != nil {
+		return err
+	}
+	c.config.TLS, c.config.User, c.config.Password = proof.TLS, proof.User, proof.Password
 	log, err := client.New(c.config)
 	if err != nil {
 		return exitError{exitUsage, err}
@@ -73,6 +80,10 @@ func adviceFor(err error) string {
 		return "Leave out --from to start at the oldest entry that is kept."
 	case errors.Is(err, client.ErrDiskFull):
 		return "Free some space on the replicas, or lower retain_mb. Appends resume by themselves."
+	case errors.Is(err, client.ErrUnauthenticated):
+		return "Check --ca, --user and --password-file."
+	case errors.Is(err, client.ErrDenied):
+		return "An operator can see and change a user's rights with 'tideline user'."
 	case errors.Is(err, client.ErrUnsafe):
 		return "See which replicas are down or behind with 'tideline status'."
 	}

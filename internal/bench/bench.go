@@ -32,6 +32,7 @@ import (
 	"tideline/internal/bench/report"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/host/socket"
 	"tideline/internal/local"
 	"tideline/internal/wire"
 )
@@ -42,7 +43,10 @@ type Options struct {
 	Name     string // Of the workload, for the report.
 	Seed     uint64
 	// Addrs, if any, are those of a running cluster. Otherwise the run starts five replicas of its own.
-	Addrs []string
+	Addrs       []string
+	Credentials socket.Credentials // For that cluster, if it has security.
+	// TLS gives the run's own replicas security, between each other and at their doors.
+	TLS bool
 	// Dir is where the run makes its directory. The default is the system's temporary one.
 	Dir  string
 	Keep bool // Leave that directory behind.
@@ -53,6 +57,9 @@ type Options struct {
 
 // Check says why the options cannot be run, if they cannot.
 func (o *Options) Check() error {
+	if o.TLS && len(o.Addrs) > 0 {
+		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
+	}
 	for _, f := range o.Workload.Faults {
 		if len(o.Addrs) > 0 && f.Do != workload.Handover {
 			return fmt.Errorf("the fault %q at %v s needs control of the replicas' processes, and with --addr only "+
@@ -97,17 +104,18 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	r.setProgress(func() string { return "setting memory aside" })
 	defer runtime.KeepAlive(spaceOutCollections(r.workload))
 	r.setProgress(nil)
-	addrs := options.Addrs
+	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {
-		if r.processes, err = r.startCluster(ctx, abort, options.Binary); err != nil {
+		if r.processes, err = r.startCluster(ctx, abort, options); err != nil {
 			return err
 		}
 		defer r.processes.Close()
-		addrs = r.processes.Addrs()
+		addrs, credentials = r.processes.Addrs(), r.processes.Admin()
 	} else if r.workload.RetainMB > 0 {
 		r.say("retain_mb is not applied: a cluster given by --addr keeps its own setting")
 	}
-	system, err := dialNative(ctx, addrs)
+	result.TLS = credentials.TLS != nil
+	system, err := dialNative(ctx, addrs, credentials)
 	if err != nil {
 		return fmt.Errorf("reaching the cluster: %w", err)
 	}
@@ -125,10 +133,11 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	return nil
 }
 
-func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, binary string) (*local.Cluster, error) {
+func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, options *Options) (*local.Cluster, error) {
 	r.say("starting five replicas")
 	cluster, err := local.Open(local.Options{
-		Dir: r.dir, Binary: binary, RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
+		Dir: r.dir, Binary: options.Binary, Secure: options.TLS,
+		RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
 		Died: func(id wire.NodeID, err error) {
 			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))
 		},

@@ -7,22 +7,24 @@ import (
 	"tideline/client"
 	"tideline/internal/assert"
 	"tideline/internal/audit"
+	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
 
 // native is a Tideline cluster, seen through the public Go client just as users see it.
 type native struct {
-	addrs    []string
+	config   client.Config
 	replicas []wire.NodeID
 	admin    *client.Client
 }
 
-func dialNative(ctx context.Context, addrs []string) (*native, error) {
-	admin, err := client.New(client.Config{Addrs: addrs})
+func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (*native, error) {
+	config := client.Config{Addrs: addrs, TLS: proof.TLS, User: proof.User, Password: proof.Password}
+	admin, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}
-	n := &native{addrs: addrs, admin: admin}
+	n := &native{config: config, admin: admin}
 	status, err := admin.ReplicaStatus(ctx, 0)
 	if err != nil {
 		n.close()
@@ -56,7 +58,9 @@ func (n *native) Handover(ctx context.Context, to wire.NodeID) error {
 
 func (n *native) Connect(readAheadBytes int) Client {
 	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
-	log, err := client.New(client.Config{Addrs: n.addrs, BufferBytes: 1 << 30, ReadAheadBytes: readAheadBytes})
+	config := n.config
+	config.BufferBytes, config.ReadAheadBytes = 1<<30, readAheadBytes
+	log, err := client.New(config)
 	assert.That(err == nil, "addresses that suited one client suit the next")
 	return &nativeClient{log: log}
 }

@@ -25,7 +25,7 @@ type peer struct {
 
 	failure      string        // Why the last link broke, until another one works.
 	redialAfter  time.Duration // Zero while it works.
-	rejection    *wire.Result  // Set if that was because of its cluster or version.
+	rejection    *wire.Result  // Set if that was because of its cluster or version, or the client's credentials.
 	demotedUntil time.Duration
 }
 
@@ -189,7 +189,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 // addresses are strangers, waiting will not help.
 func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 	c.lose(p, fmt.Sprintf("%v: %s", result.Code, result.Detail))
-	if result.Code != wire.WrongCluster && result.Code != wire.WrongVersion {
+	if result.Code != wire.WrongCluster && result.Code != wire.WrongVersion && result.Code != wire.Unauthenticated {
 		return
 	}
 	p.rejection = result

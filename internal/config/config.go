@@ -30,6 +30,11 @@ type Config struct {
 	DirectIO       bool  `toml:"direct_io"`
 	CreateTopics   bool  `toml:"create_topics"`
 
+	// Insecure allows a replica without Security to listen beyond loopback.
+	Insecure bool      `toml:"insecure,omitempty"`
+	Security *Security `toml:"security,omitempty"`
+	Limits   Limits    `toml:"limits"`
+
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
 	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
@@ -75,7 +80,9 @@ const (
 )
 
 // Default is a configuration in which only the keys that have no default are missing.
-func Default() Config { return Config{DirectIO: true, CreateTopics: true} }
+func Default() Config {
+	return Config{DirectIO: true, CreateTopics: true, Limits: Limits{Connections: 20_000, IdleSeconds: 600}}
+}
 
 // The ID of a cluster that starts from a seed begins with these four digits. That is how the found command knows to
 // refuse an operator who has left the seed out, and would otherwise found the cluster with an empty log.
@@ -163,7 +170,8 @@ func (c Config) Check() error {
 	case c.RetainMB > 0 && !c.DeleteOld && c.Archive == Archive{}:
 		return errors.New("retain_mb needs an [archive] to move older entries to, or delete_old = true to lose them")
 	}
-	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check())
+	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check(),
+		c.checkSecurity(), c.Limits.check())
 }
 
 func (c Config) checkMembers() error {

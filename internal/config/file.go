@@ -11,25 +11,43 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Load reads and checks a configuration file. Relative paths in it start from the file's own directory.
-func Load(path string) (Config, error) {
+// LoadAsWritten reads and checks a configuration file, for one who will write another like it.
+func LoadAsWritten(path string) (Config, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return Config{}, err
 	}
 	config := Default()
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config); err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, locate(err))
+	if err := Decode(text, &config); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := config.Check(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, named := range []*string{&config.DataDir, &config.PIDFile, &config.Archive.Dir} {
+	return config, nil
+}
+
+// Load reads and checks a configuration file. Relative paths in it start from the file's own directory.
+func Load(path string) (Config, error) {
+	config, err := LoadAsWritten(path)
+	if err != nil {
+		return Config{}, err
+	}
+	paths := []*string{&config.DataDir, &config.PIDFile, &config.Archive.Dir}
+	if s := config.Security; s != nil {
+		paths = append(paths, &s.CA, &s.Cert, &s.Key, &s.Users)
+	}
+	for _, named := range paths {
 		if *named != "" && !filepath.IsAbs(*named) {
 			*named = filepath.Join(filepath.Dir(path), *named)
 		}
 	}
 	return config, nil
+}
+
+// Decode reads TOML in which an unknown key is an error.
+func Decode(text []byte, into any) error {
+	return locate(toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(into))
 }
 
 // locate adds the line and the key, which the decoder knows but leaves out of its short message.

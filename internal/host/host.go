@@ -61,7 +61,8 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	if err != nil {
 		return fmt.Errorf("%s: %w", settings.DataDir, err)
 	}
-	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer)
+	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
+		"secure", machine.keyring != nil)
 
 	// Connections outlive ctx, because a replica needs them to shut down well.
 	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -94,18 +95,25 @@ func connect(
 		Address:     settings.Peer,
 		WindowBytes: settings.Replica().Limits.WindowBytes,
 		Network:     machine.network,
+		Keyring:     machine.keyring,
 		Urgent:      inbox.urgent,
 		Data:        inbox.data,
 		Log:         log,
 	})
 	mesh.Learn(settings.WireMembers())
+	if machine.keyring != nil {
+		go machine.keyring.Watch(ctx, log)
+	}
 	go mesh.Serve(machine.peers)
-	go native.Serve(ctx, machine.clients, hub, log)
+	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)
 	if machine.kafka != nil {
-		go kafka.Serve(ctx, machine.kafka, hub, broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}, log)
+		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}
+		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, brokers, log)
 	}
 	if machine.web != nil {
-		go web.Serve(ctx, machine.web, web.Options{Cluster: settings.Cluster, Node: settings.ID, Hub: hub, Log: log})
+		go web.Serve(ctx, machine.web, web.Options{
+			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Log: log,
+		})
 	}
 	return &loop{
 		replica: core,

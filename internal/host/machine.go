@@ -7,12 +7,16 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"time"
 
 	"tideline/internal/config"
 	"tideline/internal/host/archive"
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
+	"tideline/internal/host/gate"
+	"tideline/internal/host/peer"
 	"tideline/internal/host/socket"
+	"tideline/internal/security"
 	"tideline/internal/store"
 )
 
@@ -20,6 +24,7 @@ import (
 type machine struct {
 	devices        store.Devices
 	network        socket.Network
+	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
 	undo           []func() error
@@ -45,29 +50,45 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	if m.devices.Archive, err = archive.Open(settings.Archive); err != nil {
 		return err
 	}
+	if m.keyring, err = security.Open(settings); err != nil {
+		return err
+	}
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
 		if err := m.exposeToFaults(address); err != nil {
 			return err
 		}
 	}
-	if m.clients, err = m.listen(settings.Listening(settings.Addr)); err != nil {
+	door := gate.Options{
+		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections,
+		Idle: time.Duration(settings.Limits.IdleSeconds) * time.Second, Log: log,
+	}
+	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: peer.MaxConnections, Log: log}
+	if m.clients, err = m.guard(settings.Listening(settings.Addr), door); err != nil {
 		return err
 	}
-	if m.peers, err = m.listen(settings.Listening(settings.Peer)); err != nil {
+	if m.peers, err = m.guard(settings.Listening(settings.Peer), peers); err != nil {
 		return err
 	}
 	if settings.Kafka != "" {
-		if m.kafka, err = m.listen(settings.Listening(settings.Kafka)); err != nil {
+		if m.kafka, err = m.guard(settings.Listening(settings.Kafka), door); err != nil {
 			return err
 		}
 	}
 	if settings.HTTP != "" {
-		if m.web, err = m.listen(settings.Listening(settings.HTTP)); err != nil {
+		if m.web, err = m.guard(settings.Listening(settings.HTTP), door); err != nil {
 			return err
 		}
 	}
 	return m.writePID(settings.PIDFile)
+}
+
+func (m *machine) guard(address string, options gate.Options) (net.Listener, error) {
+	listener, err := m.listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return gate.Guard(listener, options), nil
 }
 
 func (m *machine) listen(address string) (net.Listener, error) {

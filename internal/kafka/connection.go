@@ -2,17 +2,20 @@ package kafka
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/host/gate"
 	"tideline/internal/host/session"
 	"tideline/internal/host/socket"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
 	"tideline/internal/kafka/protocol"
+	"tideline/internal/security"
 )
 
 const (
@@ -40,12 +43,27 @@ type connection struct {
 	ended        bool
 }
 
-func (d *door) converse(client net.Conn) {
-	config := d.config
-	config.Spread = int(d.connections.Add(1))
-	c := &connection{door: d, socket: client, conversation: broker.New(config), alarmAt: broker.Never}
+func (d *door) admit(client net.Conn) {
+	reader := socket.NewReader(client, d.allowance)
+	user, err := (&login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}).run()
+	if err == nil {
+		err = gate.Admit(client)
+	}
+	if err == nil {
+		d.converse(client, reader, user)
+	} else if !errors.Is(err, io.EOF) {
+		gate.Complain(client, err)
+	}
+	socket.Linger(client)
+}
+
+func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User) {
+	c := &connection{door: d, socket: client, alarmAt: broker.Never}
 	c.eased.L = &c.mutex
-	c.session = d.hub.Open(func() { client.SetDeadline(time.Now()) })
+	c.session = d.hub.Open(user, func() { client.SetDeadline(time.Now()) })
+	config := d.config
+	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	c.conversation = broker.New(config)
 	c.alarm = time.AfterFunc(broker.Never, func() { c.turn(func(time.Duration) { c.alarmAt = broker.Never }) })
 
 	received := make(chan struct{})
@@ -53,18 +71,16 @@ func (d *door) converse(client net.Conn) {
 		defer close(received)
 		c.receiveReplies()
 	}()
-	if err := c.readRequests(); errors.Is(err, protocol.ErrRefused) {
+	if err := c.readRequests(reader); errors.Is(err, protocol.ErrRefused) {
 		d.log.Warn("closing a Kafka connection", "client", client.RemoteAddr(), "error", err)
 	}
 	c.session.End(nil)
 	<-received
 	c.alarm.Stop()
 	c.session.Close()
-	socket.Linger(client)
 }
 
-func (c *connection) readRequests() error {
-	reader := socket.NewReader(c.socket, c.door.allowance)
+func (c *connection) readRequests(reader *socket.Reader) error {
 	for {
 		prefix, err := reader.Peek(protocol.PrefixBytes)
 		if err != nil {

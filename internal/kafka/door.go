@@ -7,9 +7,8 @@
 // This package only moves bytes and keeps time. All that is decided is decided by the pure packages beneath it, which
 // the simulator drives too: protocol, broker and group, and in the core, state.
 //
-// Security has three places to stand. TLS wraps the listener. SASL is some requests that a Conversation answers by
-// itself, in begin, which every request passes. And whatever a client does to a topic reaches the replica as a native
-// message through its session, where one set of rules can cover every door; only groups need a check of their own.
+// With security, a connection gets its session only after a SASL login. The session then enforces the user's rights,
+// as it does for every door, and a Conversation only puts its refusals into Kafka's words.
 package kafka
 
 import (
@@ -24,6 +23,7 @@ import (
 	"tideline/internal/host/socket"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
+	"tideline/internal/security"
 )
 
 // arrivingBytes bounds the large requests that have only partly arrived, on all connections together.
@@ -32,6 +32,7 @@ const arrivingBytes = 128 << 20
 // door is what all connections share.
 type door struct {
 	config      broker.Config
+	keyring     *security.Keyring
 	hub         *session.Hub
 	log         *slog.Logger
 	began       time.Time
@@ -43,12 +44,15 @@ type door struct {
 	coordinating *session.Session // Nil once the door has closed.
 }
 
-// Serve serves clients until the context ends.
-func Serve(ctx context.Context, listener net.Listener, hub *session.Hub, config broker.Config, log *slog.Logger) {
-	groups := hub.Open(func() {})
+// Serve serves the clients of a gate until the context ends. Without security the keyring is nil.
+func Serve(
+	ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, config broker.Config,
+	log *slog.Logger,
+) {
+	groups := hub.Open(security.Anyone, func() {})
 	d := &door{
 		config: config, hub: hub, log: log, began: time.Now(), allowance: socket.NewAllowance(arrivingBytes),
-		coordinator: group.NewCoordinator(config.Node), coordinating: groups,
+		coordinator: group.NewCoordinator(config.Node), coordinating: groups, keyring: keyring,
 	}
 	go func() {
 		for replies := groups.Receive(nil); len(replies) > 0; replies = groups.Receive(replies) {
@@ -59,7 +63,7 @@ func Serve(ctx context.Context, listener net.Listener, hub *session.Hub, config 
 			})
 		}
 	}()
-	go socket.Accept(ctx, listener, log, d.converse)
+	go socket.Accept(ctx, listener, log, d.admit)
 
 	ticker := time.NewTicker(group.TickEvery)
 	defer ticker.Stop()

@@ -16,7 +16,7 @@ import (
 var layers = [][]string{
 	{"assert", "notice", "compression"},
 	{"wire"},
-	{"index", "caller"},
+	{"index", "access", "caller"},
 	{"raft", "state"},
 	{"store"},
 	{"feed", "upkeep", "rescue"},
@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
 	{"audit", "config"},
 	{"sim", "host/socket"}, // So the simulator cannot reach a socket.
-	{"host/queue"},
+	{"host/queue", "host/gate", "security"},
 	{"host/session"},
 	{"monitor"},
 	{"kafka", "web"},

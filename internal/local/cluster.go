@@ -23,6 +23,8 @@ import (
 	"sync"
 
 	"tideline/internal/config"
+	"tideline/internal/host/socket"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -39,6 +41,8 @@ type Options struct {
 	RetainMB int64
 	// Faults gives new replicas the hooks that Isolate, SlowDisk, FailSync and FillDisk need.
 	Faults bool
+	// Secure gives a new cluster an authority, certificates and the user security.Admin.
+	Secure bool
 	// Configure may change each new replica's configuration before it is written.
 	Configure func(*config.Config)
 	// Log, if set, also gets what the replicas print, a line at a time and from several goroutines.
@@ -105,6 +109,11 @@ func (c *Cluster) adopt(path string) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{Config: loaded, ConfigPath: path, options: &c.options}
+	if loaded.Security != nil {
+		if node.admin, err = adminOf(c.options.Dir); err != nil {
+			return nil, err
+		}
+	}
 	c.nodes = append(c.nodes, node)
 	return node, nil
 }
@@ -130,6 +139,11 @@ func (c *Cluster) found() (err error) {
 	}
 	if err := os.MkdirAll(filepath.Join(c.options.Dir, "archive"), 0o755); err != nil {
 		return err
+	}
+	if c.options.Secure {
+		if err := security.Establish(c.options.Dir); err != nil {
+			return err
+		}
 	}
 	defer func() {
 		// A configuration says that its replica was founded, so none may be left by an attempt that failed.
@@ -166,7 +180,11 @@ func (c *Cluster) configure(cluster wire.ClusterID, port int, id wire.NodeID, se
 		c.options.Configure(&settings)
 	}
 	path := filepath.Join(c.options.Dir, nodeName(id)+".toml")
-	if err := settings.Save(path); err != nil {
+	save := settings.Save
+	if c.options.Secure {
+		save = func(string) error { return security.Enrol(c.options.Dir, nodeName(id), settings) }
+	}
+	if err := save(path); err != nil {
 		return nil, err
 	}
 	return c.adopt(path)
@@ -212,6 +230,16 @@ func (c *Cluster) Addrs() (addrs []string) {
 		addrs = append(addrs, node.Config.Addr)
 	}
 	return addrs
+}
+
+// Admin is the credentials of a user who has every right. Without security they are empty.
+func (c *Cluster) Admin() socket.Credentials { return c.Nodes()[0].admin }
+
+func adminOf(dir string) (socket.Credentials, error) {
+	trust, err := security.Trusting(filepath.Join(dir, security.AuthorityFile))
+	password, readErr := os.ReadFile(filepath.Join(dir, security.AdminPasswordFile))
+	return socket.Credentials{TLS: trust, User: security.Admin, Password: strings.TrimSpace(string(password))},
+		errors.Join(err, readErr)
 }
 
 // Port is the first of the cluster's ports.

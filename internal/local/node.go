@@ -12,6 +12,7 @@ import (
 
 	"tideline/internal/config"
 	"tideline/internal/host/fault"
+	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type Node struct {
 	Config     config.Config
 	ConfigPath string
 	options    *Options
+	admin      socket.Credentials
 
 	mutex   sync.Mutex
 	process *process // The latest, which may have ended.

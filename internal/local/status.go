@@ -3,7 +3,6 @@ package local
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ const statusTimeout = time.Second
 func (n *Node) Status(ctx context.Context) (*wire.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.Config.Addr)
+	connection, err := n.admin.Over(socket.DialTCP)(ctx, n.Config.Addr)
 	if err != nil {
 		return nil, err
 	}

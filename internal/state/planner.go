@@ -111,11 +111,15 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool) Decision {
 // Client decides a request about a client ID.
 func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 	if request.Action == wire.OpenID {
+		owner := request.Client
+		if err := wire.CheckOwner(owner); err != nil && owner != "" {
+			return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
+		}
 		if !hasRoom {
 			return RefuseFull()
 		}
 		p.issued++
-		return Decision{Command: &wire.OpenClient{}, Result: wire.Result{Client: issuedID(p.issued)}}
+		return Decision{Command: &wire.OpenClient{Owner: owner}, Result: wire.Result{Client: issuedID(p.issued, owner)}}
 	}
 	if err := wire.CheckName(request.Client); err != nil {
 		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "client ID: " + err.Error()}}
@@ -148,7 +152,7 @@ func (p *Planner) Settle(command wire.Command) {
 				delete(p.offsets, part.Stream)
 			}
 			p.notePointers(part.Stream, tree.Loose())
-			p.settleProducer(part)
+			p.settleProducer(part, command.Owner)
 		}
 	case *wire.RetireClient:
 		delete(p.clients, command.Client)

@@ -26,9 +26,11 @@ type producer struct {
 	offsets [producerWindow]wire.Offset
 }
 
-func producerKey(id uint64, stream string) string {
+// producerKey has the owner in it, so that to borrow another user's producer ID does nothing to that producer.
+func producerKey(id uint64, owner, stream string) string {
 	var buffer [64]byte
-	return string(append(append(strconv.AppendUint(buffer[:0], id, 10), ' '), stream...))
+	key := append(append(strconv.AppendUint(buffer[:0], id, 10), ' '), owner...)
+	return string(append(append(key, ' '), stream...))
 }
 
 func (p *producer) known() bool { return p.counts[0] > 0 }
@@ -71,9 +73,9 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result 
 	return wire.Result{Code: wire.Duplicate}
 }
 
-func (s *State) rememberProducer(part wire.StreamBatch, now int64) {
+func (s *State) rememberProducer(part wire.StreamBatch, owner string, now int64) {
 	if mark, marked := part.Batch.Producer(); marked {
-		p := s.producers.edit(producerKey(mark.ID, part.Stream))
+		p := s.producers.edit(producerKey(mark.ID, owner, part.Stream))
 		assert.That(p.expects(mark), "a producer's batches enter the log once each, in order")
 		p.add(mark, part.Batch)
 		p.usedAt = now
@@ -81,7 +83,7 @@ func (s *State) rememberProducer(part wire.StreamBatch, now int64) {
 }
 
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
-	s.producers.remove(producerKey(command.ID, command.Stream))
+	s.producers.remove(producerKey(command.ID, command.Owner, command.Stream))
 	s.Forgotten = max(s.Forgotten, command.ID)
 }
 
@@ -96,7 +98,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	if !marked {
 		return p.append(request, hasRoom)
 	}
-	key := producerKey(mark.ID, part.Stream)
+	key := producerKey(mark.ID, request.Owner, part.Stream)
 	sender, planned := p.producers[key]
 	if !planned {
 		if stored := p.state.producers.get(key); stored != nil {
@@ -123,9 +125,9 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	return Decision{Result: result}
 }
 
-func (p *Planner) settleProducer(part wire.StreamBatch) {
+func (p *Planner) settleProducer(part wire.StreamBatch, owner string) {
 	if mark, marked := part.Batch.Producer(); marked {
-		key := producerKey(mark.ID, part.Stream)
+		key := producerKey(mark.ID, owner, part.Stream)
 		if sender := p.producers[key]; sender.known() && sender.offsets[0] == part.Batch.Offset() {
 			delete(p.producers, key)
 		}
@@ -133,20 +135,22 @@ func (p *Planner) settleProducer(part wire.StreamBatch) {
 }
 
 func (p *Planner) forgetProducer(key string) wire.Command {
-	number, stream, _ := strings.Cut(key, " ")
+	number, rest, _ := strings.Cut(key, " ")
+	owner, stream, _ := strings.Cut(rest, " ")
 	id, _ := strconv.ParseUint(number, 10, 64)
 	p.producers[key], p.forgotten = producer{}, max(p.forgotten, id)
-	return &wire.ForgetProducer{ID: id, Stream: stream}
+	return &wire.ForgetProducer{ID: id, Owner: owner, Stream: stream}
 }
 
 func (p *Planner) settleForgetting(command *wire.ForgetProducer) {
-	if key := producerKey(command.ID, command.Stream); p.producers[key] == (producer{}) {
+	if key := producerKey(command.ID, command.Owner, command.Stream); p.producers[key] == (producer{}) {
 		delete(p.producers, key)
 	}
 }
 
 // ProducerID is the Kafka producer ID that goes with a client ID that the log handed out.
 func ProducerID(client string) int64 {
+	client, _ = wire.SplitOwner(client)
 	id, _ := strconv.ParseInt(strings.TrimPrefix(client, wire.IssuedPrefix), 10, 64)
 	return id
 }

@@ -94,7 +94,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 			tree.Add(next, batch.Count(), batch.MaxTime(), frame.Address()+wire.Position(part.At), len(batch), batch.Digest())
 			next, maxTime = tree.End.Index, max(maxTime, batch.MaxTime())
 			s.loosePointers++
-			s.rememberProducer(part, frame.Time())
+			s.rememberProducer(part, saving.Owner, frame.Time())
 			grew(part.Stream)
 		}
 	})
@@ -124,7 +124,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.OpenClient:
 		s.Issued++
 		s.liveIssued++
-		s.clients.edit(issuedID(s.Issued)).usedAt = frame.Time()
+		s.clients.edit(issuedID(s.Issued, command.Owner)).usedAt = frame.Time()
 	case *wire.RetireClient:
 		if wire.IsIssued(command.Client) {
 			s.clients.remove(command.Client)
@@ -166,4 +166,6 @@ func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
 	return wire.Result{Code: wire.Duplicate}
 }
 
-func issuedID(number uint64) string { return wire.IssuedPrefix + strconv.FormatUint(number, 10) }
+func issuedID(number uint64, owner string) string {
+	return wire.WithOwner(wire.IssuedPrefix+strconv.FormatUint(number, 10), owner)
+}

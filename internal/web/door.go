@@ -6,8 +6,8 @@
 // Each request is a short-lived client of this replica alone. Package caller decides, as it does for the Go client,
 // when to try again and whether a failure is refused or unknown. A follower passes writes on to the leader.
 //
-// Security has three places to stand. TLS wraps the listener. Every request passes through admit, which says who sent
-// it. And whatever a request does to the log reaches the replica through the session that visit.open starts.
+// Every request passes through admit, which says who sent it. Whatever it does to the log then goes through the session
+// that visit.open starts, which enforces that user's rights.
 package web
 
 import (
@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tideline/internal/host/session"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -30,7 +31,6 @@ const (
 	maxHeaderBytes = 512 << 10 // Enough for a read that names as many streams as it may.
 
 	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
 	// transferTimeout is how long a client has to send a body, or to take one part of a response.
 	transferTimeout = 30 * time.Second
 )
@@ -42,6 +42,7 @@ var description []byte
 type Options struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
+	Keyring *security.Keyring // Nil without security.
 	Hub     *session.Hub
 	Log     *slog.Logger
 }
@@ -79,15 +80,15 @@ func routes() []route {
 	}
 }
 
-// Serve serves clients until the context ends.
+// Serve serves the clients of a gate until the context ends.
 func Serve(ctx context.Context, listener net.Listener, options Options) {
 	server := &http.Server{
 		Handler:           newHandler(options),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelWarn),
+		ConnContext:       options.arrive,
+		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelDebug), // Or any stranger could fill the log.
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	server.Serve(listener)

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/assert"
 	"tideline/internal/caller"
 	"tideline/internal/host/session"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type line struct {
 // open is the only way from a request to the replica.
 func (v *visit) open() *line {
 	ctx, cancel := context.WithCancel(v.request.Context())
-	l := &line{session: v.Hub.Open(func() {}), replies: make(chan []wire.Message), hangUp: cancel}
+	l := &line{session: v.Hub.Open(v.user, func() {}), replies: make(chan []wire.Message), hangUp: cancel}
 	context.AfterFunc(ctx, func() { l.session.End(nil) })
 	go func() {
 		defer close(l.replies)
@@ -83,6 +84,7 @@ type exchange struct {
 	entries func(*wire.Entries) error // For a read.
 	pulse   func(*wire.Pong) error    // Optional. While a read is open it is called at least every few seconds.
 
+	user   *security.User
 	caller *caller.Caller
 	began  time.Time
 	link   caller.Link
@@ -97,7 +99,7 @@ func (v *visit) carry(e *exchange) error {
 		return err
 	}
 	e.Seeds, e.Tethered, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected, windowBytes
-	e.Node, e.Timeout = v.Node, v.timeout
+	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
 	e.caller.Submit(0, &e.Call)
 	defer func() { e.line.close() }()
@@ -158,6 +160,9 @@ func (e *exchange) await(ctx context.Context, alarm <-chan time.Time) error {
 			e.line.close()
 			e.line = nil
 			e.caller.Closed(e.now(), e.link, "its session ended")
+		}
+		if e.user.Changed() {
+			e.caller.Cancel(e.now(), &e.Call) // Every new session of this request would end at once.
 		}
 		for _, reply := range replies {
 			e.caller.Received(e.now(), e.link, reply)

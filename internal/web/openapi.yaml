@@ -302,7 +302,8 @@ components:
         outcome: {type: string, enum: [refused]}
         reason:
           type: string
-          enum: [invalid, forbidden, sequence_gap, wrong_cluster, client_retired, gone, condition_failed, too_large,
+          enum: [invalid, unauthenticated, denied, forbidden,
+                 sequence_gap, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  beyond_the_end, busy, unavailable, disk_full]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -27,6 +28,7 @@ const (
 // visit is one request in progress.
 type visit struct {
 	*door
+	user     *security.User // Set by admit.
 	request  *http.Request
 	response http.ResponseWriter
 	control  *http.ResponseController

@@ -31,16 +31,18 @@ type Catalog struct {
 	Readers []NodeID // Followers that are fit to take readers. Only the leader knows them.
 	Trimmed bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
-	Topics []TopicView // One for each that was named, in order, whether it exists or not.
-	Next   uint64      // Where the next page of a listing begins, or 0 after the last.
-	Groups []GroupView
+	Listing bool        // It answers ListTopics.
+	Topics  []TopicView // One for each that was named, in order, whether it exists or not.
+	Next    uint64      // Where the next page of a listing begins, or 0 after the last.
+	Groups  []GroupView
 }
 
 // TopicView is a topic, and where each of its partitions ends.
 type TopicView struct {
 	Name string
 	Topic
-	Ends []Offset
+	Ends   []Offset
+	Denied bool // The user has no right to it, so it is shown as if it did not exist.
 }
 
 // Has reports whether the topic exists and has the partition.
@@ -72,6 +74,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Each(c, &catalog.Alive, Uint)
 	Each(c, &catalog.Readers, Uint)
 	c.Bool(&catalog.Trimmed)
+	c.Bool(&catalog.Listing)
 	List(c, &catalog.Topics)
 	Uint(c, &catalog.Next)
 	List(c, &catalog.Groups)
@@ -81,6 +84,7 @@ func (v *TopicView) Fields(c *Codec) {
 	c.Text(&v.Name)
 	v.Topic.Fields(c)
 	Each(c, &v.Ends, Uint)
+	c.Bool(&v.Denied)
 }
 
 func (v *GroupView) Fields(c *Codec) {

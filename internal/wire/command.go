@@ -58,7 +58,7 @@ func EstimateSize(command Command) int {
 	const framing = 24
 	switch command := command.(type) {
 	case *Append:
-		size := framing + len(command.Client)
+		size := framing + len(command.Client) + len(command.Owner)
 		for _, part := range command.Batches {
 			size += framing/2 + len(part.Stream) + len(part.Batch)
 		}
@@ -77,6 +77,7 @@ type Append struct {
 	Sequence Sequence
 	Keep     uint16 // How many of this client's latest results to remember, this one included.
 	Batches  []StreamBatch
+	Owner    string // The user whose Kafka producer marked the batch, if there is security.
 }
 
 // Digest tells one append's records from another's, wherever they are placed. It is never zero.
@@ -94,8 +95,8 @@ type StreamBatch struct {
 	At     int // Set by decoding: where the batch lies in the frame.
 }
 
-// OpenClient hands out the next client ID.
-type OpenClient struct{}
+// OpenClient hands out the next client ID, to a user if there is security.
+type OpenClient struct{ Owner string }
 
 // RetireClient ends a client ID for ever, at its owner's wish or because it expired.
 type RetireClient struct{ Client string }
@@ -133,6 +134,7 @@ func (a *Append) Fields(c *Codec) {
 	Uint(c, &a.Sequence)
 	Uint(c, &a.Keep)
 	List(c, &a.Batches)
+	c.Text(&a.Owner)
 }
 
 func (b *StreamBatch) Fields(c *Codec) {
@@ -150,7 +152,7 @@ func (b *IndexBlock) Fields(c *Codec) {
 	}
 }
 
-func (*OpenClient) Fields(*Codec)       {}
+func (o *OpenClient) Fields(c *Codec)   { c.Text(&o.Owner) }
 func (r *RetireClient) Fields(c *Codec) { c.Text(&r.Client) }
 func (u *Unconfirmed) Fields(c *Codec)  { Each(c, &u.Voters, Uint) }
 func (a *Archived) Fields(c *Codec)     { Uint(c, &a.Before) }

@@ -28,6 +28,8 @@ const (
 	MinKeep, MaxKeep = 5, 1024
 	// MaxMembers bounds the replicas of one cluster, learners included.
 	MaxMembers = 16
+
+	maxOwnerBytes = 64
 )
 
 // IssuedPrefix starts every client ID that the log hands out. Callers cannot invent such an ID.
@@ -35,6 +37,25 @@ const IssuedPrefix = "~"
 
 // IsIssued tells a client ID that the log handed out from one that a caller named.
 func IsIssued(client string) bool { return strings.HasPrefix(client, IssuedPrefix) }
+
+// ownerMark is in no user's name, so the last one in an ID says whose it is.
+const ownerMark = "@"
+
+// WithOwner is the name by which the log knows a user's ID. Without security there is no owner.
+func WithOwner(id, owner string) string {
+	if owner == "" {
+		return id
+	}
+	return id + ownerMark + owner
+}
+
+// SplitOwner undoes WithOwner.
+func SplitOwner(owned string) (id, owner string) {
+	if at := strings.LastIndex(owned, ownerMark); at >= 0 {
+		return owned[:at], owned[at+len(ownerMark):]
+	}
+	return owned, ""
+}
 
 // CheckName says what is wrong with a stream's name or a client ID, if anything.
 func CheckName(name string) error {
@@ -45,6 +66,15 @@ func CheckName(name string) error {
 		return fmt.Errorf("a name has at most %d bytes, and this one has %d", MaxNameBytes, len(name))
 	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return fmt.Errorf("a name must be UTF-8 without control characters, unlike %q", name)
+	}
+	return nil
+}
+
+// CheckOwner says what is wrong with a user's name, if anything. It has nothing in it that SASL, HTTP or WithOwner
+// would take for punctuation.
+func CheckOwner(user string) error {
+	if len(user) > maxOwnerBytes || !IsTopicName(user) {
+		return fmt.Errorf("a user's name has up to %d letters, digits, '.', '_' and '-', unlike %.64q", maxOwnerBytes, user)
 	}
 	return nil
 }

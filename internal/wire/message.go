@@ -54,6 +54,7 @@ const (
 	tagGroupRequest
 	tagCatalogRequest
 	tagCatalog
+	tagLogin
 )
 
 func freshMessage(tag uint8) Message {
@@ -104,6 +105,8 @@ func freshMessage(tag uint8) Message {
 		return new(CatalogRequest)
 	case tagCatalog:
 		return new(Catalog)
+	case tagLogin:
+		return new(Login)
 	}
 	return nil
 }
@@ -131,6 +134,7 @@ func (*TopicRequest) messageTag() uint8    { return tagTopicRequest }
 func (*GroupRequest) messageTag() uint8    { return tagGroupRequest }
 func (*CatalogRequest) messageTag() uint8  { return tagCatalogRequest }
 func (*Catalog) messageTag() uint8         { return tagCatalog }
+func (*Login) messageTag() uint8           { return tagLogin }
 
 type body struct{ message Message }
 

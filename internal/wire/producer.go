@@ -19,10 +19,12 @@ func (b Batch) Producer() (producer Producer, marked bool) {
 // ForgetProducer is the command that ends the log's memory of what one producer sent to one stream.
 type ForgetProducer struct {
 	ID     uint64
+	Owner  string
 	Stream string
 }
 
 func (f *ForgetProducer) Fields(c *Codec) {
 	Uint(c, &f.ID)
+	c.Text(&f.Owner)
 	c.Text(&f.Stream)
 }

@@ -48,12 +48,16 @@ const (
 	TopicExists
 	// StaleEpoch refuses a batch from a Kafka producer that has since raised its epoch.
 	StaleEpoch
+	// Unauthenticated turns away a client that has not proved that it is a user.
+	Unauthenticated
+	// Denied refuses a request that its user has no right to make.
+	Denied
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
-		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch")
+		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied")
 }
 
 // Saved reports whether a write with this code is in the log.

@@ -23,6 +23,9 @@ func ReplyID(reply Message) RequestID {
 	return 0
 }
 
+// Login comes before the Hello where a door has security, and only inside TLS. It is answered only if it fails.
+type Login struct{ User, Password string }
+
 // Hello is a client's first message. It may send more without waiting for the Welcome.
 type Hello struct {
 	Version uint32
@@ -57,6 +60,11 @@ type Pong struct {
 	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
 	LeaderAddr string
 	Reading    bool // Whether the replica answers readers.
+}
+
+func (l *Login) Fields(c *Codec) {
+	c.Text(&l.User)
+	c.Text(&l.Password)
 }
 
 func (h *Hello) Fields(c *Codec) {

@@ -61,7 +61,7 @@ const (
 type ClientRequest struct {
 	Route
 	Action ClientAction
-	Client string
+	Client string // With OpenID, the user who is to own it, which the session fills in.
 }
 
 // Check returns the refusal that the request has earned by its form alone, or nil. It reads every byte, and
@@ -120,6 +120,8 @@ func (r *AppendRequest) checkNames() error {
 		return fmt.Errorf("an append needs at least one entry")
 	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
 		return fmt.Errorf("an append to a topic has one batch and no client ID")
+	case r.Owner != "" && (!r.ToTopic || CheckOwner(r.Owner) != nil):
+		return fmt.Errorf("only an append to a topic has an owner, who is a user")
 	case len(r.Conditions) > MaxStreamsPerRead:
 		return fmt.Errorf("an append has at most %d conditions", MaxStreamsPerRead)
 	case (r.Client == "") != (r.Sequence == 0):

@@ -15,6 +15,7 @@ type Report struct {
 	Workload string        `json:"workload"`
 	About    string        `json:"about,omitempty"`
 	Seed     uint64        `json:"seed"`
+	TLS      bool          `json:"tls"`
 	AuditOK  bool          `json:"audit_ok"`
 	Error    string        `json:"error,omitempty"` // Why the run could not be finished and audited.
 	Audit    audit.Verdict `json:"audit"`

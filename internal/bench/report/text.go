@@ -8,7 +8,11 @@ import (
 
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(out io.Writer) error {
-	parts := []string{strings.TrimSpace(fmt.Sprintf("%s, seed %d\n%s", r.Workload, r.Seed, r.About))}
+	title := fmt.Sprintf("%s, seed %d", r.Workload, r.Seed)
+	if r.TLS {
+		title += ", with TLS"
+	}
+	parts := []string{strings.TrimSpace(title + "\n" + r.About)}
 	if r.Figures == nil {
 		parts = append(parts, r.failure())
 	} else {

@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/host/session"
 	"tideline/internal/host/socket"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -22,14 +23,19 @@ const (
 	partingTimeout = time.Second
 )
 
-// Serve serves clients until the context ends.
-func Serve(ctx context.Context, listener net.Listener, hub *session.Hub, log *slog.Logger) {
+// Serve serves the clients of a gate until the context ends. Without security the keyring is nil.
+func Serve(ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, log *slog.Logger) {
 	allowance := socket.NewAllowance(arrivingBytes)
-	socket.Accept(ctx, listener, log, func(connection net.Conn) { converse(connection, hub, allowance) })
+	socket.Accept(ctx, listener, log, func(connection net.Conn) {
+		reader := socket.NewReader(connection, allowance)
+		if user := admit(connection, reader, keyring); user != nil {
+			converse(connection, reader, user, hub)
+		}
+	})
 }
 
-func converse(connection net.Conn, hub *session.Hub, allowance *socket.Allowance) {
-	client := hub.Open(func() {
+func converse(connection net.Conn, reader *socket.Reader, user *security.User, hub *session.Hub) {
+	client := hub.Open(user, func() {
 		connection.SetReadDeadline(time.Now())
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
@@ -38,7 +44,7 @@ func converse(connection net.Conn, hub *session.Hub, allowance *socket.Allowance
 		defer close(sent)
 		sendReplies(connection, client)
 	}()
-	client.End(socket.Complaint(submitRequests(connection, socket.NewReader(connection, allowance), client)))
+	client.End(socket.Complaint(submitRequests(connection, reader, client)))
 	<-sent
 	client.Close()
 	socket.Linger(connection)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"tideline/internal/host/gate"
 	"tideline/internal/host/queue"
 	"tideline/internal/host/session"
 	"tideline/internal/host/socket"
@@ -24,7 +25,7 @@ func startDoor(tb testing.TB) (address string) {
 	ctx, bell := tb.Context(), queue.NewBell()
 	inbox := queue.New[replica.Event](4<<20, bell)
 	hub := session.NewHub(session.DefaultLimits(), inbox)
-	go Serve(ctx, listener, hub, slog.New(slog.DiscardHandler))
+	go Serve(ctx, gate.Guard(listener, gate.Options{Connections: 10_000}), nil, hub, slog.New(slog.DiscardHandler))
 	go func() {
 		defer inbox.Shut()
 		var events []replica.Event

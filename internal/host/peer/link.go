@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -67,7 +68,16 @@ func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	return l.mesh.Network.Dial(ctx, address)
+	connection, err := l.mesh.Network.Dial(ctx, address)
+	if err != nil || l.mesh.Keyring == nil {
+		return connection, err
+	}
+	secured := tls.Client(connection, l.mesh.Keyring.ToPeer(l.node))
+	if err := secured.HandshakeContext(ctx); err != nil {
+		connection.Close()
+		return nil, err
+	}
+	return secured, nil
 }
 
 // dialFailed reports every refusal. A dead leader's last frames can arrive after the first, and seem to disprove it.

@@ -13,6 +13,7 @@ import (
 	"tideline/internal/host/queue"
 	"tideline/internal/host/socket"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -27,6 +28,7 @@ type Options struct {
 	// WindowBytes is the most that the replica sends to one follower before it hears back.
 	WindowBytes int
 	Network     socket.Network
+	Keyring     *security.Keyring // Nil without security.
 	// Urgent gets control envelopes and PeerGone. Data gets the other lanes.
 	Urgent, Data *queue.Queue[replica.Event]
 	Log          *slog.Logger

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tideline/internal/host/fault"
+	"tideline/internal/host/gate"
 	"tideline/internal/host/queue"
 	"tideline/internal/host/socket"
 	"tideline/internal/replica"
@@ -38,7 +39,7 @@ func startStation(t *testing.T, node wire.NodeID, address string) *station {
 		listener.Close()
 		cancel()
 	}
-	go s.Serve(listener)
+	go s.Serve(gate.Guard(listener, gate.Options{Connections: MaxConnections, Log: s.Log}))
 	return s
 }
 

@@ -1,26 +1,28 @@
 package peer
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
+	"tideline/internal/host/gate"
 	"tideline/internal/host/socket"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
-// Until it has said who it is, a connection may cost only this much time and memory.
-const (
-	helloTimeout = 10 * time.Second
-	helloBytes   = 1 << 10
-)
+// MaxConnections is room for every lane of every replica, many times over.
+const MaxConnections = 1024
 
-// Serve takes in the envelopes of other replicas until the mesh's context ends.
+// Serve takes in the envelopes of the replicas that come to a gate, until the mesh's context ends.
 func (m *Mesh) Serve(listener net.Listener) {
 	socket.Accept(m.ctx, listener, m.Log, func(connection net.Conn) {
 		if refusal := m.receive(connection); refusal != nil {
-			connection.SetWriteDeadline(time.Now().Add(helloTimeout))
+			connection.SetWriteDeadline(time.Now().Add(gate.LoginTime))
 			socket.Write(connection, refusal)
 			socket.Linger(connection)
 		}
@@ -30,15 +32,17 @@ func (m *Mesh) Serve(listener net.Listener) {
 // receive returns why the other side is turned away, or nil if the connection broke.
 func (m *Mesh) receive(connection net.Conn) *wire.Result {
 	reader := socket.NewReader(connection, nil)
-	connection.SetReadDeadline(time.Now().Add(helloTimeout))
 	hello, err := readHello(reader)
 	if err != nil {
+		if !errors.Is(err, io.EOF) {
+			gate.Complain(connection, err)
+		}
 		return socket.Complaint(err)
 	}
-	if refusal := m.vet(hello); refusal != nil {
+	if refusal := m.admit(connection, hello); refusal != nil {
+		gate.Complain(connection, errors.New(refusal.Detail))
 		return refusal
 	}
-	connection.SetReadDeadline(time.Time{})
 	m.meet(hello)
 
 	inbox := m.Data
@@ -72,13 +76,30 @@ func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length <= helloBytes {
+	if length <= gate.LoginBytes {
 		message, err := reader.Next()
 		if hello, ok := message.(*wire.PeerHello); ok || err != nil {
 			return hello, err
 		}
 	}
 	return nil, fmt.Errorf("%w: this port is for replicas, and clients use the one named addr", wire.ErrMalformed)
+}
+
+// admit holds a replica to the ID in its certificate, since every envelope must then come from that ID.
+func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
+	if m.Keyring != nil {
+		certificate := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
+		if err := (security.Identity{Cluster: m.Cluster, Node: hello.From}).IsNamedBy(certificate); err != nil {
+			return refuse(wire.Unauthenticated, "%v", err)
+		}
+	}
+	if refusal := m.vet(hello); refusal != nil {
+		return refusal
+	}
+	if err := gate.Admit(connection); err != nil {
+		return refuse(wire.Busy, "%v", err)
+	}
+	return nil
 }
 
 func (m *Mesh) vet(hello *wire.PeerHello) *wire.Result {

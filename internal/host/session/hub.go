@@ -2,6 +2,7 @@
 //
 // A Session is a client connection without a socket: wire messages go in and come out. Every door is built on it. The
 // native door copies messages between a Session and a socket, and a door that speaks another protocol translates.
+// So this is also the one place where a user's rights are enforced.
 package session
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"tideline/internal/host/queue"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 )
 
 // Limits bound what sessions hold, in bytes.
@@ -50,12 +52,16 @@ func NewHub(limits Limits, inbox *queue.Queue[replica.Event]) *Hub {
 	return &Hub{limits: limits, inbox: inbox, sessions: map[replica.Connection]*Session{}}
 }
 
-// Open starts a session. The function is called once, when the session ends, and must not block.
-func (h *Hub) Open(onEnd func()) *Session {
+// Open starts a session with a user's rights, which ends if the user's account changes. The function is called once,
+// when the session ends, and must not block.
+func (h *Hub) Open(user *security.User, onEnd func()) *Session {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.last++
-	session := &Session{hub: h, connection: h.last, onEnd: onEnd, replied: queue.NewBell(), eased: queue.NewBell()}
+	session := &Session{
+		hub: h, connection: h.last, user: user, onEnd: onEnd, replied: queue.NewBell(), eased: queue.NewBell(),
+	}
+	session.unwatch = user.OnChange(session.revoke)
 	h.sessions[session.connection] = session
 	return session
 }

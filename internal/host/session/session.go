@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/host/queue"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -17,9 +18,12 @@ const overheadBytes = 256
 type Session struct {
 	hub            *Hub
 	connection     replica.Connection
+	user           *security.User
+	unwatch        func() bool
 	onEnd          func()
 	replied, eased queue.Bell
-	events         []replica.Event // Submit's scratch space.
+	events         []replica.Event // Submit's scratch space,
+	allowed        []wire.Message  // and more of it.
 
 	mutex      sync.Mutex
 	writes     map[wire.RequestID]pending
@@ -59,6 +63,7 @@ func (s *Session) Wait(bytes int) bool {
 // Submit gives messages to the replica, which takes them over. The first of a session must be a wire.Hello. It
 // reports false if the session has ended.
 func (s *Session) Submit(messages ...wire.Message) bool {
+	messages = s.permitted(messages)
 	bytes := 0
 	for _, message := range messages {
 		if request, ok := message.(*wire.AppendRequest); ok {
@@ -71,6 +76,7 @@ func (s *Session) Submit(messages ...wire.Message) bool {
 	if open {
 		s.hub.inbox.Put(bytes, s.events...)
 	}
+	clear(s.allowed)
 	clear(s.events)
 	s.events = s.events[:0]
 	return open
@@ -145,6 +151,10 @@ func (s *Session) enqueue(message wire.Message) {
 // Receive waits for replies, and returns none once the session has ended and all have been received. The call says
 // that the caller has finished with its last result, which it passes back to be reused.
 func (s *Session) Receive(spent []wire.Message) []wire.Message {
+	return s.censored(s.await(spent))
+}
+
+func (s *Session) await(spent []wire.Message) []wire.Message {
 	clear(spent)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -190,6 +200,7 @@ func (s *Session) Close() {
 	s.addUnsent(-s.unsent)
 	s.writes, s.replies, s.receiving = nil, nil, 0
 	s.mutex.Unlock()
+	s.unwatch()
 	s.hub.remove(s)
 	s.hub.inbox.Put(overheadBytes, replica.ClientGone{Connection: s.connection})
 }

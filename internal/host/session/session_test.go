@@ -6,6 +6,7 @@ import (
 
 	"tideline/internal/host/queue"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func newHub() *Hub {
 	}, queue.New[replica.Event](1<<30, queue.NewBell()))
 }
 
-func open(hub *Hub) *Session { return hub.Open(func() {}) }
+func open(hub *Hub) *Session { return hub.Open(security.Anyone, func() {}) }
 
 func write(route wire.Route, kilobytes int) *wire.AppendRequest {
 	batch := wire.NewBatch(wire.Record{Value: make([]byte, kilobytes*kilobyte)})
@@ -113,7 +114,7 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 
 func TestReplicaHearsOfTheEndLast(t *testing.T) {
 	hub, ends := newHub(), 0
-	s := hub.Open(func() { ends++ })
+	s := hub.Open(security.Anyone, func() { ends++ })
 	s.Submit(new(wire.Hello), write(wire.Route{ID: 1}, 1))
 	hub.Deliver([]replica.ToClient{{Connection: s.connection, Message: new(wire.Result), Close: true}})
 	s.Submit(new(wire.Ping))

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Network makes every connection of a replica. TLS and injected faults are Networks that wrap another.
+// Network makes every connection of a replica. Injected faults are a Network that wraps another.
 type Network interface {
 	Listen(address string) (net.Listener, error)
 	// Dial connects to another replica.

@@ -35,6 +35,8 @@ type Config struct {
 	CreateTopics bool
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int
+	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
+	MayUseGroup func(name string) bool
 }
 
 // Conversation is the state of one connection. Only one thread may call it at a time.
@@ -68,6 +70,7 @@ type Effects struct {
 type exchange struct {
 	protocol.Request
 	response kmsg.Response // Nil if the client wants none.
+	amend    func()        // If not nil, completes the coordinator's response.
 	begun    bool
 	awaited  int
 	deadline time.Duration
@@ -143,14 +146,21 @@ func (c *Conversation) begin(x *exchange) {
 		c.trimTopics(x, request)
 	case *kmsg.DescribeConfigsRequest:
 		c.describeConfigs(x, request)
+	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
+		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
+	case *kmsg.SASLAuthenticateRequest:
+		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
 	default:
-		x.awaited, x.deadline, c.effects.ToCoordinator = 1, Never, &x.Request
+		c.coordinate(x)
 	}
 }
 
 // FromCoordinator takes in the response to the last ToCoordinator.
 func (c *Conversation) FromCoordinator(response kmsg.Response) {
-	c.exchanges[0].response, c.exchanges[0].awaited = response, 0
+	x := c.exchanges[0]
+	if x.response, x.awaited = response, 0; x.amend != nil {
+		x.amend()
+	}
 }
 
 // FromReplica takes in a reply.
@@ -230,6 +240,8 @@ func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then f
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			then(catalog)
+		} else if asked, ok := x.Body.(*kmsg.OffsetFetchRequest); ok && reply.(*wire.Result).Code == wire.Denied {
+			refuseBookmarks(asked, x.response.(*kmsg.OffsetFetchResponse))
 		} else {
 			c.hangUp(errors.New(reply.(*wire.Result).Detail))
 		}

@@ -131,7 +131,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 			}
 			switch {
 			case !view.Has(at.number):
-				part.Code = protocol.UnknownTopicOrPartition
+				part.Code = absent(view)
 			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
 				part.Code = protocol.OffsetOutOfRange
 			case f.now-f.adriftAt > leaderlessLimit:

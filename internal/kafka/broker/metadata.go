@@ -22,15 +22,18 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
-		creating := 0
+		creating, ifMissing := 0, protocol.LeaderNotAvailable
 		for _, topic := range catalog.Topics {
-			if topic.Partitions > 0 || !wire.IsTopicName(topic.Name) || !c.mayCreate(request) {
+			if topic.Partitions > 0 || topic.Denied || !wire.IsTopicName(topic.Name) || !c.mayCreate(request) {
 				continue
 			}
 			creating++
-			c.forward(x, &wire.TopicRequest{Name: topic.Name, Partitions: 1}, func(*wire.Result) {
+			c.forward(x, &wire.TopicRequest{Name: topic.Name, Partitions: 1}, func(result *wire.Result) {
+				if result.Code == wire.Denied {
+					ifMissing = protocol.UnknownTopicOrPartition
+				}
 				if creating--; creating == 0 {
-					c.consult(x, current(names), func(catalog *wire.Catalog) { describe(x, catalog, protocol.LeaderNotAvailable) })
+					c.consult(x, current(names), func(catalog *wire.Catalog) { describe(x, catalog, ifMissing) })
 				}
 			})
 		}
@@ -79,6 +82,8 @@ func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 		}
 		switch {
 		case view.Partitions > 0:
+		case view.Denied:
+			topic.ErrorCode = protocol.TopicAuthorizationFailed
 		case wire.IsTopicName(view.Name):
 			topic.ErrorCode = ifMissing
 		default:

@@ -29,7 +29,7 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 				part.Partition = asked.Partition
 				switch {
 				case !view.Has(at.number):
-					part.ErrorCode = protocol.UnknownTopicOrPartition
+					part.ErrorCode = absent(view)
 				case asked.Timestamp < earliest:
 					part.ErrorCode = protocol.UnsupportedVersion
 				case asked.Timestamp == latest:
@@ -55,6 +55,10 @@ func (c *Conversation) search(
 	}
 	c.ask(x, read, &read.ID, func(reply wire.Message) {
 		c.tell(&wire.Cancel{ID: read.ID})
+		if result, ok := reply.(*wire.Result); ok && result.Code == wire.Denied {
+			part.ErrorCode = protocol.TopicAuthorizationFailed
+			return
+		}
 		entries, ok := reply.(*wire.Entries)
 		found := false
 		if !ok || entries.Deliveries(func(delivery wire.Delivery) {
@@ -84,7 +88,7 @@ func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpoch
 			answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
 			for _, asked := range topic.Partitions {
 				part := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
-				part.Partition, part.ErrorCode = asked.Partition, protocol.UnknownTopicOrPartition
+				part.Partition, part.ErrorCode = asked.Partition, absent(&catalog.Topics[i])
 				if view := &catalog.Topics[i]; view.Has(int(asked.Partition)) {
 					part.ErrorCode, part.EndOffset = protocol.None, int64(view.Ends[asked.Partition])
 					part.LeaderEpoch = min(asked.LeaderEpoch, int32(catalog.Term))

@@ -96,9 +96,12 @@ func (c *Conversation) initProducer(x *exchange, request *kmsg.InitProducerIDReq
 		return
 	}
 	c.forward(x, &wire.ClientRequest{Action: wire.OpenID}, func(result *wire.Result) {
-		if result.Code == wire.OK {
+		switch result.Code {
+		case wire.OK:
 			response.ProducerID = state.ProducerID(result.Client)
-		} else {
+		case wire.Denied:
+			response.ErrorCode = protocol.ClusterAuthorizationFailed
+		default:
 			response.ErrorCode = protocol.CoordinatorLoadInProgress // Every client takes this to mean "ask again".
 		}
 	})

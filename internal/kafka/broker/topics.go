@@ -125,7 +125,7 @@ func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfig
 			switch {
 			case resource.ResourceType != kmsg.ConfigResourceTypeTopic:
 			case catalog.Topics[i].Partitions == 0:
-				answer.ErrorCode = protocol.UnknownTopicOrPartition
+				answer.ErrorCode = absent(&catalog.Topics[i])
 			default:
 				for _, fixed := range settings {
 					if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, fixed.name) {

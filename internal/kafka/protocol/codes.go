@@ -29,6 +29,11 @@ const (
 	InvalidSessionTimeout              Code = 26
 	RebalanceInProgress                Code = 27
 	InvalidCommitOffsetSize            Code = 28
+	TopicAuthorizationFailed           Code = 29
+	GroupAuthorizationFailed           Code = 30
+	ClusterAuthorizationFailed         Code = 31
+	UnsupportedSASLMechanism           Code = 33
+	IllegalSASLState                   Code = 34
 	UnsupportedVersion                 Code = 35
 	TopicAlreadyExists                 Code = 36
 	InvalidPartitions                  Code = 37
@@ -39,6 +44,7 @@ const (
 	DuplicateSequenceNumber            Code = 46
 	InvalidProducerEpoch               Code = 47
 	TransactionalIDAuthorizationFailed Code = 53
+	SASLAuthenticationFailed           Code = 58
 	UnknownProducerID                  Code = 59
 	NonEmptyGroup                      Code = 68
 	GroupIDNotFound                    Code = 69
@@ -76,6 +82,8 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 		return InvalidProducerEpoch
 	case wire.NoTopic:
 		return UnknownTopicOrPartition
+	case wire.Denied:
+		return TopicAuthorizationFailed
 	case wire.TooLarge:
 		return MessageTooLarge
 	case wire.Invalid:
@@ -90,8 +98,11 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 // ReadCode answers a fetch or a search for an offset that failed. OffsetOutOfRange makes a consumer jump, by default to
 // the end, so it is kept for what a majority has confirmed. Anything else sends the consumer back to the leader.
 func ReadCode(code wire.Code) Code {
-	if code == wire.BeyondEnd || code == wire.Gone {
+	switch code {
+	case wire.BeyondEnd, wire.Gone:
 		return OffsetOutOfRange
+	case wire.Denied:
+		return TopicAuthorizationFailed
 	}
 	return NotLeaderOrFollower
 }
@@ -103,6 +114,8 @@ func TopicCode(code wire.Code) Code {
 		return None
 	case wire.NoTopic:
 		return UnknownTopicOrPartition
+	case wire.Denied:
+		return TopicAuthorizationFailed
 	case wire.TopicExists:
 		return TopicAlreadyExists
 	case wire.Invalid:

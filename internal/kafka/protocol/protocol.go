@@ -41,6 +41,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.CreateTopics, 0, 6), api(kmsg.DeleteTopics, 0, 5), api(kmsg.DeleteRecords, 0, 2),
 		api(kmsg.InitProducerID, 0, 4), api(kmsg.OffsetForLeaderEpoch, 0, 4), api(kmsg.DescribeConfigs, 0, 4),
 		api(kmsg.CreatePartitions, 0, 3), api(kmsg.DeleteGroups, 0, 2), api(kmsg.OffsetDelete, 0, 0),
+		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2),
 	}
 }
 

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/config"
+	"tideline/internal/security"
+	"tideline/internal/wire"
+)
+
+// A replica's ports lie as they do under the dev command.
+const defaultPort, peerOffset, kafkaOffset, httpOffset = 7100, 20, 40, 60
+
+// setup is the directory in which an operator keeps a cluster's authority, users and configurations.
+type setup struct{ dir, dataDir string }
+
+func (s *setup) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&s.dir, "dir", "tideline-setup", "where the cluster's files are kept")
+	command.Flags().StringVar(&s.dataDir, "data-dir", "/var/lib/tideline", "where the hosts keep data, each in node-N")
+}
+
+func newInitCommand() *cobra.Command {
+	var s setup
+	command := &cobra.Command{
+		Use:   "init HOST[:PORT]... [--dir D]",
+		Short: "Write the configurations, certificates and first user of a new cluster",
+		Long: `Write the configurations, certificates and first user of a new cluster, and say what to do with them.
+It touches no host. Five hosts survive the loss of two.
+
+Give each host by the name or address at which clients and the other replicas will reach it. Native clients use PORT,
+which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP clients PORT+60.`,
+		Example: `  tideline init 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5
+  tideline init localhost:7100 localhost:7101 localhost:7102 --dir trial --data-dir .`,
+		Args: cobra.RangeArgs(1, wire.MaxMembers),
+		RunE: func(command *cobra.Command, hosts []string) error { return s.init(hosts, command.OutOrStdout()) },
+	}
+	s.addFlags(command)
+	return command
+}
+
+func newAddHostCommand() *cobra.Command {
+	var s setup
+	command := &cobra.Command{
+		Use:     "add-host HOST[:PORT] [--dir D]",
+		Short:   "Write the configuration and certificate of one more replica, where init wrote the others",
+		Example: "  tideline add-host 10.0.0.6",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, hosts []string) error { return s.addHost(hosts[0], command.OutOrStdout()) },
+	}
+	s.addFlags(command)
+	return command
+}
+
+func newCertifyCommand() *cobra.Command {
+	var dir string
+	command := withConfig(&cobra.Command{
+		Use:   "certify --config FILE [--authority DIR]",
+		Short: "Give a replica a new key and certificate",
+		Long: "Write a new key and certificate where the configuration's [security] says that they are, for its cluster,\n" +
+			"ID and hosts. Copy them to the replica, which takes them in within seconds and needs no restart.",
+		Example: "  tideline certify --config tideline-setup/node-2.toml",
+	}, func(command *cobra.Command, settings config.Config) error {
+		if settings.Security == nil {
+			return usageErrorf("that configuration has no [security]: see docs/security.md")
+		}
+		if err := security.Certify(cmp.Or(dir, filepath.Dir(settings.Security.CA)), settings); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Copy %s and %s to replica %d.\n",
+			settings.Security.Cert, settings.Security.Key, settings.ID)
+		return err
+	})
+	command.Flags().StringVar(&dir, "authority", "", "the directory with ca.crt and ca.key (default: that of security.ca)")
+	return command
+}
+
+func memberOn(host string, id wire.NodeID) (config.Member, error) {
+	port := defaultPort
+	if name, number, err := net.SplitHostPort(host); err == nil {
+		if port, err = strconv.Atoi(number); err != nil {
+			return config.Member{}, usageErrorf("%q has no port after its colon", host)
+		}
+		host = name
+	}
+	at := func(offset int) string { return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(port+offset)) }
+	return config.Member{ID: id, Addr: at(0), Peer: at(peerOffset), Kafka: at(kafkaOffset), HTTP: at(httpOffset)}, nil
+}
+
+func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
+
+// settle gives one replica the cluster's common settings.
+func (s *setup) settle(common config.Config, member config.Member) config.Config {
+	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
+	return common
+}
+
+func (s *setup) init(hosts []string, out io.Writer) error {
+	common := config.Default()
+	common.Cluster = config.NewClusterID()
+	for i, host := range hosts {
+		member, err := memberOn(host, wire.NodeID(i+1))
+		if err != nil {
+			return err
+		}
+		common.Members = append(common.Members, member)
+	}
+	// A mistake in the hosts must be found before there is an authority, which would stand in the way of a second try.
+	trial := s.settle(common, common.Members[0])
+	trial.Insecure = true
+	if err := trial.Check(); err != nil {
+		return exitError{exitUsage, err}
+	}
+	if files, _ := os.ReadDir(s.dir); len(files) > 0 {
+		return usageErrorf("%s is not empty: choose another --dir, or see 'tideline add-host'", s.dir)
+	}
+	if err := security.Establish(s.dir); err != nil {
+		return err
+	}
+	for _, member := range common.Members {
+		if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
+			return err
+		}
+	}
+	return s.explainInit(common, out)
+}
+
+func (s *setup) explainInit(common config.Config, out io.Writer) error {
+	var copies []string
+	for _, member := range common.Members {
+		copies = append(copies, s.copyCommand(member))
+	}
+	dir, err := filepath.Abs(s.dir)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, `Wrote cluster %v to %[2]s. Keep that directory private: its ca.key can make a replica,
+and its admin.password has every right. Neither belongs on the hosts.
+
+1. Copy each host's files to a directory that the replica's user can read:
+%[3]s
+
+2. On each host, with its own number for N, run the first of these once, and the second from then on:
+     tideline found --config /etc/tideline/node-N.toml
+     tideline serve --config /etc/tideline/node-N.toml
+
+3. Look at the cluster from here:
+     export TIDELINE_CA=%[2]s/ca.crt TIDELINE_USER=admin TIDELINE_PASSWORD_FILE=%[2]s/admin.password
+     tideline status --addr %[4]s
+
+4. Give each service a user of its own, and copy users.toml to the hosts again:
+     tideline user add billing --file %[2]s/users.toml --append invoices. --read orders.
+`, common.Cluster, dir, strings.Join(copies, "\n"), common.Members[0].Addr)
+	return err
+}
+
+func (s *setup) copyCommand(member config.Member) string {
+	host := member.Addr[:strings.LastIndexByte(member.Addr, ':')]
+	return fmt.Sprintf("     scp %s/{%s.*,ca.crt,users.toml} %s:/etc/tideline/", s.dir, nodeName(member.ID), host)
+}
+
+// addHost takes the next ID after all that the directory has seen, and the other settings from the newest replica.
+func (s *setup) addHost(host string, out io.Writer) error {
+	paths, _ := filepath.Glob(filepath.Join(s.dir, "node-*.toml"))
+	var known []config.Config
+	for _, path := range paths {
+		settings, err := config.LoadAsWritten(path)
+		if err != nil {
+			return err
+		}
+		known = append(known, settings)
+	}
+	if len(known) == 0 {
+		return usageErrorf("%s has no replica's configuration: give the --dir that 'tideline init' wrote", s.dir)
+	}
+	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
+	common := known[0]
+	member, err := memberOn(host, common.ID+1)
+	if err != nil {
+		return err
+	}
+	common.Members = nil
+	taken := map[string]bool{member.Addr: true} // A replacement may have the address of the replica that it replaces.
+	for _, other := range known {
+		if !taken[other.Addr] && len(common.Members) < wire.MaxMembers {
+			taken[other.Addr], common.Members = true, append(common.Members, other.Member)
+		}
+	}
+	if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, `Wrote the files of replica %d.
+
+1. Copy them to the host:
+%[2]s
+
+2. Start it there, without 'tideline found':
+     tideline serve --config /etc/tideline/%[3]s.toml
+
+3. As an admin, add it, or put it in the place of another with 'member replace ID':
+     tideline member add --addr %[4]s --config %[5]s/%[3]s.toml
+`, member.ID, s.copyCommand(member), nodeName(member.ID), common.Members[0].Addr, s.dir)
+	return err
+}

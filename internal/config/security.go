@@ -1,0 +1,52 @@
+package config
+
+import (
+	"errors"
+	"net"
+)
+
+// Security names the files that turn on TLS and users at every port. A replica notices when they change.
+type Security struct {
+	CA    string `toml:"ca"`
+	Cert  string `toml:"cert"`
+	Key   string `toml:"key"`
+	Users string `toml:"users"`
+	// Names are more hosts for the certify command to put in the certificate, such as a load balancer's.
+	Names []string `toml:"names,omitempty"`
+}
+
+// Limits apply to each door by itself.
+type Limits struct {
+	Connections int `toml:"connections"`
+	IdleSeconds int `toml:"idle_seconds"`
+}
+
+// Hosts are the hosts of the member's addresses.
+func (m Member) Hosts() (hosts []string) {
+	for _, address := range []string{m.Addr, m.Peer, m.Kafka, m.HTTP} {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (c Config) checkSecurity() error {
+	switch s := c.Security; {
+	case s == nil:
+		return nil
+	case c.Insecure:
+		return errors.New("insecure = true contradicts [security]: remove one of them")
+	case s.CA == "" || s.Cert == "" || s.Key == "" || s.Users == "":
+		return errors.New("[security] needs all of ca, cert, key and users: 'tideline init' makes them")
+	}
+	return nil
+}
+
+func (l Limits) check() error {
+	const year = 365 * 24 * 60 * 60
+	if l.Connections < 1 || l.IdleSeconds < 0 || l.IdleSeconds > year {
+		return errors.New("limits.connections is at least 1, and limits.idle_seconds is up to a year, or 0 for no limit")
+	}
+	return nil
+}

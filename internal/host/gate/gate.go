@@ -1,0 +1,230 @@
+// Package gate stands before each of a replica's ports. It adds TLS, and bounds what connections can cost.
+//
+// A connection is a stranger until its door calls [Admit]. Strangers are few and short-lived, and that is what bounds
+// the memory that can be taken without a password. They have places of their own, so they cannot crowd out those who
+// have been admitted.
+package gate
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/host/socket"
+)
+
+const (
+	// LoginTime is how long a connection may stay a stranger.
+	LoginTime = 10 * time.Second
+	// LoginBytes bounds each message of a stranger.
+	LoginBytes = 4 << 10
+
+	maxStrangers = 1024
+	// strangerBytes is all that a stranger may send, its part of the TLS handshake included.
+	strangerBytes = 64 << 10
+	// When every place is taken, a newcomer gets that of a stranger who has had it for fairTime. So silent connections
+	// cannot shut the port, and a crowd of honest ones is not made to start again for ever.
+	fairTime = time.Second
+	// idleChecks is how many times in a row a connection must be found unused to be idle.
+	idleChecks = 4
+	// complainEvery keeps strangers from filling the log.
+	complainEvery = time.Second
+)
+
+var errTalkative = errors.New("it sent too much before logging in")
+
+// Options describe one port.
+type Options struct {
+	TLS         *tls.Config   // Nil for none.
+	Connections int           // How many may be admitted at once.
+	Idle        time.Duration // How long one may pass no byte in either direction. Zero is for ever.
+	Log         *slog.Logger
+}
+
+type gate struct {
+	net.Listener
+	Options
+
+	mutex        sync.Mutex
+	strangers    list.List // Oldest first.
+	admitted     int
+	complainedAt time.Time
+	unlogged     int
+}
+
+// Guard puts a gate before a listener.
+func Guard(listener net.Listener, options Options) net.Listener {
+	return &gate{Listener: listener, Options: options}
+}
+
+func (g *gate) Accept() (net.Conn, error) {
+	raw, err := g.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	g.makeRoom()
+	c := &connection{Conn: raw, gate: g, arrived: time.Now()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	c.place, c.timer = g.strangers.PushBack(c), time.AfterFunc(LoginTime, c.check)
+	if g.TLS != nil {
+		return tls.Server(c, g.TLS), nil
+	}
+	return c, nil
+}
+
+// makeRoom leaves later newcomers in the kernel's queue while it waits.
+func (g *gate) makeRoom() {
+	for {
+		g.mutex.Lock()
+		count, first := g.strangers.Len(), g.strangers.Front()
+		g.mutex.Unlock()
+		if count < maxStrangers {
+			return
+		}
+		if oldest := first.Value.(*connection); time.Since(oldest.arrived) >= fairTime {
+			oldest.Close()
+		} else {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+type connection struct {
+	net.Conn
+	gate    *gate
+	arrived time.Time
+	ctx     context.Context // Ends when the connection is closed.
+	cancel  context.CancelFunc
+	used    atomic.Bool
+	known   atomic.Bool // It has been admitted.
+	heard   int         // How much it sent before that. Only its reader touches this.
+
+	// The gate's mutex guards these.
+	place    *list.Element // Among the strangers, or nil.
+	admitted bool
+	timer    *time.Timer
+	unused   int // How many checks in a row have found it so.
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	stranger := !c.known.Load()
+	if stranger && c.heard >= strangerBytes {
+		return 0, errTalkative
+	}
+	if stranger {
+		buffer = buffer[:min(len(buffer), strangerBytes-c.heard)]
+	}
+	count, err := c.Conn.Read(buffer)
+	if stranger {
+		c.heard += count
+	}
+	c.used.Store(true)
+	return count, err
+}
+
+func (c *connection) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.used.Store(true)
+	return count, err
+}
+
+func (c *connection) CloseWrite() error {
+	if half, ok := c.Conn.(socket.HalfCloser); ok {
+		return half.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+func (c *connection) Close() error {
+	g := c.gate
+	g.mutex.Lock()
+	if c.place != nil {
+		g.strangers.Remove(c.place)
+	}
+	if c.admitted {
+		g.admitted--
+	}
+	c.place, c.admitted = nil, false
+	c.timer.Stop()
+	g.mutex.Unlock()
+	c.cancel()
+	return c.Conn.Close()
+}
+
+// check closes a connection that is still a stranger, or has become idle.
+func (c *connection) check() {
+	g := c.gate
+	g.mutex.Lock()
+	if c.unused++; c.used.Swap(false) {
+		c.unused = 0
+	}
+	stays := c.admitted && (g.Idle == 0 || c.unused < idleChecks)
+	if stays && g.Idle > 0 {
+		c.timer.Reset(g.Idle / idleChecks)
+	}
+	g.mutex.Unlock()
+	if !stays {
+		c.Close()
+	}
+}
+
+// within finds the gate's own connection in one that Accept returned.
+func within(accepted net.Conn) *connection {
+	if secured, ok := accepted.(*tls.Conn); ok {
+		accepted = secured.NetConn()
+	}
+	return accepted.(*connection)
+}
+
+// Context ends when the connection is closed, so that no work is left waiting for a stranger who has been sent away.
+func Context(accepted net.Conn) context.Context { return within(accepted).ctx }
+
+// Admit says that a connection has proved who it is, or need not. It fails if the port is full. To repeat it is
+// harmless.
+func Admit(accepted net.Conn) error {
+	c := within(accepted)
+	g := c.gate
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case c.admitted:
+		return nil
+	case c.place == nil:
+		return net.ErrClosed
+	case g.admitted >= g.Connections:
+		return fmt.Errorf("this port has %d connections, which is its limit", g.admitted)
+	}
+	g.strangers.Remove(c.place)
+	c.place, c.admitted = nil, true
+	c.known.Store(true)
+	g.admitted++
+	if c.timer.Stop(); g.Idle > 0 {
+		c.timer.Reset(g.Idle / idleChecks)
+	}
+	return nil
+}
+
+// Complain logs why a connection was turned away. The reason must repeat nothing that could be a secret, and that
+// includes a name that is no user's, since people type passwords into the wrong box.
+func Complain(accepted net.Conn, reason error) {
+	g := within(accepted).gate
+	g.mutex.Lock()
+	unlogged, due := g.unlogged, time.Since(g.complainedAt) >= complainEvery
+	if g.unlogged++; due {
+		g.unlogged, g.complainedAt = 0, time.Now()
+	}
+	g.mutex.Unlock()
+	if due {
+		g.Log.Warn("turned a connection away", "port", g.Addr(), "from", accepted.RemoteAddr(), "reason", reason,
+			"others_since_last", unlogged)
+	}
+}

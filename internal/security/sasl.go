@@ -1,0 +1,33 @@
+package security
+
+import (
+	"context"
+	"strings"
+)
+
+// Exchange takes a SASL client's next token and returns the answer. The last step also returns the user.
+type Exchange func(ctx context.Context, token []byte) (answer []byte, user *User, err error)
+
+// Mechanisms lists what Begin knows.
+func Mechanisms() []string { return []string{string(Scram512), string(Scram256), string(Plain)} }
+
+// Begin starts a SASL exchange, or returns nil for a mechanism that it does not know.
+func (k *Keyring) Begin(mechanism Mechanism) Exchange {
+	switch mechanism {
+	case Plain:
+		return k.plain
+	case Scram256, Scram512:
+		return k.beginScram(mechanism)
+	}
+	return nil
+}
+
+// plain takes RFC 4616's one token. Nobody may ask to act as someone else.
+func (k *Keyring) plain(ctx context.Context, token []byte) ([]byte, *User, error) {
+	parts := strings.Split(string(token), "\x00")
+	if len(parts) != 3 || parts[0] != "" && parts[0] != parts[1] {
+		return nil, nil, ErrStranger
+	}
+	user, err := k.Authenticate(ctx, parts[1], parts[2])
+	return nil, user, err
+}

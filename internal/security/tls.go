@@ -1,0 +1,110 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+
+	"tideline/internal/wire"
+)
+
+// Identity is what a replica's certificate says that it is.
+type Identity struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+}
+
+// URI is the identity as one of a certificate's names.
+func (i Identity) URI() *url.URL {
+	return &url.URL{Scheme: "tideline", Host: i.Cluster.String(), Path: fmt.Sprint("/replica/", i.Node)}
+}
+
+// IsNamedBy says why a certificate is not this replica's, if it is not.
+func (i Identity) IsNamedBy(certificate *x509.Certificate) error {
+	for _, uri := range certificate.URIs {
+		if uri.String() == i.URI().String() {
+			return nil
+		}
+	}
+	return fmt.Errorf("the certificate is for %v, not %v", certificate.URIs, i.URI())
+}
+
+func (i Identity) verify(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+	if err := verifyChain(chain, authorities, usage); err != nil {
+		return err
+	}
+	return i.IsNamedBy(chain[0])
+}
+
+func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+	if len(chain) == 0 {
+		return errors.New("there is no certificate")
+	}
+	options := x509.VerifyOptions{
+		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func (k *Keyring) ownCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return &k.current.Load().certificate, nil
+}
+
+// ForDoors is the TLS of a port for clients, who prove themselves afterwards. Without security it is nil.
+func (k *Keyring) ForDoors() *tls.Config {
+	if k == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: k.ownCertificate}
+}
+
+// ForPeers is the TLS of the port for replicas. It lets in any certificate from the authority, so the caller must
+// check with IsNamedBy that it is the certificate of the replica that the other side then claims to be. Without
+// security it is nil.
+func (k *Keyring) ForPeers() *tls.Config {
+	if k == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, GetCertificate: k.ownCertificate,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		// The chain is verified here and not by ClientCAs, which could not follow a reload.
+		ClientAuth: tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return verifyChain(state.PeerCertificates, k.current.Load().authorities, x509.ExtKeyUsageClientAuth)
+		},
+	}
+}
+
+// ToPeer is the TLS for dialling a replica. It accepts only that replica's certificate, at whatever address.
+func (k *Keyring) ToPeer(node wire.NodeID) *tls.Config {
+	now := k.current.Load()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{now.certificate},
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // That check is of a host's name. The one below is stricter.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return Identity{k.self.Cluster, node}.verify(state.PeerCertificates, now.authorities, x509.ExtKeyUsageServerAuth)
+		},
+	}
+}
+
+// Trusting is the TLS of a client that trusts only the authorities in a file.
+func Trusting(path string) (*tls.Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return &tls.Config{RootCAs: authorities}, nil
+}
