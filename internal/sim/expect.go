@@ -91,7 +91,8 @@ func (w *world) expectConvergence(servers place.Set) {
 	w.traffic.Pause(true)
 	defer w.traffic.Pause(false)
 	w.awaitKafka(lookEvery)
-	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency
+	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency +
+		w.plan.Speeds.Backlog/4
 	deadline := w.now() + 4*patience + scrubRounds*time.Duration(w.ledger.Frames())*perFrame
 
 	var whole [place.Limit]wire.Position

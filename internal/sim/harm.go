@@ -70,7 +70,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 		case plan.Wipe:
 			n.Disk.Wipe()
 		case plan.CopyBack:
-			n.Disk.CopyFrom(*n.backup)
+			n.Disk.CopyFrom(n.backup.Incomplete(chance.Mix(w.plan.Seed + uint64(w.now()))))
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
 			w.ledger.RolledBack |= place.SetOf(n.Place)

@@ -2,12 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
-	"tideline/internal/notice"
 	"tideline/internal/sim/conduct"
-	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
-	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
 	"tideline/internal/store"
@@ -15,15 +13,14 @@ import (
 )
 
 // promises are what a replica has told the others, and so what its disk must keep.
-//
-// A real power loss seldom lands in the instant that would show a missing sync, and it ends that process's story.
-// A rehearsal recovers from a copy of the disk instead, so that one run can try a hundred such instants.
 type promises struct {
 	acked wire.Mark // The term of its latest acknowledgement, and the position.
 	voted candidacy
+	// The sightings in its latest pulse, those as it was last asked to shut down, and those once it had done so.
+	told, parting, bequeathed []wire.Sighting
 
 	scarred      bool       // A block has been damaged, so a rehearsal could be right to find fault.
-	forgetful    bool       // Its directory is empty or a copy, and it has not been Proven since.
+	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been Proven since.
 	rolledBackTo *wire.Mark // A sighting beyond this must give it away.
 }
 
@@ -36,7 +33,7 @@ type candidacy struct {
 func (w *world) replaced(n *node, how plan.Verb) {
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
 	if how == plan.RollBack && !n.scarred {
-		if recovered, _, err := w.recoverCopy(n); err == nil {
+		if recovered, err := recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
 			n.rolledBackTo = &recovered.Hard.Reached
 		}
 	}
@@ -50,10 +47,12 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.Ack:
-			n.acked = wire.Mark{Term: envelope.Term, End: body.Match}
+			n.acked, n.forgetful = wire.Mark{Term: envelope.Term, End: body.Match}, envelope.Standing == wire.Lost
 			if w.plan.Rehearse && !w.ledger.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
 				w.rehearse(n)
 			}
+		case *wire.Pulse:
+			w.checkMemory(n, body)
 		case *wire.VoteRequest:
 			if own := (candidacy{body.Term, envelope.From}); !body.Trial && n.voted != own {
 				n.voted, w.candidacies[own] = own, body.Last
@@ -63,6 +62,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 			if body.Granted && !body.Trial {
 				n.voted = candidacy{body.Term, envelope.To}
 				w.checkVotersLog(n, envelope.Standing, w.rehearse(n))
+				w.rehearseDamage(n)
 			}
 		}
 	}
@@ -75,6 +75,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		n.rolledBackTo, n.forgetful = nil, n.forgetful && status.Standing == wire.Lost
 	}
 	if round.Before == nil {
+		n.told, n.parting = nil, nil
 		// Two damaged blocks can hide each other, as the two copies of a manifest do.
 		excused := status.Standing == wire.Lost || w.ledger.RolledBack.Has(n.Place) || len(n.damage) > 1
 		if has := (wire.Mark{Term: status.Term, End: status.Durable}); excused {
@@ -84,7 +85,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		}
 	}
 	if n.forgetful && status.Standing == wire.Unproven {
-		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty or a copy", n.Place)
+		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy or Lost", n.Place)
 	}
 	for i := 0; n.rolledBackTo != nil && i < len(round.Heard); i++ {
 		if pulse, isPulse := round.Heard[i].Body.(*wire.Pulse); isPulse && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
@@ -96,6 +97,17 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 			}
 		}
 	}
+}
+
+// checkMemory sees that a witness still knows what it did before an orderly shutdown.
+func (w *world) checkMemory(n *node, pulse *wire.Pulse) {
+	for _, old := range n.bequeathed {
+		kept := func(s wire.Sighting) bool { return s.Node == old.Node && s.Reached.Compare(old.Reached) >= 0 }
+		if !n.scarred && w.ledger.Steady().Has(place.Place(old.Node)) && !slices.ContainsFunc(pulse.Sightings, kept) {
+			failure.Raise(failure.Witnessed, "replica %v has forgotten that %d reached %v", n.Place, old.Node, old.Reached)
+		}
+	}
+	n.told, n.bequeathed = pulse.Sightings, nil
 }
 
 // checkVotersLog compares logs as a ballot leaves. Only a snapshot, or a leader of the new term, can have changed the
@@ -110,63 +122,15 @@ func (w *world) checkVotersLog(n *node, standing wire.Standing, saved *store.Man
 	}
 }
 
-// rehearseSometimes favours the rare operations over the stream of appends.
-func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation) {
-	const rareOneIn, appendOneIn = 48, 600
-	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
-		return
-	}
-	oneIn := rareOneIn
-	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
-		oneIn = appendOneIn
-	}
-	if w.rehearsals.OneIn(oneIn) {
-		w.rehearse(n)
-	}
-}
-
-func (w *world) recoverCopy(n *node) (recovered *store.Manifest, copied *disk.Disk, err error) {
-	copied = n.Disk.AfterPowerLoss(w.rehearsals.Uint64())
-	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
-	if err != nil {
-		return nil, nil, err
-	}
-	return &found.Manifest, copied, nil
-}
-
-// rehearse returns the manifest that a restart after a power loss might begin with, or nil if it cannot be judged.
-func (w *world) rehearse(n *node) *store.Manifest {
-	if !w.plan.Rehearse || n.scarred || n.foreign || w.ledger.Forked() {
-		return nil
-	}
-	m, copied, err := w.recoverCopy(n)
-	if err == nil {
-		err = w.judgeRecovery(n, m, copied)
-	}
-	if err != nil {
-		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)
-	}
-	return m
-}
-
-func (w *world) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) error {
+func (p *promises) keptBy(m *store.Manifest) error {
 	switch hard, has := m.Hard, (wire.Mark{Term: m.Hard.Term, End: m.Floor.End}); {
-	case hard.Standing == wire.Lost && !(w.ledger.Impaired | w.newborn).Has(n.Place):
-		return fmt.Errorf("its intact disk would be Lost, with the log at %v", m.Floor)
-	case has.Compare(n.acked) < 0:
-		return fmt.Errorf("it acknowledged %v, and would be at %v", n.acked, has)
-	case hard.Term < n.voted.term || hard.Term == n.voted.term && hard.Vote != n.voted.candidate:
+	case p.forgetful && hard.Standing != wire.Lost:
+		return fmt.Errorf("it is Lost, and would be %v", hard.Standing)
+	case has.Compare(p.acked) < 0:
+		return fmt.Errorf("it acknowledged %v, and would be at %v", p.acked, has)
+	case hard.Term < p.voted.term || hard.Term == p.voted.term && hard.Vote != p.voted.candidate:
 		return fmt.Errorf("it voted for %d in term %d, and would remember %d in term %d",
-			n.voted.candidate, n.voted.term, hard.Vote, hard.Term)
-	}
-	claimed := store.Ranges{}.With(store.Range{From: m.First.Start(), To: m.Commit})
-	for _, missing := range m.Missing {
-		claimed = claimed.Without(missing)
-	}
-	for _, held := range claimed {
-		if frame, found := w.ledger.Lacks(copied, held.From, held.To); found {
-			return fmt.Errorf("it would lack the frame %v, and not know", frame)
-		}
+			p.voted.candidate, p.voted.term, hard.Vote, hard.Term)
 	}
 	return nil
 }

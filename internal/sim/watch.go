@@ -11,6 +11,7 @@ import (
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/machine"
+	"tideline/internal/sim/plan"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -84,6 +85,8 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	for _, event := range events {
 		if from, isPeer := event.(replica.FromPeer); isPeer {
 			w.heard = append(w.heard, from.Envelope)
+		} else if event == (replica.Shutdown{}) && n.parting == nil {
+			n.parting = append([]wire.Sighting{}, n.told...)
 		}
 	}
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
@@ -102,6 +105,8 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 		key.id, current = message.ID, slices.Contains(restOnTheLog, message.Code)
 		if q := n.asked[key]; q.appends && message.Code.Saved() {
 			w.ledger.Acknowledged(n.Place, q.content, message)
+		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk] == 0 {
+			failure.Raise(failure.RightAnswer, "replica %v says that disks are full, and none has been", n.Place)
 		}
 	case *wire.Entries:
 		key.id = message.ID
@@ -143,7 +148,9 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 		n.fate = removed
 	case errors.Is(reason, replica.ErrForked) && w.ledger.ExcuseFork():
 		n.fate = forked
-	case errors.Is(reason, replica.ErrShutDown), deviceFailed:
+	case errors.Is(reason, replica.ErrShutDown):
+		n.bequeathed = n.parting
+	case deviceFailed:
 	case errors.Is(reason, store.ErrNoSpace) && (w.ledger.Impaired | w.newborn).Has(m.Place):
 	default:
 		failure.Raise(failure.StaysUp, "replica %v exited: %v", m.Place, reason)

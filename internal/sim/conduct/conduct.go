@@ -131,9 +131,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 		m.checkMembers(body, round.After)
 		m.checkSightings(r, envelope, body)
 	case *wire.VoteRequest:
-		if !body.Trial {
-			m.vote(r, body.Term, envelope.From)
-		}
+		m.stand(r, envelope, body)
 	case *wire.Ballot:
 		r.checkAddressed(envelope)
 		if body.Granted && !body.Trial {

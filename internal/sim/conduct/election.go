@@ -22,6 +22,15 @@ func (m *Monitor) vote(r *run, number wire.Term, candidate wire.NodeID) {
 	m.votes[r.place][number] = candidate
 }
 
+func (m *Monitor) stand(r *run, envelope *wire.Envelope, request *wire.VoteRequest) {
+	if envelope.Standing == wire.Lost {
+		failure.Raise(failure.Mandated, "replica %v is Lost, and stands for term %d", r.place, request.Term)
+	}
+	if !request.Trial {
+		m.vote(r, request.Term, envelope.From)
+	}
+}
+
 func (m *Monitor) ballot(r *run, envelope *wire.Envelope, number wire.Term) {
 	m.vote(r, number, envelope.To)
 	t := m.term(number)

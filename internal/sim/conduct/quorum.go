@@ -60,7 +60,7 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 			counted |= place.SetOf(r.place)
 		}
 	}
-	if !m.ledger.IsMajority(counted) {
+	if !m.ledger.MayCommit(after.Term, after.Commit, counted) {
 		failure.Raise(failure.Acknowledged, "replica %v committed %v in term %d, and of those that count only {%v} had it",
 			leader.place, after.Commit, after.Term, counted)
 	}

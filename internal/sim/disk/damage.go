@@ -54,6 +54,15 @@ type Image struct{ files map[string]*file }
 // Image captures what is durable now.
 func (d *Disk) Image() Image { return Image{files: cloneFiles(d.durable)} }
 
+// Incomplete is the image as a careless copy leaves it: half of the time one file, which luck picks, is left out.
+func (i Image) Incomplete(luck uint64) Image {
+	files, names := maps.Clone(i.files), sortedKeys(i.files)
+	if at := int(luck % uint64(2*len(names)+1)); at < len(names) {
+		delete(files, names[at])
+	}
+	return Image{files}
+}
+
 // RollBack restores an image block for block, so that the files keep the identities they had.
 func (d *Disk) RollBack(image Image) {
 	d.files, d.unsynced = cloneFiles(image.files), nil

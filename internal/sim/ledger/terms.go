@@ -63,6 +63,16 @@ func (l *Ledger) IsMajority(some place.Set) bool {
 	return slices.ContainsFunc(l.electorates, func(sides Sides) bool { return sides.HaveMajorityIn(some) })
 }
 
+// MayCommit reports whether some replicas are a majority by a membership at or after a position in a leader's log.
+func (l *Ledger) MayCommit(term wire.Term, end wire.Position, some place.Set) bool {
+	for frame := l.latest[term]; frame != nil && frame.End() >= end; frame = frame.parent {
+		if frame.sides.HaveMajorityIn(some) {
+			return true
+		}
+	}
+	return false
+}
+
 // Steady are the voters that every membership has had.
 func (l *Ledger) Steady() place.Set {
 	steady := l.rules.Founders

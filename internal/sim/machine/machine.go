@@ -41,6 +41,8 @@ type Speeds struct {
 	Archive time.Duration
 	// How many bytes a second a machine can send, and its disk can read and write. 0 is no limit.
 	NetworkBytes, DiskBytes int
+	// Backlog is how long a background job now and then waits for a thread, while the replica moves on without it.
+	Backlog time.Duration
 }
 
 // Watcher is told what the checks need to know.

@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
+	"tideline/internal/store"
 )
 
 // task is a job, or recovery, in progress.
@@ -29,7 +31,11 @@ func (p *process) startTask(kind string, work, done func()) {
 
 func (t *task) yieldThread() {
 	m := t.process.machine
-	m.site.Timeline.After(m.diskRandom.Latency(m.site.Speeds.Step), t.wake)
+	wait, backlog := m.diskRandom.Latency(m.site.Speeds.Step), m.site.Speeds.Backlog
+	if backlog > 0 && t.kind != store.JobFlush.String() && m.diskRandom.OneIn(4) {
+		wait += chance.Between(m.diskRandom, 0, backlog)
+	}
+	m.site.Timeline.After(wait, t.wake)
 }
 
 func (t *task) proceed() {

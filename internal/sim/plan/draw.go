@@ -35,7 +35,11 @@ func Draw(seed uint64) *Plan {
 		d.rescue()
 	}
 	d.note = "Everything is mended, and must come right."
-	d.add(Step{Verb: Heal}, Step{Verb: ExpectResumption})
+	d.add(Step{Verb: Heal})
+	if d.random.OneIn(2) {
+		d.add(Step{Verb: Quiet})
+	}
+	d.add(Step{Verb: ExpectResumption})
 	d.wait(300 * time.Millisecond)
 	d.add(Step{Verb: ExpectConvergence})
 	return d.Plan
@@ -75,12 +79,13 @@ func drawSettings(seed uint64) Settings {
 			Disk:    chance.Scale(r, 20*time.Microsecond, time.Millisecond),
 			Sync:    chance.Scale(r, 100*time.Microsecond, 8*time.Millisecond),
 			Archive: chance.Scale(r, time.Millisecond, 30*time.Millisecond),
+			Backlog: chance.Pick(r, 0, chance.Scale(r, 10*time.Millisecond, 100*time.Millisecond)),
 		},
 		Traffic: traffic.Mix{
 			Writers: chance.Between(r, 2, 6), Readers: chance.Between(r, 1, 4), Streams: chance.Scale(r, 1, 40),
 			Pause: chance.Scale(r, 15*time.Millisecond, 120*time.Millisecond), Burst: chance.Scale(r, 1, 8),
 			ValueBytes: chance.Scale(r, 8, 600), ConditionalPercent: chance.Pick(r, 0, 2, 10, 40),
-			ReadWindowBytes: chance.Scale(r, 256, 64<<10), Followers: chance.Pick(r, 0, 0, 1, 2),
+			ReadWindowBytes: chance.Scale(r, 256, 64<<10), Followers: chance.Pick(r, 0, 0, 1, 3),
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}

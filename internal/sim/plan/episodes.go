@@ -166,12 +166,15 @@ func (d *drawing) degrade() {
 	d.add(step)
 }
 
-// weather lasts for a whole round, so that every other fault meets late and repeated messages, or a poor archive.
+// weather lasts for a whole round, so that every other fault meets late and repeated messages, or slow devices.
 func (d *drawing) weather() {
 	for _, verb := range []Verb{Duplicate, Reorder} {
 		if d.random.OneIn(4) {
 			d.add(Step{Verb: verb, Who: All, N: chance.Scale(d.random, 1, 30)})
 		}
+	}
+	if d.random.OneIn(4) { // With even disks, a commit by too few is hidden by those that were about to follow.
+		d.add(Step{Verb: SlowDisk, Who: d.one() + "," + d.one(), Time: chance.Scale(d.random, 2*time.Millisecond, 32*time.Millisecond)})
 	}
 	if d.Replica.HasArchive && d.random.OneIn(3) {
 		d.add(Step{Verb: chance.Pick(d.random, FailArchive, WrongArchive), N: chance.Scale(d.random, 2, 30)})

@@ -89,7 +89,7 @@ func (s *Settings) list() []setting {
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle},
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
-		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive},
+		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive}, {"backlog-time", &s.Speeds.Backlog},
 		{"network-bytes-a-second", &s.Speeds.NetworkBytes}, {"disk-bytes-a-second", &s.Speeds.DiskBytes},
 
 		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"followers", &mix.Followers},

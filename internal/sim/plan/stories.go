@@ -23,6 +23,9 @@ func (d *drawing) changeMembers() {
 	if d.changes == mostChanges {
 		return
 	}
+	if d.random.OneIn(4) { // The change reaches few replicas, and may be undone.
+		d.add(Step{Verb: Mute, Who: Leader, Whom: chance.Pick(d.random, Others, d.one()+","+d.one()+","+d.one()), For: time.Second})
+	}
 	d.add(chance.Pick(d.random,
 		Step{Verb: Add}, Step{Verb: Replace, Who: d.victim}, Step{Verb: Replace, Who: d.victim},
 		Step{Verb: Remove, Who: chance.Pick(d.random, d.victim, d.victim, Learner)},
@@ -67,14 +70,12 @@ func (d *drawing) linger() {
 		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.victim, For: time.Millisecond})
 		return
 	}
-	d.add(
-		Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace},
-		Step{Verb: Stall, Who: chance.Pick(d.random, Other, d.one()), Whom: It, For: 3 * moment},
-		Step{Verb: Stall, Who: It, Whom: d.one(), For: 3 * moment},
-	)
+	d.add(Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace}, Step{Verb: Stall, Who: Other, Whom: It, For: 4 * moment})
+	d.wait(moment / 2)
+	d.add(Step{Verb: Stall, Who: It, Whom: Other, For: chance.Scale(d.random, moment, 16*moment)})
 	for _, successor := range []Target{d.one(), It} {
-		d.wait(moment / 2)
 		d.add(Step{Verb: HandOver, Who: successor})
+		d.wait(moment)
 	}
 }
 

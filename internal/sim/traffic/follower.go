@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"tideline/internal/caller"
+	"tideline/internal/sim/place"
 	"tideline/internal/wire"
 )
 
@@ -9,6 +10,7 @@ import (
 // a reader that is held to reaching the end can show one.
 type follower struct {
 	*client
+	replica place.Set // The one that it keeps to, if any.
 	current *read
 }
 
@@ -17,13 +19,19 @@ func (f *follower) begin() {
 	for range f.random.Below(3) {
 		request.Streams = append(request.Streams, f.stream(f.random))
 	}
-	f.current = f.read(&caller.Call{Request: request}, 0, func(*caller.Outcome) { f.begin() })
+	call := &caller.Call{Request: request}
+	for only := range f.replica.All() {
+		call.Node = only.Node()
+	}
+	f.current = f.read(call, 0, func(*caller.Outcome) { f.begin() })
 }
 
 // Behind names a follower that has not been given all of the committed log, if there is one, and how far it has come.
 func (t *Traffic) Behind() (name string, reached wire.Index) {
 	for _, f := range t.followers {
-		if r := f.current; r.record == nil {
+		if r := f.current; f.replica&^t.Ledger.Voters() != 0 {
+			continue
+		} else if r.record == nil {
 			return f.name, 0
 		} else if r.firstBatch(max(r.record.Next, t.Ledger.Oldest()), 0) != wire.Forever {
 			return f.name, r.record.Next

@@ -90,6 +90,9 @@ func Start(setting Setting, mix Mix) *Traffic {
 	for number := range mix.Followers {
 		f := &follower{client: t.newClient("follower", number)}
 		t.followers = append(t.followers, f)
+		if f.random.OneIn(2) {
+			f.replica = t.Machines.Nth(f.random.Below(t.Machines.Count()))
+		}
 		f.restart("")
 		f.begin()
 	}

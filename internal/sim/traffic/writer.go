@@ -200,6 +200,10 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 			w.end = max(w.end, result.Index+1)
 		}
 	case result.Code == wire.ConditionFailed:
+		// A writer expects the offset that it knows a stream to have reached, or the one after.
+		if asked := sent.request.Conditions[0].NextOffset; result.Offset == asked || result.Offset+1 < asked {
+			w.wrong("required offset %d of %q, and was refused for its being %d", asked, result.Stream, result.Offset)
+		}
 		w.offsets[result.Stream] = max(w.offsets[result.Stream], result.Offset)
 	case w.identity != issued && (outcome.Cause == caller.Stranded || result.Code == wire.ClientRetired):
 		w.beginLife()

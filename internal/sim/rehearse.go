@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+
+	"tideline/internal/notice"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A real power loss seldom lands in the instant that would show a missing sync, and it ends that process's story.
+// A rehearsal recovers from a copy of the disk instead, so that one run can try a hundred such instants.
+
+// rehearseSometimes favours the rare operations over the stream of appends.
+func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation) {
+	const rareOneIn, appendOneIn = 48, 600
+	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
+		return
+	}
+	oneIn := rareOneIn
+	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
+		oneIn = appendOneIn
+	}
+	if w.rehearsals.OneIn(oneIn) {
+		w.rehearse(n)
+	} else if w.rehearsals.OneIn(2 * oneIn) {
+		w.rehearseDamage(n)
+	}
+}
+
+// rehearseDamage also flips a bit in something that recovery reads, short of the last synced batch. The replica must
+// then know that it is Lost, or keep its promises all the same.
+func (w *world) rehearseDamage(n *node) {
+	if !w.mayRehearse(n) {
+		return
+	}
+	copied, victim := n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), block{name: "manifest"}
+	if back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes); w.rehearsals.OneIn(3) || n.syncedBatch < back {
+		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
+	} else {
+		victim = block{store.SegmentName(n.syncedBatch.Segment()), n.syncedBatch.Within() - int64(back)}
+	}
+	if victim.offset < 0 || victim.offset >= copied.Size(victim.name) {
+		return
+	}
+	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(w.rehearsals, 1, wire.BlockBytes-1)), w.rehearsals.Below(8))
+	m, err := recoverFrom(copied, n)
+	if err == nil && m.Hard.Standing != wire.Lost {
+		err = n.keptBy(m)
+	}
+	if err != nil {
+		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
+	}
+}
+
+func recoverFrom(copied *disk.Disk, n *node) (*store.Manifest, error) {
+	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
+	if err != nil {
+		return nil, err
+	}
+	return &found.Manifest, nil
+}
+
+func (w *world) mayRehearse(n *node) bool {
+	return w.plan.Rehearse && !n.scarred && !n.foreign && !w.ledger.Forked()
+}
+
+// rehearse returns the manifest that a restart after a power loss might begin with, or nil if it cannot be judged.
+func (w *world) rehearse(n *node) *store.Manifest {
+	if !w.mayRehearse(n) {
+		return nil
+	}
+	copied := n.Disk.AfterPowerLoss(w.rehearsals.Uint64())
+	m, err := recoverFrom(copied, n)
+	if err == nil {
+		err = cmp.Or(w.judgeRecovery(n, m, copied), n.keptBy(m))
+	}
+	if err != nil {
+		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)
+	}
+	return m
+}
+
+// judgeRecovery requires a disk to hold what its manifest claims.
+func (w *world) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) error {
+	if m.Hard.Standing == wire.Lost && !(w.ledger.Impaired | w.newborn).Has(n.Place) {
+		return fmt.Errorf("its intact disk would be Lost, with the log at %v", m.Floor)
+	}
+	claimed := store.Ranges{}.With(store.Range{From: m.First.Start(), To: m.Commit})
+	for _, missing := range m.Missing {
+		claimed = claimed.Without(missing)
+	}
+	for _, held := range claimed {
+		if frame, found := w.ledger.Lacks(copied, held.From, held.To); found {
+			return fmt.Errorf("it would lack the frame %v, and not know", frame)
+		}
+	}
+	return nil
+}
