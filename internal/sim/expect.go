@@ -110,8 +110,6 @@ func (w *world) expectConvergence(servers place.Set) {
 		}
 	}
 
-	w.expectDelivery()
-
 	var served place.Set
 	voters := w.ledger.Voters() & servers
 	for where := range voters.All() {
@@ -120,6 +118,7 @@ func (w *world) expectConvergence(servers place.Set) {
 	if !w.runUntil(deadline+patience, func() bool { return voters&^served&^w.ledger.Removed() == 0 || w.ledger.Forked() }) {
 		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, w.describe())
 	}
+	w.expectDelivery()
 }
 
 // expectDelivery waits for the followers of the log, for as long as they are moving.

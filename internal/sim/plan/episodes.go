@@ -29,7 +29,7 @@ func (d *drawing) episodes() []func() {
 		d.partition, d.mute, d.degrade, d.filter, d.stallClients,
 		d.upsetDisk, d.fillDisks, d.upsetArchive, d.damage, d.replaceDirectory,
 		d.handOver, d.changeMembers, d.churnLeaders, d.strandLeader, d.lagThenReturn, d.crashInRecovery, d.forget,
-		d.rivals, d.linger, d.hideLeader, d.quiet,
+		d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet,
 	}
 }
 

@@ -79,6 +79,17 @@ func (d *drawing) linger() {
 	}
 }
 
+// oversleep freezes a leader that holds frames which nobody else has. It wakes to all the news in one round.
+func (d *drawing) oversleep() {
+	const alone = 150 * time.Millisecond
+	length := 500*time.Millisecond + d.length()/4
+	d.add(
+		Step{Verb: Mute, Who: Leader, Whom: Others, For: alone}, Step{Verb: Wait, Time: alone - time.Millisecond},
+		Step{Verb: Freeze, Who: Leader, For: length},
+	)
+	d.wait(length)
+}
+
 // hideLeader leaves clients no way to the leader but through its followers.
 func (d *drawing) hideLeader() {
 	d.add(Step{Verb: Cut, Who: Leader, Whom: Clients, For: time.Second + d.length()})
@@ -94,10 +105,6 @@ func (d *drawing) strandLeader() {
 			Step{Verb: SlowDisk, Who: Leader, Time: 200 * time.Millisecond, For: length + d.length()},
 			Step{Verb: Drift, Who: Leader, N: -900, For: length},
 		))
-	} else if d.random.OneIn(2) {
-		// It sleeps through the election, and wakes to all the news at once.
-		d.Steps[len(d.Steps)-1].For = 100 * time.Millisecond
-		d.add(Step{Verb: Wait, Time: 90 * time.Millisecond}, Step{Verb: Freeze, Who: Leader, For: length})
 	}
 	if d.random.OneIn(2) {
 		d.aim(AwaitNotice, string(chance.Pick(d.random, notice.SuffixTruncated, notice.SnapshotInstalled)), 2*length)

@@ -18,6 +18,7 @@ type client struct {
 	*Traffic
 	name   string
 	zone   place.Place
+	window int // For each read, in bytes.
 	random *chance.Stream
 	alarm  *timeline.Alarm
 
@@ -41,7 +42,7 @@ type link struct {
 func (t *Traffic) newClient(kind string, number int) *client {
 	c := &client{
 		Traffic: t, name: kind + "-" + strconv.Itoa(number), zone: place.East + place.Place(number%2),
-		random: chance.New(t.Seed, kind, number),
+		random: chance.New(t.Seed, kind, number), window: t.mix.ReadWindowBytes,
 	}
 	c.alarm = t.Timeline.NewAlarm(c.flush)
 	return c
@@ -53,7 +54,7 @@ func (c *client) restart(clientID string) {
 		stream := &l.connection.ToServer
 		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
 	}
-	config := caller.Config{ClientID: clientID, WindowBytes: c.mix.ReadWindowBytes}
+	config := caller.Config{ClientID: clientID, WindowBytes: c.window}
 	for machine := range c.Machines.All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}

@@ -93,6 +93,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 		if f.random.OneIn(2) {
 			f.replica = t.Machines.Nth(f.random.Below(t.Machines.Count()))
 		}
+		f.window = max(f.window, followerWindowBytes)
 		f.restart("")
 		f.begin()
 	}
