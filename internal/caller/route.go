@@ -17,6 +17,7 @@ type route struct {
 
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
+	givenUp []try      // Lately, in the order sent.
 
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
@@ -47,7 +48,7 @@ func (c *Caller) flushWrites() {
 	c.tidyAppends()
 	c.errands = slices.DeleteFunc(c.errands, (*Call).ended)
 	if c.appends.queue.len() == 0 && len(c.errands) == 0 {
-		r.busy, c.nextExpiry = false, Never
+		r.busy, r.givenUp, c.nextExpiry = false, nil, Never
 		return
 	}
 	if !r.busy {
@@ -178,8 +179,10 @@ func (c *Caller) sendTry(call *Call, request wire.Write) {
 // loseRoute puts every try in flight in doubt.
 func (c *Caller) loseRoute() {
 	r := &c.route
+	r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call.ended() || c.now-old.sentAt > hangUpAfter })
 	for _, lost := range r.tries.items() {
 		if lost.call != nil {
+			r.givenUp = append(r.givenUp, lost)
 			lost.call.write.inFlight, lost.call.write.inDoubt = false, true
 		}
 	}
@@ -188,19 +191,35 @@ func (c *Caller) loseRoute() {
 	c.appends.inFlight, c.appends.halted = 0, true
 }
 
+func findTry(tries []try, id wire.RequestID) (at int, found bool) {
+	if len(tries) > 0 && tries[0].id == id {
+		return 0, true
+	}
+	return slices.BinarySearchFunc(tries, id, func(t try, id wire.RequestID) int { return cmp.Compare(t.id, id) })
+}
+
+// answeredBy finds the try in flight that a result answers. A late success counts for the try that took its place, or
+// else a way to the leader that is slower than forwardAfter would never yield one.
+func (r *route) answeredBy(p *peer, result *wire.Result) (at int, found bool) {
+	tries := r.tries.items()
+	if at, found = findTry(tries, result.ID); found {
+		return at, p == r.peer && tries[at].call != nil
+	}
+	if old, late := findTry(r.givenUp, result.ID); late && result.Code.Saved() {
+		at = slices.IndexFunc(tries, func(t try) bool { return t.call == r.givenUp[old].call })
+		return at, at >= 0
+	}
+	return 0, false
+}
+
 // writeAnswered reports whether the result belongs to a try in flight, and handles it if so.
 func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	r := &c.route
-	tries := r.tries.items()
-	at, found := 0, len(tries) > 0 && tries[0].id == result.ID
+	at, found := r.answeredBy(p, result)
 	if !found {
-		at, found = slices.BinarySearchFunc(tries, result.ID, func(t try, id wire.RequestID) int {
-			return cmp.Compare(t.id, id)
-		})
-	}
-	if p != r.peer || !found || tries[at].call == nil {
 		return false
 	}
+	tries := r.tries.items()
 	call := tries[at].call
 	tries[at].call = nil
 	for r.tries.len() > 0 && r.tries.items()[0].call == nil {

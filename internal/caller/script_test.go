@@ -229,7 +229,7 @@ func (s *script) showSend(send Send) {
 			text += ", to forward"
 		}
 	}
-	s.tries[name] = attempt{send.Link, id}
+	s.tries["earlier-"+name], s.tries[name] = s.tries[name], attempt{send.Link, id}
 	s.say("to %d: %s", s.links[send.Link], text)
 }
 
