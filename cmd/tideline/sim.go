@@ -72,7 +72,7 @@ func (f *simFlags) run(command *cobra.Command) error {
 	if f.trace {
 		options.Observer = trace.Printer(out)
 	}
-	defer sweep.TuneCollector(options.Workers)()
+	defer sweep.TuneCollector(options.Plan(options.First))()
 	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)
 	report := sweep.Run(command.Context(), options)
 	if f.json {

@@ -195,8 +195,15 @@ func (r *Replica) advanceLeaving() {
 
 // Status describes the replica.
 func (r *Replica) Status() *wire.Status {
+	status := new(wire.Status)
+	r.Describe(status)
+	return status
+}
+
+// Describe is Status, for a driver that asks after every Flush and has memory to put it in.
+func (r *Replica) Describe(status *wire.Status) {
 	streams, clients := r.state.Counts()
-	return &wire.Status{
+	*status = wire.Status{
 		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
 		Entries: r.state.Entries(), Commit: r.state.Mark.End, Durable: r.store.Durable(),

@@ -44,7 +44,7 @@ func TestScenarios(t *testing.T) {
 				t.Parallel()
 			} else { // These take turns, since a seed needs up to 3 GB.
 				options.Last, options.Plan = 0, abridge(t, written).WithSeed
-				defer sweep.TuneCollector(1)()
+				defer sweep.TuneCollector(written)()
 			}
 			mustPass(t, options)
 		})

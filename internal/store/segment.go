@@ -16,7 +16,14 @@ var ErrDamaged = errors.New("damaged or missing data")
 const segmentSuffix = ".segment"
 
 // SegmentName is the name of a segment's file.
-func SegmentName(segment wire.Segment) string { return fmt.Sprintf("%010d%s", segment, segmentSuffix) }
+func SegmentName(segment wire.Segment) string {
+	const digits = 10
+	name := []byte("0000000000" + segmentSuffix) // Every read and write needs one, and fmt takes ten times as long.
+	for at := digits - 1; segment > 0; at, segment = at-1, segment/10 {
+		name[at] += byte(segment % 10)
+	}
+	return string(name)
+}
 
 // ParseSegmentName undoes SegmentName.
 func ParseSegmentName(name string) (segment wire.Segment, valid bool) {

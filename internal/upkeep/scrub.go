@@ -27,12 +27,16 @@ type sweep struct {
 	nextAt  time.Duration
 }
 
+func (s *sweep) due(now time.Duration) bool { return !s.busy && now >= s.nextAt }
+
 func (u *Upkeep) scrub() {
 	local := store.Range{From: u.Store.Manifest().First.Start(), To: u.settled()}
-	u.sweepOn(&u.scrubbing.disk, local, u.config.ScrubPause,
-		func(devices store.Devices, _ wire.History) store.Medium { return store.OnDisk(devices.Disk) },
-		func(at wire.Position, _ error) { u.reportDamage(at) })
-	if !u.config.HasArchive {
+	if u.scrubbing.disk.due(u.now) {
+		u.sweepOn(&u.scrubbing.disk, local, u.config.ScrubPause,
+			func(devices store.Devices, _ wire.History) store.Medium { return store.OnDisk(devices.Disk) },
+			func(at wire.Position, _ error) { u.reportDamage(at) })
+	}
+	if !u.config.HasArchive || !u.scrubbing.archive.due(u.now) {
 		return
 	}
 	archived := store.Range{From: u.State.Deleted.Start(), To: u.State.Archived.Start()}
@@ -52,7 +56,7 @@ func (u *Upkeep) scrub() {
 func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	medium func(store.Devices, wire.History) store.Medium, trouble func(wire.Position, error),
 ) {
-	if s.busy || u.now < s.nextAt || whole.From >= whole.To {
+	if whole.From >= whole.To {
 		return
 	}
 	if s.passes == 0 {

@@ -39,11 +39,13 @@ func Marshal(buffer []byte, value Value) []byte {
 }
 
 // Unmarshal fills the value from data, all of which must be used.
-func Unmarshal(data []byte, value Value) error { return unmarshal(data, value, 0) }
-
-func unmarshal(data []byte, value Value, maxElements int) error {
-	c := Codec{data: data, decoding: true, maxElements: maxElements}
+func Unmarshal(data []byte, value Value) error {
+	c := Codec{data: data, decoding: true}
 	value.Fields(&c)
+	return c.finish()
+}
+
+func (c *Codec) finish() error {
 	if c.failed || c.remaining() != 0 {
 		return ErrMalformed
 	}
@@ -74,6 +76,11 @@ func (c *Codec) take(length int) []byte {
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 	if !c.decoding {
 		c.data = binary.AppendUvarint(c.data, uint64(*field))
+		return
+	}
+	if c.at < len(c.data) && c.data[c.at] < 0x80 { // Most numbers are one byte.
+		*field = T(c.data[c.at])
+		c.at++
 		return
 	}
 	value, length := binary.Uvarint(c.data[c.at:])

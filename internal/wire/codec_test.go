@@ -114,7 +114,8 @@ func TestAMessageWithAFlippedBitOrCutShortIsRefused(t *testing.T) {
 			}
 		}
 		for end := MessageHeaderBytes; end < len(data); end++ {
-			if Unmarshal(data[MessageHeaderBytes:end], new(body)) == nil {
+			c := Codec{data: data[MessageHeaderBytes:end], decoding: true}
+			if codeMessage(&c, new(Message)); c.finish() == nil {
 				t.Fatalf("%T decodes from %d of its %d bytes", message, end, len(data))
 			}
 		}
@@ -160,11 +161,12 @@ func FuzzMessage(f *testing.F) {
 		f.Add(Encode(nil, message)[MessageHeaderBytes:])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var decoded body
-		if Unmarshal(data, &decoded) != nil {
+		var decoded Message
+		c := Codec{data: data, decoding: true}
+		if codeMessage(&c, &decoded); c.finish() != nil {
 			return
 		}
-		switch message := decoded.message.(type) {
+		switch message := decoded.(type) {
 		case *AppendRequest:
 			message.Check()
 		case *Entries:
@@ -172,9 +174,9 @@ func FuzzMessage(f *testing.F) {
 		case *Envelope:
 			message.EstimateSize()
 		}
-		encoded := Encode(nil, decoded.message)
+		encoded := Encode(nil, decoded)
 		if again, err := Decode(encoded); err != nil || !bytes.Equal(Encode(nil, again), encoded) {
-			t.Errorf("%#v came back as %#v, %v", decoded.message, again, err)
+			t.Errorf("%#v came back as %#v, %v", decoded, again, err)
 		}
 	})
 }

@@ -136,14 +136,14 @@ func (*CatalogRequest) messageTag() uint8  { return tagCatalogRequest }
 func (*Catalog) messageTag() uint8         { return tagCatalog }
 func (*Login) messageTag() uint8           { return tagLogin }
 
-type body struct{ message Message }
-
-func (b *body) Fields(c *Codec) { tagged(c, &b.message, Message.messageTag, freshMessage) }
+func codeMessage(c *Codec, message *Message) { tagged(c, message, Message.messageTag, freshMessage) }
 
 // Encode appends the message, with its header, to buffer.
 func Encode(buffer []byte, message Message) []byte {
 	start := len(buffer)
-	buffer = Marshal(append(buffer, make([]byte, MessageHeaderBytes)...), &body{message})
+	c := Codec{data: append(buffer, make([]byte, MessageHeaderBytes)...)}
+	codeMessage(&c, &message)
+	buffer = c.data
 	header, encoded := buffer[start:], buffer[start+MessageHeaderBytes:]
 	binary.LittleEndian.PutUint32(header, uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(header[4:], Checksum(header[:4]))
@@ -174,9 +174,11 @@ func Decode(data []byte) (Message, error) {
 	if length != len(data) || binary.LittleEndian.Uint32(data[8:]) != Checksum(encoded) {
 		return nil, fmt.Errorf("%w: the message's checksum does not match", ErrMalformed)
 	}
-	var decoded body
-	if err := unmarshal(encoded, &decoded, MaxMessageBytes/BatchHeaderBytes); err != nil {
+	var message Message
+	c := Codec{data: encoded, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
+	codeMessage(&c, &message)
+	if err := c.finish(); err != nil {
 		return nil, fmt.Errorf("%w: the message's fields do not parse", err)
 	}
-	return decoded.message, nil
+	return message, nil
 }

@@ -61,7 +61,7 @@ type Watcher interface {
 type Machine struct {
 	Place place.Place
 	Disk  *disk.Disk
-	// Status is the replica's as of its last Flush, or nil while no replica is open.
+	// Status is the replica's as of its last Flush, or nil while no replica is open. Its memory is used again.
 	Status *wire.Status
 	Clock  Clock
 

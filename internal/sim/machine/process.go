@@ -23,8 +23,12 @@ type process struct {
 	inbox     []replica.Event
 	alarm     *timeline.Alarm
 	busyUntil time.Duration
+	statuses  [2]wire.Status // The latest two, in turn.
+	rounds    int
 
+	devices      store.Devices
 	tasks        []*task
+	spareTasks   []*task
 	parked       []*task   // Those whose operation is done, but that cannot go on yet.
 	clients      []*client // By number.
 	sessions     []*Session
@@ -32,18 +36,24 @@ type process struct {
 }
 
 func (m *Machine) newProcess() *process {
-	p := &process{machine: m}
+	p := &process{machine: m, devices: store.Devices{Disk: m.Disk}}
+	if m.site.Archive != nil {
+		p.devices.Archive = m.site.Archive
+	}
 	p.alarm = m.site.Timeline.NewAlarm(p.round)
 	var opened *replica.Replica
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
-	p.startTask("open", func() { opened, err = replica.Open(m.config, m.Disk, seed) }, func() {
-		if err != nil {
-			p.exit(err)
-			return
-		}
-		p.replica = opened
-		p.schedule()
+	p.startTask("open", &store.Job{
+		Run: func(store.Devices) { opened, err = replica.Open(m.config, m.Disk, seed) },
+		Finish: func() {
+			if err != nil {
+				p.exit(err)
+				return
+			}
+			p.replica = opened
+			p.schedule()
+		},
 	})
 	return p
 }
@@ -69,7 +79,9 @@ func (p *process) round() {
 		p.replica.Step(now, event)
 	}
 	effects, before := p.replica.Flush(now), m.Status
-	m.Status = p.replica.Status()
+	p.rounds++
+	m.Status = &p.statuses[p.rounds%2]
+	p.replica.Describe(m.Status)
 	p.report(before, effects)
 	m.site.Watcher.Flushed(m, before, p.inbox, effects)
 	clear(p.inbox)
@@ -87,7 +99,8 @@ func (p *process) report(before *wire.Status, effects *replica.Effects) {
 			uint64(wire.Checksum([]byte(posted.Name))))
 	}
 	if before == nil || before.Role != status.Role || before.Term != status.Term || before.Standing != status.Standing {
-		m.site.Recorder.Record(&trace.Event{Kind: trace.Changed, Place: m.Place, Status: status}, uint64(status.Term))
+		kept := *status
+		m.site.Recorder.Record(&trace.Event{Kind: trace.Changed, Place: m.Place, Status: &kept}, uint64(status.Term))
 	}
 }
 
@@ -109,12 +122,8 @@ func (p *process) carryOut(effects *replica.Effects) {
 			p.schedule()
 		}
 	}
-	devices := store.Devices{Disk: m.Disk}
-	if m.site.Archive != nil {
-		devices.Archive = m.site.Archive
-	}
 	for _, job := range effects.Jobs {
-		p.startTask(job.Kind.String(), func() { job.Run(devices) }, func() { p.post(replica.JobDone{Job: job}) })
+		p.startTask(job.Kind.String(), job)
 	}
 	if effects.Halt != nil {
 		p.exit(effects.Halt)

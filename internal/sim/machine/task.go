@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/timeline"
@@ -16,16 +17,21 @@ type task struct {
 	process   *process
 	kind      string
 	coroutine *timeline.Coroutine // Nil once the work is done.
-	done      func()
-	wake      func()
-	onDisk    bool // It is waiting for the machine's own disk.
+	job       *store.Job
+	run, wake func() // Bound once, since a task is used again and again.
+	onDisk    bool   // It is waiting for the machine's own disk.
 }
 
-// startTask runs work as a coroutine, and then done. Each is a little late, as it would be on another thread.
-func (p *process) startTask(kind string, work, done func()) {
-	t := &task{process: p, kind: kind, done: done, coroutine: p.machine.site.Coroutines.New(work)}
-	t.wake = t.proceed
-	p.tasks = append(p.tasks, t)
+// startTask runs a job as a coroutine, and then hands it back. Each is a little late, as it would be on another thread.
+func (p *process) startTask(kind string, job *store.Job) {
+	if len(p.spareTasks) == 0 {
+		fresh := &task{process: p}
+		fresh.run, fresh.wake = func() { fresh.job.Run(p.devices) }, fresh.proceed
+		p.spareTasks = append(p.spareTasks, fresh)
+	}
+	t := p.spareTasks[len(p.spareTasks)-1]
+	t.kind, t.job, t.coroutine = kind, job, p.machine.site.Coroutines.New(t.run)
+	p.tasks, p.spareTasks = append(p.tasks, t), p.spareTasks[:len(p.spareTasks)-1]
 	t.yieldThread()
 }
 
@@ -45,7 +51,12 @@ func (t *task) proceed() {
 		p.parked = append(p.parked, t)
 	case t.coroutine == nil:
 		p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
-		t.done()
+		job := t.job
+		if t.job, p.spareTasks = nil, append(p.spareTasks, t); p.replica == nil {
+			job.Finish() // It is recovery.
+		} else {
+			p.post(replica.JobDone{Job: job})
+		}
 	case t.resume():
 		t.coroutine, t.onDisk = nil, false
 		t.yieldThread()

@@ -33,6 +33,8 @@ type Stream struct {
 	connection *Connection
 	receiver   Endpoint // Nil before the connection is accepted, and once that side has gone.
 
+	onArrival func(packet) // arrive, bound once.
+
 	sent, arrived int
 	last          int // The number of the last message that will get through.
 }
@@ -42,7 +44,7 @@ func (n *Network) Dial(from, to place.Place, client Endpoint) *Connection {
 	c := new(Connection)
 	c.ToServer = Stream{pipe: pipe{link: n.link(from, to), reliable: true}, network: n, connection: c, last: math.MaxInt}
 	c.ToClient = Stream{pipe: pipe{link: n.link(to, from), reliable: true}, network: n, connection: c, last: math.MaxInt}
-	c.ToClient.receiver = client
+	c.ToClient.receiver, c.ToClient.onArrival, c.ToServer.onArrival = client, c.ToClient.arrive, c.ToServer.arrive
 	n.connections = append(slices.DeleteFunc(n.connections, (*Connection).over), c)
 	return c
 }
@@ -61,7 +63,7 @@ func (s *Stream) Send(message wire.Message) {
 		extra = retransmit
 	}
 	s.sent++
-	n.carry(&s.pipe, sent.size, extra, func() { s.arrive(sent) })
+	n.carry(&s.pipe, sent, extra, s.onArrival)
 }
 
 func (s *Stream) arrive(sent packet) {
@@ -110,7 +112,7 @@ func (s *Stream) Abort() {
 func (s *Stream) cutShort() { s.last = min(s.last, chance.Between(s.link.random, s.arrived, s.sent)) }
 
 func (s *Stream) finish() {
-	s.network.carry(&s.pipe, 0, 0, func() {
+	s.network.carry(&s.pipe, packet{}, 0, func(packet) {
 		if receiver := s.receiver; receiver != nil {
 			s.receiver = nil
 			receiver.Closed()

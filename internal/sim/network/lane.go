@@ -40,7 +40,7 @@ func (n *Network) Send(envelope *wire.Envelope) {
 			again.data = slices.Clone(sent.data)
 			n.straggle(l, again)
 		}
-		n.carry(lane, sent.size, 0, func() { n.arrive(l, sent) })
+		n.carry(lane, sent, 0, l.arrive)
 	}
 }
 
@@ -59,7 +59,7 @@ func (n *Network) arrive(l *link, sent packet) {
 	default:
 		n.drop(l, sent, "refused")
 		if back := n.link(l.to, l.from); !back.cut {
-			n.carry(&back.lanes[wire.ControlLane], 0, 0, func() { n.hosts[l.from].Refused(l.to.Node()) })
+			n.carry(&back.lanes[wire.ControlLane], packet{}, 0, func(packet) { n.hosts[l.from].Refused(l.to.Node()) })
 		}
 	}
 }

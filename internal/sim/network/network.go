@@ -57,6 +57,7 @@ type link struct {
 	from, to place.Place
 	random   *chance.Stream
 	lanes    [wire.LaneCount]pipe
+	arrive   func(packet) // At the end of a lane.
 }
 
 // New returns a network without trouble, in which a message typically takes the latency.
@@ -72,6 +73,7 @@ func (n *Network) Attach(where place.Place, host Host, bytesPerSecond int) {
 func (n *Network) link(from, to place.Place) *link {
 	if n.links[from][to] == nil {
 		l := &link{from: from, to: to, random: chance.New(n.seed, "link", int(from)*place.Limit+int(to))}
+		l.arrive = func(sent packet) { n.arrive(l, sent) }
 		for lane := range l.lanes {
 			l.lanes[lane].link = l
 		}

@@ -5,7 +5,6 @@ package sweep
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -43,16 +42,15 @@ func stuckAfter(p *plan.Plan) time.Duration {
 	return limit
 }
 
-// TuneCollector suits the garbage collector to sweeps, until the result is called. Most runs keep little and allocate
-// much, so the collector is given room in proportion to the workers. A run at full load keeps gigabytes, and a large
-// multiple of those would not fit.
-func TuneCollector(workers int) (restore func()) {
-	const ballastPerWorker, percent = 128 << 20, 50
-	ballast, before := make([]byte, workers*ballastPerWorker), debug.SetGCPercent(percent) // It is never touched.
-	return func() {
-		runtime.KeepAlive(ballast)
-		debug.SetGCPercent(before)
+// TuneCollector suits the garbage collector to runs like this one, until the result is called. Most keep little and
+// allocate much, so collecting seldom is worth the memory. One at full load keeps gigabytes.
+func TuneCollector(typical *plan.Plan) (restore func()) {
+	percent := 1200
+	if typical.Traffic.Load.Producers > 0 {
+		percent = 60
 	}
+	before := debug.SetGCPercent(percent)
+	return func() { debug.SetGCPercent(before) }
 }
 
 // Run sweeps a range of seeds. If the context ends first, the report covers the seeds that were run.

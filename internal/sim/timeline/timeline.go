@@ -66,6 +66,7 @@ func (t *Timeline) Step() bool {
 type Alarm struct {
 	timeline *Timeline
 	ring     func()
+	visit    func() // look, bound once.
 	due      time.Duration
 	queued   time.Duration // The earliest appointment that will look at due.
 }
@@ -75,14 +76,16 @@ const Never = time.Duration(1<<63 - 1)
 
 // NewAlarm returns an alarm that is not set.
 func (t *Timeline) NewAlarm(ring func()) *Alarm {
-	return &Alarm{timeline: t, ring: ring, due: Never, queued: Never}
+	a := &Alarm{timeline: t, ring: ring, due: Never, queued: Never}
+	a.visit = a.look
+	return a
 }
 
 // Set makes the alarm ring once, at this time instead of any other.
 func (a *Alarm) Set(due time.Duration) {
 	if a.due = max(due, a.timeline.now); a.due < a.queued {
 		a.queued = a.due
-		a.timeline.At(a.due, a.look)
+		a.timeline.At(a.due, a.visit)
 	}
 }
 
