@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 	"tideline/internal/wire"
 )
@@ -84,14 +85,9 @@ func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
 
 // checkMembers sees that a replica goes by the latest membership in its log.
 func (m *Monitor) checkMembers(pulse *wire.Pulse, status *wire.Status) {
-	var voters place.Set
-	for i := range status.Members {
-		if !status.Members[i].Learner {
-			voters |= place.SetOf(status.Members[i].ID)
-		}
-	}
-	if logged, known := m.ledger.VotersAt(pulse.Last); known && logged != voters {
-		failure.Raise(failure.MembersByLog, "replica %d takes {%v} for the voters, and its log, at %v, says {%v}",
-			status.Node, voters, pulse.Last, logged)
+	voters, learners := ledger.SplitMembers(status.Members)
+	if wantVoters, wantLearners, seen := m.ledger.MembersAt(pulse.Last); seen && (voters != wantVoters || learners != wantLearners) {
+		failure.Raise(failure.MembersByLog, "replica %d has voters {%v} and learners {%v}, and its log, at %v, {%v} and {%v}",
+			status.Node, voters, learners, pulse.Last, wantVoters, wantLearners)
 	}
 }

@@ -90,11 +90,7 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.RetireClient:
 			l.clients[command.Client] = retired
 		case *wire.Membership:
-			l.removed, l.learners = place.SetOf(command.Removed...), 0
-			for _, member := range command.Members {
-				l.learners |= place.SetOf(member.ID) &^ frame.voters
-			}
-			l.learners |= frame.voters &^ frame.sides[0]
+			l.removed, l.learners = place.SetOf(command.Removed...), frame.learners|frame.voters&^frame.sides[0]
 		case *wire.Archived:
 			l.checkArchive(command.Before)
 		case *wire.Deleted:

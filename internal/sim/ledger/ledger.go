@@ -63,6 +63,7 @@ type sealed struct {
 	parent    *sealed
 	voters    place.Set // As of this frame.
 	sides     Sides
+	learners  place.Set
 	committed bool
 
 	opening     *sealed       // The first frame of its term.
@@ -102,13 +103,14 @@ func (l *Ledger) Saw(frame wire.Frame) {
 	fresh := &sealed{order: len(l.sealed), parent: l.byMark[frame.After()], voters: l.rules.Founders}
 	fresh.sides = Sides{fresh.voters, fresh.voters}
 	if fresh.parent != nil {
-		fresh.voters, fresh.sides = fresh.parent.voters, fresh.parent.sides
+		fresh.voters, fresh.learners, fresh.sides = fresh.parent.voters, fresh.parent.learners, fresh.parent.sides
 	} else if frame.Start() != 0 {
 		return // It has overtaken its parent. It cannot commit without being seen again, on a disk that has both.
 	}
 	fresh.stored = stored{Frame: frame, mark: frame.Mark(), length: len(frame), blob: l.pool.Share(frame)}
 	if membership := frame.Membership(); membership != nil {
-		fresh.voters, l.memberships = place.SetOf(membership.Voters()...), append(l.memberships, fresh)
+		fresh.voters, fresh.learners = SplitMembers(membership.Members)
+		l.memberships = append(l.memberships, fresh)
 		fresh.sides = Sides{fresh.voters, fresh.voters}
 		if heir, sharing := membership.Heir(); sharing {
 			fresh.sides = Sides{fresh.voters &^ place.SetOf(heir.ID), fresh.voters &^ place.SetOf(heir.Replaces)}

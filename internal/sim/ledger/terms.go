@@ -50,12 +50,24 @@ func (l *Ledger) Opening(term wire.Term) (sides Sides, unconfirmed, seen bool) {
 	return Sides{}, false, false
 }
 
-// VotersAt are the voters of a log that ends at the mark, if its last frame has been seen.
-func (l *Ledger) VotersAt(mark wire.Mark) (voters place.Set, seen bool) {
+// MembersAt are the members in a log that ends at the mark, if its last frame has been seen.
+func (l *Ledger) MembersAt(mark wire.Mark) (voters, learners place.Set, seen bool) {
 	if frame := l.byMark[mark]; frame != nil {
-		return frame.voters, true
+		return frame.voters, frame.learners, true
 	}
-	return 0, false
+	return 0, 0, false
+}
+
+// SplitMembers tells a membership's voters from its learners.
+func SplitMembers(members []wire.Member) (voters, learners place.Set) {
+	for i := range members {
+		if members[i].Learner {
+			learners |= place.SetOf(members[i].ID)
+		} else {
+			voters |= place.SetOf(members[i].ID)
+		}
+	}
+	return voters, learners
 }
 
 // IsMajority reports whether some replicas are a majority of any voters that there have been.

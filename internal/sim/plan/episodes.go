@@ -29,7 +29,8 @@ func (d *drawing) episodes() []func() {
 		d.partition, d.mute, d.degrade, d.filter, d.stallClients,
 		d.upsetDisk, d.fillDisks, d.upsetArchive, d.damage, d.replaceDirectory,
 		d.handOver, d.changeMembers, d.churnLeaders, d.strandLeader, d.lagThenReturn, d.crashInRecovery, d.forget,
-		d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet,
+		d.inheritTail, d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet,
+		d.changeMembers, d.changeMembers, d.damage, d.upsetDisk, // These have many forms, so each would be rare.
 	}
 }
 

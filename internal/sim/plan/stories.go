@@ -48,6 +48,21 @@ func (d *drawing) churnLeaders() {
 	}
 }
 
+// inheritTail elects a follower that holds frames which a majority lacks, and then topples it too. Its log then ends
+// in several terms that may all be lost, or be committed late, as in figure 8 of the Raft paper.
+func (d *drawing) inheritTail() {
+	timeout := d.Replica.Timing.ElectionTimeout
+	d.add(
+		Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace},
+		Step{Verb: Cut, Who: It + "," + Other, Whom: Others, For: timeout - timeout/10}, Step{Verb: Wait, Time: timeout - timeout/5},
+		Step{Verb: CutPower, Who: It, For: d.length()}, Step{Verb: Wait, Time: timeout / 5},
+		Step{Verb: Leap, Who: Other, Time: 2 * timeout},
+	)
+	d.aim(AwaitNotice, string(notice.ElectionWon), time.Second)
+	d.add(Step{Verb: Cut, Who: d.victim, Whom: Others, For: 2*timeout + d.length()/4})
+	d.wait(2 * timeout)
+}
+
 // rivals makes several replicas time out at one instant, which their random timeouts are there to prevent.
 func (d *drawing) rivals() {
 	d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: Leader, For: d.length()})
