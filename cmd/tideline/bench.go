@@ -40,6 +40,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
 	b.credentials.addFlags(command)
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
+	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")

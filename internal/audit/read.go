@@ -20,6 +20,7 @@ type Read struct {
 
 	// The next offset of each stream. The latest stream's is kept outside the map, which most readers never need.
 	offsets map[string]wire.Offset
+	starts  map[string]wire.Offset // Not nil in a read by offset.
 	stream  string
 	offset  wire.Offset
 }
@@ -67,7 +68,7 @@ func (r *Read) follow(entry *Entry) *Violation {
 		r.turnTo(entry)
 	}
 	switch {
-	case entry.Index < r.Next:
+	case entry.Index < r.Next && r.starts == nil:
 		return violation(OneOrder, "%s got index %d when it had everything before %d", r.Name, entry.Index, r.Next)
 	case entry.Index > r.Next && len(r.Streams) == 0:
 		return violation(OneOrder, "%s got index %d instead of %d", r.Name, entry.Index, r.Next)

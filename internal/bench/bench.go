@@ -47,6 +47,8 @@ type Options struct {
 	Credentials socket.Credentials // For that cluster, if it has security.
 	// TLS gives the run's own replicas security, between each other and at their doors.
 	TLS bool
+	// Kafka drives the load through the Kafka protocol. Addrs may then be those of any server that speaks it.
+	Kafka bool
 	// Dir is where the run makes its directory. The default is the system's temporary one.
 	Dir  string
 	Keep bool // Leave that directory behind.
@@ -60,7 +62,13 @@ func (o *Options) Check() error {
 	if o.TLS && len(o.Addrs) > 0 {
 		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
 	}
+	if o.Kafka && (o.TLS || o.Credentials.TLS != nil) {
+		return errors.New("--kafka cannot yet be used with TLS")
+	}
 	for _, f := range o.Workload.Faults {
+		if len(o.Addrs) > 0 && o.Kafka {
+			return fmt.Errorf("the fault %q at %v s cannot be done through the Kafka protocol: leave out --addr", f.Do, f.At)
+		}
 		if len(o.Addrs) > 0 && f.Do != workload.Handover {
 			return fmt.Errorf("the fault %q at %v s needs control of the replicas' processes, and with --addr only "+
 				"handover is possible: leave out --addr, or remove the fault", f.Do, f.At)
@@ -115,12 +123,11 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		r.say("retain_mb is not applied: a cluster given by --addr keeps its own setting")
 	}
 	result.TLS = credentials.TLS != nil
-	system, err := dialNative(ctx, addrs, credentials)
+	disconnect, err := r.dial(ctx, addrs, credentials, options.Kafka)
 	if err != nil {
 		return fmt.Errorf("reaching the cluster: %w", err)
 	}
-	defer system.close()
-	r.system = system
+	defer disconnect()
 	defer r.setProgress(nil)
 	if result.Audit, err = r.play(ctx); err != nil || !result.Audit.OK() {
 		return err
@@ -131,6 +138,29 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	}
 	result.Figures = r.figures(machine)
 	return nil
+}
+
+// dial chooses the run's system. Its own replicas are watched through the native door, whichever one the load uses.
+func (r *run) dial(
+	ctx context.Context, addrs []string, credentials socket.Credentials, viaKafka bool,
+) (disconnect func(), err error) {
+	if viaKafka && r.processes == nil {
+		r.kafka = &kafka{System: strangers{}, brokers: addrs}
+		r.system = r.kafka
+		return func() {}, nil
+	}
+	system, err := dialNative(ctx, addrs, credentials)
+	if err != nil {
+		return nil, err
+	}
+	if r.system = system; viaKafka {
+		r.kafka = &kafka{System: system}
+		for _, node := range r.processes.Nodes() {
+			r.kafka.brokers = append(r.kafka.brokers, node.Config.Kafka)
+		}
+		r.system = r.kafka
+	}
+	return system.close, nil
 }
 
 func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, options *Options) (*local.Cluster, error) {

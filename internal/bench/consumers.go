@@ -35,6 +35,7 @@ type consumer struct {
 	read     *audit.Read
 	skipped  uint64        // How many entries of its streams came before its start.
 	position atomic.Uint64 // Of read.
+	taken    atomic.Uint64 // How many entries it has had.
 	fetched  atomic.Uint64 // Where its latest linearizable read ended.
 
 	deliveries score.Batch
@@ -63,6 +64,9 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 		for _, stream := range weights.DrawDistinct(c.random, spec.StreamCount()) {
 			c.streams = append(c.streams, r.streams[stream])
 		}
+		if r.kafka != nil && len(c.streams) == 0 {
+			c.streams = r.streams
+		}
 		if spec.Stall != nil {
 			c.phase = time.Duration(c.random.Float64() * float64(spec.Stall.Every.Duration()))
 		}
@@ -77,14 +81,14 @@ func (c *consumer) sightEnd(ctx context.Context) (end wire.Index, matching uint6
 	if len(c.streams) == 0 {
 		return sighting.End, uint64(sighting.End - c.run.scope.From), err
 	}
-	for _, offset := range sighting.Offsets {
-		matching += uint64(offset)
-	}
-	return sighting.End, matching, err
+	return sighting.End, sum(sighting.Offsets), err
 }
 
 // open starts the read at a known index, so that the audit can tell if it misses its very first entries.
 func (c *consumer) open(ctx context.Context) (err error) {
+	if c.run.kafka != nil {
+		return c.openByOffset(ctx)
+	}
 	from := c.run.scope.From
 	if !c.group.Replays() {
 		if from, c.skipped, err = c.sightEnd(ctx); err != nil {
@@ -148,6 +152,7 @@ func (c *consumer) take(ctx context.Context, count uint64) error {
 			c.position.Store(uint64(entry.Index))
 		}
 		_ = c.read.Deliver(&entry) // The verdict repeats any complaint.
+		c.taken.Store(c.read.Seen.Count)
 		stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
 		if ok && stamp.Machine == c.run.history.Machine && !c.run.foreign(entry.Stream) {
 			c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})

@@ -25,6 +25,9 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 		whole := audit.Span{From: r.started, Until: r.now()}
 		r.history.Connected = connectedSpans(r.system.Replicas(), r.injector.outages(), whole)
 	}
+	if r.kafka != nil {
+		return r.auditByOffset(ctx)
+	}
 	checker := audit.NewChecker(r.scope, r.history)
 	var copies []*audit.Read
 	var read atomic.Int64

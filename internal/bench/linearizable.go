@@ -36,6 +36,9 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 func (c *consumer) readToEnd(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if c.run.kafka != nil {
+		return c.catchUp(ctx)
+	}
 	from, began := audit.Anywhere, c.run.now()
 	if c.group.Live() {
 		from = wire.Index(max(c.position.Load(), c.fetched.Load()))

@@ -28,6 +28,7 @@ type run struct {
 	*console
 	workload  *workload.Workload
 	system    System
+	kafka     *kafka         // Not nil if that is the system.
 	processes *local.Cluster // Nil if the cluster is somebody else's.
 	dir       string
 	seed      uint64
@@ -77,6 +78,11 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	}
 	for i := range r.workload.Streams.Count {
 		r.streams = append(r.streams, fmt.Sprint(prefix, i))
+	}
+	if r.kafka != nil {
+		if err := r.kafka.createTopics(ctx, r.streams); err != nil {
+			return fmt.Errorf("creating the topics: %w", err)
+		}
 	}
 	r.traffic = workload.ZipfWeights(len(r.streams), r.workload.Streams.Zipf)
 	for i := range r.workload.Producers {

@@ -36,8 +36,9 @@ type Client interface {
 
 // Query is a read. With neither Until nor Linearizable it follows the log for ever.
 type Query struct {
-	Streams      []string   // None means all.
-	From         wire.Index // audit.Anywhere means the end.
+	Streams      []string      // None means all.
+	From         wire.Index    // audit.Anywhere means the end.
+	Offsets      []wire.Offset // For a system with no indexes, in place of From: one for each stream.
 	Until        wire.Index
 	Linearizable bool        // Read to the present end.
 	Replica      wire.NodeID // If set, read this replica's own copy.

@@ -59,7 +59,9 @@ func (c *consumer) join() {
 		Version: 5, Group: groupName, MemberID: c.id, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "deal"}},
 		SessionTimeoutMillis: int32(session.Milliseconds()), RebalanceTimeoutMillis: int32(session.Milliseconds()),
 	}
-	coordinate(c, request, 2*session, c.join, func(response *kmsg.JoinGroupResponse) protocol.Code {
+	// One that misses the answer may carry on with its old generation for a while, as a client's other threads do.
+	timeout, again := chance.Pick(c.random, 2*session, 2*session, c.timeout()), chance.Pick(c.random, c.join, c.step)
+	coordinate(c, request, timeout, again, func(response *kmsg.JoinGroupResponse) protocol.Code {
 		if response.ErrorCode == protocol.MemberIDRequired {
 			c.id = response.MemberID
 		}
