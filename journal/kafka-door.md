@@ -40,7 +40,9 @@ None of these alternatives was built or measured.
 
 - A fetch first waited up to a second longer than asked for a new read's first reply. In the simulator, clients with
   short timeouts then hung up, lost the read, and never saw the end of a slow one from the archive. It now waits 50 ms.
-- A read kept the credit of the fetch that opened it, however small. It now grows with later fetches.
+- A read kept the credit of the fetch that opened it, however small. And a large credit did the opposite harm: the
+  reads that consumers had abandoned kept every job of the archive busy, and new ones timed out behind them. A read now
+  starts with one batch and doubles.
 - The check that clients are not left stuck was wrong twice. It gave them 60 s in all, which asserted a speed. And the
   model sent no heartbeats while it waited for a dead broker, so its members evicted each other for ever.
 - Java's admin client fails on a null list of settings in the answer to CreateTopics, though the schema allows one.

@@ -76,12 +76,10 @@ type kafkaClient struct {
 }
 
 // Greet also has the client learn of every topic, as one that has long been running has. Producing is the only way to
-// tell it of one, so it produces records that are cancelled already.
+// tell it of one, so it produces to a partition that is not there, which fails before anything is sent.
 func (c *kafkaClient) Greet(ctx context.Context) error {
-	cancelled, cancel := context.WithCancel(ctx)
-	cancel()
 	for _, topic := range c.topics {
-		c.client.Produce(cancelled, &kgo.Record{Topic: topic}, nil)
+		c.client.Produce(ctx, &kgo.Record{Topic: topic, Partition: 1}, nil)
 	}
 	_, _, err := c.client.ProducerID(ctx)
 	return errors.Join(err, c.client.Flush(ctx))

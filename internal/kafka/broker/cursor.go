@@ -48,7 +48,8 @@ type cursor struct {
 
 	waiting      []wire.Delivery
 	waitingBytes int
-	window       int // The read's whole credit.
+	allowed      int // The most credit that the read may have.
+	window       int // The credit that it has.
 	spent        int // How much of that the replica has used.
 }
 

@@ -165,27 +165,33 @@ func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
 
 // seek returns a cursor that stands at the offset. The replica refuses a read as beyond the end only after a majority
 // has confirmed where that is, so a consumer that is ahead of this replica waits.
-func (f *fetcher) seek(at partition, offset wire.Offset, window int) *cursor {
+func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	r := f.byPartition[at]
 	if r == nil || r.next != offset {
 		f.close(r)
-		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window}
+		r = &cursor{partition: at, read: f.nextID(), next: offset, window: 1}
 		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
 		read := &wire.ReadRequest{
 			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
-			Until: wire.Forever, Credit: uint32(window),
+			Until: wire.Forever, Credit: 1,
 		}
 		if at.isWholeLog() {
 			read.Origin = wire.FromIndex
 		}
 		f.tell(read)
 	}
-	if window > r.window { // The read began in a fetch that had less room for it.
-		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(window - r.window)})
-		r.window = window
-	}
-	r.usedAt = f.now
+	r.usedAt, r.allowed = f.now, max(r.allowed, allowed)
+	f.widen(r)
 	return r
+}
+
+// widen doubles a read's credit as it is used, up to what its fetches allow. A read from the archive can
+// take seconds to fill a large credit, and would go on after its consumer had given up or moved.
+func (f *fetcher) widen(r *cursor) {
+	if wider := min(r.allowed, 2*r.spent); wider > r.window && r.failure == protocol.None {
+		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(wider - r.window)})
+		r.window = wider
+	}
 }
 
 func (f *fetcher) close(r *cursor) {
@@ -207,6 +213,7 @@ func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 	}
 	f.held -= r.waitingBytes
 	r.receive(reply)
+	f.widen(r)
 	f.held += r.waitingBytes
 	// Room is made at the cost of the partition that has been left out the longest.
 	for f.held > heldBytes {
