@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,7 +37,11 @@ func passes(t *testing.T, workload string, flags ...string) (result report.Repor
 	if err := json.Unmarshal(text, &result); err != nil {
 		t.Fatal(err)
 	}
-	if a := result.Audit; !result.AuditOK || a.Copies != 5 || a.Saved == 0 || a.Deliveries == 0 || a.Linearizable == 0 {
+	copies := 5
+	if slices.Contains(flags, "--kafka") {
+		copies = 1 // That protocol cannot name a replica.
+	}
+	if a := result.Audit; !result.AuditOK || a.Copies != copies || a.Saved == 0 || a.Deliveries == 0 || a.Linearizable == 0 {
 		t.Fatalf("the audit did not pass, or had nothing to check: %+v", a)
 	}
 	if page, _ := os.ReadFile(out + ".html"); !strings.Contains(string(page), "<path") {
@@ -65,6 +70,17 @@ func TestEveryKindOfClientOnAGivenCluster(t *testing.T) {
 	if a, b := first.Groups[0].Count, second.Groups[0].Count; a != b || a == 0 {
 		t.Errorf("one seed made %d entries due, and then %d", a, b)
 	}
+}
+
+func TestEveryKindOfClientThroughTheKafkaProtocol(t *testing.T) {
+	passes(t, "testdata/every-client.toml", "--kafka")
+	text, _ := os.ReadFile("testdata/every-client.toml")
+	calm, _, _ := strings.Cut(string(text), "[[faults]]")
+	path := filepath.Join(t.TempDir(), "calm.toml")
+	if err := os.WriteFile(path, []byte(calm), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	passes(t, path, "--kafka", "--addr", localtest.Start(t, local.Options{}).Nodes()[0].Config.Kafka)
 }
 
 func TestFaultsAreRefusedOnAGivenCluster(t *testing.T) {

@@ -103,8 +103,12 @@ func (r *Report) replicasTable() (t table) {
 // auditLine says how much the audit had to go on.
 func (r *Report) auditLine() string {
 	a := r.Audit
-	return fmt.Sprintf("Audit passed: %s entries on each of %d replicas, %s deliveries, %s linearizable reads.\n"+
-		"Appends: %s saved, %s refused, %s unknown.", whole(a.Entries), a.Copies, whole(a.Deliveries),
+	where := fmt.Sprintf("each of %d replicas", a.Copies)
+	if a.Copies == 1 {
+		where = "one replica"
+	}
+	return fmt.Sprintf("Audit passed: %s entries on %s, %s deliveries, %s linearizable reads.\n"+
+		"Appends: %s saved, %s refused, %s unknown.", whole(a.Entries), where, whole(a.Deliveries),
 		whole(a.Linearizable), whole(a.Saved), whole(a.Refused), whole(a.Unknown))
 }
 
