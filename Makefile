@@ -3,7 +3,7 @@
 # The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
 
-.PHONY: mutants build test lint unit race sweep clients
+.PHONY: fuzz fuzzers mutants build test lint unit race sweep clients
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
@@ -41,3 +41,11 @@ mutants:
 clients:
 	test/kafka/clients/install
 	go test -tags clients -count 1 -timeout 15m -run '^TestClient' ./test/kafka
+
+# Runs each fuzz test for FUZZTIME. The script says how to share them out among machines that have no Go.
+FUZZTIME ?= 10s
+fuzz: fuzzers
+	test/fuzz/run bin/fuzz $(FUZZTIME)
+
+fuzzers:
+	test/fuzz/run build bin/fuzz

@@ -91,7 +91,7 @@ func RequestLength(prefix []byte) (int, error) {
 	return 4 + int(length), nil
 }
 
-// Decode reads one whole request, which then shares memory with data.
+// Decode reads one whole request, length included, which then shares memory with data.
 func Decode(data []byte) (Request, error) {
 	reader := kbin.Reader{Src: data[4:]}
 	key, version := reader.Int16(), reader.Int16()

@@ -1,0 +1,61 @@
+// Package securitytest gives tests the files of a cluster that has security, without any running replica.
+package securitytest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tideline/internal/config"
+	"tideline/internal/security"
+	"tideline/internal/wire"
+)
+
+// Cluster is a directory with an authority and the user security.Admin.
+type Cluster struct {
+	T   testing.TB
+	Dir string
+	ID  wire.ClusterID
+}
+
+// NewCluster makes one that lasts as long as the test.
+func NewCluster(t testing.TB, id wire.ClusterID) Cluster {
+	c := Cluster{t, t.TempDir(), id}
+	c.must(security.Establish(c.Dir))
+	return c
+}
+
+func (c Cluster) must(err error) {
+	c.T.Helper()
+	if err != nil {
+		c.T.Fatal(err)
+	}
+}
+
+// Enrol gives a replica on loopback a certificate, under a name that no real replica in the directory has.
+func (c Cluster) Enrol(id wire.NodeID) config.Config {
+	settings, name := config.Default(), fmt.Sprintf("enrolled-%v-%d", c.ID, id)
+	settings.Cluster, settings.DataDir = c.ID, name
+	settings.Member = config.Member{ID: id, Addr: "127.0.0.1:1", Peer: "127.0.0.1:2"}
+	settings.Members = []config.Member{settings.Member}
+	c.must(security.Enrol(c.Dir, name, settings))
+	settings, err := config.Load(filepath.Join(c.Dir, name+".toml"))
+	c.must(err)
+	return settings
+}
+
+// Keyring is that of a newly enrolled replica.
+func (c Cluster) Keyring(id wire.NodeID) *security.Keyring {
+	keyring, err := security.Open(c.Enrol(id))
+	c.must(err)
+	return keyring
+}
+
+// Password is the admin's.
+func (c Cluster) Password() string {
+	text, err := os.ReadFile(filepath.Join(c.Dir, security.AdminPasswordFile))
+	c.must(err)
+	return strings.TrimSpace(string(text))
+}
