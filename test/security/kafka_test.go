@@ -1,0 +1,172 @@
+package security
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"tideline/internal/host/socket"
+	"tideline/internal/wire"
+)
+
+func mechanisms(user, password string) []sasl.Mechanism {
+	salted := scram.Auth{User: user, Pass: password}
+	return []sasl.Mechanism{
+		salted.AsSha512Mechanism(), salted.AsSha256Mechanism(), plain.Auth{User: user, Pass: password}.AsMechanism(),
+	}
+}
+
+func (c *cluster) franz(trust *tls.Config, mechanism sasl.Mechanism, options ...kgo.Opt) *kgo.Client {
+	kafka := get(kgo.NewClient(append(options, kgo.SeedBrokers(c.Node(1).Config.Kafka), kgo.AllowAutoTopicCreation(),
+		kgo.DialTLSConfig(trust), kgo.SASL(mechanism))...))(c.t)
+	c.t.Cleanup(kafka.Close)
+	return kafka
+}
+
+func (c *cluster) franzAs(user string, options ...kgo.Opt) *kgo.Client {
+	return c.franz(c.Admin().TLS, mechanisms(user, c.passwords[user])[0], options...)
+}
+
+func (c *cluster) produce(kafka *kgo.Client, topic, value string) error {
+	return kafka.ProduceSync(c.ctx, &kgo.Record{Topic: topic, Value: []byte(value)}).FirstErr()
+}
+
+func produceOf(topic string, batch wire.Batch) *kmsg.ProduceRequest {
+	return &kmsg.ProduceRequest{Version: 8, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
+		Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}},
+	}}}
+}
+
+// direct sends a request to the leader as it is, without the checks that a client would make first.
+func direct[Response kmsg.Response](c *cluster, kafka *kgo.Client, request kmsg.Request) Response {
+	return get(kafka.Broker(int(c.leader().ID())).Request(c.ctx, request))(c.t).(Response)
+}
+
+func TestKafkaDoorTurnsStrangersAway(t *testing.T) {
+	c := startCluster(t)
+	trust, password := c.Admin().TLS, c.passwords["alice"]
+	for _, mechanism := range mechanisms("alice", password) {
+		c.expect(mechanism.Name(), c.produce(c.franz(trust, mechanism), "a.1", mechanism.Name()), nil)
+	}
+	for _, mechanism := range slices.Concat(mechanisms("alice", c.passwords["bob"]), mechanisms("mallory", password)) {
+		c.expect(mechanism.Name(), c.franz(trust, mechanism).Ping(c.ctx), kerr.SaslAuthenticationFailed)
+	}
+	err := c.franz(c.trustingAnother(), mechanisms("alice", password)[0]).Ping(c.ctx)
+	if err == nil || !strings.Contains(err.Error(), "x509") {
+		t.Errorf("a client took a certificate that it does not trust: %v", err)
+	}
+
+	encode := func(request kmsg.Request) []byte { return new(kmsg.RequestFormatter).AppendRequest(nil, request, 1) }
+	produce := encode(produceOf("a.1", wire.NewBatch(wire.Record{Value: []byte("stranger")})))
+	handshake := encode(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "SCRAM-SHA-256"})
+	half := encode(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("n,,n=alice,r=nonce")})
+	for _, settings := range []*tls.Config{nil, trust, c.presenting(c.Node(2).Config)} {
+		for _, before := range [][]byte{nil, handshake, slices.Concat(handshake, half)} {
+			rude := c.dial(c.leader().Config.Kafka, socket.Credentials{TLS: settings})
+			rude.Write(slices.Concat(before, produce))
+			if answers, _ := io.ReadAll(rude); strings.Contains(string(answers), "a.1") {
+				t.Errorf("a produce was answered without a login: %q", answers)
+			}
+		}
+	}
+	c.holds("a.1=SCRAM-SHA-512 a.1=SCRAM-SHA-256 a.1=PLAIN")
+}
+
+func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
+	c := startCluster(t)
+	alice, admin, ctx := c.franzAs("alice"), c.franzAs("admin"), c.ctx
+	must(t, c.produce(admin, "b.1", "his"))
+	consume := func(user, topic string) error {
+		return c.franzAs(user, kgo.ConsumeTopics(topic)).PollRecords(ctx, 1).Err()
+	}
+	c.expect("her topic", c.produce(alice, "a.1", "hers"), nil)
+	c.expect("the shared topic", c.produce(alice, "shared", "hers"), nil)
+	c.expect("his topic", c.produce(alice, "b.1", "no"), kerr.TopicAuthorizationFailed)
+	c.expect("one that does not exist", c.produce(alice, "b.2", "no"), kerr.TopicAuthorizationFailed)
+	produced := direct[*kmsg.ProduceResponse](c, alice, produceOf("b.1", wire.NewBatch(wire.Record{})))
+	c.expect("his, directly", kerr.ErrorForCode(produced.Topics[0].Partitions[0].ErrorCode), kerr.TopicAuthorizationFailed)
+	c.expect("consuming hers", consume("alice", "a.1"), nil)
+	c.expect("the admin consuming everything", consume("admin", "_all"), nil)
+	for _, topic := range []string{"b.1", "shared", "_all"} {
+		c.expect("consuming "+topic, consume("alice", topic), kerr.TopicAuthorizationFailed)
+	}
+	if seen := get(kadm.NewClient(alice).ListTopicsWithInternal(ctx))(t).Names(); !slices.Equal(seen, []string{"a.1", "shared"}) {
+		t.Errorf("she sees topics %v", seen)
+	}
+	remove := func(kafka *kgo.Client) error {
+		response := direct[*kmsg.DeleteTopicsResponse](c, kafka, &kmsg.DeleteTopicsRequest{TopicNames: []string{"a.1"}})
+		return kerr.ErrorForCode(response.Topics[0].ErrorCode)
+	}
+	c.expect("her deleting a topic", remove(alice), kerr.TopicAuthorizationFailed)
+	c.expect("the admin deleting it", remove(admin), nil)
+	c.holds("b.1=his a.1=hers shared=hers")
+}
+
+func TestKafkaGroupsNeedTheirRight(t *testing.T) {
+	c := startCluster(t)
+	must(t, c.produce(c.franzAs("alice"), "a.1", "hers"))
+	member := c.franzAs("alice", kgo.ConsumerGroup("a.group"), kgo.ConsumeTopics("a.1"))
+	must(t, member.PollRecords(c.ctx, 1).Err())
+	must(t, member.CommitUncommittedOffsets(c.ctx))
+	id, generation := member.GroupMetadata()
+
+	const name = "a.group"
+	bob, hers := c.franzAs("bob"), []string{name}
+	commit := &kmsg.OffsetCommitRequest{Group: name, MemberID: id, Generation: generation,
+		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "a.1", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 99}}}}}
+	leave := &kmsg.LeaveGroupRequest{Group: name, Members: []kmsg.LeaveGroupRequestMember{{MemberID: id}}}
+	for what, code := range map[string]int16{
+		"join":           direct[*kmsg.JoinGroupResponse](c, bob, &kmsg.JoinGroupRequest{Group: name}).ErrorCode,
+		"sync":           direct[*kmsg.SyncGroupResponse](c, bob, &kmsg.SyncGroupRequest{Group: name}).ErrorCode,
+		"heartbeat":      direct[*kmsg.HeartbeatResponse](c, bob, &kmsg.HeartbeatRequest{Group: name}).ErrorCode,
+		"leave":          direct[*kmsg.LeaveGroupResponse](c, bob, leave).ErrorCode,
+		"commit":         direct[*kmsg.OffsetCommitResponse](c, bob, commit).Topics[0].Partitions[0].ErrorCode,
+		"fetch offsets":  direct[*kmsg.OffsetFetchResponse](c, bob, &kmsg.OffsetFetchRequest{Group: name}).ErrorCode,
+		"delete offsets": direct[*kmsg.OffsetDeleteResponse](c, bob, &kmsg.OffsetDeleteRequest{Group: name}).ErrorCode,
+		"describe":       direct[*kmsg.DescribeGroupsResponse](c, bob, &kmsg.DescribeGroupsRequest{Groups: hers}).Groups[0].ErrorCode,
+		"delete":         direct[*kmsg.DeleteGroupsResponse](c, bob, &kmsg.DeleteGroupsRequest{Groups: hers}).Groups[0].ErrorCode,
+	} {
+		c.expect(what, kerr.ErrorForCode(code), kerr.GroupAuthorizationFailed)
+	}
+	for kafka, want := range map[*kgo.Client]int{bob: 0, member: 1} {
+		if groups := direct[*kmsg.ListGroupsResponse](c, kafka, new(kmsg.ListGroupsRequest)).Groups; len(groups) != want {
+			t.Errorf("got groups %+v, want %d", groups, want)
+		}
+	}
+	if saved, _ := get(kadm.NewClient(member).FetchOffsets(c.ctx, name))(t).Lookup("a.1", 0); saved.At != 1 {
+		t.Errorf("her offset is %d", saved.At)
+	}
+}
+
+// If his batches counted as her producer's, hers would be taken for retries of them, or fenced off by his epoch.
+func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
+	c := startCluster(t)
+	alice, bob := c.franzAs("alice"), c.franzAs("bob")
+	get(kadm.NewClient(alice).CreateTopic(c.ctx, 1, -1, nil, "shared"))(t)
+	id := direct[*kmsg.InitProducerIDResponse](c, alice, new(kmsg.InitProducerIDRequest)).ProducerID
+	send := func(kafka *kgo.Client, epoch uint16, sequence uint32, value string) error {
+		batch := wire.NewBatch(wire.Record{Value: []byte(value)})
+		binary.BigEndian.PutUint64(batch[43:], uint64(id))
+		binary.BigEndian.PutUint16(batch[51:], epoch)
+		binary.BigEndian.PutUint32(batch[53:], sequence)
+		binary.BigEndian.PutUint32(batch[17:], wire.Checksum(batch[21:]))
+		return kerr.ErrorForCode(direct[*kmsg.ProduceResponse](c, kafka, produceOf("shared", batch)).Topics[0].Partitions[0].ErrorCode)
+	}
+	c.expect("her first", send(alice, 0, 0, "first"), nil)
+	c.expect("his taking her next number", send(bob, 0, 1, "stolen"), kerr.OutOfOrderSequenceNumber)
+	c.expect("his own sequence", send(bob, 5, 0, "his"), nil)
+	c.expect("her retry", send(alice, 0, 0, "first"), nil)
+	c.expect("her second", send(alice, 0, 1, "second"), nil)
+	c.holds("shared=first shared=his shared=second")
+}

@@ -1,0 +1,155 @@
+package security
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/config"
+	"tideline/internal/host/socket"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/security"
+	"tideline/internal/wire"
+)
+
+func TestChangesToUsersReachOpenConnections(t *testing.T) {
+	c := startCluster(t)
+	reader := get(c.as("alice", "").Open(c.ctx, client.Query{Streams: []string{"a.1"}, Follow: true}))(t)
+	events := get(c.call(c.browser(c.Admin().TLS), "alice", c.passwords["alice"], "GET /v1/follow?stream=a.1"))(t)
+	defer events.Body.Close()
+	bob := c.dial(c.Addrs()[0], socket.Credentials{TLS: c.Admin().TLS, User: "bob", Password: c.passwords["bob"]}, hello())
+	get(bob.reader.Next())(t)
+
+	c.user("change", "alice", "--read", "")
+	c.expect("her open read", errorOf(reader.Next(c.ctx)), client.ErrDenied)
+	if _, err := io.ReadAll(events.Body); err != nil || events.StatusCode != http.StatusOK {
+		t.Errorf("her open HTTP read began with %d, and ended with %v", events.StatusCode, err)
+	}
+	must(t, socket.Write(bob, &wire.Ping{ID: 1}))
+	if pong, err := bob.reader.Next(); wire.ReplyID(pong) != 1 {
+		t.Errorf("his connection did not outlast a change to her: %+v, %v", pong, err)
+	}
+
+	c.user("remove", "bob")
+	if result := bob.result(); !strings.Contains(result.Detail, "account has changed") {
+		t.Errorf("his connection ended with %+v", result)
+	}
+	c.awaitLogs("users=2")
+	c.expect("his return", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
+
+	must(t, os.WriteFile(filepath.Join(c.dir, security.UsersFile), []byte("[broken"), 0o600))
+	c.awaitLogs("a security file is wrong")
+	c.expect("her append, with the file broken", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
+}
+
+// This follows "Replacing the authority" in docs/security.md.
+func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	c := startCluster(t)
+	next, trusted := c.foreign(), filepath.Join(c.dir, security.AuthorityFile)
+	oldText, nextText := get(os.ReadFile(trusted))(t), get(os.ReadFile(filepath.Join(next.Dir, security.AuthorityFile)))(t)
+	stolen := c.presenting(c.files().Enrol(2))
+	stolen.RootCAs = get(security.Trusting(filepath.Join(next.Dir, security.AuthorityFile)))(t).RootCAs
+	serves := func(address string) func() bool {
+		return func() bool {
+			connection, err := tls.Dial("tcp", address, stolen)
+			return err == nil && connection.Close() == nil
+		}
+	}
+	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: next.ID, From: 2, To: 1, Lane: wire.BulkLane}
+	stolenGets := func() string {
+		return c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: stolen}, claim, new(wire.Ping)).result().Detail
+	}
+
+	must(t, security.WriteSecret(trusted, slices.Concat(oldText, nextText)))
+	for _, node := range c.Nodes() {
+		succeed(t, nil, "certify", "--config", node.ConfigPath, "--authority", next.Dir)
+	}
+	for _, node := range c.Nodes() {
+		for _, address := range []string{node.Config.Addr, node.Config.Kafka, node.Config.HTTP, node.Config.Peer} {
+			c.eventually(address+" has the new certificate", serves(address))
+		}
+	}
+	if told := stolenGets(); !strings.Contains(told, "only envelopes") {
+		t.Errorf("while both authorities are trusted, an old certificate gets %q", told)
+	}
+	must(t, security.WriteSecret(trusted, nextText))
+	c.eventually("an old certificate is refused", func() bool { return strings.Contains(stolenGets(), "bad certificate") })
+	log := c.connect(client.Config{TLS: stolen, User: "admin", Password: c.passwords["admin"]})
+	must(t, errorOf(log.Append(c.ctx, record("s", "v"))))
+}
+
+func TestDoorsHaveLimits(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.Limits = config.Limits{Connections: 8, IdleSeconds: 0} })
+	var open []line
+	c.eventually("the native door is full", func() bool {
+		open = append(open, c.dial(c.Addrs()[0], c.Admin(), hello()))
+		reply := get(open[len(open)-1].reader.Next())(t)
+		result, _ := reply.(*wire.Result)
+		return result != nil && result.Code == wire.Busy || len(open) > 9
+	})
+	if len(open) > 9 {
+		t.Fatal("the door let in more than 8 connections")
+	}
+	open[0].Close()
+	c.eventually("there is room again", func() bool { return errorOf(c.Node(1).Status(c.ctx)) == nil })
+
+	large := c.dial(c.Addrs()[1], socket.Credentials{TLS: c.Admin().TLS})
+	large.Write(wire.Encode(nil, saving("", 0, "s", strings.Repeat("v", 1<<20)))[:100])
+	if result := large.result(); result.Code != wire.Unauthenticated {
+		t.Errorf("a stranger's large message got %+v", result)
+	}
+}
+
+// This does what the commands say to do, except that the hosts are one machine and share the directory.
+func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
+	t.Parallel()
+	ports, dir := get(local.ReservePorts())(t), t.TempDir()
+	defer ports.Release()
+	host := func(id int) string { return fmt.Sprint("localhost:", ports.First+id-1) }
+	path := func(id int) string { return filepath.Join(dir, fmt.Sprintf("node-%d.toml", id)) }
+	open := func() *local.Cluster {
+		replicas := get(local.Open(local.Options{Dir: dir, Binary: localtest.Binary(t)}))(t)
+		t.Cleanup(replicas.Close)
+		return replicas
+	}
+	// Package local knows a replica that it has started by this file.
+	addPIDFile := func(id int) {
+		text := fmt.Appendf(nil, "pid_file = 'node-%d.pid'\n%s", id, get(os.ReadFile(path(id)))(t))
+		must(t, os.WriteFile(path(id), text, 0o600))
+	}
+	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--dir", dir, "--data-dir", ".")
+	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".")
+	if code, _, _ := run(t, nil, "", "init", host(1), "--dir", dir); code != 2 {
+		t.Errorf("a second init in the same directory exits with %d", code)
+	}
+	for id := 1; id <= 4; id++ {
+		if addPIDFile(id); id <= 3 {
+			succeed(t, nil, "found", "--config", path(id))
+		}
+	}
+	password := succeed(t, nil, "user", "add", "billing", "--file", filepath.Join(dir, "users.toml"), "--append", "invoices.")
+	replicas := open()
+	must(t, replicas.Start())
+	defer localtest.CheckLogs(t, replicas)
+
+	_, exports, _ := strings.Cut(advice, "export ")
+	admin := strings.Fields(exports)[:3]
+	succeed(t, admin, "member", "add", "--addr", host(1), "--config", path(4), "--timeout", "2m")
+	billing := []string{admin[0], "TIDELINE_USER=billing", "TIDELINE_PASSWORD=" + password}
+	for stream, want := range map[string]int{"invoices.paid": 0, "orders": 3} {
+		if code, _, complaint := run(t, billing, "v\n", "append", "--addr", host(4), "--stream", stream, "--timeout", "2m"); code != want {
+			t.Errorf("appending to %s exits with %d: %s", stream, code, complaint)
+		}
+	}
+	if values := succeed(t, admin, "read", "--addr", host(1), "--node", "4", "--linearizable", "--timeout", "2m"); values != "v" {
+		t.Errorf("the new replica has %q", values)
+	}
+}

@@ -1,0 +1,64 @@
+package security
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"tideline/internal/host/socket"
+	"tideline/internal/wire"
+)
+
+// Each caller claims to be replica 2 and then sends what no replica would. Only one that has been let in is told so.
+func TestPeerPortTurnsAwayAllButTheReplicaItself(t *testing.T) {
+	c := startCluster(t)
+	const letIn = "only envelopes from replica 2"
+	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 2, To: 1, Lane: wire.BulkLane}
+	sibling := c.files()
+	sibling.ID++
+	for who, example := range map[string]struct {
+		credentials socket.Credentials
+		told        string
+	}{
+		"replica 2":                     {socket.Credentials{TLS: c.presenting(c.Node(2).Config)}, letIn},
+		"no TLS":                        {socket.Credentials{}, ""},
+		"no certificate":                {socket.Credentials{TLS: c.Admin().TLS}, "certificate required"},
+		"the admin's password":          {c.Admin(), "certificate required"},
+		"another authority's replica 2": {socket.Credentials{TLS: c.presenting(c.foreign().Enrol(2))}, "bad certificate"},
+		"another cluster's replica 2":   {socket.Credentials{TLS: c.presenting(sibling.Enrol(2))}, "the certificate is for"},
+		"replica 3":                     {socket.Credentials{TLS: c.presenting(c.Node(3).Config)}, "the certificate is for"},
+	} {
+		result := c.dial(c.Node(1).Config.Peer, example.credentials, claim, new(wire.Ping)).result()
+		if !strings.Contains(result.Detail, example.told) || strings.Contains(result.Detail, letIn) != (example.told == letIn) {
+			t.Errorf("%s: got %+v, want %q", who, result, example.told)
+		}
+	}
+}
+
+func TestReplicasSendNothingToAnImpostor(t *testing.T) {
+	c := startCluster(t)
+	c.Node(3).Kill()
+	for who, example := range map[string]struct {
+		settings *tls.Config
+		trusted  bool
+	}{
+		"replica 3":                     {c.files().Keyring(3).ForDoors(), true},
+		"replica 2":                     {c.files().Keyring(2).ForDoors(), false},
+		"another authority's replica 3": {c.foreign().Keyring(3).ForDoors(), false},
+	} {
+		listener := get(tls.Listen("tcp", c.Node(3).Config.Peer, example.settings))(t)
+		for decided := false; !decided; {
+			connection := get(listener.Accept())(t)
+			message, err := socket.NewReader(connection, nil).Next()
+			connection.Close()
+			// On a busy machine a replica may give up on a handshake, which says nothing either way.
+			alert, _ := errors.AsType[*net.OpError](err)
+			if decided = err == nil || alert != nil && alert.Op == "remote error"; decided && (err == nil) != example.trusted {
+				t.Errorf("%s: got %+v, %v", who, message, err)
+			}
+		}
+		listener.Close()
+	}
+}
