@@ -33,7 +33,7 @@ type candidacy struct {
 func (w *world) replaced(n *node, how plan.Verb) {
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
 	if how == plan.RollBack && !n.scarred {
-		if recovered, err := recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
+		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
 			n.rolledBackTo = &recovered.Hard.Reached
 		}
 	}

@@ -49,7 +49,7 @@ func (w *world) rehearseDamage(n *node) {
 		return
 	}
 	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(w.rehearsals, 1, wire.BlockBytes-1)), w.rehearsals.Below(8))
-	m, err := recoverFrom(copied, n)
+	m, err := w.recoverFrom(copied, n)
 	if err == nil && m.Hard.Standing != wire.Lost {
 		err = n.keptBy(m)
 	}
@@ -58,7 +58,11 @@ func (w *world) rehearseDamage(n *node) {
 	}
 }
 
-func recoverFrom(copied *disk.Disk, n *node) (*store.Manifest, error) {
+func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Manifest, error) {
+	if w.scratch == nil {
+		w.scratch = make([]byte, 8*w.plan.Replica.Limits.SegmentBytes)
+	}
+	copied.Scratch = w.scratch // Only the manifest is kept, and it points to none of this.
 	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
 	if err != nil {
 		return nil, err
@@ -76,7 +80,7 @@ func (w *world) rehearse(n *node) *store.Manifest {
 		return nil
 	}
 	copied := n.Disk.AfterPowerLoss(w.rehearsals.Uint64())
-	m, err := recoverFrom(copied, n)
+	m, err := w.recoverFrom(copied, n)
 	if err == nil {
 		err = cmp.Or(w.judgeRecovery(n, m, copied), n.keptBy(m))
 	}

@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"tideline/internal/audit"
 	"tideline/internal/sim"
@@ -149,13 +151,24 @@ func TestFalseExpectationsFail(t *testing.T) {
 	}
 }
 
-// BenchmarkSeeds measures how many events one core simulates.
+// BenchmarkSeeds measures how many events one core simulates in the ordinary sweep. It goes by the process's processor
+// time, the collector's and the kernel's included, so that other work on the machine matters less. Run it with -cpu 1.
 func BenchmarkSeeds(b *testing.B) {
+	defer sweep.TuneCollector(plan.Draw(1))()
 	var seed, events uint64
+	before := processorTime(b)
 	for b.Loop() {
 		seed++
 		events += sim.Run(plan.Draw(seed), nil).Events
 	}
-	b.ReportMetric(float64(events)/b.Elapsed().Seconds(), "events/s")
+	b.ReportMetric(float64(events)/(processorTime(b)-before).Seconds(), "events/core-s")
 	b.ReportMetric(float64(events)/float64(seed), "events/seed")
+}
+
+func processorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

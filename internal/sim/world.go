@@ -42,6 +42,7 @@ type world struct {
 
 	heard       []*wire.Envelope // Only to spare each round an allocation.
 	rehearsals  *chance.Stream
+	scratch     []byte // What each rehearsal reads into.
 	candidacies map[candidacy]wire.Mark
 
 	script

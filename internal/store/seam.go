@@ -85,15 +85,17 @@ type Jobs struct{ started []*Job }
 
 // Start asks for run to be called elsewhere, and then for finish to be called here with its results.
 func Start[T any](jobs *Jobs, kind JobKind, run func(Devices) (T, error), finish func(T, error)) {
-	var (
+	job := &struct { // One allocation for the three.
+		Job
 		result T
 		err    error
-	)
-	jobs.started = append(jobs.started, &Job{
+	}{}
+	job.Job = Job{
 		Kind:   kind,
-		Run:    func(devices Devices) { result, err = run(devices) },
-		Finish: func() { finish(result, err) },
-	})
+		Run:    func(devices Devices) { job.result, job.err = run(devices) },
+		Finish: func() { finish(job.result, job.err) },
+	}
+	jobs.started = append(jobs.started, &job.Job)
 }
 
 // Take returns the jobs started since the last call.

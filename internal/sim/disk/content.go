@@ -91,6 +91,7 @@ func (ps pieces) block(offset int64) []byte {
 type content struct {
 	size int64
 	pieces
+	shared int // So many of the first pieces may be in the same memory as a clone's.
 }
 
 func (c *content) set(e extent) {
@@ -102,15 +103,25 @@ func (c *content) set(e extent) {
 	if first < end && c.pieces[end-1].end() > e.to {
 		replacement = slices.Concat(replacement, pieces{c.pieces[end-1].between(e.to, c.size)})
 	}
+	if first < c.shared {
+		c.pieces, c.shared = slices.Clone(c.pieces), 0
+	}
 	c.pieces, c.size = slices.Replace(c.pieces, first, end, replacement...), max(c.size, e.to)
 }
 
-func (c *content) clone() content { return content{size: c.size, pieces: slices.Clone(c.pieces)} }
+func (c *content) clone() content {
+	c.shared = len(c.pieces)
+	return content{size: c.size, pieces: slices.Clip(c.pieces), shared: c.shared}
+}
 
 func (c *content) read(offset int64, length int) []byte {
-	data := make([]byte, max(0, min(int64(length), c.size-offset)))
+	data := make([]byte, c.readable(offset, length))
 	c.fill(data, offset)
 	return data
+}
+
+func (c *content) readable(offset int64, length int) int {
+	return int(max(0, min(int64(length), c.size-offset)))
 }
 
 // holds compares a range with the start of a blob. That costs nothing if the range was written from the same pool.

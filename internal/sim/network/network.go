@@ -49,6 +49,7 @@ type Network struct {
 	stalled     []*pipe
 	connections []*Connection
 	buffer      []byte
+	slab        []byte // What is left of the memory that small packets are cut from.
 }
 
 // link is one direction between two places.
@@ -101,12 +102,25 @@ func (n *Network) encode(l *link, message wire.Message) packet {
 		sent.whole = message
 	} else {
 		n.buffer = wire.Encode(n.buffer[:0], message)
-		sent.size, sent.data = len(n.buffer), slices.Clone(n.buffer)
+		sent.size, sent.data = len(n.buffer), n.keep(n.buffer)
 		digest = uint64(binary.LittleEndian.Uint32(sent.data[checksumAt:]))
 	}
 	n.recorder.Record(&trace.Event{Kind: trace.Sent, Place: l.from, Peer: l.to, Serial: sent.serial, Message: message},
 		digest)
 	return sent
+}
+
+func (n *Network) keep(encoded []byte) []byte {
+	const slabBytes, largestCut = 16 << 10, 1 << 10
+	if len(encoded) > largestCut {
+		return slices.Clone(encoded)
+	}
+	if len(encoded) > len(n.slab) {
+		n.slab = make([]byte, slabBytes)
+	}
+	kept := append(n.slab[:0:len(encoded)], encoded...)
+	n.slab = n.slab[len(encoded):]
+	return kept
 }
 
 // logBytes is about the size of a message that carries frames or entries, which no receiver changes. Else it is 0.
