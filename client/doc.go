@@ -8,6 +8,7 @@
 //
 // A client finds the leader, learns of the other replicas, and retries through failures by itself. A retry never
 // saves an append twice, and a read that moves to another replica has no gap and no repeat.
+// A cluster that has security also needs [Config.TLS], a User and a Password.
 //
 // # Three outcomes
 //

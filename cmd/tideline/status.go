@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -27,6 +28,8 @@ The command fails only if no replica answers. With --json, "leader" is 0 while t
 			return cluster.with(func(log *client.Client) error {
 				status, err := log.Status(command.Context())
 				switch {
+				case errors.Is(err, client.ErrUnauthenticated):
+					return exitError{exitFailed, fmt.Errorf("%w\n%s", err, adviceFor(err))}
 				case err != nil:
 					return exitError{exitFailed, fmt.Errorf("%w\nCheck --addr, and that the replicas are running.", err)}
 				case asJSON:

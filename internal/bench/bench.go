@@ -62,9 +62,6 @@ func (o *Options) Check() error {
 	if o.TLS && len(o.Addrs) > 0 {
 		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
 	}
-	if o.Kafka && (o.TLS || o.Credentials.TLS != nil) {
-		return errors.New("--kafka cannot yet be used with TLS")
-	}
 	for _, f := range o.Workload.Faults {
 		if len(o.Addrs) > 0 && o.Kafka {
 			return fmt.Errorf("the fault %q at %v s cannot be done through the Kafka protocol: leave out --addr", f.Do, f.At)
@@ -145,7 +142,7 @@ func (r *run) dial(
 	ctx context.Context, addrs []string, credentials socket.Credentials, viaKafka bool,
 ) (disconnect func(), err error) {
 	if viaKafka && r.processes == nil {
-		r.kafka = &kafka{System: strangers{}, brokers: addrs}
+		r.kafka = &kafka{System: strangers{}, brokers: addrs, credentials: credentials}
 		r.system = r.kafka
 		return func() {}, nil
 	}
@@ -154,7 +151,7 @@ func (r *run) dial(
 		return nil, err
 	}
 	if r.system = system; viaKafka {
-		r.kafka = &kafka{System: system}
+		r.kafka = &kafka{System: system, credentials: credentials}
 		for _, node := range r.processes.Nodes() {
 			r.kafka.brokers = append(r.kafka.brokers, node.Config.Kafka)
 		}

@@ -11,18 +11,21 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"tideline/internal/assert"
 	"tideline/internal/audit"
+	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
 
 // kafka is any server of the Kafka protocol, seen through franz-go. Each stream is a topic with one partition. There
 // are no indexes, so every one that it reports is 0, and reads are by offset.
 type kafka struct {
-	System  // The native view of the run's own replicas, or strangers.
-	brokers []string
-	topics  []string
+	System      // The native view of the run's own replicas, or strangers.
+	credentials socket.Credentials
+	brokers     []string
+	topics      []string
 }
 
 // strangers is a cluster of which nothing is known but its Kafka addresses.
@@ -30,9 +33,19 @@ type strangers struct{ System }
 
 func (strangers) Replicas() []wire.NodeID { return nil }
 
+func (k *kafka) newClient(options ...kgo.Opt) (*kgo.Client, error) {
+	if k.credentials.TLS != nil {
+		options = append(options, kgo.DialTLSConfig(k.credentials.TLS))
+	}
+	if k.credentials.User != "" {
+		options = append(options, kgo.SASL(scram.Auth{User: k.credentials.User, Pass: k.credentials.Password}.AsSha256Mechanism()))
+	}
+	return kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
+}
+
 func (k *kafka) Connect(readAheadBytes int) Client {
 	options := []kgo.Opt{
-		kgo.SeedBrokers(k.brokers...), kgo.DisableClientMetrics(),
+		kgo.DisableClientMetrics(),
 		// Producers bound their own unanswered bytes, and the values do not compress.
 		kgo.MaxBufferedRecords(1 << 30), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerLinger(0),
 		kgo.ProducerBatchMaxBytes(wire.MaxAppendBytes), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
@@ -44,14 +57,14 @@ func (k *kafka) Connect(readAheadBytes int) Client {
 	if readAheadBytes > 0 {
 		options = append(options, kgo.FetchMaxBytes(int32(readAheadBytes)))
 	}
-	client, err := kgo.NewClient(options...)
+	client, err := k.newClient(options...)
 	assert.That(err == nil, "the client's options are valid, and the addresses have been dialled")
 	return &kafkaClient{client: client, topics: k.topics}
 }
 
 // createTopics asks for five copies of which three must have each record, or as near to that as there are brokers.
 func (k *kafka) createTopics(ctx context.Context, topics []string) error {
-	client, err := kgo.NewClient(kgo.SeedBrokers(k.brokers...))
+	client, err := k.newClient()
 	if err != nil {
 		return err
 	}
