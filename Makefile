@@ -3,17 +3,17 @@
 # The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
 
-.PHONY: fuzz fuzzers mutants build test lint unit race sweep clients
+.PHONY: fuzz fuzzers mutants build test lint unit race sweep clients browser deploy
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-test: lint unit race sweep clients
+test: lint unit race sweep clients browser deploy
 
 lint:
 	@unformatted=$$(gofmt -l assay client cmd internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
-	go vet ./...
+	go vet -tags browser ./...
 	GOOS=darwin go vet ./...
 	go tool staticcheck ./...
 
@@ -49,3 +49,11 @@ fuzz: fuzzers
 
 fuzzers:
 	test/fuzz/run build bin/fuzz
+
+# The live page, in Chrome or Chromium, which must be on the PATH.
+browser:
+	go test -tags browser -count 1 -run '^TestLivePage' ./test
+
+# The systemd unit and the alert rules, each with its own tool.
+deploy: build
+	deploy/check

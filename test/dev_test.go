@@ -162,6 +162,7 @@ func TestDevDemoHasTrafficAndSaysWhatToTry(t *testing.T) {
 	w := newWorkshop(t)
 	dev := w.dev("--demo")
 	dev.says("read --addr $addr --stream shipments --follow")
+	dev.says("Watch it live at http://127.0.0.1:")
 	dev.says("/v1/follow?stream=shipments")
 	eventually(t, "a shipment is invoiced", func() bool {
 		return strings.Contains(run(t, "", "read", "--addr", w.addr(1), "--stream", "invoices").done(), `"delivered"`)

@@ -115,6 +115,8 @@ func describeDev(out io.Writer, cluster *local.Cluster, dir string, leader *loca
 		"STREAM", demo.Stream,
 		"LEADER", filepath.Join(dir, leader.String()),
 	).WriteString(out, `
+Watch it live at WEB
+
 In another terminal, try:
 
   addr=ADDRS

@@ -25,6 +25,7 @@ import (
 	"tideline/internal/host/session"
 	"tideline/internal/kafka"
 	"tideline/internal/kafka/broker"
+	"tideline/internal/monitor"
 	"tideline/internal/replica"
 	"tideline/internal/web"
 )
@@ -110,9 +111,10 @@ func connect(
 		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}
 		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, brokers, log)
 	}
+	watcher := monitor.New()
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
-			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Log: log,
+			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: watcher, Log: log,
 		})
 	}
 	return &loop{
@@ -121,7 +123,7 @@ func connect(
 		devices: machine.devices,
 		mesh:    mesh,
 		hub:     hub,
-		notices: startNoticeLog(log),
+		notices: startNoticeLog(log, watcher),
 		began:   time.Now(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"tideline/internal/monitor"
 	"tideline/internal/notice"
 )
 
@@ -15,11 +16,12 @@ type noticeLog struct {
 	dropped int
 }
 
-func startNoticeLog(log *slog.Logger) *noticeLog {
+func startNoticeLog(log *slog.Logger, watcher *monitor.Monitor) *noticeLog {
 	n := &noticeLog{waiting: make(chan notice.Notice, 1024), written: make(chan struct{})}
 	go func() {
 		defer close(n.written)
 		for posted := range n.waiting {
+			watcher.Note(posted)
 			level := slog.LevelInfo
 			if posted.Level == notice.Warning {
 				level = slog.LevelWarn

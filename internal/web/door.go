@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tideline/internal/host/session"
+	"tideline/internal/monitor"
 	"tideline/internal/security"
 	"tideline/internal/wire"
 )
@@ -44,6 +45,7 @@ type Options struct {
 	Node    wire.NodeID
 	Keyring *security.Keyring // Nil without security.
 	Hub     *session.Hub
+	Monitor *monitor.Monitor
 	Log     *slog.Logger
 }
 
@@ -77,6 +79,13 @@ func routes() []route {
 		{"GET /v1/openapi.yaml", anyone, (*visit).describe},
 		{"GET /healthz", anyone, (*visit).health},
 		{"GET /readyz", anyone, (*visit).readiness},
+		{"GET /metrics", users, (*visit).metrics},
+		{"GET /debug/pprof/{name...}", admins, (*visit).profile},
+		{"GET /{$}", anyone, (*visit).asset},
+		{"GET /live/{name}", anyone, (*visit).asset},
+		{"GET /live/data/replica", users, (*visit).liveReplica},
+		{"GET /live/data/cluster", users, (*visit).liveCluster},
+		{"GET /live/data/catalog", users, (*visit).liveCatalog},
 	}
 }
 

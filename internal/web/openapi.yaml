@@ -179,6 +179,13 @@ paths:
       operationId: readiness
       summary: Whether the replica has caught up and is in touch with a leader
       responses: *probeResponses
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      responses:
+        "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Refused"}
 components:
   parameters:
     timeout:

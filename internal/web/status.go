@@ -1,10 +1,6 @@
 package web
 
-import (
-	"net/http"
-
-	"tideline/internal/wire"
-)
+import "tideline/internal/wire"
 
 // statusReply is one replica's view of itself and of the cluster.
 type statusReply struct {
@@ -57,25 +53,4 @@ func statusOf(s *wire.Status) *statusReply {
 		reply.Members = append(reply.Members, member{m.ID, m.Addr, m.Kafka, m.HTTP, !m.Learner})
 	}
 	return reply
-}
-
-// health fails only if restarting the process could help: the replica's goroutine does not answer.
-func (v *visit) health() error {
-	if _, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); err != nil {
-		return err
-	}
-	return v.send(http.StatusOK, "text/plain", []byte("alive\n"))
-}
-
-// readiness says whether to send clients here.
-func (v *visit) readiness() error {
-	switch pong, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); {
-	case err != nil:
-		return err
-	case !pong.Reading:
-		return refuse(wire.Unavailable, "this replica has not caught up since it started")
-	case pong.Leader == 0:
-		return refuse(wire.Unavailable, "this replica is not in touch with a leader")
-	}
-	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
 }

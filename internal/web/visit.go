@@ -136,6 +136,7 @@ func (v *visit) begin(status int, contentType string) {
 	v.control.SetWriteDeadline(time.Now().Add(transferTimeout))
 	v.response.Header().Set("Content-Type", contentType)
 	v.response.WriteHeader(status)
+	v.Monitor.CountRequest(v.request.Pattern, status)
 }
 
 // push sends the next part of a long response at once, and empties the buffer.

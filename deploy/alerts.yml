@@ -1,0 +1,86 @@
+# Prometheus alert rules. Scrape /metrics on every replica's HTTP address, with one job for each cluster, whose name
+# starts with "tideline". docs/runbook.md says more about what to do.
+groups:
+  - name: tideline
+    rules:
+      - alert: TidelineNoLeader
+        expr: |
+          max by (job) (up{job=~"tideline.*"})
+            unless on (job) (tideline_role{role="leader"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} has no leader and saves nothing. Bring a majority of the replicas back in touch."
+
+      - alert: TidelineOneFailureFromStopping
+        expr: |
+          sum by (job) (tideline_standing{standing="proven"} * on (job, instance) tideline_has_leader)
+            == floor(max by (job) (tideline_voters) / 2) + 1
+            < max by (job) (tideline_voters)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} replicas of {{ $labels.job }} count. Restart nothing until another is back."
+
+      - alert: TidelineResumedUnconfirmed
+        # The count is in the log, so it outlasts the restarts that such a resume follows.
+        expr: |
+          max by (job) (tideline_unconfirmed_resumes)
+            > max by (job) (max_over_time(tideline_unconfirmed_resumes[1d] offset 1h))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} resumed without hearing from every replica. If a disk was rolled back, entries may be lost."
+
+      - alert: TidelineReplicaDown
+        expr: up{job=~"tideline.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Start it, or replace it with 'tideline member'."
+
+      - alert: TidelineReplicaBehind
+        expr: tideline_entries < on (job) group_left max by (job) (tideline_entries offset 1m)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind. Look at its network and its disk."
+
+      - alert: TidelineRebuildStalled
+        expr: tideline_missing_bytes > 0 and tideline_missing_bytes >= tideline_missing_bytes offset 10m
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks part of the log and is not getting it. Look at its log and the archive."
+
+      - alert: TidelineDiskFull
+        expr: tideline_disk_full == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full. Free some space, or lower retain_mb."
+
+      - alert: TidelineDiskDamaged
+        expr: increase(tideline_notices_total{notice="disk.damage-found"}[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage, which it repairs by itself. Its disk may be failing."
+
+      - alert: TidelineArchiveFailing
+        expr: increase(tideline_notices_total{notice="archive.failed"}[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive. Nothing is dropped meanwhile, so disks will fill."
+
+      - alert: TidelineFrequentElections
+        expr: max by (job) (tideline_term) - max by (job) (tideline_term offset 10m) > 8
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has had {{ $value }} elections in 10 minutes. The replicas' logs say why."
+
+      - alert: TidelineSlowAppends
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(tideline_append_wait_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One append in a hundred waits over 100 ms in {{ $labels.job }}. Look at the disks and the leader's network."

@@ -1,0 +1,59 @@
+# Each story lists every alert that fires at some moment, so it also shows that the others stay quiet.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a cluster of three loses one replica, and then a second
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tideline",instance="a"}', values: 1x30}
+      - {series: 'up{job="tideline",instance="b"}', values: 1x19 0x10}
+      - {series: 'up{job="tideline",instance="c"}', values: 1x9 0x20}
+      - {series: 'tideline_voters{job="tideline",instance="a"}', values: 3x30}
+      - {series: 'tideline_role{job="tideline",instance="a",role="leader"}', values: 1x19 0x10}
+      - {series: 'tideline_has_leader{job="tideline",instance="a"}', values: 1x19 0x10}
+      - {series: 'tideline_has_leader{job="tideline",instance="b"}', values: 1x19 stale}
+      - {series: 'tideline_has_leader{job="tideline",instance="c"}', values: 1x9 stale}
+      - {series: 'tideline_standing{job="tideline",instance="a",standing="proven"}', values: 1x30}
+      - {series: 'tideline_standing{job="tideline",instance="b",standing="proven"}', values: 1x19 stale}
+      - {series: 'tideline_standing{job="tideline",instance="c",standing="proven"}', values: 1x9 stale}
+    promql_expr_test:
+      - {eval_time: 9m, expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: []}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineOneFailureFromStopping"}', value: 1}
+          - {labels: '{alertname="TidelineReplicaDown"}', value: 1}
+      - eval_time: 25m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineNoLeader"}', value: 1}
+          - {labels: '{alertname="TidelineReplicaDown"}', value: 2}
+
+  - name: replica a is well, and after an hour everything goes wrong on replica b
+    interval: 1m
+    input_series:
+      - {series: 'tideline_entries{job="tideline",instance="a"}', values: 0+100x90}
+      - {series: 'tideline_entries{job="tideline",instance="b"}', values: 0+100x60 6000x29}
+      - {series: 'tideline_missing_bytes{job="tideline",instance="a"}', values: 9000-100x90}
+      - {series: 'tideline_missing_bytes{job="tideline",instance="b"}', values: 0x60 500x29}
+      - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
+      - {series: 'tideline_term{job="tideline",instance="b"}', values: 1x60 2+1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="disk.damage-found"}', values: 0x60 1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="archive.failed"}', values: 0x60 1+1x29}
+      - {series: 'tideline_unconfirmed_resumes{job="tideline",instance="b"}', values: 2x60 _x3 0 3x25}
+      - {series: 'tideline_append_wait_seconds_bucket{job="tideline",le="0.064"}', values: 0+100x60 6050+50x29}
+      - {series: 'tideline_append_wait_seconds_bucket{job="tideline",le="0.256"}', values: 0+100x90}
+      - {series: 'tideline_append_wait_seconds_bucket{job="tideline",le="+Inf"}', values: 0+100x90}
+    promql_expr_test:
+      - {eval_time: 59m, expr: *firing, exp_samples: []}
+      - eval_time: 85m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineReplicaBehind"}', value: 1}
+          - {labels: '{alertname="TidelineRebuildStalled"}', value: 1}
+          - {labels: '{alertname="TidelineDiskFull"}', value: 1}
+          - {labels: '{alertname="TidelineDiskDamaged"}', value: 1}
+          - {labels: '{alertname="TidelineArchiveFailing"}', value: 1}
+          - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
+          - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}
+          - {labels: '{alertname="TidelineSlowAppends"}', value: 1}

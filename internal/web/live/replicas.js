@@ -1,0 +1,67 @@
+// The replicas' cards, and the one line that says whether the log is healthy.
+import { leaderOf, reportsOf } from "./measure.js";
+import { byID, element, size, whole } from "./show.js";
+
+// The replicas answer a few milliseconds apart, so one that is within this many seconds of traffic is in step.
+const slackSeconds = 0.25;
+// The most that each replica has been seen to lack, which is what its progress is measured against.
+const mostMissing = new Map();
+
+function stateOf(status, lag, rate) {
+  if (!status) return ["bad", "does not answer"];
+  if (status.disk_full) return ["bad", "disk full"];
+  if (status.missing_bytes) {
+    return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"}, ${size(status.missing_bytes)} to go`];
+  }
+  if (status.standing === "lost") return ["wary", "waiting to be rebuilt"];
+  if (!status.leader) return ["wary", "knows of no leader"];
+  if (status.standing !== "proven") return ["wary", "catching up"];
+  if (lag > Math.max(10, rate * slackSeconds)) return ["wary", `${whole(lag)} entries behind`];
+  return ["good", status.role === "leader" ? `leads term ${status.term}` : "in step"];
+}
+
+function card({ id, addr, status, lag, tone, state }) {
+  const role = status?.role ?? "unreachable";
+  const made = element("article", "replica",
+    element("h3", "", `Replica ${id}`, element("span", "role", role)),
+    element("p", "faint", addr),
+    element("p", "state", state),
+    element("p", "faint", status ? `disk ${status.standing} · lag ${whole(lag)}` : "\u00a0"));
+  Object.assign(made.dataset, { id, role, tone });
+  const missing = status?.missing_bytes ?? 0, max = missing && Math.max(missing, mostMissing.get(id) ?? 0);
+  mostMissing.set(id, max);
+  if (missing) made.append(Object.assign(element("progress", ""), { max, value: max - missing }));
+  return made;
+}
+
+export function pronounce(tone, health, reason) {
+  byID("verdict").dataset.tone = tone;
+  byID("health").textContent = health;
+  byID("reason").textContent = reason;
+  document.title = `${health} · Tideline`;
+}
+
+function judge(replicas, leader) {
+  const voters = replicas.filter((replica) => replica.voter), majority = (voters.length >> 1) + 1;
+  const counting = voters.filter(({ status }) => status?.standing === "proven" && status.leader && !status.disk_full);
+  if (!leader) return ["bad", "No leader", "Appends wait until a majority of the replicas are in touch."];
+  const resumes = leader.status.unconfirmed_resumes;
+  const facts = `Replica ${leader.status.id} leads. ${whole(leader.status.entries)} entries.` +
+    (resumes ? ` Unconfirmed resumes: ${resumes}.` : "");
+  if (replicas.every((replica) => replica.tone === "good")) return ["good", "Healthy", `${facts} All in step.`];
+  const spare = counting.length - majority, counted = `${facts} ${counting.length} of ${voters.length} count`;
+  if (spare < 0) return ["bad", "No majority", `${counted}, which is too few to save appends.`];
+  return ["wary", "Degraded", `${counted}, so ${spare || "no"} more can fail.`];
+}
+
+export function showReplicas(overview, rate) {
+  const leader = leaderOf(overview);
+  const end = leader?.status.entries ?? Math.max(...reportsOf(overview).map((report) => report.status.entries));
+  const replicas = overview.replicas.toSorted((a, b) => a.id - b.id).map((replica) => {
+    const status = replica.report?.status, lag = Math.max(0, end - status?.entries);
+    const [tone, state] = stateOf(status, lag, rate);
+    return { ...replica, status, lag, tone, state };
+  });
+  byID("replicas").replaceChildren(...replicas.map(card));
+  pronounce(...judge(replicas, leader));
+}

@@ -1,0 +1,49 @@
+// Small helpers for writing to the page. Whatever comes from the log goes in as text, never as markup.
+
+export const byID = (id) => document.getElementById(id);
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+// A cell is its text, or a pair of text and class. Long text is cut off, so it is also the cell's tooltip.
+export function row(...cells) {
+  return element("tr", "", ...cells.map((cell) => {
+    const [text, className = ""] = [cell].flat();
+    return Object.assign(element("td", className, text), { title: text });
+  }));
+}
+
+export function fill(id, rows, ifEmpty) {
+  const note = Object.assign(element("td", "faint", ifEmpty), { colSpan: 6 });
+  const fresh = element("tbody", "", ...(rows.length ? rows : [element("tr", "", note)]));
+  // Replacing what has not changed would take away the user's selection.
+  if (fresh.innerHTML !== byID(id).innerHTML) byID(id).replaceChildren(...fresh.children);
+}
+
+const formatter = (options) => new Intl.NumberFormat("en", options).format;
+export const whole = formatter({ maximumFractionDigits: 0 });
+export const brief = formatter({ notation: "compact", maximumSignificantDigits: 3 });
+const twoDigits = formatter({ maximumSignificantDigits: 2 });
+
+export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const span = (ms) => (ms >= 1000 ? `${twoDigits(ms / 1000)} s` : `${twoDigits(ms)} ms`);
+export const size = (bytes) => (bytes >= 1e9 ? `${twoDigits(bytes / 1e9)} GB` : `${twoDigits(bytes / 1e6)} MB`);
+
+export async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(3000) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.detail);
+  return body;
+}
+
+// repeat never overlaps its own runs, and rests while nobody can see the page.
+export async function repeat(pause, work) {
+  for (;;) {
+    if (!document.hidden) await work().catch(console.error);
+    await new Promise((wake) => setTimeout(wake, pause));
+  }
+}

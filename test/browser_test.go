@@ -1,0 +1,149 @@
+//go:build browser
+
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/client"
+	"tideline/internal/demo"
+	"tideline/internal/local"
+)
+
+var picture = flag.String("picture", "", "let the plots fill, and save a picture of the page to this file")
+
+// page is a tab of a real browser. Without a browser the test fails.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openPage also fails the test if a script throws, or if the page asks anybody but a replica for anything.
+func (c cluster) openPage(node *local.Node) page {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WindowSize(1280, 1000))
+	allocator, release := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, shut := chromedp.NewContext(allocator)
+	c.t.Cleanup(release)
+	c.t.Cleanup(shut)
+	err := chromedp.Listen(ctx, func(event any) {
+		switch event := event.(type) {
+		case *runtime.EventExceptionThrown:
+			c.t.Errorf("a script threw: %v", event.ExceptionDetails)
+		case *network.EventRequestWillBeSent:
+			if !strings.HasPrefix(event.Request.URL, "http://127.0.0.1:") {
+				c.t.Errorf("the page fetched %s", event.Request.URL)
+			}
+		}
+	})
+	if err != nil {
+		c.t.Fatalf("this test needs Chrome or Chromium on the PATH: %v", err)
+	}
+	must(c.t, chromedp.Do(ctx, chromedp.Navigate(urlOf(node, "/"))))
+	return page{c.t, ctx}
+}
+
+// shows waits until something that the selector matches has text that the pattern matches.
+func (p page) shows(selector, pattern string) {
+	p.t.Helper()
+	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].some(e => RegExp(%q).test(e.textContent))`, selector, pattern)
+	eventually(p.t, fmt.Sprintf("%s shows %q", selector, pattern), func() bool {
+		time.Sleep(50 * time.Millisecond)
+		shown, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](script))
+		return err == nil && shown // It fails while the page moves.
+	})
+}
+
+func (p page) role(node *local.Node, role string) {
+	p.t.Helper()
+	p.shows(fmt.Sprintf(`.replica[data-id="%d"] .role`, node.ID()), role)
+}
+
+// commitOffset makes a consumer group that has read so far.
+func (c cluster) commitOffset(group, topic string, offset int64) {
+	kafka, err := kgo.NewClient(kgo.SeedBrokers(c.leader().Config.Kafka))
+	must(c.t, err)
+	defer kafka.Close()
+	request := kmsg.NewPtrOffsetCommitRequest()
+	request.Group, request.Topics = group, []kmsg.OffsetCommitRequestTopic{
+		{Topic: topic, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: offset}}},
+	}
+	_, err = request.RequestWith(patient(c.t), kafka)
+	must(c.t, err)
+}
+
+func pauseForPicture(pause time.Duration) {
+	if *picture != "" {
+		time.Sleep(pause)
+	}
+}
+
+// The page is opened on the leader itself, so killing that takes away the page's own server too.
+func TestLivePageThroughALeaderKill(t *testing.T) {
+	c := startCluster(t)
+	log, markup := c.client(client.Config{}), `<img src=x>`
+	for range 12 {
+		_, err := log.Append(patient(t), client.Record{Stream: "returns", Value: []byte(markup)})
+		must(t, err)
+	}
+	c.commitOffset("refunds", "returns", 5)
+	first := c.leader()
+	p := c.openPage(first)
+	p.shows("#verdict", "Healthy.* 12 entries")
+	p.role(first, "leader")
+	p.shows("#streams tr", "^returns12")
+	p.shows("#groups tr", "^refundsreturns7$")
+	p.shows("#entries tr", "^11.*returns11"+markup)
+
+	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for range 4 {
+		traffic.Go(func() { demo.Run(ctx, c.Addrs()) })
+	}
+	p.shows("#rate", "^[1-9]")
+	p.shows("#p99", `\d m?s`)
+	pauseForPicture(40 * time.Second)
+
+	first.Kill()
+	p.role(first, "unreachable")
+	p.shows("#verdict", "Degraded.*4 of 5 count, so 1 more can fail")
+	second := c.leader()
+	p.role(second, "leader")
+	p.shows("#events tr", fmt.Sprintf(`:\d\d%dleading term`, second.ID()))
+	p.shows("#rate-plot text.election", "term")
+	p.shows("#rate", "^[1-9]")
+	p.shows("#entries tr", "shipments")
+	if *picture != "" {
+		c.commitOffset("billing", "invoices", 200)
+		c.commitOffset("tracking", demo.Stream, 1500)
+		pauseForPicture(20 * time.Second)
+		image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+		must(t, err)
+		must(t, os.WriteFile(*picture, image, 0o644))
+	}
+
+	must(t, first.Wipe())
+	c.start(first)
+	p.shows("#events tr", "this disk was lost and now counts")
+	p.shows("#verdict", "Healthy")
+	must(t, chromedp.Do(p.ctx, chromedp.SendKeys(chromedp.ID("stream"), "returns")))
+	p.shows("#entries tr:first-child", "^11.*returns11")
+	for _, node := range c.roles()[:3] {
+		node.Kill()
+	}
+	p.shows("#verdict", "No leader")
+}
