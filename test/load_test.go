@@ -215,7 +215,7 @@ func (l *load) stalls() {
 }
 
 // audit ends the load, and checks its record against the log and against each reachable replica's own copy.
-func (l *load) audit() {
+func (l *load) audit() audit.Verdict {
 	l.t.Helper()
 	l.stopWriting()
 	l.writing.Wait()
@@ -249,6 +249,7 @@ func (l *load) audit() {
 		l.t.Errorf("the audit had too little to go on")
 	}
 	l.t.Logf("%+v", verdict)
+	return verdict
 }
 
 // awaitReader waits until a reader has been given the last entry of its streams.
