@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newAppendCommand(),
 		newReadCommand(),
 		newStatusCommand(),
+		newVerifyCommand(),
 		newHandoverCommand(),
 		newMemberCommand(),
 		newDevCommand(),

@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"monitor"},
 	{"kafka", "web"},
 	{"host", "client"},
-	{"local", "demo"},
+	{"local", "demo", "verify"},
 	{"bench", "assay"},
 	{"cmd", "test", "lint"},
 }
