@@ -84,3 +84,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "One append in a hundred waits over 100 ms in {{ $labels.job }}. Look at the disks and the leader's network."
+
+      - alert: TidelineCertificateExpiring
+        expr: tideline_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} runs out within three weeks. Renew it with 'tideline certify'."

@@ -37,6 +37,8 @@ tests:
       - {series: 'tideline_missing_bytes{job="tideline",instance="a"}', values: 9000-100x90}
       - {series: 'tideline_missing_bytes{job="tideline",instance="b"}', values: 0x60 500x29}
       - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
+      - series: 'tideline_certificate_expiry_timestamp_seconds{job="tideline",instance="b"}'
+        values: 9000000x60 1000000x29
       - {series: 'tideline_term{job="tideline",instance="b"}', values: 1x60 2+1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="disk.damage-found"}', values: 0x60 1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="archive.failed"}', values: 0x60 1+1x29}
@@ -57,3 +59,4 @@ tests:
           - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
           - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}
           - {labels: '{alertname="TidelineSlowAppends"}', value: 1}
+          - {labels: '{alertname="TidelineCertificateExpiring"}', value: 1}

@@ -15,27 +15,31 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/gorillamux"
 
+	"tideline/internal/host/socket"
 	"tideline/internal/local"
 )
 
 // api is a client of the HTTP door that holds every answer to the description which the door serves.
 type api struct {
-	t           *testing.T
-	description *openapi3.T
-	router      routers.Router
+	t      *testing.T
+	router routers.Router
+	client *http.Client
+	user   socket.Credentials
 }
 
 func (c cluster) api() api {
 	c.t.Helper()
-	response, err := http.Get(urlOf(c.Node(1), "/v1/openapi.yaml"))
+	a := api{t: c.t, client: &http.Client{Transport: &http.Transport{TLSClientConfig: c.Admin().TLS}}, user: c.Admin()}
+	c.t.Cleanup(a.client.CloseIdleConnections)
+	response, err := a.client.Do(a.request(c.t.Context(), c.Node(1), "GET /v1/openapi.yaml", ""))
 	must(c.t, err)
 	defer response.Body.Close()
 	description, err := openapi3.NewLoader().LoadFromIoReader(response.Body)
 	must(c.t, err)
 	must(c.t, description.Validate(c.t.Context()))
-	router, err := gorillamux.NewRouter(description)
+	a.router, err = gorillamux.NewRouter(description)
 	must(c.t, err)
-	return api{c.t, description, router}
+	return a
 }
 
 func urlOf(node *local.Node, path string) string { return "http://" + node.Config.HTTP + path }
@@ -51,7 +55,7 @@ type answer struct {
 func (a api) call(node *local.Node, line, body string, headers ...string) answer {
 	a.t.Helper()
 	request := a.request(a.t.Context(), node, line, body, headers...)
-	response, err := http.DefaultClient.Do(request)
+	response, err := a.client.Do(request)
 	if err != nil {
 		return answer{a.t, 0, err.Error()}
 	}
@@ -69,6 +73,10 @@ func (a api) call(node *local.Node, line, body string, headers ...string) answer
 func (a api) request(ctx context.Context, node *local.Node, line, body string, headers ...string) *http.Request {
 	method, path, _ := strings.Cut(line, " ")
 	request, _ := http.NewRequestWithContext(ctx, method, urlOf(node, path), strings.NewReader(body))
+	if a.user.TLS != nil {
+		request.URL.Scheme = "https"
+		request.SetBasicAuth(a.user.User, a.user.Password)
+	}
 	request.Header.Set("Content-Type", "application/json")
 	if strings.HasPrefix(path, "/v1/append/") {
 		request.Header.Set("Content-Type", "application/octet-stream")
@@ -81,11 +89,15 @@ func (a api) request(ctx context.Context, node *local.Node, line, body string, h
 
 // conforms checks the response, and also the request if the door accepted it.
 func (a api) conforms(request *http.Request, response *http.Response, body []byte) error {
+	if !strings.HasPrefix(request.URL.Path, "/v1/") && strings.Count(request.URL.Path, "/") > 1 {
+		return nil // The live page's data and the profiles are no part of the API.
+	}
 	route, path, err := a.router.FindRoute(request)
 	if err != nil {
 		return err
 	}
-	asked := &openapi3filter.RequestValidationInput{Request: request, PathParams: path, Route: route}
+	asked := &openapi3filter.RequestValidationInput{Request: request, PathParams: path, Route: route,
+		Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}}
 	if response.StatusCode == http.StatusOK {
 		if err := openapi3filter.ValidateRequest(request.Context(), asked); err != nil {
 			return err
@@ -121,7 +133,7 @@ type event struct{ id, kind, data string }
 // events yields whole events until the stream ends for any reason.
 func (a api) events(ctx context.Context, node *local.Node, query, lastID string) func(func(event) bool) {
 	return func(yield func(event) bool) {
-		response, err := http.DefaultClient.Do(a.request(ctx, node, "GET /v1/follow?"+query, "", "Last-Event-ID", lastID))
+		response, err := a.client.Do(a.request(ctx, node, "GET /v1/follow?"+query, "", "Last-Event-ID", lastID))
 		if err != nil {
 			return
 		}

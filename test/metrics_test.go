@@ -2,15 +2,21 @@ package test
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/security"
 )
 
 func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {
-	c := startCluster(t)
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Secure: true}), t}
 	a, leader := c.api(), c.leader()
 	a.call(leader, "POST /v1/append/s?lines=true&"+slowly, "1\n2\n3").is(200)
 	a.call(leader, "POST /v1/append/s?if_next_offset=0&"+slowly, "").is(412)
@@ -49,4 +55,38 @@ func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {
 			t.Errorf("an alert rests on %s, which no replica serves", used)
 		}
 	}
+}
+
+// The page's replica and the verify command both call on other replicas, and must do so as their user.
+func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Secure: true}), t}
+	a, node, dir := c.api(), c.Node(1), filepath.Dir(c.Node(1).ConfigPath)
+	a.call(node, "POST /v1/append/secret?"+slowly, "v").is(200)
+	eventually(t, "the page hears from all five", func() bool {
+		return strings.Count(a.call(node, "GET /live/data/cluster", "").is(200).body, `"standing":"proven"`) == 5
+	})
+	a.call(node, "GET /v1/end?"+slowly, "").is(200)
+	a.call(node, "GET /live/data/catalog", "").is(200, `"secret":1`)
+	a.call(node, "GET /debug/pprof/goroutine?debug=1", "").is(200, "host.(*loop).run")
+	said := c.command("", "verify", "--ca", filepath.Join(dir, security.AuthorityFile), "--user", security.Admin,
+		"--password-file", filepath.Join(dir, security.AdminPasswordFile)).done()
+	if said != "Replicas 1, 2, 3, 4, 5 agree on entry 0.\n" {
+		t.Errorf("verify said %q", said)
+	}
+
+	users := filepath.Join(dir, security.UsersFile)
+	accounts, err := security.LoadAccounts(users)
+	must(t, err)
+	var scraper security.Account
+	a.user.User = "scraper"
+	a.user.Password, err = scraper.NewPassword()
+	must(t, err)
+	a.call(node, "GET /metrics", "").is(401)
+	accounts["scraper"] = scraper
+	must(t, accounts.Save(users))
+	eventually(t, "a user without rights gets the metrics", func() bool { return a.call(node, "GET /metrics", "").status == 200 })
+	a.call(node, "GET /debug/pprof/goroutine", "").is(403)
+	a.call(node, "GET /v1/hash?until=1", "").is(403)
+	a.call(node, "GET /live/data/catalog", "").is(200, `"streams":{}`)
 }

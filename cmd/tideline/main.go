@@ -20,6 +20,8 @@ func newRootCommand() *cobra.Command {
 		Short: "One ordered, replicated, append-only log",
 		Long: "Tideline is one ordered, replicated, append-only log.\n\n" +
 			"Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 unknown.",
+		Example: `  tideline dev --demo                   # a whole cluster on this machine
+  source <(tideline completion bash)    # or zsh; see 'tideline completion --help'`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

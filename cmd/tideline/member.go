@@ -23,8 +23,9 @@ func newMemberCommand() *cobra.Command {
 A new replica needs a configuration file with the cluster's ID, an ID of its own that was never used, and some of the
 present replicas as [[members]]. Start it with 'tideline serve' on an empty directory, and do not run 'tideline found'.
 It joins as a learner, and the leader gives it a vote once it has caught up.`,
-		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return usageErrorf("say what to do: add, remove or replace") },
+		Example: "  tideline member replace 2 --addr 127.0.0.1:7100 --config node-6.toml",
+		Args:    cobra.NoArgs,
+		RunE:    func(*cobra.Command, []string) error { return usageErrorf("say what to do: add, remove or replace") },
 	}
 	command.AddCommand(
 		withJoining(&cobra.Command{

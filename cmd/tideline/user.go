@@ -34,7 +34,8 @@ connections of users who have changed.
 
 A right covers the names that begin with one of its prefixes, and '*' covers everything. A password is always drawn
 at random and printed once, alone on standard output. The file keeps only its hashes.`,
-		Args: cobra.NoArgs,
+		Example: "  tideline user add billing --append invoices. > billing.password\n  tideline user list",
+		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			return usageErrorf("say what to do: add, change, remove or list")
 		},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -45,7 +46,7 @@ Exit codes: 0 all agree, 1 some differ, 3 no such entries, 4 some could not be c
 				wanted.Until = math.MaxUint64
 			}
 			return cluster.with(func(log *client.Client) error {
-				copies, err := findCopies(command.Context(), log, cluster.config.Timeout)
+				copies, err := findCopies(command.Context(), log, cluster.config)
 				if err != nil {
 					return err
 				}
@@ -77,7 +78,7 @@ func oldestIndex(ctx context.Context, log *client.Client) (uint64, error) {
 }
 
 // findCopies takes the list of members from the first replica to answer.
-func findCopies(ctx context.Context, log *client.Client, timeout time.Duration) ([]verify.Copy, error) {
+func findCopies(ctx context.Context, log *client.Client, settings client.Config) ([]verify.Copy, error) {
 	status, err := log.ReplicaStatus(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -88,7 +89,7 @@ func findCopies(ctx context.Context, log *client.Client, timeout time.Duration) 
 	copies := make([]verify.Copy, len(status.Members))
 	var asking sync.WaitGroup
 	for i, member := range status.Members {
-		asking.Go(func() { copies[i] = copyOn(ctx, member, web.Remote{Cluster: status.Cluster}, timeout) })
+		asking.Go(func() { copies[i] = copyOn(ctx, status.Cluster, member, settings) })
 	}
 	asking.Wait()
 	slices.SortFunc(copies, func(a, b verify.Copy) int { return a.Replica - b.Replica })
@@ -113,11 +114,13 @@ func runVerify(command *cobra.Command, copies []verify.Copy, wanted verify.Range
 	return reportVerdict(command.OutOrStdout(), copies, verdict)
 }
 
-func copyOn(ctx context.Context, node client.Member, remote web.Remote, timeout time.Duration) verify.Copy {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func copyOn(ctx context.Context, cluster string, node client.Member, settings client.Config) verify.Copy {
+	remote := web.NewRemote(cluster, node.HTTP, func() *tls.Config { return settings.TLS })
+	login := web.Login{User: settings.User, Password: settings.Password}
+	ctx, cancel := context.WithTimeout(ctx, settings.Timeout)
 	defer cancel()
 	var status struct{ Entries uint64 }
-	unreachable := remote.Get(ctx, node.HTTP, "/v1/status", &status)
+	unreachable := remote.Get(ctx, login, "/v1/status", &status)
 	hash := func(ctx context.Context, r verify.Range) (string, error) {
 		if unreachable != nil {
 			return "", unreachable
@@ -125,8 +128,8 @@ func copyOn(ctx context.Context, node client.Member, remote web.Remote, timeout 
 		ctx, cancel := context.WithTimeout(ctx, hashPatience)
 		defer cancel()
 		var hash web.Hash
-		err := remote.Get(ctx, node.HTTP, fmt.Sprintf("/v1/hash?from=%d&until=%d&timeout=%dms",
-			r.From, r.Until, timeout.Milliseconds()), &hash)
+		err := remote.Get(ctx, login, fmt.Sprintf("/v1/hash?from=%d&until=%d&timeout=%dms",
+			r.From, r.Until, settings.Timeout.Milliseconds()), &hash)
 		if err == nil && int(hash.Node) != node.ID {
 			err = fmt.Errorf("replica %d answered at its HTTP address", hash.Node)
 		}

@@ -12,9 +12,10 @@ import (
 
 func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version of this program and of its protocol",
-		Args:  cobra.NoArgs,
+		Use:     "version",
+		Short:   "Print the version of this program and of its protocol",
+		Example: "  tideline version",
+		Args:    cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {
 			version := "unknown"
 			if build, ok := debug.ReadBuildInfo(); ok {

@@ -22,7 +22,7 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 		catalog := &wire.Catalog{
 			ID: request.ID, Cluster: cluster, Term: f.node.Term(), Leader: f.node.Leader(),
 			Members: f.node.Log().Membership().Members, Alive: append(f.node.InTouch(), self), Readers: f.node.Readers(),
-			Trimmed: f.state.Deleted > 0, Listing: request.ListTopics,
+			Trimmed: f.state.Deleted > 0, Listing: request.ListTopics || request.ListStreams,
 		}
 		if request.ListTopics {
 			catalog.Topics, catalog.Next = f.state.ListTopics(request.From)

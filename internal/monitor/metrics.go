@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -9,12 +10,17 @@ import (
 	"tideline/internal/wire"
 )
 
-// Metrics is every metric, with the replica's as of this status and tally.
-func (m *Monitor) Metrics(status *wire.Status, tally session.Tally) prometheus.Gatherer {
+// Metrics is every metric, with the replica's as of this status and tally. Without a certificate, the
+// expiry is zero.
+func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.Time) prometheus.Gatherer {
 	moment := prometheus.NewRegistry()
 	moment.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		sink(out).status(status)
 		sink(out).tally(&tally)
+		if !expiry.IsZero() {
+			sink(out).gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate runs out.",
+				uint64(expiry.Unix()), nil)
+		}
 	}))
 	return prometheus.Gatherers{m.registry, moment}
 }

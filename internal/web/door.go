@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -55,6 +56,7 @@ type door struct {
 	visits  *semaphore.Weighted
 	memory  *semaphore.Weighted
 	origins *http.CrossOriginProtection
+	remotes sync.Map // From a member to its *Remote.
 }
 
 // route is one operation. Its handler returns an error only if it has not begun to answer.
@@ -81,8 +83,8 @@ func routes() []route {
 		{"GET /readyz", anyone, (*visit).readiness},
 		{"GET /metrics", users, (*visit).metrics},
 		{"GET /debug/pprof/{name...}", admins, (*visit).profile},
-		{"GET /{$}", anyone, (*visit).asset},
-		{"GET /live/{name}", anyone, (*visit).asset},
+		{"GET /{$}", users, (*visit).asset},
+		{"GET /live/{name}", users, (*visit).asset},
 		{"GET /live/data/replica", users, (*visit).liveReplica},
 		{"GET /live/data/cluster", users, (*visit).liveCluster},
 		{"GET /live/data/catalog", users, (*visit).liveCatalog},
@@ -92,7 +94,7 @@ func routes() []route {
 // Serve serves the clients of a gate until the context ends.
 func Serve(ctx context.Context, listener net.Listener, options Options) {
 	server := &http.Server{
-		Handler:           newHandler(options),
+		Handler:           newDoor(options).handler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       options.arrive,
 		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelDebug), // Or any stranger could fill the log.
@@ -103,11 +105,14 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 	server.Serve(listener)
 }
 
-func newHandler(options Options) http.Handler {
-	d := &door{
+func newDoor(options Options) *door {
+	return &door{
 		Options: options, origins: http.NewCrossOriginProtection(),
 		visits: semaphore.NewWeighted(maxVisits), memory: semaphore.NewWeighted(memoryBytes),
 	}
+}
+
+func (d *door) handler() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range routes() {
 		mux.HandleFunc(route.pattern, func(response http.ResponseWriter, request *http.Request) {

@@ -97,5 +97,9 @@ func (s *eventStream) pulse(pong *wire.Pong) error {
 
 func (s *eventStream) flush() error {
 	s.pushedAt = time.Now()
-	return s.push(&s.part)
+	err := s.push(&s.part)
+	if s.part.Cap() > freeBytes {
+		s.part = bytes.Buffer{} // Or every follower would keep room for its largest entry.
+	}
+	return err
 }

@@ -30,10 +30,14 @@ func (v *visit) open() *line {
 	go func() {
 		defer close(l.replies)
 		for replies := l.session.Receive(nil); len(replies) > 0; replies = l.session.Receive(nil) {
-			select {
-			case l.replies <- replies:
-			case <-ctx.Done():
-				return
+			// The nil is taken only when the request is done with the replies. Until then they count toward the hub's
+			// limits, which is what bounds the memory of clients that have stopped reading.
+			for _, next := range [...][]wire.Message{replies, nil} {
+				select {
+				case l.replies <- next:
+				case <-ctx.Done():
+					return
+				}
 			}
 		}
 	}()
@@ -45,7 +49,8 @@ func (l *line) submit(message wire.Message) {
 	encoded := wire.Encode(nil, message)
 	copied, err := wire.Decode(encoded)
 	assert.That(err == nil, "a request that has passed its checks can be encoded")
-	if l.session.Wait(len(encoded)) {
+	// Only writes wait for room. A read's next message could be waiting for the very replies that it has in hand.
+	if _, isWrite := copied.(wire.Write); !isWrite || l.session.Wait(len(encoded)) {
 		l.session.Submit(copied)
 	}
 }

@@ -72,7 +72,7 @@ type overviewRow struct {
 	Report *report `json:"report"` // Nil if the replica did not answer.
 }
 
-// liveCluster asks the other replicas on the browser's behalf, since it may have a tunnel to only this one.
+// liveCluster asks the other replicas as the browser's user, since it may have a tunnel to only this one.
 func (v *visit) liveCluster() error {
 	own, err := v.ownReport()
 	if err != nil {
@@ -84,14 +84,15 @@ func (v *visit) liveCluster() error {
 	}
 	ctx, cancel := context.WithTimeout(v.request.Context(), replicaPatience)
 	defer cancel()
-	rows, remote := make([]overviewRow, len(members)), Remote{Cluster: v.Cluster.String()}
+	rows := make([]overviewRow, len(members))
+	user, password, _ := v.request.BasicAuth()
 	var asking sync.WaitGroup
 	for i, m := range members {
 		rows[i] = overviewRow{member: m}
 		asking.Go(func() {
 			if theirs := new(report); m.ID == v.Node {
 				rows[i].Report = own
-			} else if remote.Get(ctx, m.HTTP, "/live/data/replica", theirs) == nil {
+			} else if v.remote(m).Get(ctx, Login{user, password}, "/live/data/replica", theirs) == nil {
 				rows[i].Report = theirs
 			}
 		})
@@ -110,7 +111,7 @@ type catalogReply struct {
 type groupLag struct {
 	Name   string   `json:"name"`
 	Topics []string `json:"topics"`
-	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about.
+	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
 }
 
 func (v *visit) liveCatalog() error {
@@ -161,7 +162,7 @@ func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
 	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), true
 	for _, bookmark := range group.Bookmarks {
 		topic, asked := topics[bookmark.Topic]
-		known = known && asked
+		known = known && asked && !topic.Denied
 		if partition := int(bookmark.Partition); topic.Has(partition) {
 			end := topic.Ends[partition]
 			lag += uint64(end - min(end, max(wire.Offset(bookmark.Offset), topic.Start(partition))))

@@ -36,7 +36,11 @@ func (v *visit) metrics() error {
 	if err != nil {
 		return err
 	}
-	return v.leaveTo(promhttp.HandlerFor(v.Monitor.Metrics(status, v.Hub.Tally()), promhttp.HandlerOpts{}))
+	var expiry time.Time
+	if v.Keyring != nil {
+		expiry = v.Keyring.Expiry()
+	}
+	return v.leaveTo(promhttp.HandlerFor(v.Monitor.Metrics(status, v.Hub.Tally(), expiry), promhttp.HandlerOpts{}))
 }
 
 func (v *visit) profile() error {

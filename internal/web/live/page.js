@@ -11,7 +11,7 @@ const seen = { points: [], events: [], term: 0, ...inherited() };
 
 function inherited() {
   const fragment = location.hash.slice(1);
-  history.replaceState(null, "", "/");
+  if (fragment) history.replaceState(null, "", "/");
   try {
     return JSON.parse(decodeURIComponent(fragment));
   } catch {

@@ -1,7 +1,7 @@
 // A line plot of the last minute.
 
 export const windowMillis = 60_000;
-const margin = { left: 48, top: 8, bottom: 18 };
+const margin = { left: 48, top: 14, bottom: 18 };
 
 function shape(tag, attributes, text = "") {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -53,7 +53,7 @@ export function plot(svg, points, lines, label) {
   }
   for (const point of points.filter((point) => point.term)) {
     shapes.push(shape("line", { class: "election", x1: x(point), x2: x(point), y1: margin.top, y2: floor }),
-      shape("text", { class: "election", x: x(point) - 4, y: floor - 5, "text-anchor": "end" }, `term ${point.term}`));
+      shape("text", { class: "election", x: x(point), y: margin.top - 3, "text-anchor": "middle" }, `term ${point.term}`));
   }
   svg.replaceChildren(...shapes);
 }

@@ -11,7 +11,7 @@ function stateOf(status, lag, rate) {
   if (!status) return ["bad", "does not answer"];
   if (status.disk_full) return ["bad", "disk full"];
   if (status.missing_bytes) {
-    return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"}, ${size(status.missing_bytes)} to go`];
+    return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"} ${size(status.missing_bytes)}`];
   }
   if (status.standing === "lost") return ["wary", "waiting to be rebuilt"];
   if (!status.leader) return ["wary", "knows of no leader"];

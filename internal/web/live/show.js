@@ -34,7 +34,7 @@ export const span = (ms) => (ms >= 1000 ? `${twoDigits(ms / 1000)} s` : `${twoDi
 export const size = (bytes) => (bytes >= 1e9 ? `${twoDigits(bytes / 1e9)} GB` : `${twoDigits(bytes / 1e6)} MB`);
 
 export async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(3000) });
+  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(3000) });
   const body = await response.json();
   if (!response.ok) throw new Error(body.detail);
   return body;
