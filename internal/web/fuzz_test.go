@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,6 +14,7 @@ import (
 
 	"tideline/internal/host/queue"
 	"tideline/internal/host/session"
+	"tideline/internal/monitor"
 	"tideline/internal/replica"
 	"tideline/internal/wire"
 )
@@ -73,7 +73,7 @@ func FuzzRequest(f *testing.F) {
 	} {
 		f.Add(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: h\r\nTideline-Cluster: 7\r\nLast-Event-ID: 3\r\n\r\n", line), []byte(body))
 	}
-	handler := newHandler(Options{Cluster: 7, Node: 1, Hub: startStandIn(f.Context()), Log: slog.New(slog.DiscardHandler)})
+	handler := newDoor(Options{Cluster: 7, Node: 1, Hub: startStandIn(f.Context()), Monitor: monitor.New()}).handler()
 	f.Fuzz(func(t *testing.T, head, body []byte) {
 		request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
 		if err != nil {
