@@ -41,6 +41,7 @@ mutants:
 clients:
 	test/kafka/clients/install
 	go test -tags clients -count 1 -timeout 15m -run '^TestClient' ./test/kafka
+	go test -tags clients -count 1 -run '^TestClientsOfOtherLanguages' ./test/security
 
 # Runs each fuzz test for FUZZTIME. The script says how to share them out among machines that have no Go.
 FUZZTIME ?= 10s

@@ -62,6 +62,16 @@ func TestSmoke(t *testing.T) { passes(t, "../../workloads/smoke.toml") }
 
 func TestEveryFault(t *testing.T) { passes(t, "testdata/every-fault.toml") }
 
+func TestEveryFaultWithTLS(t *testing.T) {
+	if !passes(t, "testdata/every-fault.toml", "--tls").TLS {
+		t.Error("the report does not say that there was TLS")
+	}
+}
+
+func TestTheKafkaProtocolWithTLS(t *testing.T) {
+	passes(t, "testdata/every-client.toml", "--kafka", "--tls")
+}
+
 // The second run shares the log with the first one's entries, under the same seed.
 func TestEveryKindOfClientOnAGivenCluster(t *testing.T) {
 	addrs := strings.Join(localtest.Start(t, local.Options{}).Addrs(), ",")
