@@ -3,12 +3,12 @@
 # The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
 SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
 
-.PHONY: fuzz fuzzers mutants build test lint unit race sweep clients browser deploy
+.PHONY: fuzz fuzzers mutants mutant-replay mutant-seeds build test lint unit race sweep clients browser deploy
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-test: lint unit race sweep clients browser deploy
+test: lint unit race sweep mutant-replay clients browser deploy
 
 lint:
 	@unformatted=$$(gofmt -l assay client cmd internal test); \
@@ -36,6 +36,13 @@ sweep: build
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:
 	go run ./internal/sim/mutants $(BUGS)
+
+# Tries each bug's recorded seed, and searches again if a change has made that stale.
+mutant-replay:
+	go run ./internal/sim/mutants -replay $(BUGS)
+
+mutant-seeds:
+	go run ./internal/sim/mutants -replay -record $(BUGS)
 
 # Kafka clients in Java, Python, Node and C, Kafka's own tools, and franz-go's own tests.
 clients:

@@ -81,6 +81,8 @@ func (w *world) upsetNetwork(a action) bool {
 		trouble.Garble = a.N
 	case plan.Duplicate:
 		trouble.Duplicate = a.N
+	case plan.Echo:
+		trouble.Echo = a.N
 	case plan.Reorder:
 		trouble.Reorder = a.N
 	case plan.Delay:

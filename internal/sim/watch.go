@@ -44,7 +44,9 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 		q.appends, q.content = true, ledger.ContentOf(&message.Append)
 		asked[request{connection, message.ID}] = q
 	case *wire.ClientRequest:
-		asked[request{connection, message.ID}] = q
+		if asked[request{connection, message.ID}] = q; message.Action == wire.RetireID {
+			w.ledger.Retiring = append(w.ledger.Retiring, message.Client)
+		}
 	case *wire.ReadRequest:
 		if message.Linearizable {
 			asked[request{connection, message.ID}] = q

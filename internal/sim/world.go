@@ -71,6 +71,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
+	rules.RetainSegments = wire.Segment(p.Replica.RetainBytes / int64(p.Replica.Limits.SegmentBytes))
 	if p.Replica.HasArchive {
 		w.site.AddArchive()
 		rules.Archive = w.site.Archive.Archive

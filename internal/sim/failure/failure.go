@@ -19,7 +19,7 @@ const (
 	SyncedAtReply    Check = "an append is synced on a majority of disks when it is acknowledged"
 	StaysSynced      Check = "a committed frame stays on a majority of disks"
 	ArchivedIntact   Check = "the archive holds what the log says it does"
-	DeletedByRule    Check = "the log deletes nothing unless the operator asked"
+	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
 	StrictWaits      Check = "strict recovery never resumes unconfirmed"
 	OnlyProvenAnswer Check = "only a proven replica answers readers"

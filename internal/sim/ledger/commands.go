@@ -88,13 +88,16 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.ForgetProducer:
 			l.expiries[*command]++
 		case *wire.RetireClient:
-			l.clients[command.Client] = retired
+			if l.clients[command.Client] = retired; !wire.IsIssued(command.Client) && !slices.Contains(l.Retiring, command.Client) {
+				l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), command.Client)
+			}
 		case *wire.Membership:
 			l.removed, l.learners = place.SetOf(command.Removed...), frame.learners|frame.voters&^frame.sides[0]
 		case *wire.Archived:
 			l.checkArchive(command.Before)
 		case *wire.Deleted:
-			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld {
+			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld ||
+				command.Before+l.rules.RetainSegments > frame.Start().Segment() {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
 		}

@@ -25,6 +25,7 @@ type Rules struct {
 	Founders       place.Set
 	StrictRecovery bool
 	DeleteOld      bool
+	RetainSegments wire.Segment  // The least that DeleteOld leaves before the newest.
 	Archive        *disk.Archive // Nil if there is none.
 }
 
@@ -34,6 +35,8 @@ type Ledger struct {
 	Impaired place.Set
 	// RolledBack are those among them that could pass for intact.
 	RolledBack place.Set
+	// Retiring are the client IDs that their users have asked to retire.
+	Retiring []string
 
 	rules    Rules
 	recorder *trace.Recorder

@@ -36,12 +36,34 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		n.straggle(l, sent)
 	default:
 		if l.random.Percent(l.duplicate) {
-			again := sent
-			again.data = slices.Clone(sent.data)
-			n.straggle(l, again)
+			n.straggle(l, sent.clone())
+		}
+		if l.echo > 0 {
+			n.echo(l, lane, trace.KindOf(envelope), sent)
 		}
 		n.carry(lane, sent, 0, l.arrive)
 	}
+}
+
+// echo now and then repeats an old envelope just ahead of a fresh one of its kind. That is when the receiver is
+// listening for one, and a repeat that comes at a random time nearly always misses it.
+func (n *Network) echo(l *link, lane *pipe, kind string, sent packet) {
+	const remembered = 3
+	earlier := l.earlier[kind]
+	if len(earlier) > 0 && l.random.Percent(l.echo) {
+		n.carry(lane, chance.Pick(l.random, earlier...).clone(), 0, l.arrive)
+	}
+	// A later place is taken less often, so what it holds is older.
+	if at := l.random.Below(remembered); len(earlier) < remembered {
+		l.earlier[kind] = append(earlier, sent.clone())
+	} else if l.random.OneIn(1 << (3 * at)) {
+		earlier[at] = sent.clone()
+	}
+}
+
+func (p packet) clone() packet {
+	p.data = slices.Clone(p.data)
+	return p
 }
 
 func (n *Network) straggle(l *link, sent packet) {

@@ -57,6 +57,7 @@ type link struct {
 	conditions
 	from, to place.Place
 	random   *chance.Stream
+	earlier  map[string][]packet // By kind, for echoes.
 	lanes    [wire.LaneCount]pipe
 	arrive   func(packet) // At the end of a lane.
 }
@@ -75,6 +76,7 @@ func (n *Network) link(from, to place.Place) *link {
 	if n.links[from][to] == nil {
 		l := &link{from: from, to: to, random: chance.New(n.seed, "link", int(from)*place.Limit+int(to))}
 		l.arrive = func(sent packet) { n.arrive(l, sent) }
+		l.earlier = map[string][]packet{}
 		for lane := range l.lanes {
 			l.lanes[lane].link = l
 		}

@@ -16,8 +16,8 @@ type Trouble struct {
 	Stalled bool   // Everything waits, and arrives when the trouble ends.
 	Filter  string // Lanes lose envelopes of this kind.
 
-	// Percentages. On a connection, a loss is a delay, garbling breaks it, and the other two cannot happen.
-	Lose, Garble, Duplicate, Reorder int
+	// Percentages. On a connection, a loss is a delay, garbling breaks it, and the others cannot happen.
+	Lose, Garble, Duplicate, Reorder, Echo int
 
 	Delay          time.Duration
 	BytesPerSecond int // For each lane or connection.
@@ -25,11 +25,11 @@ type Trouble struct {
 
 // conditions is the sum of the troubles on one link.
 type conditions struct {
-	cut, stalled                     bool
-	filtered                         []string
-	lose, garble, duplicate, reorder int
-	delay                            time.Duration
-	bytesPerSecond                   int
+	cut, stalled                           bool
+	filtered                               []string
+	lose, garble, duplicate, reorder, echo int
+	delay                                  time.Duration
+	bytesPerSecond                         int
 }
 
 // Begin adds a trouble, until it is given to End.
@@ -72,6 +72,7 @@ func (n *Network) conditionsOf(from, to place.Place) (c conditions) {
 		c.cut, c.stalled, c.delay = c.cut || t.Cut, c.stalled || t.Stalled, max(c.delay, t.Delay)
 		c.lose, c.garble = max(c.lose, t.Lose), max(c.garble, t.Garble)
 		c.duplicate, c.reorder = max(c.duplicate, t.Duplicate), max(c.reorder, t.Reorder)
+		c.echo = max(c.echo, t.Echo)
 		c.bytesPerSecond = max(c.bytesPerSecond, t.BytesPerSecond)
 		if t.Filter != "" {
 			c.filtered = append(c.filtered, t.Filter)

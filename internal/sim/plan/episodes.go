@@ -159,7 +159,7 @@ func (d *drawing) mute() {
 func (d *drawing) degrade() {
 	step := chance.Pick(d.random,
 		Step{Verb: chance.Pick(d.random, Lose, Garble, Duplicate, Reorder), N: chance.Scale(d.random, 1, 50)},
-		Step{Verb: chance.Pick(d.random, Lose, Duplicate, Reorder), N: chance.Scale(d.random, 1, 50)},
+		Step{Verb: chance.Pick(d.random, Lose, Duplicate, Reorder, Echo), N: chance.Scale(d.random, 1, 50)},
 		Step{Verb: Delay, Time: chance.Scale(d.random, time.Millisecond, 400*time.Millisecond)},
 		Step{Verb: Throttle, N: chance.Scale(d.random, 30_000, 1_000_000)},
 	)
@@ -169,7 +169,7 @@ func (d *drawing) degrade() {
 
 // weather lasts for a whole round, so that every other fault meets late and repeated messages, or slow devices.
 func (d *drawing) weather() {
-	for _, verb := range []Verb{Duplicate, Reorder} {
+	for _, verb := range []Verb{Duplicate, Reorder, Echo} {
 		if d.random.OneIn(4) {
 			d.add(Step{Verb: verb, Who: All, N: chance.Scale(d.random, 1, 30)})
 		}

@@ -98,6 +98,7 @@ const (
 	Garble           Verb = "garble N percent at WHO"
 	Duplicate        Verb = "duplicate N percent at WHO"
 	Reorder          Verb = "reorder N percent at WHO"
+	Echo             Verb = "echo N percent at WHO"
 	Delay            Verb = "delay WHO by TIME"
 	Throttle         Verb = "throttle WHO to N bytes a second"
 	BreakConnections Verb = "break connections to WHO"
@@ -176,7 +177,7 @@ func Verbs() []Verb {
 	return []Verb{
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet,
-		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Delay, Throttle, BreakConnections,
+		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,
 		HandOver, Add, Remove, Replace, Heal, Rescue,

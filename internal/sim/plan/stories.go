@@ -65,6 +65,9 @@ func (d *drawing) inheritTail() {
 
 // rivals makes several replicas time out at one instant, which their random timeouts are there to prevent.
 func (d *drawing) rivals() {
+	if d.random.OneIn(2) {
+		d.add(Step{Verb: Echo, Who: All, N: 50, For: 2 * time.Second})
+	}
 	d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower, Freeze), Who: Leader, For: d.length()})
 	for range chance.Between(d.random, 1, 3) {
 		d.wait(2 * d.Latency)
