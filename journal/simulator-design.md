@@ -24,9 +24,18 @@ replicas what they hold shares their mistakes.
 
 ## Speed
 
-The aim was 500,000 events a second on a core. `go test ./internal/sim -bench Seeds -cpu 1` gave 190,000 to 260,000 on a
-32-core VM that others were loading heavily, and it has not been measured on a quiet one. The profile is flat. About a
-quarter is allocation, and most of the rest is production code: reads from disk, the scrub, the codec and checksums.
+The aim is 500,000 events a second on a core, and docs/simulator.md has the benchmark. The profile is flat: no function
+has a tenth of it. Allocation had a quarter, at 10 objects an event. On a loaded machine one binary's speed varied
+twofold, so the later changes were compared by running both versions at once on one core, and by their trace hashes.
+
+| change | gain |
+| --- | --- |
+| no closure or status for each packet, job and flush; file names without `fmt`; one-byte numbers (10 objects to 7) | 40%, in one pair of runs |
+| rehearsals share the disk's lists and reuse their buffer; small packets share a slab | 9% |
+| collecting at 1200 percent, not 300; at 3000 the kernel took back what the collector gave | 6% |
+| huge pages for the heap (not kept) | 2% |
+
+Most of what is left is production code: readers' walks of the index, the scrub, the codec and checksums.
 
 ## Wrong guesses
 
