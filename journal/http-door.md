@@ -27,6 +27,6 @@ three are refused. A read that fails after its status has gone breaks the connec
 
 **A wrong guess.** The first version took replies from the session as fast as they came, which told the hub that they
 were gone. Clients that stopped reading could then each hold an 8 MiB batch outside every limit. A review of the
-memory limits found it; no test had.
+memory limits found it, and a test now holds it.
 
 **Left open.** The simulator does not drive the two settings. A script in `caller` and tests on real processes do.

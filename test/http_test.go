@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"tideline/client"
 	"tideline/internal/local"
 	"tideline/internal/wire"
@@ -169,4 +171,47 @@ func TestHTTPFollowerNeverResumesInARestoredHistory(t *testing.T) {
 	a.call(c.leader(), "GET /v1/read?from=1&limit=1&"+slowly, "").is(200, `"index":1,`)
 	a.call(c.leader(), "GET /v1/follow", "", "Last-Event-ID", lastID).is(409, "wrong_cluster")
 	a.call(c.leader(), "GET /v1/follow", "", "Last-Event-ID", "1").is(400)
+}
+
+func TestHTTPAndKafkaReadWhatTheOtherWrote(t *testing.T) {
+	c := startCluster(t)
+	a, node, long := c.api(), c.Node(1), strings.Repeat("compressible ", 100)
+	a.call(node, "POST /v1/append?"+slowly,
+		`{"entries":[{"stream":"t","key":"k","headers":[{"name":"h","value_base64":"/w=="}]}]}`).is(200)
+	kafka, err := kgo.NewClient(kgo.SeedBrokers(node.Config.Kafka), kgo.ConsumeTopics("t"),
+		kgo.ProducerBatchCompression(kgo.ZstdCompression()))
+	must(t, err)
+	defer kafka.Close()
+	fetched := kafka.PollRecords(patient(t), 1)
+	must(t, fetched.Err())
+	if got := fetched.Records()[0]; string(got.Key) != "k" || got.Value != nil || string(got.Headers[0].Value) != "\xff" {
+		t.Errorf("Kafka's client read %+v", got)
+	}
+	must(t, kafka.ProduceSync(patient(t),
+		&kgo.Record{Topic: "t", Key: []byte(long), Headers: []kgo.RecordHeader{{Key: "null"}}}).FirstErr())
+	a.call(node, "GET /v1/read?from=1&linearizable=true&"+slowly, "").is(200, long+`","headers":[{"name":"null"}]}`)
+}
+
+func TestHTTPRefusesAppendsWhileDisksAreFull(t *testing.T) {
+	c := startCluster(t)
+	a, follower := c.api(), c.roles()[1]
+	for _, node := range c.Nodes() {
+		must(t, node.FillDisk(true))
+	}
+	sequence := 1
+	send := func() answer {
+		return a.call(follower, fmt.Sprint("POST /v1/append/s?timeout=2s&client=c&sequence=", sequence), lines(1, 5))
+	}
+	eventually(t, "an append is refused for lack of room", func() bool {
+		got := send()
+		if got.status == 200 {
+			sequence++
+		}
+		return got.status == 507
+	})
+	for _, node := range c.Nodes() {
+		must(t, node.FillDisk(false))
+	}
+	eventually(t, "the same append is saved", func() bool { return send().status == 200 })
+	a.call(follower, "GET /v1/end?"+slowly, "").is(200, fmt.Sprintf(`"end":%d,`, sequence))
 }

@@ -45,6 +45,7 @@ type httpLoad struct {
 
 func (c cluster) startHTTPLoad() *load {
 	l := httpLoad{c.newLoad(), c.api()}
+	l.api.client.Timeout = 2 * time.Second // For a replica that is silent, and so cannot keep to the request's own.
 	for _, followed := range [][]string{nil, streams[:1], streams[1:]} {
 		record := l.history.Read(fmt.Sprint("follower of ", followed), followed, 0)
 		l.reading.Go(func() { l.follow(record) })
@@ -147,6 +148,21 @@ func TestHTTPKeepsThePromisesWhileLeadersAreKilled(t *testing.T) {
 		load.resumes()
 		load.flows()
 		load.start(leader)
+	}
+	load.audit()
+}
+
+// A leader that is frozen or cut off may yet save what it was given, so this is where a wrong "refused" would show.
+func TestHTTPKeepsThePromisesWhileLeadersGoSilent(t *testing.T) {
+	load := startCluster(t).startHTTPLoad()
+	for _, fault := range []struct{ do, undo func(*local.Node) error }{
+		{(*local.Node).Pause, (*local.Node).Resume}, {(*local.Node).Isolate, (*local.Node).Heal},
+	} {
+		leader := load.leader()
+		must(t, fault.do(leader))
+		load.flows()
+		must(t, fault.undo(leader))
+		load.flows()
 	}
 	load.audit()
 }

@@ -85,7 +85,9 @@ func TestOperatorsToolsWorkWithSecurity(t *testing.T) {
 	a.call(node, "GET /metrics", "").is(401)
 	accounts["scraper"] = scraper
 	must(t, accounts.Save(users))
-	eventually(t, "a user without rights gets the metrics", func() bool { return a.call(node, "GET /metrics", "").status == 200 })
+	eventually(t, "a user without rights gets the metrics", func() bool {
+		return a.call(node, "GET /metrics", "").status == 200
+	})
 	a.call(node, "GET /debug/pprof/goroutine", "").is(403)
 	a.call(node, "GET /v1/hash?until=1", "").is(403)
 	a.call(node, "GET /live/data/catalog", "").is(200, `"streams":{}`)

@@ -114,7 +114,8 @@ func (r *appendRequest) encode() (*wire.AppendRequest, error) {
 		if c.NextOffset == nil {
 			return nil, refuse(wire.Invalid, "the condition on stream %q has no next_offset", c.Stream)
 		}
-		message.Conditions = append(message.Conditions, wire.Condition{Stream: c.Stream, NextOffset: wire.Offset(*c.NextOffset)})
+		message.Conditions = append(message.Conditions,
+			wire.Condition{Stream: c.Stream, NextOffset: wire.Offset(*c.NextOffset)})
 	}
 	return message, nil
 }

@@ -5,10 +5,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/getkin/kin-openapi/openapi3"
 
+	"tideline/internal/host/queue"
+	"tideline/internal/host/session"
 	"tideline/internal/monitor"
+	"tideline/internal/replica"
+	"tideline/internal/security"
+	"tideline/internal/wire"
 )
 
 // The tests on real processes hold each answer to the description. This one sees that nothing is missing from either.
@@ -63,4 +69,25 @@ func TestWithoutSecurityOnlyThisMachineGetsProfiles(t *testing.T) {
 			t.Errorf("%s got %d", sender, response.Code)
 		}
 	}
+}
+
+func TestRepliesInARequestsHandsCountTowardTheHubsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := session.DefaultLimits()
+		limits.Unsent = 1 << 20
+		hub := session.NewHub(limits, queue.New[replica.Event](1<<20, queue.NewBell()))
+		v := newVisit(newDoor(Options{Hub: hub}), httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
+		v.user = security.Anyone
+		l := v.open()
+		defer l.close()
+		large := []replica.ToClient{{Connection: 1, Message: &wire.Entries{Data: make([]byte, 600<<10)}}}
+		hub.Deliver(large)
+		<-l.replies
+		synctest.Wait()
+		hub.Deliver(large)
+		<-l.replies
+		if last, _ := (<-l.replies)[0].(*wire.Result); last == nil || last.Code != wire.Busy {
+			t.Errorf("a request that was still sending its last replies was given more, beyond the limit")
+		}
+	})
 }
