@@ -36,6 +36,10 @@ inside TLS. SCRAM there would add two round trips to a failover, and PLAIN and H
 the oldest would make a crowd of honest clients evict each other for ever. So a newcomer waits in the kernel's queue
 until the oldest stranger has had a second.
 
-**What failed.** SCRAM worked with no librdkafka before 2.6.1, which includes Debian's kcat: it writes its own nonce
+**What failed.** The first limits, 1,024 strangers at each port with 64 KiB each, were meant to come to 256 MB. A flood of
+2,500 at each port, with thousands of empty headers at the HTTP door, took a replica to 2.4 GB, for Go parses each header
+into a map. With 24 KiB, and 256 strangers at that door, a flood that fills those reaches 520 MB, garbage included.
+
+SCRAM worked with no librdkafka before 2.6.1, which includes Debian's kcat: it writes its own nonce
 twice in its last message, and the library refuses that. Its proof still covers the server's challenge, so that one
 form is checked by hand, and a test shows that it cannot be replayed.

@@ -152,6 +152,7 @@ and its admin.password has every right. Neither belongs on the hosts.
 2. On each host, with its own number for N, run the first of these once, and the second from then on:
      tideline found --config /etc/tideline/node-N.toml
      tideline serve --config /etc/tideline/node-N.toml
+   For systemd, deploy/tideline@.service in the source has these steps and the unit.
 
 3. Look at the cluster from here:
      export TIDELINE_CA=%[2]s/ca.crt TIDELINE_USER=admin TIDELINE_PASSWORD_FILE=%[2]s/admin.password

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // Security names the files that turn on TLS and users at every port. A replica notices when they change.
@@ -20,6 +21,9 @@ type Limits struct {
 	Connections int `toml:"connections"`
 	IdleSeconds int `toml:"idle_seconds"`
 }
+
+// Idle is IdleSeconds.
+func (l Limits) Idle() time.Duration { return time.Duration(l.IdleSeconds) * time.Second }
 
 // Hosts are the hosts of the member's addresses.
 func (m Member) Hosts() (hosts []string) {

@@ -115,6 +115,7 @@ func connect(
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
 			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: watcher, Log: log,
+			Idle: settings.Limits.Idle(),
 		})
 	}
 	return &loop{

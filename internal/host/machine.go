@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"time"
 
 	"tideline/internal/config"
 	"tideline/internal/host/archive"
@@ -18,6 +17,7 @@ import (
 	"tideline/internal/host/socket"
 	"tideline/internal/security"
 	"tideline/internal/store"
+	"tideline/internal/web"
 )
 
 // machine is what a replica holds of the operating system.
@@ -60,8 +60,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		}
 	}
 	door := gate.Options{
-		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections,
-		Idle: time.Duration(settings.Limits.IdleSeconds) * time.Second, Log: log,
+		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
 	}
 	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: peer.MaxConnections, Log: log}
 	if m.clients, err = m.guard(settings.Listening(settings.Addr), door); err != nil {
@@ -76,6 +75,8 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		}
 	}
 	if settings.HTTP != "" {
+		// That door times its idle connections itself, since it knows which are waiting for a slow answer.
+		door.Strangers, door.Idle = web.MaxStrangers, 0
 		if m.web, err = m.guard(settings.Listening(settings.HTTP), door); err != nil {
 			return err
 		}

@@ -12,6 +12,9 @@ import (
 	"tideline/internal/wire"
 )
 
+// MaxStrangers is lower than at other doors, because tiny headers take twenty times their size once parsed.
+const MaxStrangers = 256
+
 // audience is who may use a route.
 type audience uint8
 

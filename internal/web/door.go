@@ -45,6 +45,7 @@ type Options struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
 	Keyring *security.Keyring // Nil without security.
+	Idle    time.Duration     // How long a connection may wait between requests, or 0 for ever.
 	Hub     *session.Hub
 	Monitor *monitor.Monitor
 	Log     *slog.Logger
@@ -100,6 +101,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelDebug), // Or any stranger could fill the log.
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       options.Idle,
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	server.Serve(listener)

@@ -11,6 +11,10 @@ info:
     A refusal says nothing about an earlier request whose outcome was unknown.
 
     Parameters and fields that are not described here are refused.
+
+    A cluster that has security takes only TLS, and needs a user and a password for all but the probes and this file.
+    It refuses a stranger with 401, and a user who lacks the right with 403.
+security: [user: [], {}]
 paths:
   /v1/append:
     post:
@@ -187,6 +191,8 @@ paths:
         "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Refused"}
 components:
+  securitySchemes:
+    user: {type: http, scheme: basic}
   parameters:
     timeout:
       name: timeout

@@ -42,6 +42,10 @@ func (c *cluster) produce(kafka *kgo.Client, topic, value string) error {
 	return kafka.ProduceSync(c.ctx, &kgo.Record{Topic: topic, Value: []byte(value)}).FirstErr()
 }
 
+func encode(request kmsg.Request) []byte {
+	return new(kmsg.RequestFormatter).AppendRequest(nil, request, 1)
+}
+
 func produceOf(topic string, batch wire.Batch) *kmsg.ProduceRequest {
 	return &kmsg.ProduceRequest{Version: 8, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
 		Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}},
@@ -67,7 +71,6 @@ func TestKafkaDoorTurnsStrangersAway(t *testing.T) {
 		t.Errorf("a client took a certificate that it does not trust: %v", err)
 	}
 
-	encode := func(request kmsg.Request) []byte { return new(kmsg.RequestFormatter).AppendRequest(nil, request, 1) }
 	produce := encode(produceOf("a.1", wire.NewBatch(wire.Record{Value: []byte("stranger")})))
 	handshake := encode(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "SCRAM-SHA-256"})
 	half := encode(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("n,,n=alice,r=nonce")})

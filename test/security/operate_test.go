@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/config"
 	"tideline/internal/host/socket"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
@@ -84,28 +83,6 @@ func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	c.eventually("an old certificate is refused", func() bool { return strings.Contains(stolenGets(), "bad certificate") })
 	log := c.connect(client.Config{TLS: stolen, User: "admin", Password: c.passwords["admin"]})
 	must(t, errorOf(log.Append(c.ctx, record("s", "v"))))
-}
-
-func TestDoorsHaveLimits(t *testing.T) {
-	c := startCluster(t, func(settings *config.Config) { settings.Limits = config.Limits{Connections: 8, IdleSeconds: 0} })
-	var open []line
-	c.eventually("the native door is full", func() bool {
-		open = append(open, c.dial(c.Addrs()[0], c.Admin(), hello()))
-		reply := get(open[len(open)-1].reader.Next())(t)
-		result, _ := reply.(*wire.Result)
-		return result != nil && result.Code == wire.Busy || len(open) > 9
-	})
-	if len(open) > 9 {
-		t.Fatal("the door let in more than 8 connections")
-	}
-	open[0].Close()
-	c.eventually("there is room again", func() bool { return errorOf(c.Node(1).Status(c.ctx)) == nil })
-
-	large := c.dial(c.Addrs()[1], socket.Credentials{TLS: c.Admin().TLS})
-	large.Write(wire.Encode(nil, saving("", 0, "s", strings.Repeat("v", 1<<20)))[:100])
-	if result := large.result(); result.Code != wire.Unauthenticated {
-		t.Errorf("a stranger's large message got %+v", result)
-	}
 }
 
 // This does what the commands say to do, except that the hosts are one machine and share the directory.

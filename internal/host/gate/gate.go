@@ -6,6 +6,7 @@
 package gate
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -26,9 +27,9 @@ const (
 	// LoginBytes bounds each message of a stranger.
 	LoginBytes = 4 << 10
 
-	maxStrangers = 1024
-	// strangerBytes is all that a stranger may send, its part of the TLS handshake included.
-	strangerBytes = 64 << 10
+	defaultStrangers = 1024
+	// strangerBytes is all that a stranger may send: its part of the TLS handshake, and then one whole TLS record.
+	strangerBytes = 24 << 10
 	// When every place is taken, a newcomer gets that of a stranger who has had it for fairTime. So silent connections
 	// cannot shut the port, and a crowd of honest ones is not made to start again for ever.
 	fairTime = time.Second
@@ -44,6 +45,7 @@ var errTalkative = errors.New("it sent too much before logging in")
 type Options struct {
 	TLS         *tls.Config   // Nil for none.
 	Connections int           // How many may be admitted at once.
+	Strangers   int           // How many may be waiting for that, if not the default.
 	Idle        time.Duration // How long one may pass no byte in either direction. Zero is for ever.
 	Log         *slog.Logger
 }
@@ -61,6 +63,7 @@ type gate struct {
 
 // Guard puts a gate before a listener.
 func Guard(listener net.Listener, options Options) net.Listener {
+	options.Strangers = cmp.Or(options.Strangers, defaultStrangers)
 	return &gate{Listener: listener, Options: options}
 }
 
@@ -87,7 +90,7 @@ func (g *gate) makeRoom() {
 		g.mutex.Lock()
 		count, first := g.strangers.Len(), g.strangers.Front()
 		g.mutex.Unlock()
-		if count < maxStrangers {
+		if count < g.Strangers {
 			return
 		}
 		if oldest := first.Value.(*connection); time.Since(oldest.arrived) >= fairTime {

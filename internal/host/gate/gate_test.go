@@ -63,7 +63,7 @@ func TestSilentStrangersCannotShutThePort(t *testing.T) {
 		user, _ := accept()
 		Admit(user)
 		var strangers []net.Conn
-		for range maxStrangers {
+		for range defaultStrangers {
 			stranger, _ := accept()
 			strangers = append(strangers, stranger)
 		}

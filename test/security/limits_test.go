@@ -1,0 +1,88 @@
+package security
+
+import (
+	"encoding/base64"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/config"
+	"tideline/internal/host/socket"
+	"tideline/internal/wire"
+)
+
+// visit is what a user sends to a door, and a phrase that is in the answer only if the door let the user in.
+type visit struct {
+	address string
+	request []byte
+	sign    string
+}
+
+func (c *cluster) visits() []visit {
+	node, password := c.Node(1).Config, c.passwords["admin"]
+	basic := base64.StdEncoding.EncodeToString([]byte("admin:" + password))
+	return []visit{
+		{node.Addr, wire.Encode(wire.Encode(nil, &wire.Login{User: "admin", Password: password}), hello()), node.Peer},
+		{node.HTTP, fmt.Appendf(nil, "GET /v1/status HTTP/1.1\r\nHost: h\r\nAuthorization: Basic %s\r\n\r\n", basic), "200 OK"},
+		{node.Kafka, slices.Concat(encode(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"}),
+			encode(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00admin\x00" + password)}),
+			encode(&kmsg.MetadataRequest{Version: 2})), node.Cluster.String()},
+	}
+}
+
+// enter returns the open connection, or nil if the door closed it.
+func (c *cluster) enter(v visit) io.ReadCloser {
+	connection := c.dial(v.address, socket.Credentials{TLS: c.Admin().TLS})
+	connection.Write(v.request)
+	for answer, buffer := "", make([]byte, 4096); !strings.Contains(answer, v.sign); {
+		count, err := connection.Read(buffer)
+		if answer += string(buffer[:count]); err != nil && !strings.Contains(answer, v.sign) {
+			return nil
+		}
+	}
+	return connection
+}
+
+func TestEachDoorLimitsItsConnections(t *testing.T) {
+	const limit = 4
+	c := startCluster(t, func(settings *config.Config) { settings.Limits.Connections = limit })
+	for _, v := range c.visits() {
+		var open io.Closer
+		for range limit {
+			c.eventually(v.address+" has room", func() bool {
+				open = c.enter(v)
+				return open != nil
+			})
+		}
+		if c.enter(v) != nil {
+			t.Errorf("%s let in one too many", v.address)
+		}
+		open.Close()
+		c.eventually(v.address+" has room again", func() bool { return c.enter(v) != nil })
+	}
+}
+
+func TestEachDoorClosesIdleConnections(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.Limits.IdleSeconds = 1 })
+	for _, v := range c.visits() {
+		var open io.Reader
+		c.eventually(v.address+" answers", func() bool {
+			open = c.enter(v)
+			return open != nil
+		})
+		c.expect(v.address, errorOf(io.ReadAll(open)), nil) // The other way for it to end is the test's own deadline.
+	}
+}
+
+func TestAStrangersLargeRequestIsNotWaitedFor(t *testing.T) {
+	c := startCluster(t)
+	large := c.dial(c.Addrs()[0], socket.Credentials{TLS: c.Admin().TLS})
+	large.Write(wire.Encode(nil, saving("", 0, "s", strings.Repeat("v", 1<<20)))[:100])
+	if result := large.result(); result.Code != wire.Unauthenticated {
+		t.Errorf("got %+v", result)
+	}
+}
