@@ -120,7 +120,7 @@ func (r *recorder) watchMembers(ctx context.Context) {
 	defer log.Close()
 	for ; ctx.Err() == nil; time.Sleep(20 * breath) {
 		status, err := log.Status(ctx)
-		if err != nil || status.Leader == 0 {
+		if err != nil || status.Leader == 0 || len(status.Nodes) == 0 {
 			continue
 		}
 		var replicas []int
