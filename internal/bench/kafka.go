@@ -52,7 +52,8 @@ func (k *kafka) Connect(readAheadBytes int) Client {
 		// As docs/kafka.md advises, but for timeouts that a client can meet when it is one of thousands.
 		kgo.DialTimeout(2 * time.Second), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(3 * time.Second),
 		kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
-		kgo.FetchMaxWait(time.Second),
+		// A client opens four connections on its way to the one that it keeps using, and there may be 5,000 clients.
+		kgo.FetchMaxWait(time.Second), kgo.ConnIdleTimeout(2 * time.Second),
 	}
 	if readAheadBytes > 0 {
 		options = append(options, kgo.FetchMaxBytes(int32(readAheadBytes)))
