@@ -43,6 +43,9 @@ None of these alternatives was built or measured.
 - A read kept the credit of the fetch that opened it, however small. And a large credit did the opposite harm: the
   reads that consumers had abandoned kept every job of the archive busy, and new ones timed out behind them. A read now
   starts with one batch and doubles.
+- Credit was first shared out evenly among a fetch's partitions. A reader of 500 topics then got 16 KiB a fetch of the
+  busiest, and at 30,000 entries a second its p99 was 18 s. Credit now goes to the partitions that have a backlog,
+  and that reader keeps pace with the others.
 - The check that clients are not left stuck was wrong twice. It gave them 60 s in all, which asserted a speed. And the
   model sent no heartbeats while it waited for a dead broker, so its members evicted each other for ever.
 - Java's admin client fails on a null list of settings in the answer to CreateTopics, though the schema allows one.
@@ -51,4 +54,13 @@ None of these alternatives was built or measured.
 
 ## How well the simulator sees it
 
-`make mutants BUGS=kafka` plants mistakes in the door, and counts the seeds that it takes to catch each.
+`make mutants BUGS=kafka` plants mistakes in the door, and counts the seeds that it takes to catch each. All ten are
+caught, within 61 seeds. A commit from an ended generation survived 150 at first, because a member that stalled was always
+evicted, and so refused for another reason. The model's members now also miss the answer to a join.
+
+## Speed
+
+Six-second runs of `flood.toml`, alternating, on a 32-core VM that others were loading: 189,000 and 246,000 entries a
+second natively, and 223,000 and 226,000 with `--kafka`. Those are too noisy to show more than that the door is not far
+behind. The whole of `harrowgate.toml` has **not** been carried: on that machine the load generator, with 5,000 franz-go
+clients in one process, first ran out of descriptors and then of processor time.

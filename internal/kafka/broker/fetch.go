@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// aheadBytes is the credit that one fetch's partitions share. Each read may overdraw its part by a batch, so
-	// heldBytes bounds what a connection keeps: a read that would pass it is dropped, and begun again later.
-	aheadBytes = 8 << 20
+	// A read's credit may grow to its part of shareBytes, and beyond that while all have less than spareBytes. Each may
+	// also overdraw by a batch, so heldBytes bounds what a connection keeps: past it a read is dropped, to begin again.
+	shareBytes = 8 << 20
+	spareBytes = 16 << 20
 	heldBytes  = 32 << 20
 	// catalogLife is how long fetches go by one catalog. It delays the news of a deleted topic or a new leader.
 	catalogLife = 250 * time.Millisecond
@@ -37,10 +38,10 @@ type fetcher struct {
 	catalogAt time.Duration
 	adriftAt  time.Duration // When a catalog first showed no leader, or Never.
 
-	cursors     []*cursor
-	byPartition map[partition]*cursor
-	byRead      map[wire.RequestID]*cursor
-	held        int
+	cursors      []*cursor
+	byPartition  map[partition]*cursor
+	byRead       map[wire.RequestID]*cursor
+	held, credit int // Of all cursors together.
 }
 
 // poll is a fetch whose partitions have been looked up.
@@ -116,10 +117,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	x.awaited++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
 	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
-	readFrom, count := f.steer(request), 0
-	for _, topic := range request.Topics {
-		count += len(topic.Partitions)
-	}
+	readFrom := f.steer(request)
 	for i, topic := range request.Topics {
 		view, parts := f.topics[topic.Topic], make([]protocol.FetchedPartition, len(topic.Partitions))
 		response.Topics[i] = protocol.FetchedTopic{Name: topic.Topic, Partitions: parts}
@@ -140,7 +138,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 				part.ReadFrom = readFrom
 			default:
 				maxBytes := int(asked.PartitionMaxBytes)
-				r := f.seek(at, wire.Offset(asked.FetchOffset), max(1, min(maxBytes, aheadBytes/count)))
+				r := f.seek(at, wire.Offset(asked.FetchOffset), maxBytes)
 				f.poll.parts = append(f.poll.parts, polled{part, r, maxBytes})
 				continue
 			}
@@ -171,6 +169,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 		f.close(r)
 		r = &cursor{partition: at, read: f.nextID(), next: offset, window: 1}
 		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
+		f.credit += r.window
 		read := &wire.ReadRequest{
 			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
 			Until: wire.Forever, Credit: 1,
@@ -185,12 +184,13 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	return r
 }
 
-// widen doubles a read's credit as it is used, up to what its fetches allow. A read from the archive can
-// take seconds to fill a large credit, and would go on after its consumer had given up or moved.
+// widen keeps a read's credit at twice what it has waiting, so that only busy partitions get much. Starting small also
+// matters: a read from the archive can take seconds to fill a large credit, and goes on after its consumer has left.
 func (f *fetcher) widen(r *cursor) {
-	if wider := min(r.allowed, 2*r.spent); wider > r.window && r.failure == protocol.None {
+	room := max(shareBytes/max(1, len(f.cursors)), r.window+spareBytes-f.credit)
+	if wider := min(2*r.waitingBytes, r.allowed, room); wider > r.window && r.failure == protocol.None {
 		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(wider - r.window)})
-		r.window = wider
+		f.credit, r.window = f.credit+wider-r.window, wider
 	}
 }
 
@@ -202,7 +202,7 @@ func (f *fetcher) close(r *cursor) {
 	f.cursors = slices.DeleteFunc(f.cursors, func(other *cursor) bool { return other == r })
 	delete(f.byPartition, r.partition)
 	delete(f.byRead, r.read)
-	f.held -= r.waitingBytes
+	f.held, f.credit = f.held-r.waitingBytes, f.credit-r.window
 	r.waiting, r.waitingBytes, r.spent, r.answered = nil, 0, 0, true
 }
 
