@@ -111,7 +111,14 @@ func (s *StreamChecker) place(in *loneStream, entry *Entry, stamp Stamp, content
 	writer, verdict := s.history.Writers[stamp.Writer], &s.checker.verdict
 	sent, last := writer.At(stamp.Append), in.turns[stamp.Writer]
 	fail := func(promise Promise, why string) {
-		verdict.fail(promise, "%s is at offset %d of stream %q, %s", writer.describe(stamp.Append), entry.Offset, entry.Stream, why)
+		verdict.fail(
+			promise,
+			"%s is at offset %d of stream %q, %s",
+			writer.describe(stamp.Append),
+			entry.Offset,
+			entry.Stream,
+			why,
+		)
 	}
 	seen := &s.checker.machines[stamp.Machine].writers[stamp.Writer]
 	switch {
@@ -154,7 +161,13 @@ func (s *StreamChecker) Finish() Verdict {
 	}
 	for i, read := range s.history.Reads {
 		if read.Seen != s.wanted[i] {
-			c.verdict.fail(OneOrder, "the %d entries that %s got differ from the log's %d", read.Seen.Count, read.Name, s.wanted[i].Count)
+			c.verdict.fail(
+				OneOrder,
+				"the %d entries that %s got differ from the log's %d",
+				read.Seen.Count,
+				read.Name,
+				s.wanted[i].Count,
+			)
 		}
 	}
 	c.findMissing(c.machines[s.history.Machine])

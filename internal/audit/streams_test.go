@@ -50,7 +50,8 @@ func TestStreamCheckerCatchesEachMistake(t *testing.T) {
 			checker.Next(&r.log[i])
 		}
 		verdict := checker.Finish()
-		if caught := slices.ContainsFunc(verdict.Violations, func(v *Violation) bool { return v.Promise == want }); !caught && (want != "" || !verdict.OK()) {
+		if caught := slices.ContainsFunc(verdict.Violations, func(v *Violation) bool { return v.Promise == want }); !caught &&
+			(want != "" || !verdict.OK()) {
 			t.Errorf("want %q, and got %v", want, verdict.Err())
 		}
 	}

@@ -38,7 +38,10 @@ func (k *kafka) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 		options = append(options, kgo.DialTLSConfig(k.credentials.TLS))
 	}
 	if k.credentials.User != "" {
-		options = append(options, kgo.SASL(scram.Auth{User: k.credentials.User, Pass: k.credentials.Password}.AsSha256Mechanism()))
+		options = append(
+			options,
+			kgo.SASL(scram.Auth{User: k.credentials.User, Pass: k.credentials.Password}.AsSha256Mechanism()),
+		)
 	}
 	return kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
 }
@@ -48,10 +51,16 @@ func (k *kafka) Connect(readAheadBytes int) Client {
 		kgo.DisableClientMetrics(),
 		// Producers bound their own unanswered bytes, and the values do not compress.
 		kgo.MaxBufferedRecords(1 << 30), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerLinger(0),
-		kgo.ProducerBatchMaxBytes(wire.MaxAppendBytes), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
+		kgo.ProducerBatchMaxBytes(
+			wire.MaxAppendBytes,
+		), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
 		// As docs/kafka.md advises, but for timeouts that a client can meet when it is one of thousands.
-		kgo.DialTimeout(2 * time.Second), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(3 * time.Second),
-		kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
+		kgo.DialTimeout(
+			2 * time.Second,
+		), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(3 * time.Second),
+		kgo.MetadataMinAge(
+			100 * time.Millisecond,
+		), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
 		// A client opens four connections on its way to the one that it keeps using, and there may be 5,000 clients.
 		kgo.FetchMaxWait(time.Second), kgo.ConnIdleTimeout(2 * time.Second),
 	}
@@ -77,7 +86,9 @@ func (k *kafka) createTopics(ctx context.Context, topics []string) error {
 	}
 	copies := min(len(brokers), 5)
 	created, err := admin.CreateTopics(ctx, 1, int16(copies), map[string]*string{
-		"min.insync.replicas": new(strconv.Itoa(copies/2 + 1)), "max.message.bytes": new(strconv.Itoa(wire.MaxEncodedAppendBytes)),
+		"min.insync.replicas": new(
+			strconv.Itoa(copies/2 + 1),
+		), "max.message.bytes": new(strconv.Itoa(wire.MaxEncodedAppendBytes)),
 	}, topics...)
 	k.topics = topics
 	return errors.Join(err, created.Error())

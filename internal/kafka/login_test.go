@@ -33,7 +33,12 @@ func FuzzLogin(f *testing.F) {
 	}
 	keyring := securitytest.NewCluster(f, 7).Keyring(1)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		l := login{ctx: t.Context(), keyring: keyring, reader: socket.NewReader(bytes.NewReader(input), nil), client: io.Discard}
+		l := login{
+			ctx:     t.Context(),
+			keyring: keyring,
+			reader:  socket.NewReader(bytes.NewReader(input), nil),
+			client:  io.Discard,
+		}
 		if user, err := l.run(); user != nil || err == nil {
 			t.Errorf("a stranger got in as %v, %v", user, err)
 		}

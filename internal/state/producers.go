@@ -60,7 +60,13 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result 
 	case mark.Epoch < p.epoch:
 		return refusal(wire.StaleEpoch, "producer %d has moved on from epoch %d to %d", mark.ID, mark.Epoch, p.epoch)
 	case mark.Epoch > p.epoch || !p.known():
-		return refusal(wire.SequenceGap, "producer %d must begin epoch %d at number 0, not %d", mark.ID, mark.Epoch, mark.Sequence)
+		return refusal(
+			wire.SequenceGap,
+			"producer %d must begin epoch %d at number 0, not %d",
+			mark.ID,
+			mark.Epoch,
+			mark.Sequence,
+		)
 	case behind < count || behind > sequenceMask/2:
 		return refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
 	}

@@ -130,7 +130,13 @@ func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result
 	case action == wire.TrimTopic && request.Partition >= topic.Partitions:
 		return refusal(wire.NoTopic, "topic %q has no partition %d", request.Name, request.Partition)
 	case action <= wire.GrowTopic && (request.Partitions <= topic.Partitions || request.Partitions > wire.MaxPartitions):
-		return refusal(wire.Invalid, "topic %q can have from %d to %d partitions", request.Name, topic.Partitions+1, wire.MaxPartitions)
+		return refusal(
+			wire.Invalid,
+			"topic %q can have from %d to %d partitions",
+			request.Name,
+			topic.Partitions+1,
+			wire.MaxPartitions,
+		)
 	}
 	return wire.Result{}
 }

@@ -85,7 +85,8 @@ func (r *AppendRequest) check() (Code, error) {
 		if !part.Batch.Intact() {
 			return Invalid, fmt.Errorf("the batch for stream %q has a wrong length or checksum", part.Stream)
 		}
-		if mark, marked := part.Batch.Producer(); marked && (!r.ToTopic || mark.Epoch > math.MaxInt16 || mark.Sequence > math.MaxInt32) {
+		mark, marked := part.Batch.Producer()
+		if marked && (!r.ToTopic || mark.Epoch > math.MaxInt16 || mark.Sequence > math.MaxInt32) {
 			return Invalid, fmt.Errorf("the batch for stream %q has a producer's mark that is not allowed", part.Stream)
 		}
 		maxTime := int64(math.MinInt64)

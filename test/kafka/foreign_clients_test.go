@@ -49,7 +49,16 @@ func example(command ...string) program {
 }
 
 func (p program) words(line string, brokers []string, topic, group string, count int) []string {
-	blanks := strings.NewReplacer("BROKERS", strings.Join(brokers, ","), "TOPIC", topic, "GROUP", group, "COUNT", strconv.Itoa(count))
+	blanks := strings.NewReplacer(
+		"BROKERS",
+		strings.Join(brokers, ","),
+		"TOPIC",
+		topic,
+		"GROUP",
+		group,
+		"COUNT",
+		strconv.Itoa(count),
+	)
 	return slices.Concat(p.command, strings.Fields(blanks.Replace(line)))
 }
 
@@ -94,8 +103,20 @@ func TestClientKafkasOwnTools(t *testing.T) {
 	tool(topics, "", "--alter --topic orders --partitions 3")
 	tool(topics, "", "--describe --topic orders", "PartitionCount: 3", `Partition: 2\s+Leader: \d\s+Replicas: 1,2,3,4,5`)
 	tool("ConsoleProducer", "a\nb\nc\n", "--topic orders")
-	tool("consumer.ConsoleConsumer", "", "--topic orders --group billing --from-beginning --max-messages 3", "a\n", "b\n", "c\n")
-	tool("ProducerPerformance", "", "--topic orders --num-records 20000 --record-size 100 --throughput -1", "20000 records sent")
+	tool(
+		"consumer.ConsoleConsumer",
+		"",
+		"--topic orders --group billing --from-beginning --max-messages 3",
+		"a\n",
+		"b\n",
+		"c\n",
+	)
+	tool(
+		"ProducerPerformance",
+		"",
+		"--topic orders --num-records 20000 --record-size 100 --throughput -1",
+		"20000 records sent",
+	)
 	tool("ConsumerPerformance", "", "--topic orders --group speed --num-records 20003 --timeout 120000", ", 20003, ")
 	tool(groups, "", "--list", "billing", "speed")
 	tool(groups, "", "--group billing --topic orders --reset-offsets --to-earliest --execute", `billing\s+orders\s+2\s+0`)

@@ -38,9 +38,14 @@ func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
 	member, generation := first.GroupMetadata()
 	c.leader().Kill()
 	commit := func(generation int32) error {
-		request := &kmsg.OffsetCommitRequest{Group: "crew", MemberID: member, Generation: generation, Topics: []kmsg.OffsetCommitRequestTopic{{
-			Topic: "work", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 3, Offset: int64(generation)}},
-		}}}
+		request := &kmsg.OffsetCommitRequest{
+			Group:      "crew",
+			MemberID:   member,
+			Generation: generation,
+			Topics: []kmsg.OffsetCommitRequestTopic{{
+				Topic: "work", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 3, Offset: int64(generation)}},
+			}},
+		}
 		return kerr.ErrorForCode(get(request.RequestWith(c.ctx, first))(t).Topics[0].Partitions[0].ErrorCode)
 	}
 	must(t, commit(generation))
@@ -108,7 +113,9 @@ func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
 	askUntil(c, list, func(listed *kmsg.ListGroupsResponse) bool { return len(listed.Groups) == groups })
 	each(func(number int, name string) kmsg.Request {
 		return &kmsg.OffsetCommitRequest{Version: 7, Group: name, MemberID: members[number], Generation: 1,
-			Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}}}}
+			Topics: []kmsg.OffsetCommitRequestTopic{
+				{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}},
+			}}
 	}, func(_ int, response kmsg.Response) int16 {
 		return response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
 	})

@@ -50,22 +50,28 @@ func TestBadBatchesNeverReachTheLog(t *testing.T) {
 		want  *kerr.Error
 	}
 	examples := map[string]example{
-		"a flipped bit":      {flipped, kerr.CorruptMessage},
-		"no batch":           {nil, kerr.InvalidRecord},
-		"half a batch":       {good[:len(good)-5], kerr.InvalidRecord},
-		"two batches":        {slices.Concat(good, good), kerr.InvalidRecord},
-		"an old format":      {rewritten(good, func(b *kmsg.RecordBatch) { b.Magic = 1 }), kerr.InvalidRecord},
-		"a false count":      {rewritten(good, func(b *kmsg.RecordBatch) { b.NumRecords, b.LastOffsetDelta = 1<<30, 1<<30-1 }), kerr.InvalidRecord},
-		"a false codec":      {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 4 }), kerr.InvalidRecord},
-		"an unknown codec":   {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 7 }), kerr.InvalidRecord},
-		"a transaction's":    {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 16 }), kerr.InvalidRecord},
-		"a control batch":    {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 32 }), kerr.InvalidRecord},
-		"an invented sender": {rewritten(good, func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 9999, 0, 0 }), kerr.InvalidRecord},
-		"a large record":     {wire.NewBatch(wire.Record{Value: make([]byte, wire.MaxEntryBytes+1)}), kerr.MessageTooLarge},
-		"a gzip bomb":        {compressed(t, bomb, kgo.GzipCompression()), kerr.MessageTooLarge},
-		"a snappy bomb":      {compressed(t, bomb, kgo.SnappyCompression()), kerr.MessageTooLarge},
-		"an lz4 bomb":        {compressed(t, bomb, kgo.Lz4Compression()), kerr.MessageTooLarge},
-		"a zstd bomb":        {compressed(t, bomb, kgo.ZstdCompression()), kerr.MessageTooLarge},
+		"a flipped bit": {flipped, kerr.CorruptMessage},
+		"no batch":      {nil, kerr.InvalidRecord},
+		"half a batch":  {good[:len(good)-5], kerr.InvalidRecord},
+		"two batches":   {slices.Concat(good, good), kerr.InvalidRecord},
+		"an old format": {rewritten(good, func(b *kmsg.RecordBatch) { b.Magic = 1 }), kerr.InvalidRecord},
+		"a false count": {
+			rewritten(good, func(b *kmsg.RecordBatch) { b.NumRecords, b.LastOffsetDelta = 1<<30, 1<<30-1 }),
+			kerr.InvalidRecord,
+		},
+		"a false codec":    {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 4 }), kerr.InvalidRecord},
+		"an unknown codec": {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 7 }), kerr.InvalidRecord},
+		"a transaction's":  {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 16 }), kerr.InvalidRecord},
+		"a control batch":  {rewritten(good, func(b *kmsg.RecordBatch) { b.Attributes = 32 }), kerr.InvalidRecord},
+		"an invented sender": {
+			rewritten(good, func(b *kmsg.RecordBatch) { b.ProducerID, b.ProducerEpoch, b.FirstSequence = 9999, 0, 0 }),
+			kerr.InvalidRecord,
+		},
+		"a large record": {wire.NewBatch(wire.Record{Value: make([]byte, wire.MaxEntryBytes+1)}), kerr.MessageTooLarge},
+		"a gzip bomb":    {compressed(t, bomb, kgo.GzipCompression()), kerr.MessageTooLarge},
+		"a snappy bomb":  {compressed(t, bomb, kgo.SnappyCompression()), kerr.MessageTooLarge},
+		"an lz4 bomb":    {compressed(t, bomb, kgo.Lz4Compression()), kerr.MessageTooLarge},
+		"a zstd bomb":    {compressed(t, bomb, kgo.ZstdCompression()), kerr.MessageTooLarge},
 	}
 	producer := c.dial(c.leader())
 	for name, bad := range examples {

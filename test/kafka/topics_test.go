@@ -39,19 +39,46 @@ func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
 		kgo.NoCompression(), kgo.GzipCompression(), kgo.SnappyCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
 	} {
 		records := []*kgo.Record{
-			{Key: []byte("key"), Value: bytes.Repeat([]byte("value"), 200), Headers: []kgo.RecordHeader{{Key: "null"}, {Key: "h", Value: []byte("v")}}},
+			{
+				Key:     []byte("key"),
+				Value:   bytes.Repeat([]byte("value"), 200),
+				Headers: []kgo.RecordHeader{{Key: "null"}, {Key: "h", Value: []byte("v")}},
+			},
 			{Key: []byte("null value")},
 			{Key: []byte{}, Value: []byte{}},
 		}
-		must(t, c.franz(kgo.DefaultProduceTopic("mixed"), kgo.ProducerBatchCompression(codec)).ProduceSync(c.ctx, records...).FirstErr())
+		must(
+			t,
+			c.franz(
+				kgo.DefaultProduceTopic("mixed"),
+				kgo.ProducerBatchCompression(codec),
+			).ProduceSync(
+				c.ctx,
+				records...).FirstErr(),
+		)
 		sent = append(sent, records...)
 	}
-	native := client.Record{Stream: "native", Key: []byte("k"), Time: time.UnixMilli(7), Headers: []client.Header{{Name: "h", Value: []byte("v")}}}
+	native := client.Record{
+		Stream:  "native",
+		Key:     []byte("k"),
+		Time:    time.UnixMilli(7),
+		Headers: []client.Header{{Name: "h", Value: []byte("v")}},
+	}
 	get(c.native.Append(c.ctx, native))(t)
-	sent = append(sent, &kgo.Record{Topic: "native", Key: native.Key, Timestamp: native.Time, Headers: []kgo.RecordHeader{{Key: "h", Value: []byte("v")}}})
+	sent = append(
+		sent,
+		&kgo.Record{
+			Topic:     "native",
+			Key:       native.Key,
+			Timestamp: native.Time,
+			Headers:   []kgo.RecordHeader{{Key: "h", Value: []byte("v")}},
+		},
+	)
 
 	entries := append(c.entries("mixed"), c.entries("native")...)
-	fetched := append(c.poll(c.franz(kgo.ConsumeTopics("mixed")), len(sent)-1), c.poll(c.franz(kgo.ConsumeTopics("native")), 1)...)
+	fetched := append(
+		c.poll(c.franz(kgo.ConsumeTopics("mixed")), len(sent)-1),
+		c.poll(c.franz(kgo.ConsumeTopics("native")), 1)...)
 	whole := c.poll(c.franz(kgo.ConsumeTopics(wire.WholeLogTopic)), len(sent))
 	var codecs []uint8
 	for i, record := range sent {
@@ -63,12 +90,19 @@ func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
 		if len(fetched[i].Headers) == 0 {
 			fetched[i].Headers = nil
 		}
-		if content(read) != content(record) || content(fetched[i]) != content(record) || fetched[i].Offset != int64(entry.Offset) {
+		if content(read) != content(record) || content(fetched[i]) != content(record) ||
+			fetched[i].Offset != int64(entry.Offset) {
 			t.Errorf("sent %s\nread %s\nfetched %s", content(record), content(read), content(fetched[i]))
 		}
 		record.Headers = append(record.Headers, kgo.RecordHeader{Key: broker.StreamHeader, Value: []byte(record.Topic)})
 		if content(whole[i]) != content(record) || whole[i].Offset != int64(entry.Index) {
-			t.Errorf("the whole log has %s at %d, not %s at %d", content(whole[i]), whole[i].Offset, content(record), entry.Index)
+			t.Errorf(
+				"the whole log has %s at %d, not %s at %d",
+				content(whole[i]),
+				whole[i].Offset,
+				content(record),
+				entry.Index,
+			)
 		}
 		codecs = append(codecs, fetched[i].Attrs.CompressionType())
 	}
@@ -134,9 +168,15 @@ func TestOffsetsAreFoundByTime(t *testing.T) {
 }
 
 func fetchFrom(topic string, offset int64) *kmsg.FetchRequest {
-	return &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: 1 << 20, Topics: []kmsg.FetchRequestTopic{{
-		Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}},
-	}}}
+	return &kmsg.FetchRequest{
+		Version:       11,
+		MaxWaitMillis: 100,
+		MinBytes:      1,
+		MaxBytes:      1 << 20,
+		Topics: []kmsg.FetchRequestTopic{{
+			Topic: topic, Partitions: []kmsg.FetchRequestTopicPartition{{FetchOffset: offset, PartitionMaxBytes: 1 << 20}},
+		}},
+	}
 }
 
 func (l line) fetch(topic string, offset int64) kmsg.FetchResponseTopicPartition {

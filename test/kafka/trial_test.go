@@ -75,7 +75,13 @@ func trial(t *testing.T, kafka kafkaClient) {
 	for number := range more {
 		get(c.native.Append(c.ctx, client.Record{Stream: trialTopic, Value: []byte(strconv.Itoa(count + number))}))(t)
 	}
-	requireNumbers(t, "the group, on returning,", get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", more))(t), count, more)
+	requireNumbers(
+		t,
+		"the group, on returning,",
+		get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", more))(t),
+		count,
+		more,
+	)
 }
 
 func writeNumbers(feed io.WriteCloser, stop <-chan struct{}) (count int) {

@@ -59,7 +59,11 @@ func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest) {
 func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 	response := x.response.(*kmsg.MetadataResponse)
 	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
-	each := kmsg.MetadataResponseTopicPartition{ErrorCode: protocol.LeaderNotAvailable, Leader: -1, LeaderEpoch: int32(catalog.Term)}
+	each := kmsg.MetadataResponseTopicPartition{
+		ErrorCode:   protocol.LeaderNotAvailable,
+		Leader:      -1,
+		LeaderEpoch: int32(catalog.Term),
+	}
 	for _, member := range catalog.Members {
 		each.Replicas = append(each.Replicas, int32(member.ID))
 		broker, found := findBroker(catalog, member.ID)
@@ -102,7 +106,11 @@ func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBro
 		return kmsg.MetadataResponseBroker{}, false
 	}
 	port, err := strconv.ParseUint(member.Kafka[colon+1:], 10, 16)
-	return kmsg.MetadataResponseBroker{NodeID: int32(id), Host: strings.Trim(member.Kafka[:colon], "[]"), Port: int32(port)}, err == nil
+	return kmsg.MetadataResponseBroker{
+		NodeID: int32(id),
+		Host:   strings.Trim(member.Kafka[:colon], "[]"),
+		Port:   int32(port),
+	}, err == nil
 }
 
 // findCoordinator names the leader, which coordinates every group.

@@ -109,7 +109,9 @@ func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) 
 		}
 		topic := &response.Topics[len(response.Topics)-1]
 		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
-			Partition: int32(bookmark.Partition), Offset: bookmark.Offset, LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
+			Partition: int32(
+				bookmark.Partition,
+			), Offset: bookmark.Offset, LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
 		})
 	}
 	c.consult(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, func(catalog *wire.Catalog) {

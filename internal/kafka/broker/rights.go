@@ -91,8 +91,13 @@ func refuseCommit(request *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommit
 	for _, topic := range request.Topics {
 		answer := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
 		for _, part := range topic.Partitions {
-			answer.Partitions = append(answer.Partitions,
-				kmsg.OffsetCommitResponseTopicPartition{Partition: part.Partition, ErrorCode: protocol.GroupAuthorizationFailed})
+			answer.Partitions = append(
+				answer.Partitions,
+				kmsg.OffsetCommitResponseTopicPartition{
+					Partition: part.Partition,
+					ErrorCode: protocol.GroupAuthorizationFailed,
+				},
+			)
 		}
 		response.Topics = append(response.Topics, answer)
 	}

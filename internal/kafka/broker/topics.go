@@ -42,10 +42,13 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidConfig, new(err.Error())
 			continue
 		}
-		c.changeTopic(x, &wire.TopicRequest{Name: topic.Topic, Partitions: uint32(answer.NumPartitions), DryRun: request.ValidateOnly},
+		c.changeTopic(
+			x,
+			&wire.TopicRequest{Name: topic.Topic, Partitions: uint32(answer.NumPartitions), DryRun: request.ValidateOnly},
 			func(code protocol.Code, detail *string, _ wire.Offset) {
 				answer.ErrorCode, answer.ErrorMessage = code, detail
-			})
+			},
+		)
 	}
 }
 
@@ -53,7 +56,12 @@ func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsReq
 	response := x.response.(*kmsg.CreatePartitionsResponse)
 	response.Topics = make([]kmsg.CreatePartitionsResponseTopic, len(request.Topics))
 	for i, topic := range request.Topics {
-		change := &wire.TopicRequest{Action: wire.GrowTopic, Name: topic.Topic, Partitions: uint32(topic.Count), DryRun: request.ValidateOnly}
+		change := &wire.TopicRequest{
+			Action:     wire.GrowTopic,
+			Name:       topic.Topic,
+			Partitions: uint32(topic.Count),
+			DryRun:     request.ValidateOnly,
+		}
 		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
 			response.Topics[i] = kmsg.CreatePartitionsResponseTopic{Topic: topic.Topic, ErrorCode: code, ErrorMessage: detail}
 		})
@@ -64,9 +72,13 @@ func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsReque
 	response := x.response.(*kmsg.DeleteTopicsResponse)
 	response.Topics = make([]kmsg.DeleteTopicsResponseTopic, len(request.TopicNames))
 	for i, name := range request.TopicNames {
-		c.changeTopic(x, &wire.TopicRequest{Action: wire.DeleteTopic, Name: name}, func(code protocol.Code, detail *string, _ wire.Offset) {
-			response.Topics[i] = kmsg.DeleteTopicsResponseTopic{Topic: &name, ErrorCode: code, ErrorMessage: detail}
-		})
+		c.changeTopic(
+			x,
+			&wire.TopicRequest{Action: wire.DeleteTopic, Name: name},
+			func(code protocol.Code, detail *string, _ wire.Offset) {
+				response.Topics[i] = kmsg.DeleteTopicsResponseTopic{Topic: &name, ErrorCode: code, ErrorMessage: detail}
+			},
+		)
 	}
 }
 
@@ -81,7 +93,11 @@ func (c *Conversation) trimTopics(x *exchange, request *kmsg.DeleteRecordsReques
 				Action: wire.TrimTopic, Name: topic.Topic, Partition: uint32(asked.Partition), Before: wire.Offset(asked.Offset),
 			}
 			c.changeTopic(x, change, func(code protocol.Code, _ *string, start wire.Offset) {
-				parts[i] = kmsg.DeleteRecordsResponseTopicPartition{Partition: asked.Partition, ErrorCode: code, LowWatermark: int64(start)}
+				parts[i] = kmsg.DeleteRecordsResponseTopicPartition{
+					Partition:    asked.Partition,
+					ErrorCode:    code,
+					LowWatermark: int64(start),
+				}
 			})
 		}
 	}
@@ -118,10 +134,16 @@ func checkSettings(configs []kmsg.CreateTopicsRequestTopicConfig) error {
 // describeConfigs gives every topic the same settings, and anything else none.
 func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
 	response := x.response.(*kmsg.DescribeConfigsResponse)
-	names := mapped(request.Resources, func(resource kmsg.DescribeConfigsRequestResource) string { return resource.ResourceName })
+	names := mapped(
+		request.Resources,
+		func(resource kmsg.DescribeConfigsRequestResource) string { return resource.ResourceName },
+	)
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
 		for i, resource := range request.Resources {
-			answer := kmsg.DescribeConfigsResponseResource{ResourceType: resource.ResourceType, ResourceName: resource.ResourceName}
+			answer := kmsg.DescribeConfigsResponseResource{
+				ResourceType: resource.ResourceType,
+				ResourceName: resource.ResourceName,
+			}
 			switch {
 			case resource.ResourceType != kmsg.ConfigResourceTypeTopic:
 			case catalog.Topics[i].Partitions == 0:

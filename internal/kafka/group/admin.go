@@ -45,7 +45,8 @@ func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
 		response.ErrorCode = protocol.CoordinatorLoadInProgress
 	}
 	passes := func(filter []string, value string) bool {
-		return len(filter) == 0 || slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
+		return len(filter) == 0 ||
+			slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
 	}
 	for _, g := range c.sorted() {
 		if passes(request.StatesFilter, g.phase.String()) && passes(request.TypesFilter, classic) {

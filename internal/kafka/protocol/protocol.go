@@ -98,7 +98,13 @@ func Decode(data []byte) (Request, error) {
 	request := Request{Correlation: reader.Int32(), Body: kmsg.RequestForKey(key)}
 	if !serves(key, version) {
 		if kmsg.Key(key) != kmsg.ApiVersions {
-			return Request{}, fmt.Errorf("%w: version %d of %s (key %d) is not served", ErrRefused, version, kmsg.NameForKey(key), key)
+			return Request{}, fmt.Errorf(
+				"%w: version %d of %s (key %d) is not served",
+				ErrRefused,
+				version,
+				kmsg.NameForKey(key),
+				key,
+			)
 		}
 		request.Body.SetVersion(version)
 		return request, nil

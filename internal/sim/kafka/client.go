@@ -60,7 +60,11 @@ func (c *client) timeout() time.Duration {
 func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Request, timeout time.Duration, then func(Response)) {
 	line := c.connections[to]
 	if line == nil || line.broken {
-		line = &connection{client: c, to: to, conversation: broker.New(broker.Config{Node: to.Node(), Spread: c.random.Below(8)})}
+		line = &connection{
+			client:       c,
+			to:           to,
+			conversation: broker.New(broker.Config{Node: to.Node(), Spread: c.random.Below(8)}),
+		}
 		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
 		c.connections[to] = line
 	}
@@ -76,7 +80,9 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 			line.hangUp()
 		}
 	})
-	decoded, err := protocol.Decode(kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, request, line.sent))
+	decoded, err := protocol.Decode(
+		kmsg.NewRequestFormatter(kmsg.FormatterClientID(c.name)).AppendRequest(nil, request, line.sent),
+	)
 	if err != nil {
 		c.wrong("%s could not be understood: %v", c.name, err)
 	}

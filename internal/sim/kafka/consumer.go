@@ -28,7 +28,12 @@ type consumer struct {
 
 // coordinate sends a request to the leader, and deals with the codes that every request about a group can get.
 func coordinate[Response kmsg.Response](
-	c *consumer, request kmsg.Request, timeout time.Duration, again func(), codeOf func(Response) protocol.Code, then func(Response),
+	c *consumer,
+	request kmsg.Request,
+	timeout time.Duration,
+	again func(),
+	codeOf func(Response) protocol.Code,
+	then func(Response),
 ) {
 	c.withLeader(func() {
 		send(c.client, c.leader, request, timeout, func(response kmsg.Response) {
@@ -73,27 +78,45 @@ func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
 	c.generation = joined.Generation
 	request := &kmsg.SyncGroupRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
 	for _, member := range joined.Members {
-		request.GroupAssignment = append(request.GroupAssignment, kmsg.SyncGroupRequestGroupAssignment{MemberID: member.MemberID})
+		request.GroupAssignment = append(
+			request.GroupAssignment,
+			kmsg.SyncGroupRequestGroupAssignment{MemberID: member.MemberID},
+		)
 	}
 	for partition := 0; partition < partitions && len(joined.Members) > 0; partition++ {
 		share := &request.GroupAssignment[c.random.Below(len(joined.Members))].MemberAssignment
 		*share = append(*share, byte(partition))
 	}
-	coordinate(c, request, 2*session, c.join, func(response *kmsg.SyncGroupResponse) protocol.Code { return response.ErrorCode },
+	coordinate(
+		c,
+		request,
+		2*session,
+		c.join,
+		func(response *kmsg.SyncGroupResponse) protocol.Code { return response.ErrorCode },
 		func(response *kmsg.SyncGroupResponse) {
 			c.owned = response.MemberAssignment
 			c.assigned(c)
 			c.resume()
-		})
+		},
+	)
 }
 
 // resume finds where the group had got to.
 func (c *consumer) resume() {
-	began, request := c.now(), &kmsg.OffsetFetchRequest{Version: 5, Group: groupName, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: topic}}}
+	began, request := c.now(), &kmsg.OffsetFetchRequest{
+		Version: 5,
+		Group:   groupName,
+		Topics:  []kmsg.OffsetFetchRequestTopic{{Topic: topic}},
+	}
 	for partition := range int32(partitions) {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, partition)
 	}
-	coordinate(c, request, c.timeout(), c.resume, func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode },
+	coordinate(
+		c,
+		request,
+		c.timeout(),
+		c.resume,
+		func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode },
 		func(response *kmsg.OffsetFetchResponse) {
 			for _, part := range response.Topics[0].Partitions {
 				c.fetchedCommit(int(part.Partition), protocol.Text(part.Metadata), part.Offset, began)
@@ -101,7 +124,8 @@ func (c *consumer) resume() {
 			}
 			c.bookmarks = c.positions
 			c.step()
-		})
+		},
+	)
 }
 
 func (c *consumer) step() {
@@ -114,8 +138,14 @@ func (c *consumer) step() {
 	case len(c.owned) == 0 || c.now() >= c.heartbeatAt:
 		c.heartbeatAt = c.now() + session/4
 		request := &kmsg.HeartbeatRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
-		coordinate(c, request, c.timeout(), c.step, func(response *kmsg.HeartbeatResponse) protocol.Code { return response.ErrorCode },
-			func(*kmsg.HeartbeatResponse) { c.later(c.step) })
+		coordinate(
+			c,
+			request,
+			c.timeout(),
+			c.step,
+			func(response *kmsg.HeartbeatResponse) protocol.Code { return response.ErrorCode },
+			func(*kmsg.HeartbeatResponse) { c.later(c.step) },
+		)
 	case c.random.OneIn(3) && c.positions[c.owned[0]] > c.bookmarks[c.owned[0]]:
 		c.withLeader(func() { c.commit(int(c.owned[0])) })
 	case c.random.OneIn(8):
@@ -156,18 +186,32 @@ func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
 		}
 		offset := response.Topics[0].Partitions[0].Offset
 		if which == -1 && offset < least || offset > c.end(partition) || which == -2 && offset > c.oldest(partition) {
-			c.wrong("%s asked for offset %d of partition %d and was told %d; %d were acknowledged", c.name, which, partition, offset, least)
+			c.wrong(
+				"%s asked for offset %d of partition %d and was told %d; %d were acknowledged",
+				c.name,
+				which,
+				partition,
+				offset,
+				least,
+			)
 		}
 		then(offset)
 	})
 }
 
 func (c *consumer) fetch() {
-	request := &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: int32(chance.Scale(c.random, 1, 64<<10))}
+	request := &kmsg.FetchRequest{
+		Version:       11,
+		MaxWaitMillis: 100,
+		MinBytes:      1,
+		MaxBytes:      int32(chance.Scale(c.random, 1, 64<<10)),
+	}
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
-			Partition: int32(partition), FetchOffset: c.positions[partition], PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
+			Partition: int32(
+				partition,
+			), FetchOffset: c.positions[partition], PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
 		})
 	}
 	// A consumer's idea of the leader can be so old that it names a replica that is far behind.

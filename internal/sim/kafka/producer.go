@@ -53,20 +53,30 @@ func (b *batch) String() string { return string(b.records[0].Key) }
 
 // create has every producer race to make the topic, and then get an ID.
 func (p *producer) create() {
-	request := &kmsg.CreateTopicsRequest{Version: 4, Topics: []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: partitions}}}
+	request := &kmsg.CreateTopicsRequest{
+		Version: 4,
+		Topics:  []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: partitions}},
+	}
 	send(p.client, p.anyBroker(), request, p.timeout(), func(response *kmsg.CreateTopicsResponse) {
-		if response == nil || !slices.Contains([]protocol.Code{protocol.None, protocol.TopicAlreadyExists}, response.Topics[0].ErrorCode) {
+		if response == nil ||
+			!slices.Contains([]protocol.Code{protocol.None, protocol.TopicAlreadyExists}, response.Topics[0].ErrorCode) {
 			p.later(p.create)
 			return
 		}
-		send(p.client, p.anyBroker(), &kmsg.InitProducerIDRequest{Version: 1}, p.timeout(), func(response *kmsg.InitProducerIDResponse) {
-			if response == nil || response.ErrorCode != protocol.None {
-				p.later(p.create)
-				return
-			}
-			p.id = response.ProducerID
-			p.withLeader(p.burst)
-		})
+		send(
+			p.client,
+			p.anyBroker(),
+			&kmsg.InitProducerIDRequest{Version: 1},
+			p.timeout(),
+			func(response *kmsg.InitProducerIDResponse) {
+				if response == nil || response.ErrorCode != protocol.None {
+					p.later(p.create)
+					return
+				}
+				p.id = response.ProducerID
+				p.withLeader(p.burst)
+			},
+		)
 	})
 }
 
@@ -76,8 +86,18 @@ func (p *producer) burst() {
 		partition := p.random.Below(p.random.Below(partitions) + 1)
 		if q := &p.queues[partition]; !p.Paused() && len(q.batches) < maxInFlight {
 			p.made++
-			b := &batch{sender: p, partition: partition, number: p.made, sequence: q.sequence, offset: -1, expiries: p.expiries(p, partition)}
-			b.records = slices.Repeat([]wire.Record{{Key: fmt.Appendf(nil, "%s/%d", p.name, p.made)}}, chance.Between(p.random, 1, 3))
+			b := &batch{
+				sender:    p,
+				partition: partition,
+				number:    p.made,
+				sequence:  q.sequence,
+				offset:    -1,
+				expiries:  p.expiries(p, partition),
+			}
+			b.records = slices.Repeat(
+				[]wire.Record{{Key: fmt.Appendf(nil, "%s/%d", p.name, p.made)}},
+				chance.Between(p.random, 1, 3),
+			)
 			q.batches, q.sequence, p.batches = append(q.batches, b), q.sequence+int32(len(b.records)), append(p.batches, b)
 		}
 	}
