@@ -29,9 +29,7 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 		} else if request.ListStreams {
 			catalog.Topics = f.state.SampleStreams()
 		} else {
-			for _, name := range request.Topics {
-				catalog.Topics = append(catalog.Topics, f.state.Topic(name))
-			}
+			catalog.Topics = f.state.Topics(request.Topics)
 		}
 		if request.ListGroups {
 			catalog.Groups = f.state.Groups()

@@ -127,6 +127,7 @@ func (c *connection) receiveReplies() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.ended = true
+	c.socket.SetDeadline(time.Now()) // Again, in case a large request has just lifted it.
 	c.eased.Signal()
 }
 

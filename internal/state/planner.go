@@ -22,9 +22,10 @@ type Planner struct {
 	offsets map[string]wire.Offset
 	clients map[string]plannedClient
 
-	topics    map[string]*wire.SetTopic
-	producers map[string]producer
-	forgotten uint64
+	topics     map[string]*wire.SetTopic
+	producers  map[string]producer
+	forgotten  uint64
+	partitions int // Of all topics, planned or applied.
 
 	chores
 }
@@ -58,7 +59,8 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: make(map[string]wire.Offset), clients: make(map[string]plannedClient),
 		topics: make(map[string]*wire.SetTopic), producers: make(map[string]producer), forgotten: state.Forgotten,
-		chores: chores{packing: make(map[string]bool)},
+		partitions: state.countPartitions(),
+		chores:     chores{packing: make(map[string]bool)},
 	}
 }
 

@@ -29,8 +29,27 @@ func (s *State) topic(name string) wire.Topic {
 	return implied(name, s.storedTopic(name), s.Stream(name).End.Offset)
 }
 
-// Topic describes a topic, which has no partitions if it does not exist.
-func (s *State) Topic(name string) wire.TopicView {
+// Topics describes some topics. One that does not exist has no partitions. To name one again costs nothing.
+func (s *State) Topics(names []string) []wire.TopicView {
+	views, first := make([]wire.TopicView, len(names)), make(map[string]int)
+	for i, name := range names {
+		if at, repeated := first[name]; repeated {
+			views[i] = views[at]
+		} else {
+			views[i], first[name] = s.view(name), i
+		}
+	}
+	return views
+}
+
+func (s *State) countPartitions() (count int) {
+	for slot := range s.topics.used {
+		count += int(s.topics.at(slot).value.Partitions)
+	}
+	return count
+}
+
+func (s *State) view(name string) wire.TopicView {
 	view := wire.TopicView{Name: name, Topic: s.topic(name)}
 	if name == wire.WholeLogTopic {
 		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
@@ -46,14 +65,14 @@ func (s *State) Topic(name string) wire.TopicView {
 // misses no topic that existed throughout.
 func (s *State) ListTopics(from uint64) (page []wire.TopicView, next uint64) {
 	if from == 0 {
-		page = append(page, s.Topic(wire.WholeLogTopic))
+		page = append(page, s.view(wire.WholeLogTopic))
 	}
 	for next = from; next < uint64(s.streams.used); next++ {
 		if next-from == wire.MaxCatalogTopics {
 			return page, next
 		}
 		if name := s.streams.at(int(next)).name; name != wire.WholeLogTopic && s.topic(name).Partitions > 0 {
-			page = append(page, s.Topic(name))
+			page = append(page, s.view(name))
 		}
 	}
 	return page, 0
@@ -75,11 +94,15 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	s.streams.edit(command.Name) // So that listing the streams finds an empty topic too.
 }
 
-func (p *Planner) topic(name string) wire.Topic {
-	topic := p.state.storedTopic(name)
+func (p *Planner) storedTopic(name string) wire.Topic {
 	if planned := p.topics[name]; planned != nil {
-		topic = planned.Topic
+		return planned.Topic
 	}
+	return p.state.storedTopic(name)
+}
+
+func (p *Planner) topic(name string) wire.Topic {
+	topic := p.storedTopic(name)
 	if topic.Partitions > 0 {
 		return topic
 	}
@@ -115,7 +138,11 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		result.Offset = max(starts[request.Partition], min(request.Before, last))
 		starts[request.Partition], topic.Starts = result.Offset, starts
 	}
-	p.topics[request.Name] = &wire.SetTopic{Name: request.Name, Topic: topic}
+	partitions := p.partitions + int(topic.Partitions) - int(p.storedTopic(request.Name).Partitions)
+	if partitions > wire.MaxAllPartitions {
+		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
+	}
+	p.partitions, p.topics[request.Name] = partitions, &wire.SetTopic{Name: request.Name, Topic: topic}
 	return Decision{Command: p.topics[request.Name], Result: result}
 }
 

@@ -10,6 +10,8 @@ const (
 	WholeLogTopic = "_all"
 	// MaxPartitions bounds one topic's partitions.
 	MaxPartitions = 1024
+	// MaxAllPartitions bounds the partitions of all topics that were created, and so the work of describing them.
+	MaxAllPartitions = 1 << 18
 
 	maxTopicBytes = 249
 	// partitionMark is not allowed in a topic's name, so no stream belongs to two topics.

@@ -109,9 +109,8 @@ func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) 
 		}
 		topic := &response.Topics[len(response.Topics)-1]
 		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
-			Partition: int32(
-				bookmark.Partition,
-			), Offset: bookmark.Offset, LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
+			Partition: int32(bookmark.Partition), Offset: bookmark.Offset,
+			LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
 		})
 	}
 	c.consult(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, func(catalog *wire.Catalog) {
@@ -124,13 +123,16 @@ func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) 
 				add(bookmark)
 			}
 		}
+		given := make([]bool, len(saved)) // Or a small request could ask for one long note without end.
 		for _, topic := range request.Topics {
 			for _, number := range topic.Partitions {
 				bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: -1, Epoch: -1}
-				if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); found {
-					bookmark = saved[at]
+				if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); !found {
+					add(bookmark)
+				} else if !given[at] {
+					given[at] = true
+					add(saved[at])
 				}
-				add(bookmark)
 			}
 		}
 	})

@@ -209,9 +209,8 @@ func (c *consumer) fetch() {
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
-			Partition: int32(
-				partition,
-			), FetchOffset: c.positions[partition], PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
+			Partition: int32(partition), FetchOffset: c.positions[partition],
+			PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
 		})
 	}
 	// A consumer's idea of the leader can be so old that it names a replica that is far behind.
