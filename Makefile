@@ -58,9 +58,10 @@ fuzz: fuzzers
 fuzzers:
 	test/fuzz/run build bin/fuzz
 
-# The live page, in Chrome or Chromium, which must be on the PATH.
+# The live page and the simulator's page, in Chrome or Chromium, which must be on the PATH.
 browser:
 	go test -tags browser -count 1 -run '^TestLivePage' ./test
+	go test -tags browser -count 1 -run InBrowser ./internal/sim/diagram
 
 # The systemd unit and the alert rules, each with its own tool.
 deploy: build

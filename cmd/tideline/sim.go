@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -24,6 +25,8 @@ type simFlags struct {
 	json, trace, plan     bool
 	kafka                 bool
 	workers, stopAfter    int
+	html, keep            string
+	shrink                time.Duration
 }
 
 func newSimCommand() *cobra.Command {
@@ -36,7 +39,7 @@ func newSimCommand() *cobra.Command {
 			"Scenarios are hand-written plans:\n  " + strings.Join(scenario.Names(), "\n  "),
 		Example: "  tideline sim --seeds 1..1000\n" +
 			"  tideline sim --seed 7 --trace\n" +
-			"  tideline sim --scenario unwinnable\n" +
+			"  tideline sim --scenario unwinnable --html unwinnable.html\n" +
 			"  tideline sim --seed 7 --plan > my.plan && tideline sim --scenario my.plan",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.run(command) },
@@ -51,9 +54,17 @@ func newSimCommand() *cobra.Command {
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
 	set.IntVar(&flags.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to run at once")
 	set.IntVar(&flags.stopAfter, "stop-after", 0, "stop once this many seeds have failed")
+	set.StringVar(&flags.html, "html", "", "draw the run as a page, in this `file`")
+	set.DurationVar(&flags.shrink, "shrink", 30*time.Second,
+		"how long to spend shrinking the first failure; 0 for not at all, which is the default with --json or --trace")
+	set.StringVar(&flags.keep, "keep", filepath.Join(os.TempDir(), "tideline-sim"),
+		"the `folder` for a failure's shrunken plan and its page")
 	command.AddCommand(newExploreCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
-	for _, pair := range [][]string{{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"json", "trace"}, {"kafka", "scenario"}} {
+	for _, pair := range [][]string{
+		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
+		{"kafka", "scenario"},
+	} {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
 	return command
@@ -80,8 +91,9 @@ func (f *simFlags) run(command *cobra.Command) error {
 	} else {
 		report.Write(out)
 	}
+	err = errors.Join(err, f.explain(command, options, report))
 	if !report.Passed() {
-		return errors.New("the simulation failed")
+		return errors.Join(errors.New("the simulation failed"), err)
 	}
 	return errors.Join(err, command.Context().Err())
 }

@@ -15,6 +15,8 @@
 //	plan               settings and a script of faults: drawn from a seed, or written by hand
 //	sim                carries out a plan
 //	scenario, sweep    the hand-written plans; many seeds on many cores
+//	shrink, diagram    a failing plan made short; a run drawn as a page
+//	explore            apart from the rest: every order of a few events, on the consensus code alone
 //
 // docs/simulator.md explains what is simulated, what is checked and what lies outside.
 package sim

@@ -43,7 +43,7 @@ func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
 	defer func() {
 		if value := recover(); value != nil {
 			outcome.Failure = failureOf(value, debug.Stack())
-			w.recorder.Say(trace.Broken, 0, string(outcome.Failure.Check))
+			w.recorder.Say(trace.Broken, w.recorder.Acting, string(outcome.Failure.Check))
 		}
 		w.site.Coroutines.Close()
 		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved+w.kafka.Saved()

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
 )
 
 // turns is a multiple of every small count, so that a seed's remainder by it picks fairly from any of them.
@@ -15,6 +16,7 @@ const turns = 60
 
 // script is what earlier steps have left for later ones.
 type script struct {
+	taking    trace.Event // The present step.
 	it, other place.Set
 	ongoing   []*fault
 	rescues   int // How many there have been, heals included.
@@ -47,7 +49,8 @@ func (w *world) take(step plan.Step) {
 	if step.Who != "" && string(step.Who) != a.who.String() {
 		text += " (" + string(step.Who) + " is " + a.who.String() + ")"
 	}
-	w.recorder.Say(trace.Step, 0, text)
+	w.recorder.Acting, w.taking = 0, trace.Event{Kind: trace.Step, Who: a.who, Text: text}
+	w.recorder.Record(&w.taking, uint64(wire.Checksum([]byte(text))))
 	switch word, _, _ := strings.Cut(string(step.Verb), " "); {
 	case step.Verb == plan.Wait:
 		w.runFor(step.Time)
@@ -148,7 +151,14 @@ func meets(event trace.Event, step plan.Step) bool {
 
 // lasts arranges for a fault to be undone at the end of its length, unless a rescue has made it stay.
 func (w *world) lasts(length time.Duration, undo func()) {
-	begun, rescues := &fault{undo}, w.rescues
+	event := w.taking
+	event.Kind, event.Serial = trace.Upset, w.recorder.Serial()
+	w.recorder.Record(&event, 0)
+	rescues, begun := w.rescues, &fault{func() {
+		event.Kind = trace.Mended
+		w.recorder.Record(&event, 0)
+		undo()
+	}}
 	w.ongoing = append(w.ongoing, begun)
 	if length == 0 {
 		return
@@ -156,7 +166,7 @@ func (w *world) lasts(length time.Duration, undo func()) {
 	w.timeline.After(length, func() {
 		if w.rescues == rescues {
 			w.ongoing = slices.DeleteFunc(w.ongoing, func(other *fault) bool { return other == begun })
-			undo()
+			begun.undo()
 		}
 	})
 }
@@ -191,6 +201,7 @@ func (w *world) rescue(without place.Set) {
 
 func (w *world) mend(machines place.Set) {
 	w.rescues, w.rescuedAt, w.rescued = w.rescues+1, w.now(), machines
+	w.recorder.Record(&trace.Event{Kind: trace.Mended, Who: machines | place.Clients}, 0)
 	w.each(machines, func(n *node) {
 		n.Mend()
 		w.start(n)

@@ -163,6 +163,7 @@ func (w *world) runUntil(deadline time.Duration, met func() bool) bool {
 		if w.outcome.Events++; w.outcome.Events > limit {
 			failure.Raise(failure.Ends, "it is still busy at %v", w.now())
 		}
+		w.recorder.Acting = 0
 		w.timeline.Step()
 	}
 	return true

@@ -75,6 +75,7 @@ func (p *process) round() {
 		return
 	}
 	m, now := p.machine, p.machine.Clock.now()
+	m.site.Recorder.Acting = m.Place
 	for _, event := range p.inbox {
 		p.replica.Step(now, event)
 	}

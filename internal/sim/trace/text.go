@@ -28,9 +28,9 @@ func (e Event) String() string {
 func (e Event) Describe() string {
 	switch e.Kind {
 	case Sent:
-		return fmt.Sprintf("#%d to %v %s", e.Serial, e.Peer, describeMessage(e.Message))
+		return fmt.Sprintf("#%d to %v %s", e.Serial, e.Peer, DescribeMessage(e.Message))
 	case Delivered:
-		return fmt.Sprintf("#%d from %v %s", e.Serial, e.Peer, describeMessage(e.Message))
+		return fmt.Sprintf("#%d from %v %s", e.Serial, e.Peer, DescribeMessage(e.Message))
 	case Dropped:
 		return fmt.Sprintf("#%d from %v: %s", e.Serial, e.Peer, e.Text)
 	case DiskBegan, DiskEnded:
@@ -40,6 +40,8 @@ func (e Event) Describe() string {
 	case Changed:
 		return fmt.Sprintf("%v %v in term %d, commit %v, durable %v", e.Status.Standing, e.Status.Role, e.Status.Term,
 			e.Status.Commit, e.Status.Durable)
+	case Mended:
+		return strings.TrimSuffix(fmt.Sprintf("%v: %s", e.Who, e.Text), ": ")
 	case Committed:
 		return fmt.Sprintf("%s with indexes [%d, %d)", describeFrames(e.Frame), e.Frame.FirstIndex(), e.Frame.EndIndex())
 	}
@@ -54,7 +56,8 @@ func KindOf(message wire.Message) string {
 	return reflect.TypeOf(message).Elem().Name()
 }
 
-func describeMessage(message wire.Message) string {
+// DescribeMessage is a message in one line, without its payload.
+func DescribeMessage(message wire.Message) string {
 	if envelope, ok := message.(*wire.Envelope); ok {
 		return fmt.Sprintf("%s%s term %d %v", KindOf(message), describeFields(envelope.Body), envelope.Term,
 			envelope.Standing)
@@ -72,7 +75,7 @@ func describeFields(value any) string {
 	case *wire.SnapshotChunk:
 		return fmt.Sprintf("{Mark:%v At:%d+%d Total:%d}", v.Mark, v.At, len(v.Data), v.Total)
 	case *wire.Forward:
-		return fmt.Sprintf("{Connection:%d %s}", v.Connection, describeMessage(v.Request))
+		return fmt.Sprintf("{Connection:%d %s}", v.Connection, DescribeMessage(v.Request))
 	case *wire.AppendRequest:
 		return fmt.Sprintf("{%+v Client:%s Sequence:%d Batches:%d Conditions:%v}", v.Route, v.Client, v.Sequence,
 			len(v.Batches), v.Conditions)

@@ -28,12 +28,14 @@ const (
 	Changed               // A replica's role, term or standing changed: Status.
 	Committed             // The checker saw a frame committed: Frame.
 	Broken                // A check failed, or its failure was excused: Text.
+	Upset                 // A fault that lasts has begun: Who, Serial, Text.
+	Mended                // Who is rid of the fault with this Serial, or if that is 0, of all.
 )
 
 func (k Kind) String() string {
 	return [...]string{
 		"step", "sent", "delivered", "dropped", "disk-began", "disk-ended", "noticed", "process", "changed", "committed",
-		"broken",
+		"broken", "upset", "mended",
 	}[k]
 }
 
@@ -43,6 +45,8 @@ type Event struct {
 	Kind Kind
 	// Place is where it happened, or 0 for the world as a whole.
 	Place, Peer place.Place
+	// Who is whom a step or a fault is aimed at.
+	Who place.Set
 	// Serial joins a message's sending to its delivery, and an operation's beginning to its end.
 	Serial    uint64
 	Text      string
@@ -60,6 +64,8 @@ type Observer func(Event)
 type Recorder struct {
 	// Tripwire, while it is set, is shown events too. It is for the plan, which unlike an observer may act on them.
 	Tripwire Observer
+	// Acting is where the present turn of the timeline has last done anything, and so where a check fails.
+	Acting place.Place
 
 	observer Observer
 	clock    interface{ Now() time.Duration }
@@ -81,6 +87,9 @@ func (r *Recorder) Serial() uint64 {
 // Record adds an event to the trace. The digest stands for its content: a message's checksum, say.
 func (r *Recorder) Record(event *Event, digest uint64) {
 	event.At = r.clock.Now()
+	if event.Place != 0 && event.Kind != Dropped {
+		r.Acting = event.Place
+	}
 	what := uint64(event.Kind)<<56 | uint64(event.Place)<<48 | uint64(event.Peer)<<40
 	r.hash = chance.Mix(r.hash^what^digest) + uint64(event.At)
 	if r.observer != nil {
