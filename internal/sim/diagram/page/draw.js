@@ -144,8 +144,8 @@ class Stage extends Sheet {
       view.found ? view.found.has(item) : !view.horizon || isInPast(item, view.horizon));
     const bright = new Set(this.bright);
     for (const item of this.drawn) {
-      const strength = view.found || rare(item) ? 1 : item.shape === "bar" ? 0.9 : crowd * 0.8;
-      this.pen.globalAlpha = bright.has(item) ? strength : 0.18 * crowd;
+      const strength = view.found || item.shape !== "arrow" ? 1 : crowd * (rare(item) ? 2 : 0.8);
+      this.pen.globalAlpha = bright.has(item) ? Math.min(strength, 1) : 0.18 * crowd;
       this.drawItem(item, 1);
     }
     this.pen.globalAlpha = 1;
@@ -196,7 +196,7 @@ class Stage extends Sheet {
       if (!this.shows(step.at, step.at) || step.text.startsWith("skipped")) continue;
       const x = this.x(step.at), colour = isFault(step) ? "#ff9b9e" : FAINT;
       this.line(colour, 1, x, RULER + 2, x, RULER + 18);
-      if (!step.text.startsWith("wait")) this.label(step.text, x + 4, RULER + 10, colour);
+      if (!step.text.startsWith("wait")) this.captions.push([step.text, x + 4, RULER + 10, colour]);
       if (!isFault(step)) continue;
       for (const place of placesIn(step.who).filter(place => this.run.places.includes(place))) {
         this.line(RED, 1.5, x, this.top(place) + 2, x, this.y(place));
@@ -208,7 +208,7 @@ class Stage extends Sheet {
   // Labels compete for room, so the most telling go first.
   drawLabels() {
     for (const caption of this.captions) this.label(...caption);
-    const told = this.bright.filter(item => item.shape === "noticed" ? item.first.text : item.shape === "process");
+    const told = this.bright.filter(item => item.shape === "noticed" && item.first.text);
     const others = this.bright.length < 150 ? this.bright.filter(item => item.family !== "heartbeats") : [];
     for (const item of new Set([...this.stressed, ...told, ...others])) {
       const [x, y, toX, toY] = this.ends(item), colour = FAMILIES[item.family]?.colour ?? RED, { label, text } = item.first;
@@ -218,7 +218,7 @@ class Stage extends Sheet {
         this.label(label, x + (toX - x) * share + 4, y + (toY - y) * share, colour);
       } else if (item.family === "fsyncs") {
         this.label(item.last ? "fsync" : "fsync, not finished", Math.max(x, GUTTER), y + 15, item.last ? colour : RED);
-      } else if (item.shape === "noticed" || item.shape === "process") {
+      } else if (item.shape === "noticed" || item.shape === "process" && text !== "starting") {
         this.label(label ?? text, x + 5, this.y(item.first.place) - BAND, colour);
       }
     }
