@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,9 +29,11 @@ func newExploreCommand() *cobra.Command {
 			if err := bounds.Check(); err != nil {
 				return exitError{exitUsage, err}
 			}
+			shown := time.Now()
 			report := explore.Run(command.Context(), bounds, func(sofar explore.Report) {
-				if sofar.Steps%(1<<26) == 0 {
-					fmt.Fprintf(command.ErrOrStderr(), "%d states so far\n", sofar.States)
+				if time.Since(shown) > 10*time.Second {
+					shown = time.Now()
+					fmt.Fprintf(command.ErrOrStderr(), "%d products so far\n", sofar.Products)
 				}
 			})
 			var err error
@@ -58,8 +61,10 @@ func writeExploration(out io.Writer, report explore.Report) {
 	b := report.Bounds
 	fmt.Fprintf(out, "Bounds: 3 replicas; after the first leader, %d elections, %d entries, %d power losses, %d rollbacks.\n",
 		b.Elections, b.Entries, b.PowerLosses, b.Rollbacks)
-	fmt.Fprintf(out, "Covered %d states of the cluster in %d steps, up to %d events deep, from %d states of one replica.\n",
-		report.States, report.Steps, report.Deepest, report.ReplicaStates)
+	fmt.Fprintf(out, "Ran %d distinct states of one replica, and %d distinct envelopes.\n",
+		report.ReplicaStates, report.Envelopes)
+	fmt.Fprintf(out, "Checked %d products of those, which hold %d states of the cluster, counting overlaps.\n",
+		report.Products, report.States)
 	for i, line := range report.Story {
 		fmt.Fprintf(out, "%4d. %s\n", i+1, line)
 	}

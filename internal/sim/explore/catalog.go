@@ -1,69 +1,136 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"tideline/internal/wire"
 )
 
-type eventKind uint32
+// letter is one distinct envelope.
+type letter struct {
+	*wire.Envelope
+	hash   uint64
+	number int
+}
 
-const (
-	arrive eventKind = iota
-	sync
-	propose
-	stand
-	losePower
-	rollBack
-)
+// eventSet has a bit for each kind of event, and after those, for each letter's arrival.
+type eventSet []uint64
 
-// event happens to one replica. Its detail is the number of the envelope, or of the writes that a power loss keeps.
-type event struct {
-	kind   eventKind
-	detail uint32
+func (e event) bit() (word int, mask uint64) {
+	number := int(e.kind)
+	if e.kind == arrive {
+		number = int(eventKinds) + e.envelope.number
+	}
+	return number / 64, 1 << (number % 64)
+}
+
+func (s eventSet) has(e event) bool {
+	word, mask := e.bit()
+	return word < len(s) && s[word]&mask != 0
+}
+
+func (s *eventSet) add(e event) {
+	word, mask := e.bit()
+	*s = append(*s, make([]uint64, max(word+1-len(*s), 0))...)
+	(*s)[word] |= mask
+}
+
+func (s eventSet) includes(other eventSet) bool {
+	for i, word := range other {
+		if i >= len(s) || word&^s[i] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // state is one distinct state of one replica.
 type state struct {
 	view
-	id    wire.NodeID
 	hash  uint64
-	moves map[event]*move
+	claim *claim
+	tried eventSet
+	moves []move // Of the events tried, those few that do anything.
 	// The replica is not kept. It is rebuilt when needed, by replaying the events that first led here.
 	parent *state
 	cause  event
+	said   []*letter
+	broken string // A rule that the replica broke by itself, or an assertion.
+	visit  int    // The last walk that came here.
 }
 
 // move is what an event does to a state.
 type move struct {
-	to    *state
-	sent  []uint32
-	crash string // A broken assertion.
+	event
+	to   *state
+	news *mail // Nil if it sends nothing that it has not sent before.
 }
 
-// catalog numbers the distinct states and envelopes.
+// mail is a set of letters, in order of their hashes.
+type mail struct {
+	letters []*letter
+	hash    uint64
+	// free are the events that an inbox of these allows and that the bounds do not count: arrivals, and a sync.
+	free eventSet
+}
+
+// catalog runs the real code, once for each state and event. It keeps one copy of each distinct thing, so that they
+// can be compared as pointers.
 type catalog struct {
-	states    map[uint64]*state
-	envelopes []*wire.Envelope
-	numbers   map[string]uint32
+	hasher
+	states  map[uint64]*state
+	letters map[uint64]*letter
+	mails   map[uint64]*mail
+	claims  map[uint64]*claim
+
+	// Most events change nothing, so the replica that one was tried on can serve for the next.
+	spare      *replica
+	spareState *state
 }
 
-func (c *catalog) intern(r *replica, parent *state, cause event) *state {
-	hash := fingerprint(r)
-	if c.states[hash] == nil {
-		c.states[hash] = &state{view: r.view(), id: r.id, hash: hash, moves: map[event]*move{}, parent: parent, cause: cause}
+func intern[K comparable, T any](known map[K]*T, hash K, create func() *T) *T {
+	if known[hash] == nil {
+		known[hash] = create()
 	}
-	return c.states[hash]
+	return known[hash]
 }
 
-func (c *catalog) number(envelope *wire.Envelope) uint32 {
-	encoded := string(wire.Encode(nil, envelope))
-	number, known := c.numbers[encoded]
-	if !known {
-		number = uint32(len(c.envelopes))
-		c.numbers[encoded], c.envelopes = number, append(c.envelopes, envelope)
+func (c *catalog) letter(envelope *wire.Envelope) *letter {
+	hash := c.hash(envelope)
+	return intern(c.letters, hash, func() *letter { return &letter{envelope, hash, len(c.letters)} })
+}
+
+func sumOf(letters []*letter) (sum uint64) {
+	for _, l := range letters {
+		sum += l.hash
 	}
-	return number
+	return sum
+}
+
+func (c *catalog) mail(letters []*letter) *mail {
+	hash := sumOf(letters)
+	return intern(c.mails, hash, func() *mail {
+		byHash := func(a, b *letter) int { return cmp.Compare(a.hash, b.hash) }
+		m := &mail{letters: slices.SortedFunc(slices.Values(letters), byHash), hash: hash}
+		m.free.add(event{kind: sync})
+		for _, l := range letters {
+			m.free.add(event{arrive, l})
+		}
+		return m
+	})
+}
+
+func (c *catalog) state(r *replica, parent *state, cause event) *state {
+	claimed := c.hash(r.claim)
+	hash := c.hash(r.node, r.id, r.disk, r.runs, r.led, claimed, sumOf(r.said))
+	return intern(c.states, hash, func() *state {
+		return &state{
+			view: r.view(), hash: hash, claim: intern(c.claims, claimed, func() *claim { return new(r.claim) }),
+			parent: parent, cause: cause, said: slices.Clip(r.said),
+		}
+	})
 }
 
 func (c *catalog) rebuild(s *state) *replica {
@@ -71,48 +138,71 @@ func (c *catalog) rebuild(s *state) *replica {
 		return newReplica(s.id)
 	}
 	r := c.rebuild(s.parent)
-	r.apply(s.cause, c.envelopes)
+	r.apply(s.cause)
+	r.said = s.said
 	return r
 }
 
-func (c *catalog) move(from *state, e event) *move {
-	if known := from.moves[e]; known != nil {
-		return known
+func (c *catalog) try(from *state, e event) {
+	if from.tried.has(e) {
+		return
 	}
-	m := &move{to: from}
-	from.moves[e] = m
-	func() {
-		defer func() {
-			if cause := recover(); cause != nil {
-				m.crash = fmt.Sprint(cause)
-			}
-		}()
-		r := c.rebuild(from)
-		for _, envelope := range r.apply(e, c.envelopes) {
-			m.sent = append(m.sent, c.number(envelope))
+	if from.tried.add(e); from.broken == "" && from.allows(e) {
+		if m := c.run(from, e); m.to != from || m.news != nil {
+			m.event = e
+			from.moves = append(from.moves, m)
 		}
-		m.to = c.intern(r, from, e)
-	}()
-	return m
+	}
 }
 
-func (c *catalog) describe(at *state, e event) string {
-	switch e.kind {
-	case arrive:
-		envelope := c.envelopes[e.detail]
-		body := any(envelope.Body)
-		if message, ok := body.(*wire.Replicate); ok && len(message.Frames) > 0 {
-			body = message.Frames[0].Mark()
+func (c *catalog) move(from *state, e event) move {
+	c.try(from, e)
+	for _, m := range from.moves {
+		if m.event == e {
+			return m
 		}
-		return fmt.Sprintf("replica %d gets from %d, in term %d: %T %+v", at.id, envelope.From, envelope.Term, envelope.Body, body)
-	case sync:
-		return fmt.Sprintf("replica %d's disk finishes %d writes", at.id, at.pending)
-	case propose:
-		return fmt.Sprintf("replica %d proposes an entry", at.id)
-	case stand:
-		return fmt.Sprintf("replica %d stands for term %d", at.id, at.term+1)
-	case losePower:
-		return fmt.Sprintf("replica %d loses power, keeping %d of %d unfinished writes", at.id, e.detail, at.pending)
 	}
-	return fmt.Sprintf("replica %d restarts with the disk that it was founded with", at.id)
+	return move{event: e, to: from}
+}
+
+// eachFreeMove calls do for each of an inbox's free events that does anything to a state.
+func (c *catalog) eachFreeMove(from *state, inbox *mail, do func(move)) {
+	if !from.tried.includes(inbox.free) {
+		c.try(from, event{kind: sync})
+		for _, l := range inbox.letters {
+			c.try(from, event{arrive, l})
+		}
+	}
+	for _, m := range from.moves {
+		if inbox.free.has(m.event) {
+			do(m)
+		}
+	}
+}
+
+func (c *catalog) run(from *state, e event) (m move) {
+	r := c.spare
+	if c.spareState != from {
+		r = c.rebuild(from)
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			hash := mix(from.hash, 1)
+			c.spareState, m = nil, move{to: intern(c.states, hash, func() *state {
+				return &state{view: from.view, hash: hash, claim: from.claim, broken: fmt.Sprint(cause)}
+			})}
+		}
+	}()
+	var news []*letter
+	for _, envelope := range r.offers(r.apply(e), e.kind >= losePower) {
+		if l := c.letter(envelope); !slices.Contains(r.said, l) {
+			r.said, news = append(r.said, l), append(news, l)
+		}
+	}
+	if m.to = c.state(r, from, e); news != nil {
+		m.news = c.mail(news)
+	}
+	c.spare, c.spareState = r, m.to
+	r.said = m.to.said
+	return m
 }

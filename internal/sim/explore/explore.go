@@ -2,11 +2,16 @@ package explore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"tideline/internal/wire"
 )
+
+// mostOfAKind is far more than any search could finish, and keeps terms and counts within their few bits.
+const mostOfAKind = 16
 
 // Bounds say how often each kind of event may happen, after a first leader has been elected and has settled.
 type Bounds struct {
@@ -18,19 +23,22 @@ type Bounds struct {
 
 // Check says what is wrong with the bounds, if anything.
 func (b Bounds) Check() error {
-	if min(b.Elections, b.Entries, b.PowerLosses, b.Rollbacks) < 0 || b.Elections > maxTerms-2 || b.Rollbacks > replicas/2 {
-		return fmt.Errorf("the search allows 0 to %d elections and at most %d rollback", maxTerms-2, replicas/2)
+	if min(b.Elections, b.Entries, b.PowerLosses, b.Rollbacks) < 0 || b.Rollbacks > replicas/2 ||
+		max(b.Elections, b.Entries, b.PowerLosses) > mostOfAKind {
+		return fmt.Errorf("the search allows 0 to %d events of each kind, and at most %d rollback", mostOfAKind, replicas/2)
 	}
 	return nil
 }
 
 // Report is what a search covered and found.
 type Report struct {
-	Bounds        Bounds `json:"bounds"`
+	Bounds Bounds `json:"bounds"`
+	// Products is how many sets of the cluster's states were checked, and States is the sum of their sizes. They
+	// overlap, so fewer states than that are distinct.
+	Products      uint64 `json:"products"`
 	States        uint64 `json:"states"`
-	Steps         uint64 `json:"steps"`
 	ReplicaStates int    `json:"replica_states"`
-	Deepest       int    `json:"deepest"`
+	Envelopes     int    `json:"envelopes"`
 	// Complete says that every state within the bounds was reached.
 	Complete bool `json:"complete"`
 	// Broken is the rule that was broken, and Story the events that led to it.
@@ -38,116 +46,205 @@ type Report struct {
 	Story  []string `json:"story,omitempty"`
 }
 
-// progressSteps is how often the search reports progress and looks at its context.
-const progressSteps = 1 << 18
+// cluster is a product: it stands for every choice of one state from each replica's situation.
+type cluster struct {
+	replicas [replicas]*situation
+	left     [eventKinds]int8
+	// rank counts the letters sent and the bounds used. Visiting in its order finds most products that cover others
+	// before those others are visited.
+	rank    uint16
+	covered bool
+
+	// The act that led here.
+	parent *cluster
+	actor  uint8
+	kind   eventKind
+	news   *mail
+}
+
+// setting is what all the states of a product have in common.
+type setting struct {
+	inboxes [replicas]*mail
+	left    [eventKinds]int8
+}
 
 type search struct {
-	ctx      context.Context
-	progress func(Report)
-	known    catalog
-	seen     seen
-	report   Report
-	levels   []*level
+	situations
+	report Report
+	seen   map[setting][]*cluster // Those that are not part of another.
+	queue  [][]*cluster           // By rank.
 }
 
-// level is the memory that one depth of the search reuses.
-type level struct {
-	steps   []step
-	network []uint32
-}
-
-// Run searches until it has covered the bounds, a rule is broken, or the context ends.
+// Run searches until it has covered the bounds, a rule is broken, or the context ends. It calls progress often.
 func Run(ctx context.Context, bounds Bounds, progress func(Report)) Report {
-	s := &search{
-		ctx: ctx, progress: progress, seen: seen{}, report: Report{Bounds: bounds},
-		known: catalog{states: map[uint64]*state{}, numbers: map[string]uint32{}},
-	}
+	s := newSearch(bounds)
 	start, err := s.settle()
 	if err != nil {
 		s.report.Broken = "while electing the first leader: " + err.Error()
 		return s.report
 	}
-	start.left = bounds
-	s.report.Complete = s.visit(&start, 0)
-	s.report.ReplicaStates = len(s.known.states)
+	return s.cover(ctx, start, progress)
+}
+
+func newSearch(bounds Bounds) *search {
+	return &search{report: Report{Bounds: bounds}, seen: map[setting][]*cluster{}, situations: situations{
+		groups: map[uint64]*group{}, closed: map[[2]uint64]*situation{},
+		catalog: catalog{
+			hasher: hasher{fields: map[reflect.Type][]int{}},
+			states: map[uint64]*state{}, letters: map[uint64]*letter{}, mails: map[uint64]*mail{}, claims: map[uint64]*claim{},
+		},
+	}}
+}
+
+func (s *search) cover(ctx context.Context, start *cluster, progress func(Report)) Report {
+	s.add(start)
+	for rank := 0; rank < len(s.queue); rank++ {
+		for _, c := range s.queue[rank] {
+			if !c.covered && !s.visit(c) || ctx.Err() != nil {
+				return s.report
+			}
+			progress(s.report)
+		}
+		s.queue[rank] = nil
+	}
+	s.report.Complete = true
 	return s.report
 }
 
-// settle elects replica 1 and lets everything happen that then can.
-func (s *search) settle() (c cluster, err error) {
-	for i := range c.replicas {
-		c.replicas[i] = s.known.intern(newReplica(wire.NodeID(i+1)), nil, event{})
+// settle elects replica 1, and lets everything happen that then can, until all know one another to be Proven.
+func (s *search) settle() (*cluster, error) {
+	var states [replicas]*state
+	for i := range states {
+		states[i] = s.state(newReplica(wire.NodeID(i+1)), nil, event{})
 	}
-	for steps := []step{{c.replicas[0], event{kind: stand}}}; len(steps) > 0 && err == nil; {
-		next := steps[0]
-		steps = steps[1:]
-		if m := s.known.move(next.at, next.event); m.to != next.at || m.crash != "" {
-			c, err = c.after(&s.known, next, m, nil)
-			steps = c.steps(&s.known, nil)
+	var network []*letter
+	take := func(at int, e event) {
+		m := s.move(states[at], e)
+		if states[at] = m.to; m.news != nil {
+			network = append(network, m.news.letters...)
 		}
 	}
-	if c.network = nil; err == nil && !c.replicas[0].accepting {
-		err = fmt.Errorf("it never takes office")
+	take(0, event{kind: stand})
+	for {
+		if i := slices.IndexFunc(states[:], func(s *state) bool { return s.writing && s.broken == "" }); i >= 0 {
+			take(i, event{kind: sync})
+		} else if len(network) > 0 {
+			take(int(network[0].To-1), event{arrive, network[0]})
+			network = network[1:]
+		} else {
+			break
+		}
 	}
-	return c, err
+	c, bounds := new(cluster), s.report.Bounds
+	c.left = [...]int8{
+		stand: int8(bounds.Elections), propose: int8(bounds.Entries),
+		losePower: int8(bounds.PowerLosses), rollBack: int8(bounds.Rollbacks),
+	}
+	for i := range states {
+		for _, peer := range states {
+			take(i, event{arrive, s.letter(greeting(peer.id, 1, states[i].id, wire.Proven))})
+		}
+		settled := states[i]
+		if settled.broken != "" {
+			return nil, errors.New(settled.broken)
+		}
+		c.replicas[i] = s.close([]*state{settled}, settled.hash, s.mail(nil))
+	}
+	if !states[0].accepting {
+		return nil, errors.New("it never takes office")
+	}
+	return c, nil
 }
 
-// visit reports whether it covered everything that can follow.
-func (s *search) visit(c *cluster, depth int) bool {
-	s.report.States++
-	s.report.Deepest = max(s.report.Deepest, depth)
-	if depth == len(s.levels) {
-		s.levels = append(s.levels, new(level))
+// visit checks a product and adds those that follow it. It reports whether the rules held.
+func (s *search) visit(c *cluster) bool {
+	size := uint64(1)
+	for _, r := range c.replicas {
+		size *= uint64(len(r.states))
 	}
-	here := s.levels[depth]
-	here.steps = c.steps(&s.known, here.steps[:0])
-	for _, next := range here.steps {
-		if s.report.Steps++; s.report.Steps%progressSteps == 0 {
-			if s.progress(s.report); s.ctx.Err() != nil {
-				return false
+	s.report.Products, s.report.States = s.report.Products+1, s.report.States+size
+	s.report.ReplicaStates, s.report.Envelopes = len(s.states), len(s.letters)
+	if found := s.check(c, s.report.Bounds.Rollbacks-int(c.left[rollBack])); found != nil {
+		s.report.Broken, s.report.Story = found.rule, s.story(c, found)
+		return false
+	}
+	for actor, r := range c.replicas {
+		for kind, left := range c.left {
+			if kind := eventKind(kind); kind == arrive || left > 0 {
+				for _, a := range s.acts(r, kind) {
+					if kind != arrive || !s.unheard(c, r, &a) {
+						s.add(s.after(c, actor, kind, a))
+					}
+				}
 			}
 		}
-		m := s.known.move(next.at, next.event)
-		if m.to == next.at && m.crash == "" {
-			continue
+	}
+	return true
+}
+
+func (s *search) after(c *cluster, actor int, kind eventKind, a act) *cluster {
+	next := &cluster{
+		replicas: c.replicas, left: c.left, rank: c.rank + uint16(len(a.news.letters)),
+		parent: c, actor: uint8(actor), kind: kind, news: a.news,
+	}
+	if kind != arrive {
+		next.left[kind]--
+		next.rank++
+	}
+	next.replicas[actor] = a.to
+	for i, r := range next.replicas {
+		next.replicas[i] = s.hear(r, a.news)
+	}
+	for i := range next.replicas {
+		for s.absorb(next, i) {
 		}
-		following, err := c.after(&s.known, next, m, here.network)
-		if here.network = following.network; err != nil {
-			s.report.Broken = err.Error()
+	}
+	return next
+}
+
+// unheard reports whether an act is as good as silent, because nobody is left to heed its news.
+func (s *search) unheard(c *cluster, actor *situation, a *act) bool {
+	return a.to.led == actor.led &&
+		!slices.ContainsFunc(a.news.letters, func(l *letter) bool { return !s.isSpent(l, c.replicas[l.To-1].group) })
+}
+
+// absorb widens a replica's situation by one unheard act, and reports whether there was any to add.
+func (s *search) absorb(c *cluster, actor int) bool {
+	r := c.replicas[actor]
+	for i, acts := 0, s.acts(r, arrive); i < len(acts); i++ {
+		if a := &acts[i]; a.either != r && s.unheard(c, r, a) && s.either(r, a) != r {
+			c.replicas[actor] = a.either
+			return true
 		}
-		if err != nil || s.seen.add(&following) && !s.visit(&following, depth+1) {
-			if s.report.Broken != "" {
-				s.report.Story = append([]string{s.known.describe(next.at, next.event)}, s.report.Story...)
-			}
+	}
+	return false
+}
+
+// add queues a product, unless it is part of another.
+func (s *search) add(c *cluster) {
+	shared := setting{left: c.left}
+	for i, r := range c.replicas {
+		shared.inboxes[i] = r.inbox
+	}
+	others := s.seen[shared]
+	if slices.ContainsFunc(others, func(other *cluster) bool { return other.includes(c) }) {
+		return
+	}
+	s.seen[shared] = append(slices.DeleteFunc(others, func(other *cluster) bool {
+		other.covered = c.includes(other)
+		return other.covered
+	}), c)
+	for len(s.queue) <= int(c.rank) {
+		s.queue = append(s.queue, nil)
+	}
+	s.queue[c.rank] = append(s.queue[c.rank], c)
+}
+
+func (c *cluster) includes(other *cluster) bool {
+	for i, r := range c.replicas {
+		if !r.includes(other.replicas[i].group) {
 			return false
 		}
 	}
 	return true
-}
-
-// seen has, for each state of the replicas, the largest networks that it was reached with. Since an envelope need
-// never arrive, nothing can follow from a smaller network that does not follow from those.
-type seen map[uint64][][]uint32
-
-// add reports whether the cluster can lead anywhere new.
-func (s seen) add(c *cluster) bool {
-	hash := c.hash()
-	networks := s[hash]
-	if slices.ContainsFunc(networks, func(old []uint32) bool { return includes(old, c.network) }) {
-		return false
-	}
-	networks = slices.DeleteFunc(networks, func(old []uint32) bool { return includes(c.network, old) })
-	s[hash] = append(networks, slices.Clone(c.network))
-	return true
-}
-
-// includes reports whether one sorted set has all of another.
-func includes(all, some []uint32) bool {
-	for len(some) > 0 && len(all) >= len(some) && all[0] <= some[0] {
-		if all[0] == some[0] {
-			some = some[1:]
-		}
-		all = all[1:]
-	}
-	return len(some) == 0
 }

@@ -1,12 +1,101 @@
 package explore
 
-import "testing"
+import (
+	"context"
+	"slices"
+	"testing"
+)
 
 func TestSmallBoundsAreCoveredAndSafe(t *testing.T) {
-	for _, bounds := range []Bounds{{Elections: 1}, {Entries: 1, PowerLosses: 1}, {Entries: 1, Rollbacks: 1}} {
-		report := Run(t.Context(), bounds, func(Report) {})
-		if !report.Complete || report.States < 100 {
+	all := map[Bounds]bool{{Elections: 1, Entries: 1, PowerLosses: 1}: true}
+	for _, hunt := range planted {
+		all[hunt.bounds] = true
+	}
+	for bounds := range all {
+		if report := Run(t.Context(), bounds, func(Report) {}); !report.Complete || report.Products < 5 {
 			t.Errorf("%+v", report)
 		}
 	}
+}
+
+func TestASearchThatIsStoppedIsNotComplete(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	if report := Run(ctx, Bounds{Elections: 1}, func(Report) { stop() }); report.Complete {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestProductsHoldJustTheStatesThatAPlainSearchReaches(t *testing.T) {
+	for _, bounds := range []Bounds{{Elections: 1, Entries: 1}, {Entries: 1, PowerLosses: 1}, {Elections: 1, Rollbacks: 1}} {
+		s := newSearch(bounds)
+		start, err := s.settle()
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.cover(t.Context(), start, func(Report) {})
+		covered := map[[replicas]*state]bool{}
+		for _, products := range s.seen {
+			for _, c := range products {
+				for _, a := range c.replicas[0].states {
+					for _, b := range c.replicas[1].states {
+						for _, last := range c.replicas[2].states {
+							covered[[...]*state{a, b, last}] = true
+						}
+					}
+				}
+			}
+		}
+		reached := plainSearch(s, start)
+		for states := range reached {
+			if !covered[states] {
+				t.Fatalf("%+v misses %+v, %+v, %+v", bounds, states[0].view, states[1].view, states[2].view)
+			}
+		}
+		if len(reached) != len(covered) {
+			t.Errorf("%+v covers %d states, of which only %d can be reached", bounds, len(covered), len(reached))
+		}
+		t.Logf("%+v: %d states", bounds, len(reached))
+	}
+}
+
+// plainSearch takes one event at a time from one state of the cluster at a time, and forgets no letter.
+func plainSearch(s *search, start *cluster) map[[replicas]*state]bool {
+	type point struct {
+		states  [replicas]*state
+		network *mail
+		left    [eventKinds]int8
+	}
+	first := point{network: s.mail(nil), left: start.left}
+	for i, r := range start.replicas {
+		first.states[i] = r.states[0]
+	}
+	seen, reached := map[point]bool{first: true}, map[[replicas]*state]bool{}
+	for queue := []point{first}; len(queue) > 0; queue = queue[1:] {
+		at := queue[0]
+		reached[at.states] = true
+		take := func(i int, e event) {
+			m, next := s.move(at.states[i], e), at
+			if next.states[i] = m.to; e.kind > sync {
+				next.left[e.kind]--
+			}
+			if m.news != nil {
+				next.network = s.mail(slices.Concat(at.network.letters, m.news.letters))
+			}
+			if m.to != at.states[i] && !seen[next] {
+				seen[next], queue = true, append(queue, next)
+			}
+		}
+		for _, l := range at.network.letters {
+			take(int(l.To-1), event{arrive, l})
+		}
+		for i := range replicas {
+			for kind := sync; kind < eventKinds; kind++ {
+				if kind == sync || at.left[kind] > 0 {
+					take(i, event{kind: kind})
+				}
+			}
+		}
+	}
+	return reached
 }

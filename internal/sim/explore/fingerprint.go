@@ -10,32 +10,36 @@ import (
 	"tideline/internal/wire"
 )
 
-// fingerprint hashes every field of a replica by reflection, so a field that is added to the consensus code is never
-// forgotten here.
-func fingerprint(r *replica) uint64 {
-	var h hasher
-	h.add(reflect.ValueOf(r.node).Elem())
-	h.add(reflect.ValueOf(r.disk))
-	h.add(reflect.ValueOf(r.runs))
+// irrelevant names the fields that only decide what a leader sends when, or that feed what the search leaves out.
+var irrelevant = []string{
+	"attempt", "windowStart", "next", "probeAt", "toldCommit", "fitness", "sightings", "config", "Conditions", "pulse",
+}
+
+// hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.
+type hasher struct {
+	sum    uint64
+	fields map[reflect.Type][]int // Those that are relevant.
+}
+
+func (h *hasher) hash(values ...any) uint64 {
+	h.sum = 0
+	for _, value := range values {
+		h.add(reflect.Indirect(reflect.ValueOf(value)))
+	}
 	return h.sum
 }
 
-type hasher struct{ sum uint64 }
-
-// irrelevant names the fields that only pace the sending of frames, or that feed what the search leaves out.
-var irrelevant = []string{"attempt", "windowStart", "sightings", "config", "Conditions", "pulse"}
-
-var ignoredFields = map[reflect.Type][]bool{}
-
-func ignored(structure reflect.Type) []bool {
-	if _, known := ignoredFields[structure]; !known {
-		var flags []bool
+func (h *hasher) relevant(structure reflect.Type) []int {
+	fields, known := h.fields[structure]
+	if !known {
 		for field := range structure.Fields() {
-			flags = append(flags, slices.Contains(irrelevant, field.Name))
+			if !slices.Contains(irrelevant, field.Name) {
+				fields = append(fields, field.Index[0])
+			}
 		}
-		ignoredFields[structure] = flags
+		h.fields[structure] = fields
 	}
-	return ignoredFields[structure]
+	return fields
 }
 
 func mix(sum, value uint64) uint64 {
@@ -54,23 +58,22 @@ func (h *hasher) add(value reflect.Value) {
 	case reflect.TypeFor[[]*wire.Envelope]():
 		// Each copy of a vote request adds a refusal to those that wait for the disk. The search drops them anyway.
 		for _, envelope := range value.Seq2() {
-			if granted := envelope.Elem().FieldByName("Body").Elem().Elem().FieldByName("Granted"); !granted.IsValid() || granted.Bool() {
+			body := envelope.Elem().FieldByName("Body").Elem().Elem()
+			if granted := body.FieldByName("Granted"); !granted.IsValid() || granted.Bool() {
 				h.add(envelope)
 			}
 		}
 		return
 	case reflect.TypeFor[wire.Frame]():
 		if frame := wire.Frame(value.Bytes()); frame != nil {
-			h.sum = mix(h.sum, uint64(frame.Digest()))
+			h.sum = mix(h.sum, identify(frame))
 		}
 		return
 	}
 	switch value.Kind() {
 	case reflect.Struct:
-		for i := range value.NumField() {
-			if !ignored(value.Type())[i] {
-				h.add(value.Field(i))
-			}
+		for _, i := range h.relevant(value.Type()) {
+			h.add(value.Field(i))
 		}
 	case reflect.Slice, reflect.Array:
 		h.sum = mix(h.sum, uint64(value.Len()))

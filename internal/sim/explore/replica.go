@@ -10,74 +10,51 @@ import (
 	"tideline/internal/wire"
 )
 
-const replicas = 3
+const (
+	replicas = 3
+	// mostRepeats stops a bug that would give a replica states without end. Correct code needs two more elections for
+	// each time that it writes a frame again.
+	mostRepeats = 3
+)
 
-// disk is a raft.Storage whose writes finish only when the search says so.
-type disk struct {
-	hard    raft.HardState
-	frames  []wire.Frame
-	pending []write
+type eventKind uint8
+
+const (
+	arrive eventKind = iota // Of an envelope.
+	sync                    // Of the oldest unfinished write.
+	propose
+	stand
+	losePower
+	rollBack
+	eventKinds
+)
+
+// event happens to one replica.
+type event struct {
+	kind     eventKind
+	envelope *letter
 }
 
-// write is one of a hard state, a frame to append, or a mark to truncate to.
-type write struct {
-	hard  *raft.HardState
-	frame wire.Frame
-	cut   *wire.Mark
-}
-
-func foundingDisk() disk { return disk{hard: raft.HardState{Standing: wire.Unproven}} }
-
-func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, write{hard: &hard}) }
-func (d *disk) Append(frame wire.Frame)       { d.pending = append(d.pending, write{frame: frame}) }
-func (d *disk) Truncate(to wire.Mark)         { d.pending = append(d.pending, write{cut: &to}) }
-func (d *disk) HasRoom(wire.Position) bool    { return true }
-
-func (d *disk) StateSaved() bool {
-	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })
-}
-
-func (d *disk) Durable() wire.Position {
-	durable := d.last().End
-	for _, w := range d.pending {
-		if w.cut != nil {
-			durable = min(durable, w.cut.End)
-		}
-	}
-	return durable
-}
-
-func (d *disk) last() wire.Mark {
-	if len(d.frames) == 0 {
-		return wire.Mark{}
-	}
-	return d.frames[len(d.frames)-1].Mark()
-}
-
-func (d *disk) finish(count int) {
-	for _, w := range d.pending[:count] {
-		switch {
-		case w.hard != nil:
-			d.hard = *w.hard
-		case w.cut != nil:
-			d.frames = slices.DeleteFunc(d.frames, func(f wire.Frame) bool { return f.End() > w.cut.End })
-		default:
-			d.frames = append(d.frames, w.frame)
-		}
-	}
-	d.pending = d.pending[count:]
-}
-
-// replica is the real consensus code on such a disk.
+// replica is the real consensus code, on a disk that the search controls.
 type replica struct {
 	id   wire.NodeID
 	node *raft.Node
 	disk disk
 	// runs has this replica's boot number, and the newest that it has heard of each peer. They count from 1.
 	runs [replicas + 1]wire.Boot
-	// A leader's count of attempts to send to a follower has no bound. So the search leaves it out of envelopes and
-	// states, and has every Reject match the latest, which allows all that the count would and more.
-	attempts [replicas + 1]uint64
+	// said is what it has sent in this run and term. The network keeps everything, so a repeat is no news.
+	said []*letter
+
+	// The checks remember these through any restart.
+	led   uint64 // A bit for each term.
+	claim claim  // Its latest.
+}
+
+// claim is a leader's belief that a log is committed.
+type claim struct {
+	log  history
+	end  wire.Position
+	term wire.Term
 }
 
 func newReplica(id wire.NodeID) *replica {
@@ -94,7 +71,7 @@ func (r *replica) start() {
 	for id := wire.NodeID(1); id <= replicas; id++ {
 		base.Membership = base.Membership.With(wire.Member{ID: id})
 	}
-	r.disk.pending, r.disk.hard = nil, r.disk.hard.Restarted(r.disk.last())
+	r.said, r.disk.pending, r.disk.hard = nil, nil, r.disk.hard.Restarted(r.disk.last())
 	config := raft.Config{
 		Cluster: 1, ID: r.id, Boot: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
@@ -102,66 +79,163 @@ func (r *replica) start() {
 	}
 	r.node = raft.New(config, r.disk.hard, nil, raft.NewLog(base, r.disk.frames, 0), &r.disk, new(notice.Board),
 		rand.New(rand.NewPCG(1, 1)))
-	for peer := wire.NodeID(1); peer <= replicas; peer++ {
-		r.node.Receive(greeting(peer, r.runs[peer], r.id))
+	for _, peer := range r.peers() {
+		standing := wire.Unproven
+		if r.runs[r.id] > 1 && r.runs[peer] == 1 {
+			standing = wire.Proven // As any envelope from it would say.
+		}
+		r.node.Receive(greeting(peer, r.runs[peer], r.id, standing))
 	}
 }
 
-// greeting is a pulse that says nothing but its sender's boot number.
-func greeting(from wire.NodeID, boot wire.Boot, to wire.NodeID) *wire.Envelope {
-	return &wire.Envelope{From: from, FromBoot: boot, To: to, Standing: wire.Unproven, Body: &wire.Pulse{}}
+func (r *replica) peers() [replicas - 1]wire.NodeID {
+	return [...]wire.NodeID{r.id%replicas + 1, (r.id+1)%replicas + 1}
 }
 
-// apply carries out an event, and returns the envelopes that matter to the search.
-func (r *replica) apply(e event, envelopes []*wire.Envelope) (sent []*wire.Envelope) {
+// greeting is a pulse that says nothing but its sender's boot number and standing.
+func greeting(from wire.NodeID, boot wire.Boot, to wire.NodeID, standing wire.Standing) *wire.Envelope {
+	return &wire.Envelope{From: from, FromBoot: boot, To: to, Standing: standing, Body: &wire.Pulse{}}
+}
+
+// apply carries out an event, and returns what the real code sends. It panics if the replica breaks a rule by itself.
+func (r *replica) apply(e event) (sent []*wire.Envelope) {
+	term, led := r.node.Term(), r.node.Role() == wire.Leader
 	switch e.kind {
 	case arrive:
-		envelope := *envelopes[e.detail]
-		if reject, ok := envelope.Body.(*wire.Reject); ok {
-			envelope.Body = &wire.Reject{Attempt: r.attempts[envelope.From], Last: reject.Last, Commit: reject.Commit}
+		if from, boot := e.envelope.From, e.envelope.FromBoot; boot > r.runs[from] {
+			r.runs[from] = boot
+			r.node.Receive(greeting(from, boot, r.id, wire.Unproven)) // Without it, all that differs is that votes wait.
 		}
-		r.runs[envelope.From] = max(r.runs[envelope.From], envelope.FromBoot)
-		r.node.Receive(&envelope)
+		r.node.Receive(e.envelope.Envelope)
 	case stand:
-		peer := r.id%replicas + 1
-		order := greeting(peer, r.runs[peer], r.id)
-		order.ToBoot, order.Term, order.Body = r.runs[r.id], r.node.Term(), &wire.TakeOver{}
-		r.node.Receive(order)
+		// An order to take over starts an election at once. A candidate takes orders only after a leader's heartbeat.
+		for _, body := range []wire.Body{&wire.Heartbeat{}, &wire.TakeOver{}} {
+			order := greeting(r.peers()[0], r.runs[r.peers()[0]], r.id, wire.Unproven)
+			order.ToBoot, order.Term, order.Body = r.runs[r.id], term, body
+			r.node.Receive(order)
+		}
 	case propose:
 		r.node.Propose(nil, 1)
 	case sync:
-		r.disk.finish(len(r.disk.pending))
+		r.disk.finishWrite()
 	case losePower, rollBack:
-		if r.disk.finish(int(e.detail)); e.kind == rollBack {
+		if r.runs[r.id]++; e.kind == rollBack {
 			r.disk = foundingDisk()
 		}
-		r.runs[r.id]++
 		r.start()
-		for peer := r.id%replicas + 1; peer != r.id; peer = peer%replicas + 1 {
-			sent = append(sent, greeting(r.id, r.runs[r.id], peer))
-		}
 	}
 	r.node.Advance()
-	for _, envelope := range r.node.Emit() {
+	if r.node.Term() != term {
+		r.said, led = nil, false
+	}
+	if r.node.Expelled() != nil {
+		panic("it finds that the cluster has lost what it had committed")
+	}
+	if r.disk.repeats() > mostRepeats {
+		panic("repeated envelopes make it write the same thing again and again")
+	}
+	if r.node.Role() == wire.Leader {
+		r.noteLeading(!led)
+	}
+	return r.node.Emit()
+}
+
+func (r *replica) noteLeading(elected bool) {
+	term := r.node.Term()
+	if elected && r.led>>term&1 != 0 {
+		panic("it leads the same term twice")
+	}
+	if !historyOf(r.frames(), r.claim.end).startsWith(r.claim.log) {
+		panic("it leads without a frame that it once committed")
+	}
+	r.led |= 1 << term
+	if end := r.node.Log().Commit().End; end > r.claim.end {
+		r.claim = claim{historyOf(r.frames(), end), end, term}
+	}
+}
+
+func (r *replica) frames() (frames []wire.Frame) {
+	log := r.node.Log()
+	for frame := log.FrameAt(0); frame != nil; frame = log.FrameAt(frame.End()) {
+		frames = append(frames, frame)
+	}
+	return frames
+}
+
+// offers is everything that the replica may be taken to have sent, given what the real code has just sent.
+func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.Envelope) {
+	for _, envelope := range sent {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse, *wire.HeartbeatReply:
-			continue // They serve timers and reads.
+		case *wire.Pulse, *wire.HeartbeatReply, *wire.Reject:
+			continue // They serve timers, reads and resending.
 		case *wire.Ballot:
 			if !body.Granted {
 				continue // A refusal can only stop what would happen if it were lost.
 			}
+		case *wire.Ack:
+			offers = append(offers, r.acknowledgements(envelope, body.Match)...)
+			continue
 		case *wire.Replicate:
-			r.attempts[envelope.To], body.Attempt = body.Attempt, 0
+			if body.Attempt, body.Commit = 0, 0; len(body.Frames) == 0 {
+				continue // A frame that the follower already has does the same.
+			}
 		case *wire.Heartbeat:
-			body.Reached = wire.Mark{} // No witnesses, so that a rollback goes unnoticed.
+			if envelope.Standing, *body = wire.Unproven, (wire.Heartbeat{Admit: body.Admit}); !body.Admit {
+				continue // It is among those below.
+			}
 		}
-		sent = append(sent, envelope)
+		offers = append(offers, envelope)
 	}
-	return sent
+	for _, peer := range r.peers() {
+		if restarted {
+			offers = append(offers, greeting(r.id, r.runs[r.id], peer, wire.Unproven))
+		}
+		if r.node.Role() != wire.Leader {
+			continue
+		}
+		bodies := []wire.Body{&wire.Heartbeat{}}
+		for _, frame := range r.frames() {
+			bodies = append(bodies, &wire.Replicate{After: frame.After(), Frames: []wire.Frame{frame}})
+		}
+		for _, body := range bodies {
+			envelope := greeting(r.id, r.runs[r.id], peer, r.node.Standing())
+			envelope.ToBoot, envelope.Term, envelope.Body = r.runs[peer], r.node.Term(), body
+			offers = append(offers, envelope)
+		}
+	}
+	return offers
 }
 
-// history is a log, as the digests of its frames.
-type history []uint32
+// acknowledgements adds to an Ack those of every shorter log. The first frame's matters only to the founding, after
+// which it is committed, and lies before any frame that could admit a replica.
+func (r *replica) acknowledgements(ack *wire.Envelope, match wire.Position) (acks []*wire.Envelope) {
+	for _, frame := range r.frames() {
+		if frame.End() <= match && (frame.Start() > 0 || r.runs[r.id] == 1 && ack.Term == 1) {
+			lesser := *ack
+			lesser.Body = &wire.Ack{Match: frame.End()}
+			acks = append(acks, &lesser)
+		}
+	}
+	return acks
+}
+
+// history is a log, with a number for each frame.
+type history []uint64
+
+// identify leaves out the commit position in a frame's header, which only recovery reads.
+func identify(frame wire.Frame) uint64 {
+	sum := mix(mix(mix(0, uint64(frame.End())), uint64(frame.Term())), uint64(frame.After().Term))
+	return mix(mix(sum, uint64(frame.FirstIndex())), uint64(frame.EndIndex()))
+}
+
+func historyOf(frames []wire.Frame, end wire.Position) (h history) {
+	for _, frame := range frames {
+		if frame.End() <= end {
+			h = append(h, identify(frame))
+		}
+	}
+	return h
+}
 
 func (h history) startsWith(prefix history) bool {
 	return len(h) >= len(prefix) && slices.Equal(h[:len(prefix)], prefix)
@@ -169,29 +243,38 @@ func (h history) startsWith(prefix history) bool {
 
 // view is what the search and its checks need to know of a replica.
 type view struct {
+	id        wire.NodeID
 	role      wire.Role
 	term      wire.Term
 	accepting bool
-	expelled  bool
 	runs      [replicas + 1]wire.Boot
-	pending   int
+	writing   bool
+	led       uint64
 
 	log, committed, synced history
 }
 
 func (r *replica) view() view {
-	v := view{
-		role: r.node.Role(), term: r.node.Term(), accepting: r.node.Accepting(), expelled: r.node.Expelled() != nil,
-		runs: r.runs, pending: len(r.disk.pending),
+	frames, log := r.frames(), r.node.Log()
+	return view{
+		id: r.id, role: r.node.Role(), term: r.node.Term(), accepting: r.node.Accepting(), runs: r.runs,
+		writing: len(r.disk.pending) > 0, led: r.led,
+		log: historyOf(frames, log.Last().End), committed: historyOf(frames, log.Commit().End),
+		synced: historyOf(r.disk.frames, r.disk.last().End),
 	}
-	log := r.node.Log()
-	for frame := log.FrameAt(0); frame != nil; frame = log.FrameAt(frame.End()) {
-		if v.log = append(v.log, frame.Digest()); frame.End() <= log.Commit().End {
-			v.committed = v.log
-		}
+}
+
+// allows reports whether an event can happen. An envelope cannot arrive between runs that have parted.
+func (v *view) allows(e event) bool {
+	switch e.kind {
+	case arrive:
+		return e.envelope.FromBoot >= v.runs[e.envelope.From] && (e.envelope.ToBoot == 0 || e.envelope.ToBoot == v.runs[v.id])
+	case sync:
+		return v.writing
+	case propose:
+		return v.accepting
+	case stand:
+		return v.role != wire.Leader
 	}
-	for _, frame := range r.disk.frames {
-		v.synced = append(v.synced, frame.Digest())
-	}
-	return v
+	return true
 }

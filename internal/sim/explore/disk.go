@@ -1,0 +1,74 @@
+package explore
+
+import (
+	"slices"
+
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// disk is a raft.Storage whose writes finish only when the search says so.
+type disk struct {
+	hard    raft.HardState
+	frames  []wire.Frame
+	pending []write
+}
+
+// write is one of a hard state, a frame to append, or a mark to truncate to.
+type write struct {
+	hard  *raft.HardState
+	frame wire.Frame
+	cut   *wire.Mark
+}
+
+func foundingDisk() disk { return disk{hard: raft.HardState{Standing: wire.Unproven}} }
+
+func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, write{hard: &hard}) }
+func (d *disk) Append(frame wire.Frame)       { d.pending = append(d.pending, write{frame: frame}) }
+func (d *disk) Truncate(to wire.Mark)         { d.pending = append(d.pending, write{cut: &to}) }
+func (d *disk) HasRoom(wire.Position) bool    { return true }
+
+func (d *disk) StateSaved() bool {
+	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })
+}
+
+func (d *disk) Durable() wire.Position {
+	durable := d.last().End
+	for _, w := range d.pending {
+		if w.cut != nil {
+			durable = min(durable, w.cut.End)
+		}
+	}
+	return durable
+}
+
+// repeats counts the unfinished writes that are the same state or frame as the latest.
+func (d *disk) repeats() (count int) {
+	for _, w := range d.pending {
+		latest := d.pending[len(d.pending)-1]
+		if w.hard != nil && latest.hard != nil && *w.hard == *latest.hard ||
+			w.frame != nil && latest.frame != nil && w.frame.Mark() == latest.frame.Mark() {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *disk) last() wire.Mark {
+	if len(d.frames) == 0 {
+		return wire.Mark{}
+	}
+	return d.frames[len(d.frames)-1].Mark()
+}
+
+func (d *disk) finishWrite() {
+	switch w := d.pending[0]; {
+	case w.hard != nil:
+		d.hard = *w.hard
+	case w.cut != nil:
+		d.frames = slices.DeleteFunc(d.frames, func(f wire.Frame) bool { return f.End() > w.cut.End })
+	default:
+		d.frames = append(d.frames, w.frame)
+	}
+	d.pending = d.pending[1:]
+}
