@@ -11,8 +11,8 @@ import (
 const (
 	top = `cluster = "00000000000000ab"
 id = 1
-addr = "a:1"
-peer = "a:2"
+addr = "localhost:1"
+peer = "localhost:2"
 data_dir = "data"
 `
 	members = `[[members]]
@@ -38,8 +38,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"line 6":                          top + "retain_mb = 'lots'\n" + members,
 		"cluster is missing":              strings.Replace(top, "cluster", "#", 1) + members,
 		"data_dir is missing":             strings.Replace(top, "data_dir", "#", 1) + members,
-		"peer needs a host:port":          strings.Replace(top, "a:2", "a", 1) + members,
-		"use bind":                        strings.Replace(top, "a:1", "0.0.0.0:1", 1) + members,
+		"peer needs a host:port":          strings.Replace(top, "localhost:2", "a", 1) + members,
+		"use bind":                        strings.Replace(top, "localhost:1", "0.0.0.0:1", 1) + members,
 		"[[members]], not 0":              top,
 		"repeats":                         top + members + members,
 		"other addresses":                 top + strings.Replace(members, "id = 2", "id = 1", 1),
@@ -50,6 +50,26 @@ func TestMistakesAreNamed(t *testing.T) {
 	} {
 		if _, err := loadText(t, text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want it to say %s", err, want)
+		}
+	}
+}
+
+func TestListeningBeyondLoopbackNeedsSecurityOrConsent(t *testing.T) {
+	const secure = "[security]\nca = 'a'\ncert = 'b'\nkey = 'c'\nusers = 'd'\n"
+	public := strings.ReplaceAll(top, "localhost", "10.0.0.1")
+	for _, text := range []string{
+		public, strings.Replace(top, "localhost:2", "a:2", 1), top + "kafka = '10.0.0.1:3'\n", top + "http = 'a:4'\n",
+		top + "bind = '0.0.0.0'\n", top + "bind = '::'\n",
+	} {
+		for more, allowed := range map[string]bool{"": false, "insecure = true\n": true, secure: true, "insecure = true\n" + secure: false} {
+			if _, err := loadText(t, text+more+members); (err == nil) != allowed {
+				t.Errorf("got %v for:\n%s", err, text+more)
+			}
+		}
+	}
+	for _, text := range []string{top, strings.ReplaceAll(top, "localhost", "[::1]"), public + "bind = '127.0.0.1'\n"} {
+		if _, err := loadText(t, text+members); err != nil {
+			t.Errorf("got %v for:\n%s", err, text)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -37,6 +38,9 @@ func (m Member) Hosts() (hosts []string) {
 
 func (c Config) checkSecurity() error {
 	switch s := c.Security; {
+	case s == nil && !c.Insecure && !c.listensOnlyOnLoopback():
+		return errors.New("this replica would listen beyond loopback, where anyone could read, write and ruin the log: " +
+			"give it [security], as 'tideline init' does, or accept that with insecure = true")
 	case s == nil:
 		return nil
 	case c.Insecure:
@@ -45,6 +49,15 @@ func (c Config) checkSecurity() error {
 		return errors.New("[security] needs all of ca, cert, key and users: 'tideline init' makes them")
 	}
 	return nil
+}
+
+// listensOnlyOnLoopback trusts no name but localhost, since what another resolves to can change.
+func (c Config) listensOnlyOnLoopback() bool {
+	hosts := c.Hosts()
+	if c.Bind != "" {
+		hosts = []string{c.Bind}
+	}
+	return !slices.ContainsFunc(hosts, func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() })
 }
 
 func (l Limits) check() error {

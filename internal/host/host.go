@@ -65,6 +65,10 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
 		"secure", machine.keyring != nil)
 
+	if settings.Insecure {
+		log.Warn("insecure = true: anyone who can reach this replica can read, write and ruin the log")
+	}
+
 	// Connections outlive ctx, because a replica needs them to shut down well.
 	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
