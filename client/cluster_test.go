@@ -116,6 +116,8 @@ func TestFaultsCostNoEntry(t *testing.T) {
 	cluster, ctx := localtest.Start(t, local.Options{}), t.Context()
 	producer := patientClient(t, client.Config{Addrs: cluster.Addrs()[:1]})
 	consumer := patientClient(t, client.Config{Addrs: cluster.Addrs()[:1]})
+	// The first replica to fail is the only one that the clients were given, so each must have met it by then.
+	must(producer.ReplicaStatus(ctx, 0))
 	reader := must(consumer.Open(ctx, client.Query{Follow: true}))
 	var submitted uint64
 	submit := func(count int) {
