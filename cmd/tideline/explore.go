@@ -22,7 +22,8 @@ func newExploreCommand() *cobra.Command {
 		Short: "Try every order of events for three replicas, within bounds",
 		Long: "Elects a first leader among three replicas of the real consensus code, and then tries every order of\n" +
 			"elections, entries, disk writes, messages and power losses that the bounds allow. Exits 1 on a broken rule.\n" +
-			"Each further event multiplies the time and memory that it takes.",
+			"The default bounds take about ten minutes and 13 GB, and each further event multiplies that. With --entries 1\n" +
+			"--elections 1 it takes seconds.",
 		Example: "  tideline sim explore\n  tideline sim explore --entries 1 --power-losses 0 --rollbacks 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

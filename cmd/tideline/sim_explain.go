@@ -61,6 +61,9 @@ func (f *simFlags) shrinkAndDraw(command *cobra.Command, failing *plan.Plan) err
 	fmt.Fprintf(out, "From %d steps and %d events to %d and %d, in %d runs:\n\n%s\n%s\n\n",
 		len(failing.Steps), outcome.Events, len(short.Plan.Steps), short.Outcome.Events, short.Runs, text,
 		strings.TrimSpace(short.Outcome.Failure.Evidence))
+	if short.OtherSeeds > 0 {
+		fmt.Fprintf(out, "luck:   it also fails under %d of the next %d seeds\n", short.Recurrences, short.OtherSeeds)
+	}
 	if !short.Finished {
 		fmt.Fprintf(out, "shrink further: tideline sim --scenario %s --shrink 5m\n", planFile)
 	}

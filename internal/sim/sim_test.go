@@ -49,6 +49,10 @@ func TestScenarios(t *testing.T) {
 				defer sweep.TuneCollector(written)()
 			}
 			mustPass(t, options)
+			if written.Seed > options.Last { // A shrunken plan names the seed under which it failed.
+				options.First, options.Last = written.Seed, written.Seed
+				mustPass(t, options)
+			}
 		})
 	}
 }

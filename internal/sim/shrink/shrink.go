@@ -22,6 +22,9 @@ import (
 // mostSeeds is how many seeds an edit gets in the end, before it is taken to have removed something that matters.
 const mostSeeds = 16
 
+// otherSeeds is how many seeds measure what part luck plays in the result.
+const otherSeeds = 50
+
 // Options say how to try plans.
 type Options struct {
 	Run     func(*plan.Plan) *sim.Outcome
@@ -35,6 +38,9 @@ type Result struct {
 	Runs    int
 	// Finished says that the edits ran out before the time did. The result then depends on the first plan alone.
 	Finished bool
+	// OtherSeeds is how many more seeds the plan was tried under, in what time was left, and Recurrences how many of them
+	// failed alike. A change to the code is a change of luck, so this says how good a regression test the plan is.
+	OtherSeeds, Recurrences int
 }
 
 type shrinker struct {
@@ -57,9 +63,31 @@ func Plan(ctx context.Context, failing *plan.Plan, outcome *sim.Outcome, options
 				s.seeds *= 4
 			}
 		}
+		s.countRecurrences()
 	}
 	s.best.Runs, s.best.Finished = int(s.runs.Load()), ctx.Err() == nil
 	return s.best
+}
+
+func (s *shrinker) countRecurrences() {
+	var workers errgroup.Group
+	workers.SetLimit(s.Workers)
+	outcomes := make([]*sim.Outcome, otherSeeds)
+	for i := 0; i < otherSeeds && s.ctx.Err() == nil; i++ {
+		workers.Go(func() error {
+			outcomes[i] = s.run(s.best.Plan.WithSeed(s.best.Plan.Seed + 1 + uint64(i)))
+			return nil
+		})
+	}
+	_ = workers.Wait() // None returns an error.
+	for _, outcome := range outcomes {
+		if outcome != nil {
+			s.best.OtherSeeds++
+		}
+		if s.failsAlike(outcome) {
+			s.best.Recurrences++
+		}
+	}
 }
 
 // simplify makes one pass over every kind of edit, and reports whether any was kept.

@@ -60,7 +60,7 @@ func TestOnlyWhatTheSameFailureNeedsIsLeft(t *testing.T) {
 	const want = "set seed 8\nset replicas 3\nset writers 1\nset readers 0\nset burst 7\ncrash 3 for 1ms\nwait 1s\n"
 	for _, workers := range []int{1, 8} {
 		got := shrunk(t, t.Context(), story, shrink.Options{Run: run, Workers: workers})
-		if got.Plan.String() != want || !got.Finished {
+		if got.Plan.String() != want || !got.Finished || got.OtherSeeds == 0 || got.Recurrences != 0 {
 			t.Errorf("%d workers left:\n%v", workers, got.Plan)
 		}
 	}
@@ -108,6 +108,9 @@ func TestARealFailureShrinksAndReplaysFromItsText(t *testing.T) {
 	parsed, err := plan.Parse(got.Plan.String())
 	if err != nil {
 		t.Fatal(err)
+	}
+	if got.Recurrences == 0 {
+		t.Errorf("it failed under none of %d other seeds", got.OtherSeeds)
 	}
 	if again := run(parsed); len(parsed.Steps) != 3 || again.Failure == nil || again.Hash != got.Outcome.Hash {
 		t.Errorf("%v from:\n%v", again.Failure, parsed)
