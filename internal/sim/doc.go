@@ -10,6 +10,7 @@
 //	disk, network      devices that fail in every way their contracts allow
 //	machine            a replica's process, driven as package host drives a real one
 //	ledger             the true log, read from the disks' bytes, and the checks of durability
+//	conduct            the rules of the protocol, checked as each envelope leaves
 //	traffic            clients, and the history that package audit judges
 //	kafka              the Kafka door, and a model of its clients
 //	plan               settings and a script of faults: drawn from a seed, or written by hand
@@ -17,6 +18,7 @@
 //	scenario, sweep    the hand-written plans; many seeds on many cores
 //	shrink, diagram    a failing plan made short; a run drawn as a page
 //	explore            apart from the rest: every order of a few events, on the consensus code alone
+//	mutants            planted bugs, which measure all of the above
 //
 // docs/simulator.md explains what is simulated, what is checked and what lies outside.
 package sim

@@ -47,11 +47,17 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 	for _, envelope := range round.Sent {
 		switch body := envelope.Body.(type) {
 		case *wire.Ack:
-			n.acked, n.forgetful = wire.Mark{Term: envelope.Term, End: body.Match}, envelope.Standing == wire.Lost
+			if acked := (wire.Mark{Term: envelope.Term, End: body.Match}); acked.Compare(n.acked) > 0 {
+				n.acked = acked
+			}
+			n.forgetful = envelope.Standing == wire.Lost
 			if w.plan.Rehearse && !w.ledger.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
 				w.rehearse(n)
 			}
 		case *wire.Pulse:
+			if has := (wire.Mark{Term: envelope.Term, End: body.Last.End}); has.Compare(n.acked) < 0 {
+				failure.Raise(failure.KeepsAcked, "replica %v acknowledged %v, and is back at %v", n.Place, n.acked, has)
+			}
 			w.checkMemory(n, body)
 		case *wire.VoteRequest:
 			if own := (candidacy{body.Term, envelope.From}); !body.Trial && n.voted != own {
@@ -81,14 +87,16 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		if has := (wire.Mark{Term: status.Term, End: status.Durable}); excused {
 			n.acked, n.voted = wire.Mark{}, candidacy{}
 		} else if has.Compare(n.acked) < 0 {
-			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, and starts %v at %v", n.Place, n.acked, status.Standing, has)
+			failure.Raise(failure.LossNoticed, "replica %v acknowledged %v, and starts %v at %v",
+				n.Place, n.acked, status.Standing, has)
 		}
 	}
 	if n.forgetful && status.Standing == wire.Unproven {
 		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy or Lost", n.Place)
 	}
 	for i := 0; n.rolledBackTo != nil && i < len(round.Heard); i++ {
-		if pulse, isPulse := round.Heard[i].Body.(*wire.Pulse); isPulse && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
+		pulse, isPulse := round.Heard[i].Body.(*wire.Pulse)
+		if isPulse && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
 			for _, sighting := range pulse.Sightings {
 				if sighting.Node == status.Node && sighting.Reached.Compare(*n.rolledBackTo) > 0 {
 					failure.Raise(failure.LossNoticed, "replica %v was rolled back to %v, and ignores a sighting at %v",

@@ -40,7 +40,8 @@ func (w *world) rehearseDamage(n *node) {
 		return
 	}
 	copied, victim := n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), block{name: "manifest"}
-	if back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes); w.rehearsals.OneIn(3) || n.syncedBatch < back {
+	back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes)
+	if w.rehearsals.OneIn(3) || n.syncedBatch < back {
 		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
 	} else {
 		victim = block{store.SegmentName(n.syncedBatch.Segment()), n.syncedBatch.Within() - int64(back)}

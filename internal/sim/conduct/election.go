@@ -86,7 +86,8 @@ func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
 // checkMembers sees that a replica goes by the latest membership in its log.
 func (m *Monitor) checkMembers(pulse *wire.Pulse, status *wire.Status) {
 	voters, learners := ledger.SplitMembers(status.Members)
-	if wantVoters, wantLearners, seen := m.ledger.MembersAt(pulse.Last); seen && (voters != wantVoters || learners != wantLearners) {
+	wantVoters, wantLearners, seen := m.ledger.MembersAt(pulse.Last)
+	if seen && (voters != wantVoters || learners != wantLearners) {
 		failure.Raise(failure.MembersByLog, "replica %d has voters {%v} and learners {%v}, and its log, at %v, {%v} and {%v}",
 			status.Node, voters, learners, pulse.Last, wantVoters, wantLearners)
 	}

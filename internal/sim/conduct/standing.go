@@ -10,7 +10,8 @@ import (
 
 func (r *run) checkAddressed(reply *wire.Envelope) {
 	if !r.addressed.Has(place.Place(reply.To)) {
-		failure.Raise(failure.OwnMail, "replica %v sent a %T to %d, which has asked this run nothing", r.place, reply.Body, reply.To)
+		failure.Raise(failure.OwnMail, "replica %v sent a %T to %d, which has asked this run nothing",
+			r.place, reply.Body, reply.To)
 	}
 }
 
@@ -54,6 +55,7 @@ func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pu
 		}
 	}
 	if seen := r.peers[to].witnessed; sighting.Reached.Compare(seen) < 0 && m.ledger.Steady().Has(to) {
-		failure.Raise(failure.Witnessed, "replica %v saw %v acknowledge %v, and tells it of %v", r.place, to, seen, sighting.Reached)
+		failure.Raise(failure.Witnessed, "replica %v saw %v acknowledge %v, and tells it of %v",
+			r.place, to, seen, sighting.Reached)
 	}
 }

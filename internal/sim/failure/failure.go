@@ -43,6 +43,7 @@ const (
 	DecidedOnce      Check = "a write is decided once"
 	LossNoticed      Check = "a disk that has forgotten is noticed whenever it can be"
 	Recoverable      Check = "a power loss now would keep all that the replica has promised"
+	KeepsAcked       Check = "within a term, a replica keeps what it has acknowledged"
 	KeepsNumber      Check = "an append in doubt keeps its number"
 	Delivered        Check = "a reader that follows the log gets all of it"
 	Expected         Check = "the plan's expectations hold"

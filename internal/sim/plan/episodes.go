@@ -175,7 +175,8 @@ func (d *drawing) weather() {
 		}
 	}
 	if d.random.OneIn(4) { // With even disks, a commit by too few is hidden by those that were about to follow.
-		d.add(Step{Verb: SlowDisk, Who: d.one() + "," + d.one(), Time: chance.Scale(d.random, 2*time.Millisecond, 32*time.Millisecond)})
+		slow := d.one() + "," + d.one()
+		d.add(Step{Verb: SlowDisk, Who: slow, Time: chance.Scale(d.random, 2*time.Millisecond, 32*time.Millisecond)})
 	}
 	if d.Replica.HasArchive && d.random.OneIn(3) {
 		d.add(Step{Verb: chance.Pick(d.random, FailArchive, WrongArchive), N: chance.Scale(d.random, 2, 30)})

@@ -24,7 +24,8 @@ func (d *drawing) changeMembers() {
 		return
 	}
 	if d.random.OneIn(4) { // The change reaches few replicas, and may be undone.
-		d.add(Step{Verb: Mute, Who: Leader, Whom: chance.Pick(d.random, Others, d.one()+","+d.one()+","+d.one()), For: time.Second})
+		deaf := chance.Pick(d.random, Others, d.one()+","+d.one()+","+d.one())
+		d.add(Step{Verb: Mute, Who: Leader, Whom: deaf, For: time.Second})
 	}
 	d.add(chance.Pick(d.random,
 		Step{Verb: Add}, Step{Verb: Replace, Who: d.victim}, Step{Verb: Replace, Who: d.victim},
@@ -54,7 +55,8 @@ func (d *drawing) inheritTail() {
 	timeout := d.Replica.Timing.ElectionTimeout
 	d.add(
 		Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace},
-		Step{Verb: Cut, Who: It + "," + Other, Whom: Others, For: timeout - timeout/10}, Step{Verb: Wait, Time: timeout - timeout/5},
+		Step{Verb: Cut, Who: It + "," + Other, Whom: Others, For: timeout - timeout/10},
+		Step{Verb: Wait, Time: timeout - timeout/5},
 		Step{Verb: CutPower, Who: It, For: d.length()}, Step{Verb: Wait, Time: timeout / 5},
 		Step{Verb: Leap, Who: Other, Time: 2 * timeout},
 	)

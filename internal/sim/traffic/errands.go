@@ -56,7 +56,8 @@ func (c *client) inquire() {
 		most, retired := c.Ledger.Client(id)
 		if result := outcome.Result; result.Code == wire.ClientRetired && !retired ||
 			outcome.Verdict == caller.Succeeded && (result.Sequence < least || result.Sequence > most) {
-			c.wrong("was told of client %q: %v, %d. The log had it at %d, and now at %d", id, result.Code, result.Sequence, least, most)
+			c.wrong("was told of client %q: %v, %d. The log had it at %d, and now at %d",
+				id, result.Code, result.Sequence, least, most)
 		}
 	}})
 }
