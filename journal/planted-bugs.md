@@ -1,0 +1,73 @@
+# Planted bugs, and what they showed the simulator was missing
+
+2027-01-04
+
+## The problem
+
+Sweeps were green, and nothing said what that was worth. So I wrote 109 plausible mistakes as build overlays and gave
+each 20 seeds. **63 survived**, among them a vote that is never saved, a read confirmed by old heartbeats, and a
+successor that leads without an election. Twenty seeds is a short trial, but `make test` has to repeat the search
+whenever the core changes, so a bug has to fall in tens of seeds and not in thousands.
+
+The cause was nearly always the same. The simulator checked outcomes: a lost frame, a stale read. An unsaved vote
+causes one only if the voter loses power within milliseconds, a rival stands in the same term, and both then lead.
+
+## Options
+
+1. **More seeds.** A seed costs half a second of a core, so a minute of 32 cores is about 4,000. Not tried beyond 300
+   for any bug: it does nothing for the cost of `make test`, or for bugs that need one more coincidence.
+2. **A story for each bug.** It would fill the table, and find nothing that is not in it. Stories were added only for
+   kinds of situation that chance seldom reached.
+3. **Check the step, not its consequence.** Chosen. It has a price: package `conduct` states the protocol's rules a
+   second time, so a deliberate change to one, such as leases, must change it too. It shares no code with `raft`, and
+   the checks of outcomes remain in case the rules themselves are wrong.
+
+## What survived, and what caught it
+
+Seeds are from single searches, so take them as orders of magnitude.
+
+| survivors | what was missing | seeds before, and after |
+| --- | --- | --- |
+| `vote-not-saved`, `checkpoint-name-unsynced`, `gap-forgotten` | *Rehearsals*: recovery from a copy of the disk, as if the power went now. One run tries a hundred instants, and is not ended by them. | over 20; 1 |
+| `stamps-unread`, `manifest-single-copy` | The same with a flipped bit. | over 40; 1 |
+| `read-old-round`, `unproven-commits`, `admit-without-frame`, `any-boot`, `take-over-unelected` | The rules of conduct. | over 20; 1 or 2 |
+| `renumber-in-doubt` | Watching the client's numbers on the wire. | over 20; 1 |
+| `wake-up-lost` | Silence breaks no rule of order, and the next append hid it. Readers that must reach the end, and quiet endings. | over 20; 1 |
+| `retired-forgotten`, `condition-fails-wrongly` | Refusals were never doubted, and no client went back to an old ID. | over 20 and 60; 1 |
+| `delete-too-much`, `expires-named-id` | Whatever the log destroyed was taken to be wanted. | over 100; 5 |
+| `copy-trusted-whole`, `upload-not-read-back` | The faults were too kind: every copy was perfect, and every upload that succeeded was stored. | over 40; 15 and 1 |
+| `old-ballot-counts` | A repeat at a random time misses the millisecond in which it matters. An *echo* arrives just ahead of a fresh message of its kind. | over 100; 8 |
+| `half-a-seat` | With even disks, the copies that a wrong quorum lacks arrive before anyone looks. And membership changed too seldom. | over 60; 8 |
+| `history-survives-cut` | No log ever lost a whole term. A story elects the heir of an uncommitted tail, and topples it. | over 300; 45 |
+| `reply-by-position` | A deposed leader never got all its news in one round. | over 60; 5 |
+
+## Would it catch a bug that is not on the list?
+
+After the checks were in, I wrote new bugs, and ran them before changing anything more. They share an author with the
+checks, so this flatters the simulator.
+
+| set | bugs | caught as the simulator then stood |
+| --- | ---: | --- |
+| first | 109 | 46, within 20 seeds |
+| second | 25 | 13, within 60 |
+| third | 20 | 16, within 100, and 15 of those within 2 |
+
+Each set still showed a whole class to be unchecked, so a fourth probably would too.
+
+## Bugs that were taken off the list
+
+These five survived, and I judge that they break no promise. That is an argument, not a measurement.
+
+- No pre-vote. An outsider then forces election after election, but appends succeed in between.
+- Frames leave the cache before the disk has them. A read fails its check and is retried.
+- A gap is never filled from the archive. Peers keep the same segments that the replica wants.
+- A repair rewrites good frames. That matters only when a majority of disks is damaged, which is not simulated.
+- A late refusal answers the try in flight. The append is already in doubt, so it still ends as unknown.
+
+## Wrong guesses
+
+- That any failing seed is a catch. The unchanged code failed one seed in a hundred at the time, so each catch is now
+  run again without the bug.
+- That the flush's ceiling and the cut generation were first defences. Each is masked by another.
+- Rehearsals at first compared every committed frame, and took a fifth of the run. They now sample.
+- A rewrite of quorums left two edits that still applied and no longer did anything. A survivor can be a dead edit.
