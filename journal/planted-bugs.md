@@ -70,4 +70,4 @@ These five survived, and I judge that they break no promise. That is an argument
   run again without the bug.
 - That the flush's ceiling and the cut generation were first defences. Each is masked by another.
 - Rehearsals at first compared every committed frame, and took a fifth of the run. They now sample.
-- A rewrite of quorums left two edits that still applied and no longer did anything. A survivor can be a dead edit.
+- A rewrite of quorums left three edits that still applied and no longer did anything. A survivor can be a dead edit.
