@@ -84,7 +84,9 @@ func (c *Caller) steer() bool {
 	best, forward := c.bestRoute()
 	superseded := best != nil && (forward != r.forward || best.view.Term != r.term || (!forward && best != r.peer))
 	if superseded && c.overdue(stallAfter) {
-		c.loseRoute()
+		if c.loseRoute(); forward {
+			r.pause = firstPause // One append shows whether the way round works, without doubling a slow leader's load.
+		}
 	}
 	if (best != r.peer || forward != r.forward) && r.tries.len() == 0 {
 		if r.peer, r.forward = best, forward; best != nil && !forward {
@@ -131,14 +133,17 @@ func (p *peer) namesLeaderOf(term wire.Term) bool {
 // bestRoute is the latest leader, or a follower of it if it has long been out of this client's reach.
 func (c *Caller) bestRoute() (best *peer, forward bool) {
 	r, term := &c.route, c.latestTerm()
-	if r.peer != nil && r.peer.leads() && r.peer.view.Term == term {
+	if r.peer != nil && r.peer.leads() && r.peer.view.Term == term && !c.deaf(r.peer) {
 		return r.peer, false
 	}
+	var leader *peer
 	for _, p := range c.peers {
 		switch {
 		case !p.namesLeaderOf(term):
-		case p.leads():
+		case p.leads() && !c.deaf(p):
 			return p, false
+		case p.leads():
+			leader = p
 		case best == nil && c.responsive(p) && !c.responsive(c.connectedTo(p.view.Leader)):
 			best = p
 		}
@@ -146,7 +151,12 @@ func (c *Caller) bestRoute() (best *peer, forward bool) {
 	if best != nil && (r.forward || c.config.Tethered || c.due(r.progressAt+forwardAfter)) {
 		return best, true
 	}
-	return nil, false
+	return leader, false
+}
+
+// deaf reports whether a leader has been silent for so long that a way round it is worth trying before hanging up.
+func (c *Caller) deaf(p *peer) bool {
+	return p.asking && !c.config.Unnumbered && c.due(c.hangUpAt(p)-hangUpAfter+forwardAfter)
 }
 
 // followHints calls on whoever is said to lead, and reports whether an answer is worth a short wait.

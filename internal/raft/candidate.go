@@ -23,26 +23,22 @@ type candidate struct {
 	startedAt time.Duration
 	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
 	deadline  time.Duration
+	former    *follower // What to go back to, verdict and all, if a trial is cut short by the leader.
 }
 
 func (n *Node) mayStand() bool {
 	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
-		n.now >= n.restUntil && !n.Conditions.Leaving && !n.Conditions.DiskHung
-}
-
-// Challenge stands against a leader that is alive but of no use to this replica's clients. It begins with a trial, so
-// it disturbs nobody unless it can win.
-func (n *Node) Challenge(reason string) {
-	if _, following := n.role.(*follower); following && n.mayStand() {
-		n.board.Warn(notice.LeaderChallenged, "standing against replica %d: %s", n.Leader(), reason)
-		n.standForTrial(true)
-	}
+		!n.Conditions.Leaving && !n.Conditions.DiskHung
 }
 
 func (n *Node) standForTrial(transfer bool) {
 	timeout := n.config.ElectionTimeout
 	request := &wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Transfer: transfer}
-	n.canvass(request, n.after(timeout/4, timeout/3), n.send)
+	former, _ := n.role.(*follower)
+	if c, standing := n.role.(*candidate); standing {
+		former = c.former
+	}
+	n.canvass(request, n.after(timeout/4, timeout/3), n.send).former = former
 }
 
 func (n *Node) standForElection(term wire.Term, transfer bool) {
@@ -50,15 +46,16 @@ func (n *Node) standForElection(term wire.Term, transfer bool) {
 		term, n.log.Last(), transfer)
 	n.enterTerm(term, n.config.ID)
 	timeout := n.config.ElectionTimeout
+	n.giveTurn(n.config.ID, timeout)
 	n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.after(timeout/2, timeout/2), n.sendOnceSaved)
 }
 
 // canvass addresses every request at one instant, to the runs known at that instant, and never repeats one. A mandate
 // by all depends on that: it shows that all the runs that answer were alive together.
-func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send func(*peer, wire.Body)) {
+func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send func(*peer, wire.Body)) *candidate {
 	request.Last = n.log.Last()
 	voters, learners := n.log.Membership().Voters(), decisiveLearners(n.log.Membership())
-	n.role = &candidate{
+	c := &candidate{
 		Node: n, term: request.Term, trial: request.Trial, transfer: request.Transfer, learners: learners,
 		startedAt: n.now, askedAt: n.now, deadline: deadline,
 		votes: []vote{{
@@ -71,6 +68,8 @@ func (n *Node) canvass(request *wire.VoteRequest, deadline time.Duration, send f
 			send(n.enrol(id), request)
 		}
 	}
+	n.role = c
+	return c
 }
 
 // decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
@@ -96,7 +95,11 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 			c.learners = slices.DeleteFunc(c.learners, func(id wire.NodeID) bool { return id == from.id })
 		}
 	case *wire.Heartbeat, *wire.Replicate:
-		c.becomeFollower()
+		if c.former != nil {
+			c.role, c.former.deadline = c.former, c.deadline
+		} else {
+			c.becomeFollower()
+		}
 		c.role.receive(from, envelope)
 	}
 }
@@ -121,7 +124,9 @@ func (c *candidate) advance() {
 		c.standForElection(c.term, c.transfer)
 	case c.now < c.deadline+3*diskTime:
 	case c.mayStand():
-		c.standForTrial(false)
+		if c.hasTurn(c.config.ID) {
+			c.standForTrial(false)
+		}
 	default:
 		c.becomeFollower()
 	}
@@ -134,7 +139,7 @@ func (c *candidate) mandate(allowance time.Duration) mandate {
 	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && slices.ContainsFunc(c.peers, func(p *peer) bool {
 		return c.inTouch(p) && (slices.Contains(voters, p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
 	})
-	if won == byProven && c.provenHaveFailed() {
+	if won == byProven && c.needsEveryone() {
 		if awaited {
 			return noMandate
 		}
@@ -149,10 +154,10 @@ func (c *candidate) mandate(allowance time.Duration) mandate {
 	return won
 }
 
-// provenHaveFailed reports whether a leader has been elected since the log stalled, to no avail. A Proven replica that
-// votes but acknowledges nothing can do that for ever, while the Unproven one that is needed can never be admitted.
-func (c *candidate) provenHaveFailed() bool {
-	return !c.config.StrictRecovery && c.leaderFoundAt > c.stalledSince && c.now-c.stalledSince >= c.config.Grace
+// needsEveryone reports whether the stall has lasted so long that the restarted replicas should count from the start. A
+// Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit.
+func (c *candidate) needsEveryone() bool {
+	return !c.config.StrictRecovery && c.now-c.stalledSince >= c.config.Grace
 }
 
 func (c *candidate) hasUnprovenVote() bool {

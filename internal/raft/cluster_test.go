@@ -106,6 +106,7 @@ func (c *cluster) start(m *machine) {
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Heartbeat: testHeartbeat, ElectionTimeout: 300 * time.Millisecond, Grace: 1200 * time.Millisecond,
+		Patience: 300 * time.Millisecond,
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
 }
 

@@ -13,10 +13,8 @@ type follower struct {
 	*Node
 	leader   wire.NodeID // 0 until one is heard in this term.
 	heardAt  time.Duration
-	deadline time.Duration // When to stand, if nothing is heard.
-	// challengeAt is when to stand although the leader is heard, unless it serves. A leader that does not serve gives up
-	// sooner than that by itself, but only if its clock is sound.
-	challengeAt time.Duration
+	deadline time.Duration // When to stand, unless it is loyal.
+	loyalty
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -47,14 +45,8 @@ func (f *follower) postpone() {
 	f.deadline = f.after(f.config.ElectionTimeout, f.config.ElectionTimeout*2/3)
 }
 
-func (f *follower) postponeChallenge() {
-	f.challengeAt = f.after(5*f.config.ElectionTimeout+f.Conditions.CatchUpTime, f.config.ElectionTimeout)
-}
-
-func (f *follower) leaderGone() {
-	f.heardAt = f.now - f.config.ElectionTimeout
-	f.deadline = f.after(f.config.Heartbeat/4, 2*f.config.Heartbeat)
-}
+// standSoon leaves only enough time to keep the followers from all standing at once.
+func (f *follower) standSoon() { f.deadline = f.after(f.config.Heartbeat/4, 2*f.config.Heartbeat) }
 
 func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
@@ -78,28 +70,24 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id}
-		f.leaderFoundAt = f.now
-		f.postponeChallenge()
+		*f = follower{Node: f.Node, leader: leader.id, loyalty: loyalty{servedAt: f.now, judgedAt: f.now}}
+		f.standSoon()
+		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
 			// This disk may have forgotten a vote in this term. The next run starts Unproven, so this need not be saved.
 			f.hard.Vote = leader.id
 		}
 	}
-	f.heardAt = f.now
-	f.postpone()
+	f.heardAt, f.gone = f.now, false
 }
 
 func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
+	if f.backlog = heartbeat.Backlog; heartbeat.Open {
+		f.noteDebt(heartbeat.Last)
+	}
 	f.learnCommit(heartbeat.Commit)
-	if heartbeat.Working {
-		f.stalledSince = f.now
-	}
-	if heartbeat.Working && !heartbeat.Leaving {
-		f.postponeChallenge()
-	}
 	if heartbeat.Admit {
 		f.admit()
 	}
@@ -148,23 +136,34 @@ func (f *follower) take(frame wire.Frame) bool {
 	}
 	f.log.append(frame)
 	f.storage.Append(frame)
+	f.noteTaken(frame)
+	f.noteDebt(frame.End())
 	return true
 }
 
 func (f *follower) learnCommit(commit wire.Position) {
 	f.leaderCommit = max(f.leaderCommit, commit)
 	f.log.commitTo(min(f.leaderCommit, f.matched))
+	f.settleDebts()
 }
 
 func (f *follower) advance() {
-	if !f.storage.StateSaved() && f.hard.Vote != 0 {
-		f.postpone() // The ballot has not even left yet.
+	f.excuseOwnDisk()
+	loyal := f.loyal()
+	if loyal {
+		f.giveTurn(f.leader, 0)
 	}
-	if f.now >= f.deadline && f.mayStand() {
-		f.standForTrial(false)
-		f.role.advance() // A lone voter needs nobody's answer.
-	} else if f.Leader() != 0 && f.now >= f.challengeAt {
-		f.Challenge("it has long taken no writes")
+	switch {
+	case loyal && !f.neglected():
+		f.reported = false
+		f.standSoon()
+	case !f.storage.StateSaved() && f.hard.Vote != 0 && f.leader == 0:
+		f.postpone() // The ballot has not even left yet.
+	case f.now < f.deadline || !f.mayStand():
+	case loyal:
+		f.challenge(true, "neglects the writes that are passed on for clients that cannot reach it")
+	case f.hasTurn(f.config.ID):
+		f.challenge(false, "is not getting writes saved")
 	}
 }
 

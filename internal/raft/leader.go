@@ -28,7 +28,7 @@ type leader struct {
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
-	n.role, n.leaderFoundAt = l, n.now
+	n.role = l
 	n.reads.askAgain()
 	var voters []wire.NodeID
 	for _, v := range votes {
@@ -90,12 +90,13 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Ack:
+		p.repliedAt = l.now
 		l.receiveAck(p, body.Match, envelope.Standing)
 	case *wire.Reject:
 		l.receiveReject(p, body)
 	case *wire.HeartbeatReply:
 		if body.Round > p.round && body.Round <= l.round {
-			p.round, p.repliedAt = body.Round, max(p.repliedAt, l.fitness.sentAt(body.Round))
+			p.round, p.repliedAt = body.Round, l.now
 		}
 	case *wire.ReadQuery:
 		l.receiveQuery(from.id, from.boot, body.Number)
@@ -116,6 +117,7 @@ func (l *leader) advance() {
 	if l.working() {
 		l.stalledSince = l.now
 	}
+	l.giveTurn(l.config.ID, 0)
 	l.answerQueries()
 	if l.resignIfUnfit() {
 		return
@@ -183,10 +185,10 @@ func (l *leader) emit() {
 	if l.now >= l.heartbeatAt || l.wantsRound() {
 		l.round++
 		round, l.heartbeatAt = l.round, l.now+l.config.Heartbeat
-		l.noteRound()
 		l.progressOf(l.config.ID).round = round
 		l.answerQueries() // A lone voter confirms itself.
 	}
+	open := l.Accepting() && !l.OutOfRoom()
 	for _, p := range l.members {
 		if p.id == l.config.ID || p.boot == 0 {
 			continue
@@ -196,7 +198,7 @@ func (l *leader) emit() {
 		if round != 0 || admit != p.toldAdmit || p.toldCommit < min(l.log.Commit().End, p.next.End) {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
-				Commit: p.toldCommit, Round: round, Leaving: l.handover != nil, Working: l.working(),
+				Commit: p.toldCommit, Last: l.log.Last().End, Round: round, Open: open, Backlog: l.Conditions.Backlog,
 				Admit: admit, Reached: l.sightingOf(p.id),
 			})
 		}

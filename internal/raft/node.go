@@ -24,6 +24,7 @@ type Config struct {
 
 	Heartbeat       time.Duration
 	ElectionTimeout time.Duration
+	Patience        time.Duration
 	Grace           time.Duration
 }
 
@@ -34,8 +35,7 @@ type Conditions struct {
 	DiskHung bool
 	HasGap   bool // Some older log is missing or not yet verified.
 	Leaving  bool // The replica is shutting down, so it should not lead.
-	// QueueWait is how long the oldest write has waited for this leader to decide it.
-	QueueWait time.Duration
+	Backlog  bool // Writes have long been waiting for this leader to decide them.
 	// CatchUpTime is how long a snapshot may fairly hold up commits.
 	CatchUpTime time.Duration
 }
@@ -56,12 +56,11 @@ type Node struct {
 	role role
 
 	roster
+	turns
 	reads reads
 
-	// stalledSince is when this replica last had a working leader, or last lacked a majority to elect one.
-	stalledSince  time.Duration
-	leaderFoundAt time.Duration // When this replica last became a leader, or began to follow one.
-	restUntil     time.Duration // A leader that resigned lets the others stand first.
+	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
+	stalledSince time.Duration // The same, or if that is later, when a leader last served.
 
 	outbox   []*wire.Envelope
 	held     []*wire.Envelope // Waiting for the hard state to be durable.
@@ -113,6 +112,9 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		n.becomeFollower()
 	}
 	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
+		if !pulse.Leads && envelope.Term >= n.hard.Term {
+			n.leaderGone(from.id)
+		}
 		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
 		return false
 	}
@@ -154,7 +156,7 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 func (n *Node) Advance() {
 	n.role.advance()
 	if !n.majorityInTouch() {
-		n.stalledSince = n.now
+		n.quorateSince, n.stalledSince = n.now, n.now
 	}
 }
 
@@ -248,7 +250,7 @@ func (n *Node) Leader() wire.NodeID {
 	case *leader:
 		return n.config.ID
 	case *follower:
-		if n.now-role.heardAt < n.config.ElectionTimeout {
+		if !role.gone && n.now-role.heardAt < n.config.ElectionTimeout {
 			return role.leader
 		}
 	}

@@ -27,8 +27,10 @@ type peer struct {
 	touchUntil time.Duration
 	pulse      wire.Pulse // Its latest.
 	pulsed     bool
+	pulsedAt   time.Duration
+	missedAt   time.Duration // When a pulse last showed that one had been lost or late, either way.
 	owedPulse  bool
-	// awaitedAt is when its log was first found better than a candidate's, in any run.
+	// awaitedAt is when its log was first found better than a candidate's, or it first led, in any run.
 	awaitedAt time.Duration
 }
 
@@ -75,7 +77,10 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 }
 
 func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
-	from.pulse, from.pulsed = *pulse, true
+	if !n.pulsedLately(from) || !knowsThisRun || n.now-time.Duration(pulse.Echo) > 5*n.config.Heartbeat {
+		from.missedAt = n.now
+	}
+	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
 	if knowsThisRun && pulse.HearsYou {
 		from.owedPulse = from.owedPulse || !n.inTouch(from)
 		from.touchUntil = n.now + n.config.ElectionTimeout
@@ -95,7 +100,8 @@ func (n *Node) pulse() {
 		if due || p.owedPulse {
 			p.owedPulse = false
 			n.SendTo(p.id, p.boot, &wire.Pulse{
-				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout),
+				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
+				SentAt: uint64(n.now), Echo: p.pulse.SentAt,
 				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
 			})
 		}
@@ -126,9 +132,7 @@ func (n *Node) PeerGone(id wire.NodeID) {
 	if p := n.find(id); p != nil {
 		p.touchUntil = 0
 	}
-	if f, ok := n.role.(*follower); ok && f.leader == id && n.Leader() == id {
-		f.leaderGone()
-	}
+	n.leaderGone(id)
 }
 
 // InTouch lists the replicas with which messages have lately passed both ways.
@@ -143,6 +147,13 @@ func (n *Node) InTouch() []wire.NodeID {
 }
 
 func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
+
+func (n *Node) pulsedLately(p *peer) bool { return n.now-p.pulsedAt < 7*n.config.Heartbeat/2 }
+
+// sound reports whether a peer has room on disk, and the last several pulses have all passed both ways in good time.
+func (n *Node) sound(p *peer) bool {
+	return !p.pulse.DiskFull && n.pulsedLately(p) && n.now-p.missedAt >= n.config.Patience*3/4
+}
 
 func (n *Node) heardWithin(p *peer, period time.Duration) bool {
 	return p.boot != 0 && n.now-p.heardAt < period

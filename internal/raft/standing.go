@@ -2,6 +2,7 @@ package raft
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
@@ -64,7 +65,7 @@ func (n *Node) mayVote() bool {
 
 // hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.
 func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
-	return !n.config.StrictRecovery && n.now-n.stalledSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
+	return !n.config.StrictRecovery && n.now-n.quorateSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
 }
 
 // awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
@@ -75,13 +76,19 @@ func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) (awaits bo
 		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) || p.pulse.Last.Compare(last) <= 0 {
 			continue
 		}
-		if p.awaitedAt <= n.stalledSince {
-			p.awaitedAt = n.now
-		}
-		if n.now < max(p.awaitedAt, n.stalledSince+n.config.Grace)+n.config.Grace {
+		p.awaitedAt = n.firstInStall(p.awaitedAt)
+		if n.now < max(p.awaitedAt, n.quorateSince+n.config.Grace)+n.config.Grace {
 			n.board.Trace(notice.BetterLogAwaited)
 			awaits = true
 		}
 	}
 	return awaits
+}
+
+// firstInStall is the moment if it lies within the present stall, and otherwise now.
+func (n *Node) firstInStall(moment time.Duration) time.Duration {
+	if moment > n.stalledSince {
+		return moment
+	}
+	return n.now
 }

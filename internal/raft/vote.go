@@ -5,8 +5,7 @@ import "tideline/internal/wire"
 func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
 	// Loyalty to a live leader keeps a replica that merely cannot hear it from deposing it.
-	loyal := n.Leader() != 0 && !request.Transfer
-	if loyal || !n.mayVote() || n.Conditions.DiskHung {
+	if n.loyal() && !request.Transfer || !n.mayVote() || n.Conditions.DiskHung {
 		if request.Trial {
 			n.send(from, ballot)
 		}
@@ -14,7 +13,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	}
 	ballot.Waited = n.hasWaited(from.id, request.Last)
 	if request.Trial {
-		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last) && !n.wastedVoteOn(from.id)
+		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last) && (request.Transfer || n.hasTurn(from.id))
 		n.send(from, ballot)
 		return
 	}
@@ -28,19 +27,10 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Granted = true
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
+		n.giveTurn(from.id, n.config.ElectionTimeout)
 		n.becomeFollower()
 	}
 	n.sendOnceSaved(from, ballot)
-}
-
-// wastedVoteOn reports whether a candidate has had this term's vote or loyalty, and is back for more before anyone else
-// has had a turn. One that never hears its ballots, or wins and cannot commit, could otherwise block all the others.
-func (n *Node) wastedVoteOn(candidate wire.NodeID) bool {
-	f, following := n.role.(*follower)
-	if following && f.leader == candidate {
-		return n.now-f.heardAt < n.config.ElectionTimeout*5/3
-	}
-	return following && f.leader == 0 && n.hard.Vote == candidate && n.now < f.deadline
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the

@@ -44,7 +44,8 @@ type Limits struct {
 // Timing is how long things take. Promise 5 holds with the defaults.
 type Timing struct {
 	Heartbeat       time.Duration // Between a leader's heartbeats.
-	ElectionTimeout time.Duration // Silence before a follower stands, plus up to two thirds as much again.
+	ElectionTimeout time.Duration // Silence before a replica is out of touch, and about how long an election may take.
+	Patience        time.Duration // How long a leader may fail to serve before its followers replace it.
 	Grace           time.Duration // How long a better log is waited for before resuming unconfirmed.
 	DeliveryPause   time.Duration // Least time between messages to a reader that is keeping up.
 	Checkpoint      time.Duration // A quiet log is checkpointed this long after it last was.
@@ -75,6 +76,7 @@ func DefaultTiming() Timing {
 	return Timing{
 		Heartbeat:       40 * time.Millisecond,
 		ElectionTimeout: 300 * time.Millisecond,
+		Patience:        650 * time.Millisecond,
 		Grace:           1200 * time.Millisecond,
 		DeliveryPause:   10 * time.Millisecond,
 		Checkpoint:      10 * time.Second,

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"tideline/internal/notice"
 	"tideline/internal/wire"
 )
@@ -12,17 +10,6 @@ import (
 type forwards struct {
 	sent uint64
 	seen []forwarder
-
-	// One write at a time is timed, to see whether the leader is of any use to the clients that cannot reach it.
-	timed          timedForward
-	neglectedSince time.Duration // When the first write was passed on that came after the last prompt answer, or 0.
-}
-
-type timedForward struct {
-	connection Connection
-	id         wire.RequestID
-	term       wire.Term
-	sentAt     time.Duration
 }
 
 type forwarder struct {
@@ -32,30 +19,17 @@ type forwarder struct {
 
 const maxForwarders = 256
 
-func (r *Replica) forward(leader wire.NodeID, w write) {
+func (r *Replica) forward(w write) {
 	r.board.Trace(notice.WriteForwarded)
 	r.forwards.sent++
-	r.node.Send(leader, &wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request})
-
-	f, timeout := &r.forwards, r.config.Timing.ElectionTimeout
-	switch waited := r.now - f.timed.sentAt; {
-	case f.neglectedSince == 0 || f.timed.term != r.node.Term() || waited > 8*timeout:
-		f.neglectedSince = r.now
-	case waited < timeout:
-		return
-	case r.now-f.neglectedSince > 3*timeout:
-		r.node.Challenge("clients cannot reach it, and it neglects the writes that are passed on for them")
-	}
-	f.timed = timedForward{w.origin.connection, w.request.Routing().ID, r.node.Term(), r.now}
+	r.node.Forward(&wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request})
 }
 
 func (r *Replica) receiveForwarded(forwarded *wire.Forwarded) {
-	f, connection, result := &r.forwards, Connection(forwarded.Connection), &forwarded.Result
-	if f.timed.connection == connection && f.timed.id == result.ID && result.Code != wire.Busy &&
-		r.now-f.timed.sentAt < r.config.Timing.ElectionTimeout {
-		f.neglectedSince = 0
+	if forwarded.Result.Code != wire.Busy {
+		r.node.ForwardAnswered()
 	}
-	r.send(connection, result)
+	r.send(Connection(forwarded.Connection), &forwarded.Result)
 }
 
 func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {

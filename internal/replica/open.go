@@ -54,7 +54,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery,
 		SegmentBytes:   limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
-		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Grace: timing.Grace,
+		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Patience: timing.Patience, Grace: timing.Grace,
 	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,

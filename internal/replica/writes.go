@@ -13,11 +13,10 @@ import (
 type writes struct {
 	queue queue
 
-	planner       *state.Planner // Nil unless this replica has led and committed in term.
-	term          wire.Term
-	rounds        []*round
-	decidingSince time.Duration
-	decidedAt     time.Duration // When a write was last decided.
+	planner   *state.Planner // Nil unless this replica has led and committed in term.
+	term      wire.Term
+	rounds    []*round
+	decidedAt time.Duration // When a write was last decided.
 
 	choresAt  time.Duration
 	readsSeen raft.ReadTicket
@@ -25,12 +24,9 @@ type writes struct {
 
 func (w *writes) idle() bool { return w.queue.empty() && len(w.rounds) == 0 }
 
-// queueWait counts only time in this replica's term of deciding, since a write may also have waited for its election.
-func (r *Replica) queueWait() time.Duration {
-	if w := &r.writes; w.planner != nil && !w.queue.empty() {
-		return r.now - max(w.queue.peek().arrivedAt, w.decidingSince)
-	}
-	return 0
+func (r *Replica) backlog() bool {
+	waiting := &r.writes.queue
+	return !waiting.empty() && r.now-waiting.peek().arrivedAt > r.config.Timing.ElectionTimeout
 }
 
 func sizeOf(request wire.Write) int {
@@ -87,7 +83,6 @@ func (r *Replica) advanceWrites() {
 	}
 	if w.planner == nil && r.node.Accepting() {
 		limits := r.config.Limits
-		w.decidingSince = r.now
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(),
@@ -113,7 +108,7 @@ func (r *Replica) turnAway() {
 		case leader == r.config.Node:
 			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"})
 		case leader != 0 && head.request.Routing().Forward && head.origin.via == 0:
-			r.forward(leader, r.writes.queue.pop())
+			r.forward(r.writes.queue.pop())
 		default:
 			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.NotLeader})
 		}

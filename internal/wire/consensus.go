@@ -4,8 +4,11 @@ package wire
 
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
-	Last      Mark // The end of the sender's log.
+	Last      Mark   // The end of the sender's log.
+	SentAt    uint64 // By the sender's clock.
+	Echo      uint64 // The SentAt of the latest pulse from the receiver.
 	HearsYou  bool
+	Leads     bool
 	DiskFull  bool
 	SeesRoom  bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Sightings []Sighting
@@ -54,11 +57,12 @@ type Reject struct {
 // Heartbeat keeps followers loyal and tells them what is committed.
 type Heartbeat struct {
 	Commit  Position
-	Round   uint64 // If not 0, the follower replies. Replies confirm leadership for reads.
-	Leaving bool   // The leader is handing over, and takes no writes meanwhile.
-	Working bool   // The leader has committed a frame of its own term, and is not stuck.
-	Admit   bool   // The receiver has caught up enough to become Proven.
-	Reached Mark   // The leader's sighting of the receiver.
+	Last    Position // The end of the leader's log.
+	Round   uint64   // If not 0, the follower replies. Replies confirm leadership for reads.
+	Open    bool     // The leader is taking writes.
+	Backlog bool     // Writes have long been waiting for room in the log.
+	Admit   bool     // The receiver has caught up enough to become Proven.
+	Reached Mark     // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -81,7 +85,10 @@ type Expel struct{ Removed bool }
 
 func (p *Pulse) Fields(c *Codec) {
 	p.Last.Fields(c)
+	Uint(c, &p.SentAt)
+	Uint(c, &p.Echo)
 	c.Bool(&p.HearsYou)
+	c.Bool(&p.Leads)
 	c.Bool(&p.DiskFull)
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
@@ -130,8 +137,9 @@ func (r *Reject) Fields(c *Codec) {
 func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Commit)
 	Uint(c, &h.Round)
-	c.Bool(&h.Leaving)
-	c.Bool(&h.Working)
+	Uint(c, &h.Last)
+	c.Bool(&h.Open)
+	c.Bool(&h.Backlog)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
 }

@@ -75,7 +75,7 @@ func (r *replica) start() {
 	config := raft.Config{
 		Cluster: 1, ID: r.id, Boot: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
-		Heartbeat: time.Second, ElectionTimeout: time.Minute, Grace: time.Hour,
+		Heartbeat: time.Second, ElectionTimeout: time.Minute, Patience: time.Minute, Grace: time.Hour,
 	}
 	r.node = raft.New(config, r.disk.hard, nil, raft.NewLog(base, r.disk.frames, 0), &r.disk, new(notice.Board),
 		rand.New(rand.NewPCG(1, 1)))

@@ -1,0 +1,144 @@
+package raft
+
+import (
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// bulkBytes is enough new log to show that a leader is busy rather than broken, however late it is.
+const bulkBytes = 1 << 20
+
+// busyPatience is how many times longer forwarded writes may wait for a busy leader, since they join its queue.
+const busyPatience = 3
+
+// loyalty is a follower's verdict on its leader. The leader supplies only positions, and every time is read from the
+// follower's own clock, so no fault of the leader's can put the verdict off.
+//
+// A leader has served as of a moment if it was open for writes then, and has since committed all that it had then.
+// Silence, lost frames, slow links, a full disk and an endless handover all look alike by that measure.
+type loyalty struct {
+	servedAt time.Duration
+	debts    []debt // Oldest first.
+	backlog  bool   // As of the latest heartbeat.
+	reported bool   // The operator has been told that this replica stands against the leader.
+	gone     bool   // The leader is known to have died or stepped down.
+
+	taken     int // Bytes of new frames, since they last came to bulkBytes.
+	busyUntil time.Duration
+
+	// Writes that were passed on to the leader have had no answer since neglectedSince, unless that is 0.
+	neglectedSince time.Duration
+	forwardedAt    time.Duration
+
+	judgedAt time.Duration
+}
+
+// debt says that a leader which was open for writes had a log this long.
+type debt struct {
+	end wire.Position
+	at  time.Duration
+	// due, unless it is 0, is when the debt must be paid by to count. Writes were piling up behind these frames, and
+	// only a quick leader works off a backlog.
+	due time.Duration
+}
+
+func (f *follower) noteDebt(end wire.Position) {
+	owed := debt{end: end, at: f.now}
+	if f.backlog {
+		owed.due = f.now + 3*f.config.Heartbeat
+	}
+	if last := len(f.debts) - 1; last >= 0 && f.debts[last].end >= end {
+		f.debts[last].at = f.now
+	} else {
+		f.debts = append(f.debts, owed)
+	}
+}
+
+func (f *follower) settleDebts() {
+	for ; len(f.debts) > 0 && f.debts[0].end <= f.leaderCommit; f.debts = f.debts[1:] {
+		if paid := f.debts[0]; paid.due == 0 || f.now <= paid.due {
+			f.servedAt, f.stalledSince = max(f.servedAt, paid.at), max(f.stalledSince, paid.at)
+		}
+	}
+}
+
+func (f *follower) noteTaken(frame wire.Frame) {
+	if f.taken += len(frame); f.taken >= bulkBytes {
+		f.taken, f.servedAt, f.busyUntil = 0, f.now, f.now+f.config.Patience
+	}
+}
+
+// excuseOwnDisk stops the leader's clock for as long as this replica's disk is what it waits for.
+func (f *follower) excuseOwnDisk() {
+	if f.Leader() != 0 && (!f.storage.StateSaved() || f.storage.Durable() < f.matched) {
+		span := f.now - f.judgedAt
+		f.servedAt = min(f.servedAt+span, f.now)
+		if f.neglectedSince != 0 {
+			f.neglectedSince = min(f.neglectedSince+span, f.now)
+		}
+	}
+	f.judgedAt = f.now
+}
+
+// loyal reports whether this replica stands by a leader, and so neither stands nor votes against it.
+func (n *Node) loyal() bool {
+	switch role := n.role.(type) {
+	case *leader:
+		return true
+	case *follower:
+		return role.leader != 0 && !role.gone && n.now-role.heardAt < n.config.Patience &&
+			!n.tooLong(role.servedAt, n.config.Patience)
+	}
+	return false
+}
+
+// neglected reports whether the leader, though it may serve others, is of no use to the clients that cannot reach it.
+func (f *follower) neglected() bool {
+	patience := f.config.Patience
+	if f.now < f.busyUntil {
+		patience *= busyPatience
+	}
+	return f.neglectedSince != 0 && f.now-f.forwardedAt < 2*patience && f.tooLong(f.neglectedSince, patience)
+}
+
+// tooLong holds a wait against a leader only if another could do better. Where every link is poor or every disk is
+// full, an election would cure nothing.
+func (n *Node) tooLong(since, patience time.Duration) bool {
+	return n.now-since >= patience+n.Conditions.CatchUpTime && !n.Conditions.DiskFull && n.majorityAmong(n.sound)
+}
+
+// challenge stands against a leader that may be alive. It begins with a trial, so it disturbs nobody unless it can win.
+func (f *follower) challenge(overLoyalty bool, reason string) {
+	if f.Leader() != 0 && !f.reported {
+		f.reported = true
+		f.board.Warn(notice.LeaderChallenged, "standing against replica %d, which %s", f.leader, reason)
+	}
+	f.standForTrial(overLoyalty)
+	f.role.advance() // A lone voter needs nobody's answer.
+}
+
+// Forward passes a client's write on to the leader, which must be known.
+func (n *Node) Forward(write *wire.Forward) {
+	f := n.role.(*follower)
+	if f.neglectedSince == 0 || n.now-f.forwardedAt > busyPatience*n.config.Patience {
+		f.neglectedSince = n.now
+	}
+	f.forwardedAt = n.now
+	n.Send(f.leader, write)
+}
+
+// ForwardAnswered tells the node that the leader has decided a write that was passed on.
+func (n *Node) ForwardAnswered() {
+	if f, following := n.role.(*follower); following {
+		f.neglectedSince = 0
+	}
+}
+
+// leaderGone spares the wait for a leader that is known not to lead.
+func (n *Node) leaderGone(id wire.NodeID) {
+	if f, following := n.role.(*follower); following && f.leader == id {
+		f.gone = true
+	}
+}
