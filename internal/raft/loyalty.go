@@ -39,28 +39,24 @@ type loyalty struct {
 type debt struct {
 	end wire.Position
 	at  time.Duration
-	// due, unless it is 0, is when the debt must be paid by to count. Writes were piling up behind these frames, and
-	// only a quick leader works off a backlog.
-	due time.Duration
 }
 
 func (f *follower) noteDebt(end wire.Position) {
-	owed := debt{end: end, at: f.now}
-	if f.backlog {
-		owed.due = f.now + 3*f.config.Heartbeat
-	}
 	if last := len(f.debts) - 1; last >= 0 && f.debts[last].end >= end {
 		f.debts[last].at = f.now
 	} else {
-		f.debts = append(f.debts, owed)
+		f.debts = append(f.debts, debt{end, f.now})
 	}
 }
 
 func (f *follower) settleDebts() {
 	for ; len(f.debts) > 0 && f.debts[0].end <= f.leaderCommit; f.debts = f.debts[1:] {
-		if paid := f.debts[0]; paid.due == 0 || f.now <= paid.due {
-			f.servedAt, f.stalledSince = max(f.servedAt, paid.at), max(f.stalledSince, paid.at)
+		servedAt := f.debts[0].at
+		f.stalledSince = max(f.stalledSince, servedAt)
+		if f.backlog { // Only a brisk leader works one off, so a frame then buys no more than a moment.
+			servedAt = min(servedAt, f.servedAt+f.config.Heartbeat/2)
 		}
+		f.servedAt = max(f.servedAt, servedAt)
 	}
 }
 

@@ -145,7 +145,7 @@ func (r *Replica) reportConditions(wall int64) {
 	r.node.Conditions = raft.Conditions{
 		Wall: wall, DiskFull: r.store.Full(), DiskHung: r.store.Waited(r.now) > 4*r.config.Timing.ElectionTimeout,
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
-		Backlog: r.backlog(),
+		Backlog: r.now-r.writes.emptyAt > r.config.Timing.ElectionTimeout,
 	}
 }
 

@@ -17,17 +17,13 @@ type writes struct {
 	term      wire.Term
 	rounds    []*round
 	decidedAt time.Duration // When a write was last decided.
+	emptyAt   time.Duration // When the queue was last empty.
 
 	choresAt  time.Duration
 	readsSeen raft.ReadTicket
 }
 
 func (w *writes) idle() bool { return w.queue.empty() && len(w.rounds) == 0 }
-
-func (r *Replica) backlog() bool {
-	waiting := &r.writes.queue
-	return !waiting.empty() && r.now-waiting.peek().arrivedAt > r.config.Timing.ElectionTimeout
-}
 
 func sizeOf(request wire.Write) int {
 	const bookkeeping, perCondition = 256, 24
@@ -90,7 +86,9 @@ func (r *Replica) advanceWrites() {
 	}
 	for r.node.Accepting() && r.maySeal() && r.sealRound() {
 	}
-	r.turnAway()
+	if r.turnAway(); w.queue.empty() {
+		w.emptyAt = r.now
+	}
 }
 
 // turnAway empties the queue when another replica leads. Otherwise it lets writes wait a little, since the end of an
