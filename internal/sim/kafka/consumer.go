@@ -18,6 +18,7 @@ const session = 1500 * time.Millisecond
 type consumer struct {
 	*client
 	id          string
+	joining     bool // It has yet to be given its partitions.
 	generation  int32
 	owned       []byte // Partitions.
 	positions   [partitions]int64
@@ -60,6 +61,7 @@ func coordinate[Response kmsg.Response](
 }
 
 func (c *consumer) join() {
+	c.joining = true
 	request := &kmsg.JoinGroupRequest{
 		Version: 5, Group: groupName, MemberID: c.id, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "deal"}},
 		SessionTimeoutMillis: int32(session.Milliseconds()), RebalanceTimeoutMillis: int32(session.Milliseconds()),
@@ -94,7 +96,7 @@ func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
 		c.join,
 		func(response *kmsg.SyncGroupResponse) protocol.Code { return response.ErrorCode },
 		func(response *kmsg.SyncGroupResponse) {
-			c.owned = response.MemberAssignment
+			c.owned, c.joining = response.MemberAssignment, false
 			c.assigned(c)
 			c.resume()
 		},
@@ -133,6 +135,8 @@ func (c *consumer) step() {
 		c.owned = append(c.owned[1:], c.owned[0]) // Clients take turns, since the first of a fetch is served first.
 	}
 	switch {
+	case c.joining && c.random.OneIn(4):
+		c.join()
 	case c.random.OneIn(100) && !c.Paused():
 		c.Timeline.After(2*session, c.step)
 	case len(c.owned) == 0 || c.now() >= c.heartbeatAt:

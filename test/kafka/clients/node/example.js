@@ -2,10 +2,20 @@
 const net = require('net')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
-// After a request times out, kafkajs asks the same broker again for ever. A broken connection makes it look elsewhere.
+// kafkajs leaves a broker only when it cannot connect to it, and a frozen one still accepts connections. So a broker that
+// leaves a request unanswered is shunned for a while.
+const shunnedUntil = {}
+
 function socketFactory({ host, port, onConnect }) {
+  const broker = `${host}:${port}`
+  if (Date.now() < shunnedUntil[broker]) return new net.Socket().destroy(new Error(`${broker} is shunned`))
   const socket = net.connect({ host, port }, onConnect)
-  return socket.setTimeout(1000, () => socket.destroy(new Error('the broker is silent')))
+  let answered = 0
+  socket.on('data', () => { answered = socket.bytesWritten })
+  return socket.setTimeout(1000, () => {
+    if (socket.bytesWritten > answered) shunnedUntil[broker] = Date.now() + 3000
+    socket.destroy(new Error(`${broker} is silent`))
+  })
 }
 
 async function produce(brokers, topic) {
