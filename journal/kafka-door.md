@@ -46,13 +46,15 @@ None of these alternatives was built or measured.
 - Credit was first shared out evenly among a fetch's partitions. A reader of 500 topics then got 16 KiB a fetch of the
   busiest, and at 30,000 entries a second its p99 was 18 s. Credit now goes to the partitions that have a backlog,
   and that reader keeps pace with the others.
-- The check that clients are not left stuck was wrong three times. It gave them 60 s in all, which asserted a speed. And the
+- The check that clients are not left stuck was wrong four times. It gave them 60 s in all, which asserted a speed. And the
   model sent no heartbeats while it waited for a dead broker, so its members evicted each other for ever. And
-  a member that had missed the answer to a join could carry on for ever without its new partitions.
+  a member that had missed the answer to a join could carry on for ever without its new partitions. And it saw no
+  progress in a new owner that was slowly reading again, and committing, what the last one had read.
 - Java's admin client fails on a null list of settings in the answer to CreateTopics, though the schema allows one.
 - kafkajs with a short `requestTimeout` never left a silent leader, because a timeout does not refresh its metadata.
   Ending the silent connection passed at first, and then hung in 2 runs of 6: it seems that when the silent leader is also
-  the seed, kafkajs reconnects to it for ever. The example now shuns such a broker.
+  the seed, kafkajs reconnects to it for ever. The example now shuns such a broker. **Still open:** about 3 of the next
+  100 runs, on an overloaded machine, missed the 5 s (two took 7 s and 14 s), and no log of one has been caught.
 
 ## How well the simulator sees it
 

@@ -19,10 +19,11 @@ type judge struct {
 	log     [partitions][]wire.Delivery
 	scanned int // How many of the ledger's frames have been sorted into log.
 
-	batches      []*batch
-	acknowledged int
-	savedEnds    [partitions]int64 // As far as acknowledgements show.
-	delivered    [partitions]int64
+	batches       []*batch
+	acknowledged  int
+	savedEnds     [partitions]int64 // As far as acknowledgements show.
+	committedEnds [partitions]int64
+	delivered     [partitions]int64
 
 	generation int32              // The latest in which any member has been given its partitions.
 	owners     [partitions]string // In that generation.
@@ -153,6 +154,7 @@ func (j *judge) committed(sent *commit, code protocol.Code) {
 		j.wrong("commit %s was accepted from a generation that had ended", sent.note)
 	case code == protocol.None:
 		sent.savedAt = j.Timeline.Now()
+		j.committedEnds[sent.partition] = max(j.committedEnds[sent.partition], sent.offset)
 	default:
 		sent.refused = code != protocol.NotCoordinator
 	}

@@ -64,6 +64,8 @@ func (k *Clients) newClient(kind string, number int) *client {
 }
 
 // Waiting describes a batch that has no answer or a record that the group has not been given, or is "" if there is none.
+// The text changes with any progress. That includes a higher commit, since a new owner first reads again what the last
+// one had not committed.
 func (k *Clients) Waiting() string {
 	for _, p := range k.producers {
 		for _, q := range p.queues {
@@ -74,7 +76,8 @@ func (k *Clients) Waiting() string {
 	}
 	for number := range partitions {
 		if len(k.consumers) > 0 && k.delivered[number] < k.end(number) && k.delivered[number] >= k.oldest(number) {
-			return fmt.Sprintf("the group has read partition %d only as far as offset %d", number, k.delivered[number])
+			return fmt.Sprintf("the group has read partition %d only as far as offset %d, and committed %d",
+				number, k.delivered[number], k.committedEnds[number])
 		}
 	}
 	return ""
