@@ -46,7 +46,6 @@ func (n *Node) standForElection(term wire.Term, transfer bool) {
 		term, n.log.Last(), transfer)
 	n.enterTerm(term, n.config.ID)
 	timeout := n.config.ElectionTimeout
-	n.giveTurn(n.config.ID, timeout)
 	n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.after(timeout/2, timeout/2), n.sendOnceSaved)
 }
 
@@ -124,9 +123,7 @@ func (c *candidate) advance() {
 		c.standForElection(c.term, c.transfer)
 	case c.now < c.deadline+3*diskTime:
 	case c.mayStand():
-		if c.hasTurn(c.config.ID) {
-			c.standForTrial(false)
-		}
+		c.standForTrial(false)
 	default:
 		c.becomeFollower()
 	}

@@ -70,7 +70,7 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id, loyalty: loyalty{servedAt: f.now, judgedAt: f.now}}
+		*f = follower{Node: f.Node, leader: leader.id, loyalty: newLoyalty(f.now)}
 		f.standSoon()
 		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
@@ -84,7 +84,7 @@ func (f *follower) hear(leader *peer) {
 
 func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
-	if f.backlog = heartbeat.Backlog; heartbeat.Open {
+	if f.heartbeatAt, f.backlog = f.now, heartbeat.Backlog; heartbeat.Open {
 		f.noteDebt(heartbeat.Last)
 	}
 	f.learnCommit(heartbeat.Commit)
@@ -162,7 +162,7 @@ func (f *follower) advance() {
 	case f.now < f.deadline || !f.mayStand():
 	case loyal:
 		f.challenge(true, "neglects the writes that are passed on for clients that cannot reach it")
-	case f.hasTurn(f.config.ID):
+	default:
 		f.challenge(false, "is not getting writes saved")
 	}
 }

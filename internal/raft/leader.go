@@ -90,7 +90,6 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Ack:
-		p.repliedAt = l.now
 		l.receiveAck(p, body.Match, envelope.Standing)
 	case *wire.Reject:
 		l.receiveReject(p, body)
@@ -117,7 +116,6 @@ func (l *leader) advance() {
 	if l.working() {
 		l.stalledSince = l.now
 	}
-	l.giveTurn(l.config.ID, 0)
 	l.answerQueries()
 	if l.resignIfUnfit() {
 		return

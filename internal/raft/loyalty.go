@@ -19,11 +19,12 @@ const busyPatience = 3
 // A leader has served as of a moment if it was open for writes then, and has since committed all that it had then.
 // Silence, lost frames, slow links, a full disk and an endless handover all look alike by that measure.
 type loyalty struct {
-	servedAt time.Duration
-	debts    []debt // Oldest first.
-	backlog  bool   // As of the latest heartbeat.
-	reported bool   // The operator has been told that this replica stands against the leader.
-	gone     bool   // The leader is known to have died or stepped down.
+	servedAt    time.Duration
+	heartbeatAt time.Duration // Frames can stand in for heartbeats only for a while, since reads need those.
+	debts       []debt        // Oldest first.
+	backlog     bool          // As of the latest heartbeat.
+	reported    bool          // The operator has been told that this replica stands against the leader.
+	gone        bool          // The leader is known to have died or stepped down.
 
 	taken     int // Bytes of new frames, since they last came to bulkBytes.
 	busyUntil time.Duration
@@ -33,6 +34,10 @@ type loyalty struct {
 	forwardedAt    time.Duration
 
 	judgedAt time.Duration
+}
+
+func newLoyalty(now time.Duration) loyalty {
+	return loyalty{servedAt: now, heartbeatAt: now, judgedAt: now}
 }
 
 // debt says that a leader which was open for writes had a log this long.
@@ -85,7 +90,7 @@ func (n *Node) loyal() bool {
 		return true
 	case *follower:
 		return role.leader != 0 && !role.gone && n.now-role.heardAt < n.config.Patience &&
-			!n.tooLong(role.servedAt, n.config.Patience)
+			n.now-role.heartbeatAt < n.config.Patience*3/2 && !n.tooLong(role.servedAt, n.config.Patience)
 	}
 	return false
 }

@@ -23,7 +23,7 @@ type turn struct {
 // turnMemory is how many times Patience a turn is remembered for. It outlasts the five seconds of promise 5.
 const turnMemory = 10
 
-// giveTurn notes that this replica supports one, perhaps itself, and expects to go on doing so for a while.
+// giveTurn notes that this replica supports another, and expects to go on doing so for a while.
 func (n *Node) giveTurn(id wire.NodeID, lasting time.Duration) {
 	kept := n.recent[:0]
 	for _, earlier := range n.recent {
