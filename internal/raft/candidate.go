@@ -23,6 +23,7 @@ type candidate struct {
 	startedAt time.Duration
 	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
 	deadline  time.Duration
+	split     bool      // Everyone in touch has answered, and it has not won.
 	former    *follower // What to go back to, verdict and all, if a trial is cut short by the leader.
 }
 
@@ -121,6 +122,8 @@ func (c *candidate) advance() {
 		c.standForElection(c.term+leastTermLeap+wire.Term(c.random.IntN(termLeapSpread)), c.transfer)
 	case won != noMandate:
 		c.standForElection(c.term, c.transfer)
+	case !c.trial && !c.split && len(c.votes) >= majority(len(c.log.seats)) && !c.awaitsAnswer():
+		c.split, c.deadline = true, min(c.deadline, c.soon())
 	case c.now < c.deadline+3*diskTime:
 	case c.mayStand():
 		c.standForTrial(false)
@@ -131,11 +134,8 @@ func (c *candidate) advance() {
 
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (c *candidate) mandate(allowance time.Duration) mandate {
-	voters := c.log.Membership().Voters()
 	won := tally(c.votes, c.log.seats, len(c.learners) == 0)
-	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return c.inTouch(p) && (slices.Contains(voters, p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
-	})
+	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && c.awaitsAnswer()
 	if won == byProven && c.needsEveryone() {
 		if awaited {
 			return noMandate
@@ -149,6 +149,12 @@ func (c *candidate) mandate(allowance time.Duration) mandate {
 		return noMandate
 	}
 	return won
+}
+
+func (c *candidate) awaitsAnswer() bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.inTouch(p) && (c.log.Membership().IsVoter(p.id) && !c.answered(p.id) || slices.Contains(c.learners, p.id))
+	})
 }
 
 // needsEveryone reports whether the stall has lasted so long that the restarted replicas should count from the start. A

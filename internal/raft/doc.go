@@ -9,6 +9,12 @@
 // Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
 // cache is listed by [Node.Stragglers], and package upkeep brings it to the live tail with a snapshot.
 //
+// # Leaders that are no use
+//
+// A broken replica may still win votes and send heartbeats, so two rules, both kept on the voters' clocks, bound what it
+// can cost. A follower is loyal only while its leader commits what it takes on (loyalty.go). And a voter supports first
+// the candidates that it has not lately tried (turns.go). journal/leadership.md adds up the time.
+//
 // # Disks that forget
 //
 // Raft assumes that a disk keeps what it has synced. Here a replica may come back with an old or empty disk, having

@@ -45,9 +45,6 @@ func (f *follower) postpone() {
 	f.deadline = f.after(f.config.ElectionTimeout, f.config.ElectionTimeout*2/3)
 }
 
-// standSoon leaves only enough time to keep the followers from all standing at once.
-func (f *follower) standSoon() { f.deadline = f.after(f.config.Heartbeat/4, 2*f.config.Heartbeat) }
-
 func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Heartbeat:
@@ -71,7 +68,7 @@ func (f *follower) hear(leader *peer) {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
 		*f = follower{Node: f.Node, leader: leader.id, loyalty: newLoyalty(f.now)}
-		f.standSoon()
+		f.deadline = f.soon()
 		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
@@ -156,7 +153,7 @@ func (f *follower) advance() {
 	switch {
 	case loyal && !f.neglected():
 		f.reported = false
-		f.standSoon()
+		f.deadline = f.soon()
 	case !f.storage.StateSaved() && f.hard.Vote != 0 && f.leader == 0:
 		f.postpone() // The ballot has not even left yet.
 	case f.now < f.deadline || !f.mayStand():

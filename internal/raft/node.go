@@ -218,6 +218,9 @@ func (n *Node) after(base, spread time.Duration) time.Duration {
 	return n.now + base + time.Duration(n.random.Int64N(int64(spread)+1))
 }
 
+// soon leaves only enough time to keep the replicas from all standing at once.
+func (n *Node) soon() time.Duration { return n.after(n.config.Heartbeat/4, 2*n.config.Heartbeat) }
+
 // Log is the node's log. Only the node may extend it.
 func (n *Node) Log() *Log { return n.log }
 
