@@ -55,7 +55,7 @@ was forgotten before then. A commit that had finished has an intact holder among
 flight has a live leader among them, who holds the frame. A forgotten vote has a live candidate among them, whose term
 is too high to grant. And having answered, each has left the old term and can finish nothing in it.
 
-**The grace period** is 1.2 s, counted by each voter from when it has had a majority in touch and no working leader. A
+**The grace period** is 1.2 s, counted by each voter from when it has had a majority in touch. A
 voter that has heard from a better log than the candidate's gives that replica a grace period of its own in which to
 win. It does not wait longer, because promise 5 lets the other two replicas do anything, including being audible and
 useless. So "unreachable" means silent for 1.2 s, or unable to win an election in a further 1.2 s. At first that second
