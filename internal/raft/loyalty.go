@@ -57,17 +57,24 @@ func (f *follower) noteDebt(end wire.Position) {
 func (f *follower) settleDebts() {
 	for ; len(f.debts) > 0 && f.debts[0].end <= f.leaderCommit; f.debts = f.debts[1:] {
 		servedAt := f.debts[0].at
-		f.stalledSince = max(f.stalledSince, servedAt)
 		if f.backlog { // Only a brisk leader works one off, so a frame then buys no more than a moment.
 			servedAt = min(servedAt, f.servedAt+f.config.Heartbeat/2)
 		}
-		f.servedAt = max(f.servedAt, servedAt)
+		f.served(servedAt)
+	}
+}
+
+// served ends a stall only with service that is timely, or a slow leader would keep restarting the grace periods.
+func (f *follower) served(at time.Duration) {
+	if f.servedAt = max(f.servedAt, at); f.now-at < f.config.Patience {
+		f.stalledSince = max(f.stalledSince, at)
 	}
 }
 
 func (f *follower) noteTaken(frame wire.Frame) {
 	if f.taken += len(frame); f.taken >= bulkBytes {
-		f.taken, f.servedAt, f.busyUntil = 0, f.now, f.now+f.config.Patience
+		f.taken, f.busyUntil = 0, f.now+f.config.Patience
+		f.served(f.now)
 	}
 }
 

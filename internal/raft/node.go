@@ -54,6 +54,9 @@ type Node struct {
 	hard HardState
 	log  *Log
 	role role
+	// stillLost holds back the news of an admission until it is durable. Others come to rely on a Proven replica, and a
+	// power cut must not turn it back into a Lost one.
+	stillLost bool
 
 	roster
 	turns
@@ -154,6 +157,9 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
+	if n.stillLost && n.storage.StateSaved() {
+		n.stillLost, n.pulseAt = false, n.now
+	}
 	n.role.advance()
 	if !n.majorityInTouch() {
 		n.quorateSince, n.stalledSince = n.now, n.now
@@ -209,7 +215,7 @@ func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
 func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.Envelope {
 	return &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: n.hard.Standing, Body: body,
+		Term: n.hard.Term, Standing: n.Standing(), Body: body,
 	}
 }
 
@@ -228,7 +234,12 @@ func (n *Node) Log() *Log { return n.log }
 func (n *Node) Term() wire.Term { return n.hard.Term }
 
 // Standing is how far this replica's disk is trusted.
-func (n *Node) Standing() wire.Standing { return n.hard.Standing }
+func (n *Node) Standing() wire.Standing {
+	if n.stillLost {
+		return wire.Lost
+	}
+	return n.hard.Standing
+}
 
 // Expelled is not nil once the replica must stop.
 func (n *Node) Expelled() *wire.Expel { return n.expelled }

@@ -48,6 +48,7 @@ func (n *Node) admit() {
 		return
 	}
 	n.board.Info(notice.Admitted, "caught up in term %d: this disk was %v and now counts", n.hard.Term, n.hard.Standing)
+	n.stillLost = n.hard.Standing == wire.Lost
 	n.setStanding(wire.Proven)
 	n.pulseAt = n.now
 }
