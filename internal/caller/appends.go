@@ -114,13 +114,18 @@ func (a *appends) sweep() {
 
 func (c *Caller) sendAppends() {
 	a := &c.appends
-	window := wire.MaxKeep
+	most := wire.MaxKeep
 	if c.route.pause != 0 {
-		window = 1 // Until the leader takes one, sending the rest would only add to its trouble.
+		most = 1 // Until the leader takes one, sending the rest would only add to its trouble.
 	}
-	for ; !a.halted && a.sent < min(a.queue.len(), window); a.sent++ {
+	c.route.window.pressed = false
+	for !a.halted && a.sent < min(a.queue.len(), most) && c.windowOpen() {
 		call := a.queue.items()[a.sent]
 		if call.write.settled {
+			a.sent++
+			continue
+		}
+		if c.shed(call) {
 			continue
 		}
 		if call.write.sequence == 0 && a.numbering == byCaller {
@@ -135,7 +140,7 @@ func (c *Caller) sendAppends() {
 		unanswered := int(call.write.sequence-a.queue.items()[0].write.sequence) + 1
 		keep := min(max(unanswered, c.config.Keep, wire.MinKeep), wire.MaxKeep)
 		call.write.first = a.sent == 0
-		a.inFlight++
+		a.sent, a.inFlight = a.sent+1, a.inFlight+1
 		request := &wire.AppendRequest{Append: original.Append, Conditions: original.Conditions}
 		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
 		c.sendTry(call, request)

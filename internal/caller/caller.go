@@ -17,6 +17,7 @@ type Config struct {
 	ClientID    string         // Empty asks the log for one, and for another if that one is spent.
 	Keep        int            // The least number of latest results that the log should remember.
 	BufferBytes int            // Appends that may be unsettled at once: see HasRoom.
+	FlightBytes int            // Appends that may be in flight however slow the answers are: see window.go.
 	WindowBytes int            // Entries that one read may have delivered but not consumed.
 
 	// Tethered keeps to the only seed, which forwards writes if it does not lead. It is for a door on that replica.
@@ -28,6 +29,7 @@ type Config struct {
 // The defaults for a Config.
 const (
 	DefaultBufferBytes = 16 << 20
+	DefaultFlightBytes = 32 << 10
 	DefaultWindowBytes = 4 << 20
 )
 
@@ -92,6 +94,7 @@ type Caller struct {
 func New(config Config, seed [2]uint64) *Caller {
 	assert.That(len(config.Seeds) > 0, "a client knows at least one address")
 	config.BufferBytes = cmp.Or(config.BufferBytes, DefaultBufferBytes)
+	config.FlightBytes = cmp.Or(config.FlightBytes, DefaultFlightBytes)
 	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
 	c.appends.client = config.ClientID

@@ -18,6 +18,7 @@ type route struct {
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
 	givenUp []try      // Lately, in the order sent.
+	window  window
 
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
@@ -89,7 +90,7 @@ func (c *Caller) steer() bool {
 		}
 	}
 	if (best != r.peer || forward != r.forward) && r.tries.len() == 0 {
-		if r.peer, r.forward = best, forward; best != nil && !forward {
+		if r.peer, r.forward, r.window = best, forward, (window{}); best != nil && !forward {
 			r.pause, r.resumeAt = 0, 0
 		}
 	}
@@ -148,10 +149,26 @@ func (c *Caller) bestRoute() (best *peer, forward bool) {
 			best = p
 		}
 	}
-	if best != nil && (r.forward || c.config.Tethered || c.due(r.progressAt+forwardAfter)) {
+	if best != nil && (r.forward || c.config.Tethered || c.due(r.progressAt+forwardAfter) && c.tried(best.view.Leader)) {
 		return best, true
 	}
 	return leader, false
+}
+
+// tried reports whether a replica has just failed to answer, or has no known address. That writes have waited through
+// an election says nothing about the way to its winner.
+func (c *Caller) tried(node wire.NodeID) bool {
+	known := false
+	for _, p := range c.peers {
+		if p.node != node {
+			continue
+		}
+		known = true
+		if p.asking && c.due(p.silentSince()+suspectAfter) || !p.asking && p.failure != "" && c.now < p.restsUntil() {
+			return true
+		}
+	}
+	return !known
 }
 
 // deaf reports whether a leader has been silent for so long that a way round it is worth trying before hanging up.
@@ -183,6 +200,7 @@ func (c *Caller) sendTry(call *Call, request wire.Write) {
 	call.write.inFlight, r.term = true, r.peer.view.Term
 	r.tries.push(try{id, call, c.now})
 	r.largest = max(r.largest, call.write.size)
+	r.window.inFlight += call.write.size
 	c.send(r.peer, request)
 }
 
@@ -197,7 +215,7 @@ func (c *Caller) loseRoute() {
 		}
 	}
 	r.tries.truncate(0)
-	r.peer, r.forward, r.largest = nil, false, 0
+	r.peer, r.forward, r.largest, r.window = nil, false, 0, window{}
 	c.appends.inFlight, c.appends.halted = 0, true
 }
 
@@ -231,6 +249,9 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	}
 	tries := r.tries.items()
 	call := tries[at].call
+	if r.window.inFlight -= call.write.size; result.Code.Saved() {
+		r.window.saved(call.write.size, c.now-tries[at].sentAt)
+	}
 	tries[at].call = nil
 	for r.tries.len() > 0 && r.tries.items()[0].call == nil {
 		r.tries.pop()

@@ -141,6 +141,7 @@ func (s *script) run(verb, subject, object string) {
 
 func (s *script) begin() {
 	config := Config{ClientID: s.options["id"], BufferBytes: s.number("buffer", 0), WindowBytes: s.number("window", 1000)}
+	config.FlightBytes = s.number("flight", 0)
 	config.Tethered, config.Unnumbered = s.number("tethered", 0) == 1, s.number("unnumbered", 0) == 1
 	for _, node := range nodesIn(cmp.Or(s.options["seeds"], "1")) {
 		config.Seeds = append(config.Seeds, addrOf(node))

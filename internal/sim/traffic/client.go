@@ -18,7 +18,7 @@ type client struct {
 	*Traffic
 	name   string
 	zone   place.Place
-	window int // For each read, in bytes.
+	window int // In bytes, for each read and for the first flight of appends.
 	random *chance.Stream
 	alarm  *timeline.Alarm
 
@@ -54,7 +54,7 @@ func (c *client) restart(clientID string) {
 		stream := &l.connection.ToServer
 		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
 	}
-	config := caller.Config{ClientID: clientID, WindowBytes: c.window}
+	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: min(c.window, caller.DefaultFlightBytes)}
 	for machine := range c.Machines.All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}
