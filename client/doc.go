@@ -24,5 +24,6 @@
 // # Speed
 //
 // [Client.Append] waits for its answer. [Client.Submit] does not, and keeps its appends in order. Either way, appends
-// that are in flight together share writes to the socket, and nothing is delayed in the hope of company.
+// that are in flight together share writes to the socket, and nothing is delayed in the hope of company. When answers
+// slow down, a backlog waits in the client, and an append that has used up its time there is refused.
 package client

@@ -34,7 +34,7 @@ type ReplicaStatus struct {
 	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
 }
 
-// ReplicaStatus asks one replica about itself, or with 0, whichever answers first.
+// ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
 func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, error) {
 	call := &caller.Call{Request: &wire.StatusRequest{}, Node: wire.NodeID(id)}
 	if err := c.do(ctx, call); err != nil {
@@ -70,7 +70,8 @@ type Node struct {
 	Err    error          // Why not.
 }
 
-// Status asks every replica about itself, and gives each a second to answer. It fails only if none does.
+// Status asks every replica about itself, and gives each a second to answer. It fails only if none does that
+// knows the members.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	first, err := c.ReplicaStatus(ctx, 0)
 	if err != nil {
@@ -116,12 +117,12 @@ func (c *Client) askMembers(ctx context.Context, members []Member, asked map[int
 
 func (s *ReplicaStatus) knowsMoreThan(other *ReplicaStatus) bool {
 	switch {
+	case len(s.Members) == 0:
+		return false
 	case (s.Leader == 0) != (other.Leader == 0):
 		return s.Leader != 0
 	case s.Term != other.Term:
 		return s.Term > other.Term
-	case (s.Leader == s.ID) != (other.Leader == other.ID):
-		return s.Leader == s.ID
 	}
-	return len(other.Members) == 0 && len(s.Members) > 0
+	return s.Leader == s.ID && other.Leader != other.ID
 }

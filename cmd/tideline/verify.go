@@ -83,9 +83,6 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	if err != nil {
 		return nil, err
 	}
-	if len(status.Members) == 0 {
-		return nil, exitError{exitUnknown, fmt.Errorf("replica %d is empty and knows no members: ask another", status.ID)}
-	}
 	copies := make([]verify.Copy, len(status.Members))
 	var asking sync.WaitGroup
 	for i, member := range status.Members {

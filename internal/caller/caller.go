@@ -29,7 +29,7 @@ type Config struct {
 // The defaults for a Config.
 const (
 	DefaultBufferBytes = 16 << 20
-	DefaultFlightBytes = 32 << 10
+	DefaultFlightBytes = 8 << 10
 	DefaultWindowBytes = 4 << 20
 )
 

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -91,6 +92,9 @@ func (c *Caller) targetOf(call *Call) *peer {
 		}
 	default:
 		if at := slices.IndexFunc(c.peers, c.responsive); at >= 0 {
+			if call.obstacle != nil {
+				c.search(slowStep) // This may be the replica that was of no help.
+			}
 			return c.peers[at]
 		}
 	}
@@ -146,10 +150,18 @@ func (c *Caller) queryOn(p *peer, id wire.RequestID) *Call {
 }
 
 func (c *Caller) queryAnswered(p *peer, id wire.RequestID, reply wire.Message) {
-	if call := c.queryOn(p, id); call != nil {
-		c.detach(call)
-		c.end(call, Outcome{Verdict: Succeeded, Reply: reply})
+	call := c.queryOn(p, id)
+	if call == nil {
+		return
 	}
+	// Whoever asks any replica wants to hear about the cluster.
+	if status, ok := reply.(*wire.Status); ok && call.Node == 0 && len(status.Members) == 0 {
+		detail := fmt.Sprintf("replica %d has an empty directory and knows no members yet", status.Node)
+		c.queryRefused(p, &wire.Result{ID: id, Code: wire.Unavailable, Detail: detail})
+		return
+	}
+	c.detach(call)
+	c.end(call, Outcome{Verdict: Succeeded, Reply: reply})
 }
 
 func (c *Caller) queryRefused(p *peer, result *wire.Result) {

@@ -22,9 +22,9 @@ var rewrite = flag.Bool("rewrite", false, "update the expected output in testdat
 //	client [id= seeds=N buffer= ...]              starts again, with replica 1 leading
 //	up|down|silent|cut N                          changes what replicas do, or breaks their connections
 //	view N [term= leader= reading= cluster=]      changes what they say
-//	append|read|handover CALL [timeout= ...]      submits a call
+//	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
-//	entries|consume|cancel CALL ..., wait SPAN, links, room
+//	entries|members|consume|cancel CALL ..., wait SPAN, links, room
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
 	if len(paths) == 0 {
@@ -114,7 +114,7 @@ func (s *script) run(verb, subject, object string) {
 		for _, node := range nodesIn(subject) {
 			s.change(verb, node)
 		}
-	case "append", "read", "handover":
+	case "append", "read", "handover", "status":
 		s.submit(verb, subject)
 	case "answer":
 		s.answer(subject, object)
@@ -123,6 +123,9 @@ func (s *script) run(verb, subject, object string) {
 			ID: s.tries[subject].id, From: wire.Index(s.number("from", 0)), Next: wire.Index(s.number("next", 0)),
 			Until: wire.Index(s.number("until", -1)), Data: make([]byte, s.number("bytes", 0)),
 		})
+	case "members":
+		status := &wire.Status{ID: s.tries[subject].id, Members: make([]wire.Member, s.number("count", 0))}
+		s.caller.Received(s.now, s.tries[subject].link, status)
 	case "consume":
 		s.caller.Consumed(s.calls[subject], s.number("bytes", 0))
 	case "cancel":
@@ -176,6 +179,8 @@ func (s *script) submit(verb, name string) {
 		request := appendOf(name, s.number("bytes", 0))
 		request.Sequence = wire.Sequence(s.number("seq", 0))
 		call.Request = request
+	case "status":
+		call.Request = &wire.StatusRequest{}
 	case "read":
 		call.Request = &wire.ReadRequest{
 			Streams: []string{name}, From: uint64(s.number("from", 0)), Until: wire.Index(s.number("until", 0)),
@@ -220,6 +225,8 @@ func (s *script) showSend(send Send) {
 		if message.Linearizable {
 			text += ", linearizable"
 		}
+	case *wire.StatusRequest:
+		name, text, id = "status", "status", message.ID
 	case *wire.Credit:
 		text = fmt.Sprint("credit ", message.Bytes)
 	case *wire.Cancel:
