@@ -178,6 +178,13 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 }
 
 func (c *Caller) ponged(p *peer, pong *wire.Pong) {
+	if pong.Leader != 0 && pong.Term > c.latestTerm() {
+		for _, winner := range c.peers {
+			if winner.node == pong.Leader {
+				winner.redialAfter = 0 // It has won an election, so it is worth a call however often it failed before.
+			}
+		}
+	}
 	p.view, p.asking = pong, false
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
