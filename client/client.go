@@ -48,6 +48,9 @@ type Config struct {
 	BufferBytes int
 	// ReadAheadBytes bounds what each read fetches before it is asked for. The default is 4 MiB.
 	ReadAheadBytes int
+	// QuickCallbacks promises that Submit's callbacks never block and never call the client. They may then run on the
+	// goroutine that reads the network, which saves a goroutine's waking for each.
+	QuickCallbacks bool
 }
 
 // The log's limits.
@@ -89,6 +92,7 @@ func (config *Config) check() error {
 type Client struct {
 	dial    func(ctx context.Context, addr string) (net.Conn, error)
 	timeout time.Duration
+	quick   bool
 	born    time.Time
 	sockets sync.WaitGroup // The goroutines of all links.
 	turn    chan struct{}  // Held by the append that is next to get room.
@@ -122,6 +126,7 @@ func New(config Config) (*Client, error) {
 		dial:    config.Dial,
 		timeout: cmp.Or(config.Timeout, DefaultTimeout),
 		born:    time.Now(),
+		quick:   config.QuickCallbacks,
 		turn:    make(chan struct{}, 1),
 		links:   map[caller.Link]*link{},
 		wakeAt:  caller.Never,
@@ -135,7 +140,7 @@ func New(config Config) (*Client, error) {
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {
-		c.dial = socket.DialTCP
+		c.dial = dialTCP
 	}
 	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password}.Over(c.dial)
 	return c, nil

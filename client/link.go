@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/caller"
+	"tideline/internal/host/poll"
 	"tideline/internal/host/socket"
 	"tideline/internal/wire"
 )
@@ -15,18 +17,35 @@ import (
 // signOfLifeBytes is how much of an unfinished message shows that its connection is slow rather than dead.
 const signOfLifeBytes = 64 << 10
 
+// A process with a crowd of clients has their connections served by a few pollers, which costs far less than waking a
+// goroutine for each message. An ordinary program never starts one.
+const crowd = 64
+
+var (
+	openLinks atomic.Int64
+	pollers   = poll.NewGroup(8)
+)
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := socket.DialTCP(ctx, addr)
+	if err == nil && openLinks.Load() > crowd {
+		conn = pollers.Adopt(conn)
+	}
+	return conn, err
+}
+
 // link is one connection: a goroutine that dials and then reads, and one that writes.
 type link struct {
 	client *Client
 	id     caller.Link
 	close  context.CancelFunc
-	ready  chan struct{}
+	duty   *poll.Duty
 	outbox []wire.Message // Under the client's lock. The caller's own limits bound it.
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{client: c, id: dial.Link, close: cancel, ready: make(chan struct{}, 1)}
+	l := &link{client: c, id: dial.Link, close: cancel, duty: poll.NewDuty()}
 	c.sockets.Go(func() {
 		err := l.run(ctx, dial.Addr)
 		c.step(func(now time.Duration) {
@@ -57,7 +76,7 @@ func plainly(err error) string {
 
 func (l *link) enqueue(message wire.Message) {
 	if l.outbox = append(l.outbox, message); len(l.outbox) == 1 {
-		nudge(l.ready)
+		l.duty.Ring()
 	}
 }
 
@@ -69,6 +88,8 @@ func nudge(ready chan struct{}) {
 }
 
 func (l *link) run(ctx context.Context, addr string) error {
+	openLinks.Add(1)
+	defer openLinks.Add(-1)
 	conn, err := l.client.dial(ctx, addr)
 	if err != nil {
 		return err
@@ -78,6 +99,7 @@ func (l *link) run(ctx context.Context, addr string) error {
 	context.AfterFunc(ctx, func() {
 		defer l.client.sockets.Done()
 		_ = conn.Close()
+		l.duty.Ring()
 	})
 	l.client.sockets.Go(func() { l.write(ctx, conn) })
 	return l.read(conn)
@@ -87,45 +109,45 @@ func (l *link) run(ctx context.Context, addr string) error {
 // which arrived before the failure still count.
 func (l *link) write(ctx context.Context, conn net.Conn) {
 	var messages []wire.Message
-	for {
-		select {
-		case <-l.ready:
-		case <-ctx.Done():
-			return
-		}
+	l.duty.Run(conn, func() bool {
 		l.client.mu.Lock()
 		messages, l.outbox = l.outbox, messages[:0]
 		l.client.mu.Unlock()
-		if socket.Write(conn, messages...) != nil {
-			return
-		}
-		clear(messages)
-	}
+		defer clear(messages)
+		return ctx.Err() == nil && socket.Write(conn, messages...) == nil
+	})
 }
 
 // read hands the caller all the messages that came together under one lock.
-func (l *link) read(conn net.Conn) error {
+func (l *link) read(conn net.Conn) (err error) {
 	source := &trickle{link: l, conn: conn}
 	reader := socket.NewReader(source, nil)
 	var messages []wire.Message
-	for {
-		message, err := reader.Next()
-		if err == nil {
-			if messages = append(messages, message); reader.Ready() {
-				continue
-			}
-		}
-		l.client.step(func(now time.Duration) {
-			for _, message := range messages {
-				l.client.caller.Received(now, l.id, message)
-			}
+	for err == nil {
+		poll.LendReads(conn, func() bool {
+			messages, err = reader.Arrived(messages, func(int) bool { return true })
+			l.receive(messages, source)
+			return errors.Is(err, poll.ErrWouldBlock)
 		})
-		if err != nil {
-			return err
+		if err == nil {
+			messages, err = reader.Batch(messages)
+			l.receive(messages, source)
 		}
-		clear(messages)
-		messages, source.unreported = messages[:0], 0
 	}
+	return err
+}
+
+func (l *link) receive(messages []wire.Message, source *trickle) {
+	if len(messages) == 0 {
+		return
+	}
+	l.client.stepAndReport(func(now time.Duration) {
+		for _, message := range messages {
+			l.client.caller.Received(now, l.id, message)
+		}
+	})
+	clear(messages)
+	source.unreported = 0
 }
 
 // trickle tells the caller that a long message is still arriving.

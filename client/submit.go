@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"tideline/internal/caller"
 	"tideline/internal/wire"
@@ -77,6 +78,20 @@ func (s *submission) report() {
 		s.done(receiptOf(outcome), nil)
 	default:
 		s.done(Receipt{}, failure(context.Background(), outcome))
+	}
+}
+
+// stepAndReport is step, but runs the callbacks that fall due itself, if they are quick.
+func (c *Client) stepAndReport(event func(now time.Duration)) {
+	claimed := false
+	c.step(func(now time.Duration) {
+		if claimed = c.quick && !c.dispatching; claimed {
+			c.dispatching = true
+		}
+		event(now)
+	})
+	if claimed {
+		c.dispatch()
 	}
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // clock tells the time since a run began, which is the time of its history and of its samples.
@@ -27,13 +25,5 @@ func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
 }
 
 // timerSlop is how late one of Go's timers may be in a quiet process, where the runtime sleeps in whole milliseconds.
-// That is as long as the waits being measured, so schedulers spend the last of each sleep in nap.
+// That is as long as the waits being measured, so schedulers spend the last of each sleep in poll.Nap.
 const timerSlop = 1500 * time.Microsecond
-
-// nap blocks its thread for a short time, to within some tens of microseconds. It may end early.
-func nap(length time.Duration) {
-	if length > 0 {
-		timeout := unix.NsecToTimeval(int64(length))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout)
-	}
-}

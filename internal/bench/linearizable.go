@@ -10,6 +10,7 @@ import (
 	"tideline/internal/audit"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/host/poll"
 	"tideline/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 		if !r.sleepUntil(ctx, due-timerSlop) {
 			return
 		}
-		nap(due - r.now())
+		poll.Nap(due - r.now())
 		reads.Go(func() {
 			err := c.readToEnd(ctx)
 			c.group.linearizable.Add(score.Sample{Due: due, Done: r.now(), Count: 1, Failed: err != nil})

@@ -60,6 +60,7 @@ func (n *native) Connect(readAheadBytes int) Client {
 	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
 	config := n.config
 	config.BufferBytes, config.ReadAheadBytes = 1<<30, readAheadBytes
+	config.QuickCallbacks = true
 	log, err := client.New(config)
 	assert.That(err == nil, "addresses that suited one client suit the next")
 	return &nativeClient{log: log}

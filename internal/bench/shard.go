@@ -11,6 +11,7 @@ import (
 	"tideline/internal/audit"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/host/poll"
 	"tideline/internal/wire"
 )
 
@@ -52,7 +53,9 @@ type reply struct {
 const (
 	// A producer with a rate keeps no more unanswered than the Go client does by default. The rest wait their turn.
 	producerBufferBytes = 16 << 20
-	prefillWindowBytes  = 4 << 20
+	// shardPeriod is how late a busy shard may make an append, to spare itself a sleep for each. That counts as wait.
+	shardPeriod        = 300 * time.Microsecond
+	prefillWindowBytes = 4 << 20
 	// entryOverheadBytes is about what a client holds for an entry besides its value.
 	entryOverheadBytes = 64
 )
@@ -100,13 +103,15 @@ func (s *shard) produce(ctx context.Context) {
 			s.offer(p, r.now())
 		}
 	}
+	pacer := poll.Pacer{Period: shardPeriod}
 	for now := r.now(); min(due, now) < r.measured.Until && ctx.Err() == nil; now = r.now() {
-		next := s.renew(min(now, r.measured.Until))
-		for due <= now && due < r.measured.Until && ctx.Err() == nil {
+		next, offered := s.renew(min(now, r.measured.Until)), 0
+		for ; due <= now && due < r.measured.Until && ctx.Err() == nil; offered++ {
 			s.offer(s.producers[s.weights.Draw(s.random)], due)
 			due = r.measured.From + arrivals.After(due-r.measured.From)
 		}
 		s.collect()
+		pacer.Rest(offered)
 		s.wait(ctx, min(due, next, r.measured.Until))
 	}
 	deadline := r.measured.Until + patience
@@ -140,7 +145,7 @@ func (s *shard) stop() {
 func (s *shard) wait(ctx context.Context, until time.Duration) {
 	left := until - s.run.now()
 	if left <= timerSlop {
-		nap(left)
+		poll.Nap(left)
 		return
 	}
 	s.timer.Reset(left - timerSlop)

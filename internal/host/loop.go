@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/host/peer"
+	"tideline/internal/host/poll"
 	"tideline/internal/host/queue"
 	"tideline/internal/host/session"
 	"tideline/internal/replica"
@@ -13,6 +14,9 @@ import (
 
 // clientEventsPerTurn bounds how long clients can keep the replica from its peers and its disk.
 const clientEventsPerTurn = 1024
+
+// turnPeriod is the least time between turns while clients keep the replica busy.
+const turnPeriod = 250 * time.Microsecond
 
 // inbox is where events wait for the replica, most pressing first.
 type inbox struct {
@@ -57,13 +61,14 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.shut()
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
-	for {
-		l.stepEvents()
+	for pacer := (poll.Pacer{Period: turnPeriod}); ; {
+		fromClients := l.stepEvents()
 		effects := l.replica.Flush(l.now())
 		l.carryOut(effects)
 		if effects.Halt != nil {
 			return effects.Halt
 		}
+		pacer.Rest(fromClients)
 		alarm.Reset(effects.WakeAt - time.Since(l.began))
 		select {
 		case <-l.inbox.bell:
@@ -79,7 +84,8 @@ func (l *loop) now() replica.Now {
 	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
 }
 
-func (l *loop) stepEvents() {
+// stepEvents returns how many came from clients.
+func (l *loop) stepEvents() int {
 	l.urgent = l.inbox.urgent.Take(l.urgent)
 	l.data = l.inbox.data.Take(l.data)
 	leftOver := l.stepped < len(l.clients)
@@ -98,6 +104,7 @@ func (l *loop) stepEvents() {
 			l.replica.Step(now, event)
 		}
 	}
+	return len(clients)
 }
 
 // carryOut starts with what appends are waiting for: the disk and the peers.

@@ -14,16 +14,21 @@ import (
 	"tideline/internal/host/fault"
 	"tideline/internal/host/gate"
 	"tideline/internal/host/peer"
+	"tideline/internal/host/poll"
 	"tideline/internal/host/socket"
 	"tideline/internal/security"
 	"tideline/internal/store"
 	"tideline/internal/web"
 )
 
+// pollers serve the native door. More than a few would each find too little to do in a round.
+var pollers = poll.NewGroup(3)
+
 // machine is what a replica holds of the operating system.
 type machine struct {
 	devices        store.Devices
 	network        socket.Network
+	crowds         socket.Network    // The same network, for the port that has thousands of connections.
 	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
@@ -31,7 +36,7 @@ type machine struct {
 }
 
 func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
-	m := &machine{network: socket.TCP{}}
+	m := &machine{network: socket.TCP{}, crowds: socket.TCP{Pollers: pollers}}
 	if err := m.acquire(settings, log); err != nil {
 		m.close()
 		return nil, err
@@ -63,37 +68,37 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
 	}
 	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: peer.MaxConnections, Log: log}
-	if m.clients, err = m.guard(settings.Listening(settings.Addr), door); err != nil {
+	if m.clients, err = m.guard(m.crowds, settings.Listening(settings.Addr), door); err != nil {
 		return err
 	}
-	if m.peers, err = m.guard(settings.Listening(settings.Peer), peers); err != nil {
+	if m.peers, err = m.guard(m.network, settings.Listening(settings.Peer), peers); err != nil {
 		return err
 	}
 	if settings.Kafka != "" {
-		if m.kafka, err = m.guard(settings.Listening(settings.Kafka), door); err != nil {
+		if m.kafka, err = m.guard(m.network, settings.Listening(settings.Kafka), door); err != nil {
 			return err
 		}
 	}
 	if settings.HTTP != "" {
 		// That door times its idle connections itself, since it knows which are waiting for a slow answer.
 		door.Strangers, door.Idle = web.MaxStrangers, 0
-		if m.web, err = m.guard(settings.Listening(settings.HTTP), door); err != nil {
+		if m.web, err = m.guard(m.network, settings.Listening(settings.HTTP), door); err != nil {
 			return err
 		}
 	}
 	return m.writePID(settings.PIDFile)
 }
 
-func (m *machine) guard(address string, options gate.Options) (net.Listener, error) {
-	listener, err := m.listen(address)
+func (m *machine) guard(network socket.Network, address string, options gate.Options) (net.Listener, error) {
+	listener, err := m.listen(network, address)
 	if err != nil {
 		return nil, err
 	}
 	return gate.Guard(listener, options), nil
 }
 
-func (m *machine) listen(address string) (net.Listener, error) {
-	listener, err := m.network.Listen(address)
+func (m *machine) listen(network socket.Network, address string) (net.Listener, error) {
+	listener, err := network.Listen(address)
 	if err == nil {
 		m.undo = append(m.undo, listener.Close)
 	}
@@ -101,12 +106,13 @@ func (m *machine) listen(address string) (net.Listener, error) {
 }
 
 func (m *machine) exposeToFaults(address string) error {
-	listener, err := m.listen(address)
+	listener, err := m.listen(m.network, address)
 	if err != nil {
 		return err
 	}
 	injector := new(fault.Injector)
 	m.network, m.devices.Disk = injector.Network(m.network), injector.Disk(m.devices.Disk)
+	m.crowds = injector.Network(m.crowds)
 	go http.Serve(listener, injector)
 	return nil
 }

@@ -23,7 +23,8 @@ var layers = [][]string{
 	{"kafka/protocol"},
 	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
 	{"audit", "config"},
-	{"sim", "host/socket"}, // So the simulator cannot reach a socket.
+	{"sim", "host/poll"}, // So the simulator cannot reach a socket.
+	{"host/socket"},
 	{"host/queue", "host/gate", "security"},
 	{"host/session"},
 	{"monitor"},

@@ -85,6 +85,10 @@ func (c *connection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// NetConn is the connection beneath. If a poller serves that, isolation holds up the poller too, which harms only this
+// replica's other connections.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 func (c *connection) CloseWrite() error {
 	half, ok := c.Conn.(socket.HalfCloser)
 	if !ok {

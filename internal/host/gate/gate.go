@@ -140,6 +140,9 @@ func (c *connection) Write(data []byte) (int, error) {
 	return count, err
 }
 
+// NetConn is the connection beneath.
+func (c *connection) NetConn() net.Conn { return c.Conn }
+
 func (c *connection) CloseWrite() error {
 	if half, ok := c.Conn.(socket.HalfCloser); ok {
 		return half.CloseWrite()

@@ -3,10 +3,12 @@ package native
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"time"
 
+	"tideline/internal/host/poll"
 	"tideline/internal/host/session"
 	"tideline/internal/host/socket"
 	"tideline/internal/security"
@@ -52,19 +54,38 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 
 func sendReplies(connection net.Conn, client *session.Session) {
 	defer client.End(nil)
-	for replies := client.Receive(nil); len(replies) > 0; replies = client.Receive(replies) {
-		if socket.Write(connection, replies...) != nil {
-			return
+	duty := poll.NewDuty()
+	client.OnReply(duty.Ring)
+	var replies []wire.Message
+	duty.Run(connection, func() (open bool) {
+		for open = true; open && !duty.Backlogged(); {
+			if replies, open = client.Collect(replies); len(replies) == 0 {
+				break
+			}
+			open = socket.Write(connection, replies...) == nil
 		}
-	}
+		return open
+	})
 }
 
-// submitRequests returns nil if it was the session that ended first.
-func submitRequests(connection net.Conn, reader *socket.Reader, client *session.Session) error {
+// submitRequests returns nil if it was the session that ended first. It leaves small requests to a poller, if there is
+// one, and itself takes those that must be waited for.
+func submitRequests(connection net.Conn, reader *socket.Reader, client *session.Session) (err error) {
 	var batch []wire.Message
+	submit := func() bool {
+		defer clear(batch)
+		return len(batch) == 0 || client.Submit(batch...)
+	}
 	for {
-		length, err := reader.Length()
-		if err != nil || !client.Wait(length) {
+		poll.LendReads(connection, func() bool {
+			batch, err = reader.Arrived(batch, client.Admits)
+			return submit() && errors.Is(err, poll.ErrWouldBlock)
+		})
+		if err != nil && !errors.Is(err, poll.ErrWouldBlock) {
+			return err
+		}
+		var length int
+		if length, err = reader.Length(); err != nil || !client.Wait(length) {
 			return err
 		}
 		if length > largeBytes {
@@ -74,9 +95,8 @@ func submitRequests(connection net.Conn, reader *socket.Reader, client *session.
 		if length > largeBytes {
 			connection.SetReadDeadline(time.Time{})
 		}
-		if !client.Submit(batch...) || err != nil {
+		if !submit() || err != nil {
 			return err
 		}
-		clear(batch)
 	}
 }

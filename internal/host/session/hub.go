@@ -61,6 +61,7 @@ func (h *Hub) Open(user *security.User, onEnd func()) *Session {
 	session := &Session{
 		hub: h, connection: h.last, user: user, onEnd: onEnd, replied: queue.NewBell(), eased: queue.NewBell(),
 	}
+	session.announce = session.replied.Ring
 	session.unwatch = user.OnChange(session.revoke)
 	h.sessions[session.connection] = session
 	return session

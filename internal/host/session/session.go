@@ -22,6 +22,7 @@ type Session struct {
 	unwatch        func() bool
 	onEnd          func()
 	replied, eased queue.Bell
+	announce       func()
 	events         []replica.Event // Submit's scratch space,
 	allowed        []wire.Message  // and more of it.
 
@@ -37,27 +38,35 @@ type Session struct {
 // Wait blocks until the session may take in a message of this size, and reports false if it has ended. A door calls
 // it before reading the message, so that the client feels the pressure through its own connection.
 func (s *Session) Wait(bytes int) bool {
-	limits := &s.hub.limits
 	for {
-		s.mutex.Lock()
-		ended, wanted := s.ended, s.unanswered+bytes
-		full := s.unsent > limits.Backlog || s.unanswered > 0 && wanted > limits.Unanswered
-		s.mutex.Unlock()
-		if ended {
-			return false
-		}
-		var relief <-chan struct{}
-		if !full && wanted > limits.FairShare {
-			relief = s.hub.whenRelieved()
-		}
-		if !full && relief == nil {
-			return true
+		ended, full, relief := s.pressure(bytes)
+		if ended || !full && relief == nil {
+			return !ended
 		}
 		select {
 		case <-s.eased:
 		case <-relief:
 		}
 	}
+}
+
+// Admits reports whether Wait would return true at once.
+func (s *Session) Admits(bytes int) bool {
+	ended, full, relief := s.pressure(bytes)
+	return !ended && !full && relief == nil
+}
+
+// pressure says whether the session is at its own limits, and if it is only all together that are, what to wait for.
+func (s *Session) pressure(bytes int) (ended, full bool, relief <-chan struct{}) {
+	limits := &s.hub.limits
+	s.mutex.Lock()
+	ended, wanted := s.ended, s.unanswered+bytes
+	full = s.unsent > limits.Backlog || s.unanswered > 0 && wanted > limits.Unanswered
+	s.mutex.Unlock()
+	if !full && wanted > limits.FairShare {
+		relief = s.hub.whenRelieved()
+	}
+	return ended, full, relief
 }
 
 // Submit gives messages to the replica, which takes them over. The first of a session must be a wire.Hello. It
@@ -142,7 +151,7 @@ func (s *Session) enqueue(message wire.Message) {
 		return
 	}
 	if len(s.replies) == 0 {
-		s.replied.Ring()
+		s.announce()
 	}
 	s.replies = append(s.replies, message)
 	s.addUnsent(sizeOf(message))
@@ -151,26 +160,35 @@ func (s *Session) enqueue(message wire.Message) {
 // Receive waits for replies, and returns none once the session has ended and all have been received. The call says
 // that the caller has finished with its last result, which it passes back to be reused.
 func (s *Session) Receive(spent []wire.Message) []wire.Message {
-	return s.censored(s.await(spent))
+	for {
+		replies, open := s.Collect(spent)
+		if len(replies) > 0 || !open {
+			return replies
+		}
+		spent = replies
+		<-s.replied
+	}
 }
 
-func (s *Session) await(spent []wire.Message) []wire.Message {
+// Collect is Receive without the wait. Open is false once there is nothing more to collect, ever.
+func (s *Session) Collect(spent []wire.Message) (replies []wire.Message, open bool) {
 	clear(spent)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.unsent > s.hub.limits.Backlog {
 		s.eased.Ring()
 	}
 	s.addUnsent(-s.receiving)
-	s.receiving = 0
-	for len(s.replies) == 0 && !s.ended {
-		s.mutex.Unlock()
-		<-s.replied
-		s.mutex.Lock()
-	}
-	replies := s.replies
+	replies, open = s.replies, len(s.replies) > 0 || !s.ended
 	s.replies, s.receiving = spent[:0], s.unsent
-	return replies
+	s.mutex.Unlock()
+	return s.censored(replies), open
+}
+
+// OnReply has ring called, in place of waking Receive, when there is something new to Collect. It must not block.
+func (s *Session) OnReply(ring func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.announce = ring
 }
 
 // End stops the session taking in requests and replies. A reason that is not nil becomes its last reply.
@@ -187,7 +205,7 @@ func (s *Session) end() {
 	if !s.ended {
 		s.ended = true
 		s.onEnd()
-		s.replied.Ring()
+		s.announce()
 		s.eased.Ring()
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"tideline/internal/host/poll"
 )
 
 // Network makes every connection of a replica. Injected faults are a Network that wraps another.
@@ -23,16 +25,35 @@ type Network interface {
 const deadAfter = time.Second
 
 // TCP is the real network.
-type TCP struct{}
+type TCP struct {
+	// Pollers, if set, watch the connections that are accepted.
+	Pollers *poll.Group
+}
 
 // Listen explains a busy port.
-func (TCP) Listen(address string) (net.Listener, error) {
+func (t TCP) Listen(address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("cannot listen on %s: %w: stop the program that has the port, or choose another",
 			address, syscall.EADDRINUSE)
 	}
+	if err == nil && t.Pollers != nil {
+		listener = polledListener{listener, t.Pollers}
+	}
 	return listener, err
+}
+
+type polledListener struct {
+	net.Listener
+	pollers *poll.Group
+}
+
+func (l polledListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.pollers.Adopt(connection), nil
 }
 
 // Dial makes a connection that breaks soon after the path does.

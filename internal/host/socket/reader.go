@@ -2,9 +2,11 @@ package socket
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 
+	"tideline/internal/host/poll"
 	"tideline/internal/wire"
 )
 
@@ -43,6 +45,22 @@ func (r *Reader) Batch(spent []wire.Message) ([]wire.Message, error) {
 		batch = append(batch, message)
 	}
 	return batch, nil
+}
+
+// Arrived is Batch for a poller's thread, where nothing may block. It reads until poll.ErrWouldBlock, which it returns,
+// or until the next message is large or is not admitted, when it returns no error and leaves that message for Batch.
+func (r *Reader) Arrived(spent []wire.Message, admit func(length int) bool) ([]wire.Message, error) {
+	for batch := spent[:0]; ; {
+		length, err := r.Length()
+		if err != nil || length > busyBytes || !admit(length) {
+			return batch, err
+		}
+		message, err := r.Next()
+		if err != nil {
+			return batch, err
+		}
+		batch = append(batch, message)
+	}
 }
 
 // Ready reports whether Next can return without touching the connection.
@@ -114,7 +132,13 @@ func (r *Reader) fill(need int) error {
 		r.borrowed = nil
 	}
 	count, err := io.ReadAtLeast(r.source, buffer[kept:], need-kept)
-	r.unread, r.busy = buffer[:kept+count], kept+count >= quietBytes
+	if r.unread = buffer[:kept+count]; count > 0 {
+		r.busy = kept+count >= quietBytes
+	}
+	if len(r.unread) == 0 && r.borrowed != nil && errors.Is(err, poll.ErrWouldBlock) {
+		busyBuffers.Put(r.borrowed) // The poller's next connection then gets one that is still in the processor's cache.
+		r.borrowed, r.unread = nil, nil
+	}
 	return err
 }
 

@@ -1,0 +1,43 @@
+package poll
+
+import (
+	"net"
+	"runtime"
+	"sync"
+)
+
+// Group is some pollers, which start when they are first needed and last as long as the process.
+type Group struct {
+	most int
+
+	mutex   sync.Mutex
+	pollers []*poller
+	next    int
+}
+
+// NewGroup makes a group with as many pollers as suit this machine, up to a limit.
+func NewGroup(most int) *Group { return &Group{most: min(most, max(1, runtime.GOMAXPROCS(0)*3/8))} }
+
+// Adopt takes a TCP connection over from Go's runtime. If it cannot, it returns the connection as it is.
+func (g *Group) Adopt(connection net.Conn) net.Conn {
+	if tcp, ok := connection.(*net.TCPConn); ok {
+		if p := g.choose(); p != nil {
+			return p.adopt(tcp)
+		}
+	}
+	return connection
+}
+
+func (g *Group) choose() *poller {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.pollers) < g.most {
+		p := startPoller()
+		if p != nil {
+			g.pollers = append(g.pollers, p)
+		}
+		return p
+	}
+	g.next++
+	return g.pollers[g.next%len(g.pollers)]
+}

@@ -1,0 +1,92 @@
+// Package poll serves thousands of quiet connections from a few threads.
+//
+// With a goroutine for each, every small message wakes a goroutine and often a thread, and on a virtual machine that
+// costs several times more than the message. So a connection's goroutines can lend their work to a poller, which does
+// it for many connections in one round, and sleeps between rounds instead of being woken.
+//
+// This only saves time. A [Conn] is an ordinary net.Conn, TLS can run over it, and whatever may block is still done by
+// its goroutines. Code that uses [LendReads] and [Duty] works unchanged on any other connection, and on other systems.
+package poll
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+// ErrWouldBlock ends a read on a poller's thread that has found nothing more. The connection is still good.
+var ErrWouldBlock error = wouldBlock{}
+
+// wouldBlock is a temporary net.Error, which is the one kind that package tls does not hold against a connection.
+type wouldBlock struct{}
+
+func (wouldBlock) Error() string   { return "nothing more has arrived" }
+func (wouldBlock) Timeout() bool   { return false }
+func (wouldBlock) Temporary() bool { return true }
+
+// beneath finds the Conn under wrappers that offer NetConn, as tls.Conn does. It is nil if there is none.
+func beneath(connection net.Conn) *Conn {
+	for {
+		switch layer := connection.(type) {
+		case *Conn:
+			return layer
+		case interface{ NetConn() net.Conn }:
+			connection = layer.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+// LendReads has a poller call step whenever the connection may have something to read, and returns once step reports
+// false. Step must read until ErrWouldBlock or report false, and must not block. Without a poller it is never called.
+func LendReads(connection net.Conn, step func() (more bool)) {
+	if c := beneath(connection); c != nil {
+		c.lend(&c.in, step)
+	}
+}
+
+// Duty is the writing side of a connection: work that is done each time its bell is rung.
+type Duty struct {
+	bell   chan struct{}
+	polled atomic.Pointer[Conn]
+}
+
+// NewDuty makes a duty, which may be rung before it is run.
+func NewDuty() *Duty { return &Duty{bell: make(chan struct{}, 1)} }
+
+// Ring never blocks.
+func (d *Duty) Ring() {
+	if c := d.polled.Load(); c != nil {
+		c.wake(&c.out)
+	} else {
+		ring(d.bell)
+	}
+}
+
+// Run calls step at once and after each Ring, until it reports false. Step may block only by writing to the connection.
+// On a poller's thread a write never blocks: what does not fit is kept, and step is next called once that has gone.
+// Run returns when all is written or the connection has failed.
+func (d *Duty) Run(connection net.Conn, step func() (more bool)) {
+	if c := beneath(connection); c != nil {
+		d.polled.Store(c)
+		c.lend(&c.out, step)
+		_ = c.drain() // A failure is the reading side's to report.
+		return
+	}
+	for step() {
+		<-d.bell
+	}
+}
+
+// Backlogged reports whether step should return without writing more.
+func (d *Duty) Backlogged() bool {
+	c := d.polled.Load()
+	return c != nil && c.backlogged.Load()
+}
+
+func ring(bell chan struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}

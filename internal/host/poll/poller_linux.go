@@ -1,0 +1,193 @@
+package poll
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	roundPeriod = 400 * time.Microsecond
+	roundEvents = 256
+	watched     = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
+	ending      = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+)
+
+// poller is one goroutine and the connections that it watches.
+type poller struct {
+	epoll, alarm int
+
+	mutex  sync.Mutex
+	conns  map[int32]*Conn
+	due    []*side
+	asleep bool // It is waiting in the kernel, and must be woken for anything that the kernel does not know of.
+}
+
+func startPoller() *poller {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	alarm, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err == nil {
+		// Edge-triggered, so every write wakes the poller and the counter need never be read.
+		if watch(epoll, alarm, unix.EPOLLIN|unix.EPOLLET) == nil {
+			p := &poller{epoll: epoll, alarm: alarm, conns: map[int32]*Conn{}}
+			go p.run()
+			return p
+		}
+		unix.Close(alarm)
+	}
+	unix.Close(epoll)
+	return nil
+}
+
+func watch(epoll, descriptor int, events uint32) error {
+	return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)})
+}
+
+// adopt keeps a copy of the descriptor and closes the original, which is the only way out of the runtime's own poller.
+func (p *poller) adopt(connection *net.TCPConn) net.Conn {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return connection
+	}
+	descriptor := -1
+	closed := raw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if errors.Join(closed, err) != nil {
+		return connection
+	}
+	c := newConn(p, descriptor, connection)
+	p.mutex.Lock()
+	p.conns[int32(descriptor)] = c
+	p.mutex.Unlock()
+	if watch(p.epoll, descriptor, watched) != nil {
+		c.Close()
+		return connection
+	}
+	connection.Close()
+	return c
+}
+
+func (p *poller) release(descriptor int) error {
+	p.mutex.Lock()
+	delete(p.conns, int32(descriptor))
+	p.mutex.Unlock()
+	// Closing alone would leave it watched while a child process that is being started holds a copy.
+	_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil)
+	return os.NewSyscallError("close", unix.Close(descriptor))
+}
+
+func (p *poller) schedule(s *side) {
+	p.mutex.Lock()
+	p.due = append(p.due, s)
+	asleep := p.asleep
+	p.asleep = false
+	p.mutex.Unlock()
+	if asleep {
+		_, _ = unix.Write(p.alarm, []byte{1, 0, 0, 0, 0, 0, 0, 0})
+	}
+}
+
+func (p *poller) run() {
+	var (
+		events [roundEvents]unix.EpollEvent
+		conns  [roundEvents]*Conn
+		due    []*side
+		pacer  = Pacer{Period: roundPeriod}
+	)
+	for {
+		count := p.await(events[:], conns[:])
+		for i, c := range conns[:count] {
+			if conns[i] = nil; c != nil {
+				c.notice(events[i].Events)
+			}
+		}
+		p.mutex.Lock()
+		due, p.due = p.due, due[:0]
+		p.mutex.Unlock()
+		for i, s := range due {
+			due[i] = nil
+			s.serve()
+		}
+		if count < roundEvents {
+			pacer.Rest(len(due))
+		}
+	}
+}
+
+// await sleeps unless something is due. An event can be for an earlier holder of a descriptor, which does no harm.
+func (p *poller) await(events []unix.EpollEvent, conns []*Conn) int {
+	p.mutex.Lock()
+	timeout := 0
+	if p.asleep = len(p.due) == 0; p.asleep {
+		timeout = -1
+	}
+	p.mutex.Unlock()
+	count, _ := unix.EpollWait(p.epoll, events, timeout) // It fails only when a signal interrupts it.
+	count = max(count, 0)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.asleep = false
+	for i, event := range events[:count] {
+		conns[i] = p.conns[event.Fd]
+	}
+	return count
+}
+
+func (c *Conn) notice(events uint32) {
+	if events&ending != 0 {
+		c.hungUp.Store(true)
+	}
+	if events&(unix.EPOLLIN|ending) != 0 {
+		c.readable.Store(true)
+		c.wake(&c.in)
+	}
+	if events&(unix.EPOLLOUT|ending) != 0 {
+		c.flush()
+	}
+}
+
+func receive(descriptor int, buffer []byte) (int, error) {
+	return transfer("read", unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+func transmit(descriptor int, data []byte) (int, error) {
+	return transfer("write", unix.SYS_SENDTO, descriptor, data, unix.MSG_NOSIGNAL)
+}
+
+// transfer does not tell the scheduler of the call, since it cannot block. Otherwise one that took a few tens of
+// microseconds would have its processor handed to another thread.
+func transfer(name string, call uintptr, descriptor int, data []byte, flags uintptr) (int, error) {
+	for {
+		count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+			uintptr(len(data)), flags, 0, 0)
+		switch errno {
+		case 0:
+			return int(count), nil
+		case unix.EAGAIN:
+			return 0, ErrWouldBlock
+		case unix.EINTR:
+		default:
+			return 0, os.NewSyscallError(name, errno)
+		}
+	}
+}
+
+func endTransmission(descriptor int, _ []byte) (int, error) {
+	return 0, os.NewSyscallError("shutdown", unix.Shutdown(descriptor, unix.SHUT_WR))
+}
+
+// Nap blocks its thread for a short time, to within some tens of microseconds, where Go's timers can be a millisecond
+// late. It may end early.
+func Nap(length time.Duration) {
+	if length > 0 {
+		span := unix.NsecToTimespec(int64(length))
+		_ = unix.Nanosleep(&span, nil)
+	}
+}
