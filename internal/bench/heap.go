@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tideline/internal/bench/workload"
+	"tideline/internal/host/heap"
 )
 
 // One process stands for thousands, so one garbage collection delays every client at once, which real clients never
@@ -23,6 +24,7 @@ const collectEvery = 5 * time.Second
 // page can cost more than an append does.
 func spaceOutCollections(w *workload.Workload) (ballast []byte) {
 	bytes := int(min(garbagePerSecond(w)*collectEvery.Seconds(), float64(availableMemory()/6)))
+	heap.PreferHugePages(2*bytes + 1<<30)
 	ballast = make([]byte, bytes)
 	rooms := make([][]byte, runtime.GOMAXPROCS(0))
 	var touching sync.WaitGroup

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"tideline/internal/notice"
 	"tideline/internal/raft"
 	"tideline/internal/state"
@@ -41,7 +43,8 @@ func (r *Replica) sealRound() bool {
 	if w.queue.empty() && len(next.commands) == 0 {
 		return false
 	}
-	next.decided = make([]decided, 0, min(w.queue.count, 1024))
+	expected := min(w.queue.count, 1024)
+	next.decided, next.commands = make([]decided, 0, expected), slices.Grow(next.commands, expected)
 	for !w.queue.empty() && size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		head := w.queue.pop()
 		size, w.decidedAt = size+head.size, r.now

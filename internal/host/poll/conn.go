@@ -23,6 +23,7 @@ type Conn struct {
 	descriptor int
 	closed     chan struct{}
 
+	reading  sync.Mutex
 	readable atomic.Bool
 	hungUp   atomic.Bool // The end of the stream has arrived, and no further event will say so.
 	taken    int         // In this turn on the poller's thread.
@@ -112,6 +113,8 @@ func (c *Conn) call(system func(descriptor int, data []byte) (int, error), data 
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
+	c.reading.Lock()
+	defer c.reading.Unlock()
 	for lent := c.in.step.Load() != nil; len(buffer) > 0; {
 		if err := c.trouble(&c.in); err != nil {
 			return 0, err
@@ -195,6 +198,7 @@ func (c *Conn) flush() {
 }
 
 func (c *Conn) drain() error {
+	defer ring(c.out.bell) // Another writer may be waiting for the same news.
 	for c.backlogged.Load() {
 		if err := c.trouble(&c.out); err != nil {
 			return err
@@ -254,8 +258,11 @@ func (s *side) setDeadline(at time.Time) error {
 		s.timer.Stop()
 	}
 	s.timer = nil
-	s.expired.Store(false)
-	if at.IsZero() {
+	past := !at.IsZero() && time.Until(at) <= 0
+	if s.expired.Store(past); past {
+		s.conn.wake(s)
+	}
+	if past || at.IsZero() {
 		return nil
 	}
 	var timer *time.Timer

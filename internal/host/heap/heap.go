@@ -1,0 +1,14 @@
+// Package heap asks the system to back Go's heap with huge pages.
+//
+// A log streams through its heap, so nearly every access is to a page that the processor has not seen lately, and under
+// a hypervisor finding a small page is slow. Many systems give huge pages only on request, and Go does not ask.
+package heap
+
+import "runtime"
+
+// PreferHugePages covers the next bytes by which the heap grows. It uses no memory itself.
+func PreferHugePages(bytes int) {
+	// The advice stays with the addresses, and the runtime reuses them before it takes any more.
+	advise(make([]byte, bytes))
+	runtime.GC()
+}
