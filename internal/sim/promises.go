@@ -20,7 +20,8 @@ type promises struct {
 	told, parting, bequeathed []wire.Sighting
 
 	scarred      bool       // A block has been damaged, so a rehearsal could be right to find fault.
-	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been Proven since.
+	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
+	admitted     bool       // In this run.
 	rolledBackTo *wire.Mark // A sighting beyond this must give it away.
 }
 
@@ -50,7 +51,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 			if acked := (wire.Mark{Term: envelope.Term, End: body.Match}); acked.Compare(n.acked) > 0 {
 				n.acked = acked
 			}
-			n.forgetful = envelope.Standing == wire.Lost
+			n.forgetful = envelope.Standing == wire.Lost && !n.admitted
 			if w.plan.Rehearse && !w.ledger.Synced(n.Place, envelope.Term, body.Match) { // It may have a snapshot instead.
 				w.rehearse(n)
 			}
@@ -77,8 +78,8 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 // checkNoticed sees that a replica which has forgotten something knows it, wherever the design says that it can.
 func (w *world) checkNoticed(n *node, round conduct.Round) {
 	status := round.After
-	if status.Standing != wire.Unproven {
-		n.rolledBackTo, n.forgetful = nil, n.forgetful && status.Standing == wire.Lost
+	if n.admitted = round.Admitted || n.admitted && round.Before != nil; status.Standing != wire.Unproven {
+		n.rolledBackTo, n.forgetful = nil, n.forgetful && status.Standing == wire.Lost && !n.admitted
 	}
 	if round.Before == nil {
 		n.told, n.parting = nil, nil

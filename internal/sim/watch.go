@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/disk"
@@ -92,6 +93,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		}
 	}
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
+	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
 	for _, out := range effects.ToClients {
@@ -117,7 +119,7 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 		key.id = message.ID
 		n.mustBeProven()
 	}
-	if q, asked := n.asked[key]; asked && current {
+	if q, asked := n.asked[key]; asked && current && !n.votesAlone() {
 		w.conduct.Confirmed(n.Place, q.at, out.Message)
 	}
 	delete(n.asked, key)
@@ -125,6 +127,12 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 
 // restOnTheLog are the results that only a leader which knows that it still leads may give.
 var restOnTheLog = []wire.Code{wire.OK, wire.Duplicate, wire.SequenceGap, wire.ClientRetired, wire.ConditionFailed}
+
+// votesAlone covers a leader that has just removed the last other voter, in a frame that the ledger has yet to see.
+func (n *node) votesAlone() bool {
+	voters, _ := ledger.SplitMembers(n.Status.Members)
+	return n.Status.Role == wire.Leader && voters.Count() == 1
+}
 
 func (n *node) mustBeProven() {
 	if n.Status.Standing != wire.Proven {

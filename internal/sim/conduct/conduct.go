@@ -36,7 +36,8 @@ type run struct {
 	boot      wire.Boot
 	startedAt time.Duration // By its own clock.
 	before    int           // How many frames the ledger had seen when it started.
-	proven    bool
+	admitted  bool
+	proven    bool // By its own word.
 	acked     wire.Position
 	addressed place.Set // Those that have sent this very run something other than a pulse.
 	peers     [place.Limit]peer
@@ -64,6 +65,7 @@ type term struct {
 type Round struct {
 	Clock         time.Duration // The replica's own.
 	Before, After *wire.Status  // Before is nil in a run's first round.
+	Admitted      bool          // It took a leader's admission. If it was Lost, it says that it still is until its disk knows.
 	Heard, Sent   []*wire.Envelope
 }
 
@@ -98,8 +100,8 @@ func (m *Monitor) Check(round Round) {
 	if status.Role == wire.Leader {
 		r.acked = max(r.acked, status.Durable)
 	}
-	if status.Standing == wire.Proven && !r.proven {
-		r.proven = true
+	if r.proven = status.Standing == wire.Proven; (r.proven || round.Admitted) && !r.admitted {
+		r.admitted = true
 		m.checkAdmission(r, round)
 	}
 	for _, envelope := range round.Sent {

@@ -22,7 +22,7 @@ func (m *Monitor) checkCaughtUp(r *run) {
 	}
 }
 
-// checkAdmission judges the round in which a run becomes Proven. A gap that it leaves unchanged was there throughout.
+// checkAdmission judges the round in which a run is admitted. A gap that it leaves unchanged was there throughout.
 func (m *Monitor) checkAdmission(r *run, round Round) {
 	m.checkCaughtUp(r)
 	if before := round.Before; before != nil && before.Standing == wire.Lost && before.MissingBytes > 0 &&
