@@ -29,7 +29,7 @@ type candidate struct {
 
 func (n *Node) mayStand() bool {
 	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
-		!n.Conditions.Leaving && !n.Conditions.DiskHung
+		!n.stillLost && !n.Conditions.Leaving && !n.Conditions.DiskHung
 }
 
 func (n *Node) standForTrial(transfer bool) {

@@ -213,9 +213,13 @@ func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
 }
 
 func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.Envelope {
+	standing := n.hard.Standing
+	if n.stillLost {
+		standing = wire.Lost
+	}
 	return &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: n.Standing(), Body: body,
+		Term: n.hard.Term, Standing: standing, Body: body,
 	}
 }
 
@@ -234,12 +238,7 @@ func (n *Node) Log() *Log { return n.log }
 func (n *Node) Term() wire.Term { return n.hard.Term }
 
 // Standing is how far this replica's disk is trusted.
-func (n *Node) Standing() wire.Standing {
-	if n.stillLost {
-		return wire.Lost
-	}
-	return n.hard.Standing
-}
+func (n *Node) Standing() wire.Standing { return n.hard.Standing }
 
 // Expelled is not nil once the replica must stop.
 func (n *Node) Expelled() *wire.Expel { return n.expelled }

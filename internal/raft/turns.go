@@ -43,7 +43,7 @@ func (n *Node) hasTurn(candidate wire.NodeID) bool {
 		ahead = 1 + at - slices.IndexFunc(n.recent, n.remembers)
 	}
 	if p := n.find(candidate); p != nil && !n.sound(p) && n.majorityAmong(n.sound) {
-		ahead = max(ahead+1, 3)
+		ahead = min(max(ahead+1, 3), 4) // No longer, or it could miss the grace period that a better log is given.
 	}
 	return ahead == 0 || n.now >= n.vacantAt+time.Duration(ahead)*n.config.ElectionTimeout*2/3
 }
