@@ -36,7 +36,7 @@ const (
 	// forwardAfter is how long before a follower is asked to forward them, and before its silence counts as a loss.
 	forwardAfter = 500 * time.Millisecond
 	// toleratedQueue is how much longer than the quickest an answer may take before the window shrinks.
-	toleratedQueue = 100 * time.Millisecond
+	toleratedQueue = 200 * time.Millisecond
 	// The pause after a refusal doubles between these.
 	firstPause, longestPause = 4 * time.Millisecond, 100 * time.Millisecond
 
