@@ -131,7 +131,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	switch body := envelope.Body.(type) {
 	case *wire.Pulse:
 		m.checkMembers(body, round.After)
-		m.checkSightings(r, envelope, body)
+		m.checkSightings(r, envelope, body, round.After)
 	case *wire.VoteRequest:
 		m.stand(r, envelope, body)
 	case *wire.Ballot:

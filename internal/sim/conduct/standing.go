@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 	"tideline/internal/wire"
 )
@@ -46,7 +47,7 @@ func (r *run) witness(from *peer, envelope *wire.Envelope, round Round) {
 }
 
 // checkSightings sees that a pulse tells its receiver how far it was seen to come: no less, and nothing made up.
-func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pulse) {
+func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pulse, status *wire.Status) {
 	sighting, to := wire.Sighting{Node: envelope.To}, place.Place(envelope.To)
 	if at := slices.IndexFunc(pulse.Sightings, func(s wire.Sighting) bool { return s.Node == envelope.To }); at >= 0 {
 		if sighting = pulse.Sightings[at]; !m.acks[sighting] && m.ledger.LeaderOf(sighting.Reached.Term) != to {
@@ -54,7 +55,8 @@ func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pu
 				r.place, to, sighting.Reached)
 		}
 	}
-	if seen := r.peers[to].witnessed; sighting.Reached.Compare(seen) < 0 && m.ledger.Steady().Has(to) {
+	voters, _ := ledger.SplitMembers(status.Members) // The ledger may not yet have seen a removal.
+	if seen := r.peers[to].witnessed; sighting.Reached.Compare(seen) < 0 && (m.ledger.Steady() & voters).Has(to) {
 		failure.Raise(failure.Witnessed, "replica %v saw %v acknowledge %v, and tells it of %v",
 			r.place, to, seen, sighting.Reached)
 	}
