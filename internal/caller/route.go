@@ -23,7 +23,9 @@ type route struct {
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
 	pause      time.Duration // Not zero from a passing refusal or a lost forward until the next progress.
-	resumeAt   time.Duration
+	// doubted is set by a refusal for lack of room, which a deposed leader may give, and cleared by any other answer.
+	doubted  bool
+	resumeAt time.Duration
 }
 
 type try struct {
@@ -73,7 +75,7 @@ func (c *Caller) forwardLost() bool {
 // steer keeps the route pointed at the leader, and reports whether tries may be sent on it.
 func (c *Caller) steer() bool {
 	r := &c.route
-	stalled := c.due(r.progressAt + stallAfter)
+	stalled := c.due(r.progressAt+stallAfter) || r.doubted
 	if r.peer != nil && r.peer.leads() && !r.forward && !stalled {
 		return true
 	}
@@ -260,7 +262,7 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 		r.largest = 0
 	}
 
-	call.write.inFlight = false
+	call.write.inFlight, r.doubted = false, result.Code == wire.DiskFull
 	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
 	_, isAppend := call.Request.(*wire.AppendRequest)
 	// Refusing an append in doubt would spend its client ID, so that one waits for the disk to have room.

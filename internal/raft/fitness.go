@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -28,12 +29,21 @@ func (l *leader) resignIfUnfit() bool {
 	case l.now-l.movedAt > 4*l.config.ElectionTimeout+l.Conditions.CatchUpTime:
 		// Heartbeats can flow while a hung disk or a broken data connection keeps anything from committing.
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: nothing has committed for %v", l.hard.Term, l.now-l.movedAt)
+	case slices.ContainsFunc(l.members, l.keptWaiting):
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: commits are too slow to admit a restarted voter", l.hard.Term)
 	default:
 		l.offerIfHandicapped()
 		return false
 	}
 	l.becomeFollower()
 	return true
+}
+
+// keptWaiting reports whether a restarted voter is ready to count, and has long waited for the others to commit without
+// it. They may be hanging on a broken replica, and an election can count it at once.
+func (l *leader) keptWaiting(p *progress) bool {
+	return !l.config.StrictRecovery && p.voter && p.standing == wire.Unproven && !l.counts(p) && p.match > p.greetedAt &&
+		!l.admissible(p) && l.now-p.seenAt > l.config.Grace+l.Conditions.CatchUpTime
 }
 
 func (l *leader) offerIfHandicapped() {

@@ -146,6 +146,7 @@ func (f *follower) learnCommit(commit wire.Position) {
 
 func (f *follower) advance() {
 	f.excuseOwnDisk()
+	f.weighAnswer()
 	loyal := f.loyal()
 	if loyal {
 		f.giveTurn(f.leader, 0)

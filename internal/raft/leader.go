@@ -86,6 +86,9 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 	l.reviseMembers()
 	p := l.progressOf(from.id)
 	if p == nil {
+		if ack, isAck := envelope.Body.(*wire.Ack); isAck && ack.Match <= l.log.Last().End {
+			l.witness(from.id, ack.Match, envelope.Standing) // Its removal may yet be undone.
+		}
 		return
 	}
 	switch body := envelope.Body.(type) {

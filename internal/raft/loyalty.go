@@ -29,8 +29,9 @@ type loyalty struct {
 	taken     int // Bytes of new frames, since they last came to bulkBytes.
 	busyUntil time.Duration
 
-	// Writes that were passed on to the leader have had no answer since neglectedSince, unless that is 0.
+	// Writes that were passed on to the leader have had no good answer since neglectedSince, unless that is 0.
 	neglectedSince time.Duration
+	answered       bool
 	forwardedAt    time.Duration
 
 	judgedAt time.Duration
@@ -139,8 +140,17 @@ func (n *Node) Forward(write *wire.Forward) {
 
 // ForwardAnswered tells the node that the leader has decided a write that was passed on.
 func (n *Node) ForwardAnswered() {
-	if f, following := n.role.(*follower); following {
-		f.neglectedSince = 0
+	if f, following := n.role.(*follower); following && f.leader != 0 {
+		f.answered = true
+		f.weighAnswer()
+	}
+}
+
+// weighAnswer does not settle for one over a poor link, unless load is the cause. Clients have had to go round this
+// leader already, and would pay for the link several times over.
+func (f *follower) weighAnswer() {
+	if f.answered && (f.now < f.busyUntil || f.sound(f.enrol(f.leader))) {
+		f.neglectedSince, f.answered = 0, false
 	}
 }
 

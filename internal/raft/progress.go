@@ -15,6 +15,7 @@ type progress struct {
 	standing wire.Standing
 	// greetedAt is where the log ended when this run was first seen.
 	greetedAt wire.Position
+	seenAt    time.Duration
 
 	match       wire.Position // It has the leader's log, on disk, up to here.
 	next        wire.Mark     // Frames up to here have been sent.
@@ -56,7 +57,7 @@ func (l *leader) reviseMembers() {
 		if last := l.log.Last(); p.boot != boot {
 			*p = progress{
 				id: p.id, boot: boot, greetedAt: last.End, next: last, windowStart: last.End,
-				attempt: p.attempt + 1, repliedAt: p.repliedAt,
+				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
 			}
 		}
 		p.voter, p.standing = !member.Learner, standing
@@ -71,8 +72,12 @@ func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Stan
 	if match > p.next.End {
 		p.next = l.log.markAt(match)
 	}
+	l.witness(p.id, match, standing)
+}
+
+func (l *leader) witness(id wire.NodeID, match wire.Position, standing wire.Standing) {
 	if standing == wire.Proven {
-		l.recordSighting(wire.Sighting{Node: p.id, Reached: wire.Mark{Term: l.hard.Term, End: match}})
+		l.recordSighting(wire.Sighting{Node: id, Reached: wire.Mark{Term: l.hard.Term, End: match}})
 	}
 }
 
