@@ -1,30 +1,55 @@
-# `make test` is the whole check, and needs only Go and make. Its parts can be run alone.
+# `make test` is the whole check, and its parts can be run alone. It installs the programs that it needs besides Go, or
+# says what to install. `go test ./...` needs only Go.
+#
+# The parts run one after another, even under -j. Most can use every core, and the tests on real processes, which have
+# the promised 5 seconds to keep, should not have to share the machine with a sweep.
+.NOTPARALLEL:
 
-# The simulator's sweep. It is short on a small machine: a hundred seeds for each core.
-SEEDS ?= 1..$(shell echo $$((100 * $$(getconf _NPROCESSORS_ONLN))))
+.PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers
 
-.PHONY: fuzz fuzzers mutants mutant-replay mutant-seeds build test lint unit race sweep clients browser deploy
+# The fixed seeds. They are few on a small machine: a hundred for each core.
+SEEDS ?= 1..$(shell echo $$((100 * $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN))))
+
+# Each commit also tries 64 seeds of its own. Outside a repository they are derived from the source instead.
+REVISION = git rev-parse HEAD 2>/dev/null || find client cmd internal -name '*.go' | LC_ALL=C sort | xargs cat
+NEW_SEEDS ?= $(shell ($(REVISION)) | cksum | { read -r sum _; echo $$((sum * 64 + 1))..$$((sum * 64 + 64)); })
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-test: lint unit race sweep mutant-replay clients browser deploy
+test: tools lint deploy unit race sweep mutant-replay clients browser
+
+# These come first, so that a missing program is found in seconds.
+tools: client-tools browser-tools deploy-tools
+
+client-tools:
+	@test/need 'javac -version' default-jdk-headless 'mvn -version' maven 'python3 -m pip --version' python3-pip \
+		'npm --version' npm 'kcat -V' kcat 'curl --version' curl 'bash --version' bash
+	test/kafka/clients/install
+
+browser-tools:
+	@test/need 'command -v chromium || command -v chromium-browser || command -v google-chrome || \
+		test -d "/Applications/Google Chrome.app"' chromium
+
+deploy-tools:
+	@test/need 'systemd-analyze --version' systemd
 
 lint:
 	@unformatted=$$(gofmt -l assay client cmd internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
-	go vet -tags browser ./...
+	go vet -tags browser,clients ./...
 	GOOS=darwin go vet ./...
 	go tool staticcheck ./...
 
 # This includes the tests on real processes in test/, and the repository's own rules in internal/lint.
 unit:
-	go test -timeout 15m ./...
+	go test -timeout 30m ./...
 
 # The tests on real processes then run replicas that have the race detector too.
 race:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 15m ./...
+	go test -race -short -timeout 30m ./...
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
@@ -32,6 +57,8 @@ endif
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)
 	bin/tideline sim --seeds $(SEEDS) --kafka
+	bin/tideline sim --seeds $(NEW_SEEDS)
+	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
 
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:
@@ -44,11 +71,11 @@ mutant-replay:
 mutant-seeds:
 	go run ./internal/sim/mutants -replay -record $(BUGS)
 
-# Kafka clients in Java, Python, Node and C, Kafka's own tools, and franz-go's own tests.
-clients:
-	test/kafka/clients/install
+# Kafka clients in Java, Python, Node and C, Kafka's own tools, franz-go's own tests, and the README's commands.
+clients: client-tools
 	go test -tags clients -count 1 -timeout 15m -run '^TestClient' ./test/kafka
 	go test -tags clients -count 1 -run '^TestClientsOfOtherLanguages' ./test/security
+	go test -tags clients -count 1 -run '^TestReadme' ./test
 
 # Runs each fuzz test for FUZZTIME. The script says how to share them out among machines that have no Go.
 FUZZTIME ?= 10s
@@ -58,11 +85,11 @@ fuzz: fuzzers
 fuzzers:
 	test/fuzz/run build bin/fuzz
 
-# The live page and the simulator's page, in Chrome or Chromium, which must be on the PATH.
-browser:
+# The live page and the simulator's page, in Chrome or Chromium.
+browser: browser-tools
 	go test -tags browser -count 1 -run '^TestLivePage' ./test
 	go test -tags browser -count 1 -run InBrowser ./internal/sim/diagram
 
 # The systemd unit and the alert rules, each with its own tool.
-deploy: build
+deploy: deploy-tools build
 	deploy/check
