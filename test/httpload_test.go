@@ -43,9 +43,10 @@ type httpLoad struct {
 	api
 }
 
-func (c cluster) startHTTPLoad() *load {
+// startHTTPLoad's clients give up on a request after a time, or if that is 0, rely on the door to answer it.
+func (c cluster) startHTTPLoad(giveUpAfter time.Duration) *load {
 	l := httpLoad{c.newLoad(), c.api()}
-	l.api.client.Timeout = 2 * time.Second // For a replica that is silent, and so cannot keep to the request's own.
+	l.api.client.Timeout = giveUpAfter
 	for _, followed := range [][]string{nil, streams[:1], streams[1:]} {
 		record := l.history.Read(fmt.Sprint("follower of ", followed), followed, 0)
 		l.reading.Go(func() { l.follow(record) })
@@ -141,7 +142,7 @@ func (l httpLoad) readLinearizably() {
 }
 
 func TestHTTPKeepsThePromisesWhileLeadersAreKilled(t *testing.T) {
-	load := startCluster(t).startHTTPLoad()
+	load := startCluster(t).startHTTPLoad(0)
 	for range 3 {
 		leader := load.leader()
 		leader.Kill()
@@ -154,7 +155,7 @@ func TestHTTPKeepsThePromisesWhileLeadersAreKilled(t *testing.T) {
 
 // A leader that is frozen or cut off may yet save what it was given, so this is where a wrong "refused" would show.
 func TestHTTPKeepsThePromisesWhileLeadersGoSilent(t *testing.T) {
-	load := startCluster(t).startHTTPLoad()
+	load := startCluster(t).startHTTPLoad(2 * time.Second) // A frozen replica cannot keep to the request's own timeout.
 	for _, fault := range []struct{ do, undo func(*local.Node) error }{
 		{(*local.Node).Pause, (*local.Node).Resume}, {(*local.Node).Isolate, (*local.Node).Heal},
 	} {
