@@ -78,6 +78,11 @@ func (b Batch) MaxTime() int64 { return int64(binary.BigEndian.Uint64(b[batchMax
 // Term is the term that saved the batch, which Kafka calls its leader epoch.
 func (b Batch) Term() Term { return Term(binary.BigEndian.Uint32(b[batchTermAt:])) }
 
+// Compressed reports whether a batch, which need not be intact, names a codec.
+func (b Batch) Compressed() bool {
+	return len(b) >= BatchHeaderBytes && binary.BigEndian.Uint16(b[batchAttributesAt:])&batchCodecMask != 0
+}
+
 func (b Batch) setMaxTime(maxTime int64) {
 	binary.BigEndian.PutUint64(b[batchMaxTimeAt:], uint64(maxTime))
 	binary.BigEndian.PutUint32(b[batchChecksumAt:], Checksum(b[batchAttributesAt:]))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"tideline/internal/host/poll"
@@ -69,18 +70,23 @@ func sendReplies(connection net.Conn, client *session.Session) {
 }
 
 // submitRequests returns nil if it was the session that ended first. It leaves small requests to a poller, if there is
-// one, and itself takes those that must be waited for.
+// one, and itself takes those that must be waited for or expanded.
 func submitRequests(connection net.Conn, reader *socket.Reader, client *session.Session) (err error) {
 	var batch []wire.Message
 	submit := func() bool {
-		defer clear(batch)
-		return len(batch) == 0 || client.Submit(batch...)
+		open := len(batch) == 0 || client.Submit(batch...)
+		clear(batch)
+		batch = batch[:0]
+		return open
 	}
 	for {
 		poll.LendReads(connection, func() bool {
 			batch, err = reader.Arrived(batch, client.Admits)
-			return submit() && errors.Is(err, poll.ErrWouldBlock)
+			return !slices.ContainsFunc(batch, expands) && submit() && errors.Is(err, poll.ErrWouldBlock)
 		})
+		if !submit() {
+			return nil
+		}
 		if err != nil && !errors.Is(err, poll.ErrWouldBlock) {
 			return err
 		}
@@ -99,4 +105,10 @@ func submitRequests(connection net.Conn, reader *socket.Reader, client *session.
 			return err
 		}
 	}
+}
+
+// expands reports whether a message, however small, may take as long to check as the largest append.
+func expands(message wire.Message) bool {
+	request, ok := message.(*wire.AppendRequest)
+	return ok && slices.ContainsFunc(request.Batches, func(part wire.StreamBatch) bool { return part.Batch.Compressed() })
 }

@@ -1,14 +1,22 @@
 package native
 
 import (
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
+
+	"tideline/internal/compression"
 	"tideline/internal/host/gate"
+	"tideline/internal/host/poll"
 	"tideline/internal/host/queue"
 	"tideline/internal/host/session"
 	"tideline/internal/host/socket"
@@ -16,9 +24,12 @@ import (
 	"tideline/internal/wire"
 )
 
+var onePoller = poll.NewGroup(1)
+
 // startDoor serves a stand-in for the replica, which says OK to every write at once.
-func startDoor(tb testing.TB) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func startDoor(tb testing.TB) (address string, answered *atomic.Int64) {
+	answered = new(atomic.Int64)
+	listener, err := socket.TCP{Pollers: onePoller}.Listen("127.0.0.1:0")
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -43,10 +54,11 @@ func startDoor(tb testing.TB) (address string) {
 					replies = append(replies, replica.ToClient{Connection: request.Connection, Message: result})
 				}
 			}
+			answered.Add(int64(len(replies)))
 			hub.Deliver(replies)
 		}
 	}()
-	return listener.Addr().String()
+	return listener.Addr().String(), answered
 }
 
 // caller sends the same run of 1 KiB appends again and again.
@@ -85,7 +97,7 @@ func (c *caller) exchange(tb testing.TB) {
 
 // Each connection sends more than it may have unanswered, so it gets through only if answers make room.
 func TestPipelinesAreAnsweredInOrder(t *testing.T) {
-	address := startDoor(t)
+	address, _ := startDoor(t)
 	var group sync.WaitGroup
 	for range 4 {
 		c := dial(t, address, 1000)
@@ -98,11 +110,54 @@ func TestPipelinesAreAnsweredInOrder(t *testing.T) {
 	group.Wait()
 }
 
+// A few hundred bytes can expand to megabytes, and to check those on the poller would stop all its other connections.
+func TestCompressedAppendsHoldUpNobodyElse(t *testing.T) {
+	address, answered := startDoor(t)
+	plain, compressed := dial(t, address, 1), dial(t, address, 1)
+	plain.exchange(t)
+	compressed.exchange(t)
+	batch := compress(t, wire.NewBatch(slices.Repeat([]wire.Record{{Value: make([]byte, 1_000_000)}}, 8)...))
+	compressed.requests, compressed.count = nil, 200
+	for id := range wire.RequestID(compressed.count) {
+		compressed.requests = wire.Encode(compressed.requests, &wire.AppendRequest{
+			Route: wire.Route{ID: id + 1}, Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "s", Batch: batch}}},
+		})
+	}
+	compressed.connection.Write(compressed.requests)
+	compressed.requests = nil
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		compressed.exchange(t)
+	}()
+	for range 4 {
+		plain.exchange(t)
+	}
+	if answered.Load() >= int64(compressed.count) {
+		t.Error("four plain appends had to wait until 1.6 GB had been expanded")
+	}
+	<-finished
+}
+
+func compress(t *testing.T, plain wire.Batch) wire.Batch {
+	const lengthAt, checksumAt, attributesAt = 8, 17, 21
+	encoder, err := zstd.NewWriter(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := encoder.EncodeAll(plain[wire.BatchHeaderBytes:], slices.Clone(plain[:wire.BatchHeaderBytes]))
+	binary.BigEndian.PutUint32(batch[lengthAt:], uint32(len(batch)-lengthAt-4))
+	binary.BigEndian.PutUint16(batch[attributesAt:], uint16(compression.Zstd))
+	binary.BigEndian.PutUint32(batch[checksumAt:], crc32.Checksum(batch[attributesAt:], crc32.MakeTable(crc32.Castagnoli)))
+	return batch
+}
+
 // The time and the allocations include the callers', which share the process.
 func BenchmarkAppends(b *testing.B) {
 	for _, shape := range []struct{ connections, together int }{{64, 64}, {5000, 1}} {
 		b.Run(fmt.Sprintf("%d connections, %d together", shape.connections, shape.together), func(b *testing.B) {
-			address, before := startDoor(b), memoryInUse()
+			address, _ := startDoor(b)
+			before := memoryInUse()
 			callers := make([]*caller, shape.connections)
 			for i := range callers {
 				callers[i] = dial(b, address, shape.together)
