@@ -63,8 +63,14 @@ func writeDurably(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), disk.DropCache(file), file.Close())
+	// In steps, since the log may be on the same device. Dropping each from the cache lets the next reuse its pages.
+	for step := range slices.Chunk(data, disk.GentleBytes) {
+		_, err = file.Write(step)
+		if err = errors.Join(err, file.Sync(), disk.DropCache(file)); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func (d directory) Get(name string, offset int64, length int) ([]byte, error) {

@@ -119,11 +119,20 @@ func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
 
 // Remove implements store.Disk.
 func (d *Disk) Remove(name string) error {
-	defer d.files.forget(name)
-	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	path := filepath.Join(d.path, name)
+	held, _ := os.OpenFile(path, os.O_WRONLY, 0) // Without it the file is just freed all at once.
+	err := os.Remove(path)
+	d.files.forget(name)
+	if held != nil {
+		defer held.Close()
+		if err == nil {
+			freeGently(held)
+		}
 	}
-	return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.
@@ -181,4 +190,23 @@ func SyncPath(path string) error {
 	}
 	defer directory.Close()
 	return directory.Sync()
+}
+
+// GentleBytes is how much background work gives a device at once. Whatever the log writes next waits behind it.
+const GentleBytes = 1 << 20
+
+// freeGently shortens a file that has no name left, a step at a time. A file system that tells its device of freed
+// blocks can otherwise hold up every sync for tens of milliseconds.
+func freeGently(file *os.File) {
+	info, err := file.Stat()
+	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 { // Somebody's backup may be a hard link.
+		return
+	}
+	for size := info.Size() - 2*GentleBytes; size > 0; size -= 2 * GentleBytes {
+		began := time.Now()
+		if file.Truncate(size) != nil {
+			return
+		}
+		time.Sleep(min(time.Since(began), 2*time.Millisecond))
+	}
 }
