@@ -53,8 +53,12 @@ None of these alternatives was built or measured.
 - Java's admin client fails on a null list of settings in the answer to CreateTopics, though the schema allows one.
 - kafkajs with a short `requestTimeout` never left a silent leader, because a timeout does not refresh its metadata.
   Ending the silent connection passed at first, and then hung in 2 runs of 6: it seems that when the silent leader is also
-  the seed, kafkajs reconnects to it for ever. The example now shuns such a broker. **Still open:** about 3 of the next
-  100 runs, on an overloaded machine, missed the 5 s (two took 7 s and 14 s), and no log of one has been caught.
+  the seed, kafkajs reconnects to it for ever. The example now shuns such a broker. About 3 of the next
+  100 runs, on an overloaded machine, still missed the 5 s (two took 7 s and 14 s), and left no log.
+- The likely cause was the shunning itself: a new leader that was slow for one second was then shunned for three. 133
+  logged runs on a less busy machine all took under 1.5 s, and an election slowed to 3 s cost kafkajs only 0.25 s more
+  than the Go client. But with one sync of 1.1 s just after the election, the Go client resumed within 2.6 s while kafkajs
+  took 5.3-5.5 s in 9 runs of 12. With the shunning ended by the next metadata, it took 2.3-3.7 s in 12 of 12.
 
 ## How well the simulator sees it
 

@@ -3,8 +3,8 @@ const net = require('net')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
 // kafkajs leaves a broker only when it cannot connect to it, and a frozen one still accepts connections. So a broker that
-// leaves a request unanswered is shunned for a while.
-const shunnedUntil = {}
+// leaves a request unanswered is shunned, for a while or until another has said who leads.
+let shunnedUntil = {}
 
 function socketFactory({ host, port, onConnect }) {
   const broker = `${host}:${port}`
@@ -24,6 +24,8 @@ async function produce(brokers, topic) {
   const producer = kafka.producer({
     idempotent: true, maxInFlightRequests: 1, retry, createPartitioner: Partitioners.DefaultPartitioner,
   })
+  // Tideline's metadata never names a deposed leader. A leader that it does name was only slow, and deserves another try.
+  producer.on(producer.events.REQUEST, ({ payload }) => { if (payload.apiName === 'Metadata') shunnedUntil = {} })
   await producer.connect()
   let rest = ''
   for await (const text of process.stdin) {
