@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tideline/internal/notice"
 	"tideline/internal/sim/chance"
@@ -96,12 +97,12 @@ func (w *world) judgeRecovery(n *node, m *store.Manifest, copied *disk.Disk) err
 	if m.Hard.Standing == wire.Lost && !(w.ledger.Impaired | w.newborn).Has(n.Place) {
 		return fmt.Errorf("its intact disk would be Lost, with the log at %v", m.Floor)
 	}
-	claimed := store.Ranges{}.With(store.Range{From: m.First.Start(), To: m.Commit})
-	for _, missing := range m.Missing {
-		claimed = claimed.Without(missing)
-	}
-	for _, held := range claimed {
-		if frame, found := w.ledger.Lacks(copied, held.From, held.To); found {
+	// Not by Ranges.Without, which joins ranges when there are many, and so would claim what lies between them.
+	from := m.First.Start()
+	for _, missing := range append(slices.Clone(m.Missing), store.Range{From: m.Commit, To: m.Commit}) {
+		held := store.Range{From: from, To: min(missing.From, m.Commit)}
+		from = max(from, missing.To)
+		if frame, found := w.ledger.Lacks(copied, held.From, max(held.From, held.To)); found {
 			return fmt.Errorf("it would lack the frame %v, and not know", frame)
 		}
 	}
