@@ -39,7 +39,7 @@ func Fill(disk Disk, frames []wire.Frame, segmentBytes int) error {
 
 // Confirm checks how much of the start of a range the disk already holds, and makes that much durable.
 func Confirm(disk Disk, history wire.History, within Range, maxBytes int) (wire.Position, error) {
-	if err := syncIfPresent(disk, SegmentName(within.From.Segment())); err != nil {
+	if err := SyncIfPresent(disk, SegmentName(within.From.Segment())); err != nil {
 		return within.From, err
 	}
 	frames, _ := OnDisk(disk).Frames(history, within, maxBytes) // Trouble just means that the disk holds no more.

@@ -26,7 +26,7 @@ type Survey struct {
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
 func TakeSurvey(disk Disk) (*Survey, error) {
 	// An earlier process may have left writes in the cache alone. They must not be believed until they are durable.
-	if err := errors.Join(disk.SyncDirectory(), syncIfPresent(disk, manifestName)); err != nil {
+	if err := errors.Join(disk.SyncDirectory(), SyncIfPresent(disk, manifestName)); err != nil {
 		return nil, err
 	}
 	m, err := readManifest(disk)
@@ -54,7 +54,8 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	return s, s.examineTail(disk)
 }
 
-func syncIfPresent(disk Disk, name string) error {
+// SyncIfPresent syncs a file, unless it is missing.
+func SyncIfPresent(disk Disk, name string) error {
 	if err := disk.Sync(name); !errors.Is(err, ErrNotFound) {
 		return err
 	}
@@ -82,7 +83,7 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 	}
 	for first := true; err == nil; first = false {
 		if at := s.Last.End; first || at.Within() == 0 {
-			if err := syncIfPresent(disk, SegmentName(at.Segment())); err != nil {
+			if err := SyncIfPresent(disk, SegmentName(at.Segment())); err != nil {
 				return false, err
 			}
 		}

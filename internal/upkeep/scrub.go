@@ -73,12 +73,18 @@ func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	}
 	s.busy = true
 	history, rest, chunkBytes := u.State.History, store.Range{From: s.at, To: whole.To}, u.config.ChunkBytes
+	// A repair that a crash cut short may be only in the cache, where it would hide the damage beneath it for good.
+	syncs := s == &u.scrubbing.disk && s.at.Within() == 0
+	var syncErr error
 	store.Start(u.Jobs, store.JobScrub, func(devices store.Devices) (wire.Position, error) {
+		if syncs {
+			syncErr = store.SyncIfPresent(devices.Disk, store.SegmentName(rest.From.Segment()))
+		}
 		frames, err := medium(devices, history).Frames(history, rest, chunkBytes)
 		return endOf(frames, rest.From), err
 	}, func(reached wire.Position, err error) {
 		s.at, s.busy, s.nextAt = reached, false, u.now+pause
-		if err != nil {
+		if u.Store.Check(syncErr); err != nil {
 			trouble(reached, err)
 			s.at = (reached.Segment() + 1).Start()
 		}
