@@ -128,6 +128,13 @@ func (f *follower) challenge(overLoyalty bool, reason string) {
 	f.role.advance() // A lone voter needs nobody's answer.
 }
 
+// takeUpChallenge stands in for a neglected follower whose log is too short to win.
+func (n *Node) takeUpChallenge() {
+	if f, following := n.role.(*follower); following {
+		f.neglectedSince, f.forwardedAt, f.answered = max(1, n.now-n.config.Patience-n.Conditions.CatchUpTime), n.now, false
+	}
+}
+
 // Forward passes a client's write on to the leader, which must be known.
 func (n *Node) Forward(write *wire.Forward) {
 	f := n.role.(*follower)

@@ -15,6 +15,9 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	if request.Trial {
 		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last) && (request.Transfer || n.hasTurn(from.id))
 		n.send(from, ballot)
+		if request.Transfer && !n.accepts(request.Last) && n.sound(from) {
+			n.takeUpChallenge()
+		}
 		return
 	}
 
