@@ -101,7 +101,7 @@ func (n *Node) pulse() {
 			p.owedPulse = false
 			n.SendTo(p.id, p.boot, &wire.Pulse{
 				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
-				SentAt: uint64(n.now), Echo: p.pulse.SentAt,
+				Seats: uint64(len(n.log.seats)), SentAt: uint64(n.now), Echo: p.pulse.SentAt,
 				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
 			})
 		}
@@ -160,15 +160,17 @@ func (n *Node) heardWithin(p *peer, period time.Duration) bool {
 }
 
 // majorityAmong reports whether this replica and the peers in touch that pass the test are as many as a majority.
-// It ignores who the voters are, because this replica's idea of that may be out of date.
+// This replica's idea of the voters may be out of date, so it ignores who they are, and lets a better log lower the count.
 func (n *Node) majorityAmong(test func(*peer) bool) bool {
-	count := 1
+	count, seats := 1, len(n.log.seats)
 	for _, p := range n.peers {
 		if n.inTouch(p) && p.standing != wire.Lost && test(p) {
-			count++
+			if count++; p.pulse.Last.Compare(n.log.Last()) > 0 {
+				seats = min(seats, int(p.pulse.Seats))
+			}
 		}
 	}
-	return count >= majority(len(n.log.seats))
+	return count >= majority(seats)
 }
 
 func (n *Node) majorityInTouch() bool { return n.majorityAmong(func(*peer) bool { return true }) }

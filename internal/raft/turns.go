@@ -18,6 +18,7 @@ type turns struct {
 type turn struct {
 	id    wire.NodeID
 	until time.Duration
+	votes int // How many it has had without being forgotten between them.
 }
 
 // turnMemory is how many times Patience a turn is remembered for. It outlasts the five seconds of promise 5.
@@ -25,13 +26,20 @@ const turnMemory = 10
 
 // giveTurn notes that this replica supports another, and expects to go on doing so for a while.
 func (n *Node) giveTurn(id wire.NodeID, lasting time.Duration) {
-	kept := n.recent[:0]
+	kept, latest := n.recent[:0], turn{id: id, until: n.now}
 	for _, earlier := range n.recent {
-		if earlier.id != id && n.remembers(earlier) {
+		switch {
+		case !n.remembers(earlier):
+		case earlier.id == id:
+			latest.votes = earlier.votes
+		default:
 			kept = append(kept, earlier)
 		}
 	}
-	n.recent, n.vacantAt = append(kept, turn{id, n.now}), n.now+lasting
+	if lasting > 0 {
+		latest.votes++
+	}
+	n.recent, n.vacantAt = append(kept, latest), n.now+lasting
 }
 
 func (n *Node) remembers(t turn) bool { return n.now-t.until < turnMemory*n.config.Patience }
@@ -40,10 +48,12 @@ func (n *Node) remembers(t turn) bool { return n.now-t.until < turnMemory*n.conf
 func (n *Node) hasTurn(candidate wire.NodeID) bool {
 	ahead := 0
 	if at := slices.IndexFunc(n.recent, func(t turn) bool { return t.id == candidate }); at >= 0 && n.remembers(n.recent[at]) {
-		ahead = 1 + at - slices.IndexFunc(n.recent, n.remembers)
+		// Each further vote costs a place, since other voters may have another order.
+		ahead = max(1, n.recent[at].votes) + at - slices.IndexFunc(n.recent, n.remembers)
 	}
 	if p := n.find(candidate); p != nil && !n.sound(p) && n.majorityAmong(n.sound) {
-		ahead = min(max(ahead+1, 3), 4) // No longer, or it could miss the grace period that a better log is given.
+		ahead = max(ahead+1, 3)
 	}
+	ahead = min(ahead, 4) // Any longer, and it could miss the grace period that a better log is given.
 	return ahead == 0 || n.now >= n.vacantAt+time.Duration(ahead)*n.config.ElectionTimeout*2/3
 }

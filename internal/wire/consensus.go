@@ -5,6 +5,7 @@ package wire
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
 	Last      Mark   // The end of the sender's log.
+	Seats     uint64 // How many votes there are, by that log.
 	SentAt    uint64 // By the sender's clock.
 	Echo      uint64 // The SentAt of the latest pulse from the receiver.
 	HearsYou  bool
@@ -85,6 +86,7 @@ type Expel struct{ Removed bool }
 
 func (p *Pulse) Fields(c *Codec) {
 	p.Last.Fields(c)
+	Uint(c, &p.Seats)
 	Uint(c, &p.SentAt)
 	Uint(c, &p.Echo)
 	c.Bool(&p.HearsYou)
