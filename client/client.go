@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tideline/internal/caller"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

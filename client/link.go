@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tideline/internal/caller"
-	"tideline/internal/host/poll"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/poll"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/gorillamux"
 
-	"tideline/internal/host/socket"
 	"tideline/internal/local"
+	"tideline/internal/transport/socket"
 )
 
 // api is a client of the HTTP door that holds every answer to the description which the door serves.

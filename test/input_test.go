@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/host/socket"
 	"tideline/internal/local/localtest"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

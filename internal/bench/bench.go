@@ -32,8 +32,8 @@ import (
 	"tideline/internal/bench/report"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
-	"tideline/internal/host/socket"
 	"tideline/internal/local"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

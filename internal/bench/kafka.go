@@ -15,7 +15,7 @@ import (
 
 	"tideline/internal/assert"
 	"tideline/internal/audit"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

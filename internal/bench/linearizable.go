@@ -10,7 +10,7 @@ import (
 	"tideline/internal/audit"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
-	"tideline/internal/host/poll"
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 

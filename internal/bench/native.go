@@ -7,7 +7,7 @@ import (
 	"tideline/client"
 	"tideline/internal/assert"
 	"tideline/internal/audit"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -22,11 +22,11 @@ import (
 	"tideline/internal/host/disk"
 	"tideline/internal/host/native"
 	"tideline/internal/host/peer"
-	"tideline/internal/host/session"
 	"tideline/internal/kafka"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/monitor"
 	"tideline/internal/replica"
+	"tideline/internal/transport/session"
 	"tideline/internal/web"
 )
 

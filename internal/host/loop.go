@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"tideline/internal/host/peer"
-	"tideline/internal/host/poll"
-	"tideline/internal/host/queue"
-	"tideline/internal/host/session"
 	"tideline/internal/replica"
 	"tideline/internal/store"
+	"tideline/internal/transport/poll"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
 )
 
 // clientEventsPerTurn bounds how long clients can keep the replica from its peers and its disk.

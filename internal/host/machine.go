@@ -12,12 +12,12 @@ import (
 	"tideline/internal/host/archive"
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
-	"tideline/internal/host/gate"
 	"tideline/internal/host/peer"
-	"tideline/internal/host/poll"
-	"tideline/internal/host/socket"
 	"tideline/internal/security"
 	"tideline/internal/store"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/poll"
+	"tideline/internal/transport/socket"
 	"tideline/internal/web"
 )
 

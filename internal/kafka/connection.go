@@ -9,13 +9,13 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/host/gate"
-	"tideline/internal/host/session"
-	"tideline/internal/host/socket"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/security"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/session"
+	"tideline/internal/transport/socket"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tideline/internal/host/session"
-	"tideline/internal/host/socket"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
 	"tideline/internal/security"
+	"tideline/internal/transport/session"
+	"tideline/internal/transport/socket"
 )
 
 // arrivingBytes bounds the large requests that have only partly arrived, on all connections together.

@@ -9,10 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/host/gate"
-	"tideline/internal/host/socket"
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/security"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/socket"
 )
 
 // lengthBytes is the size of the length before each request or bare token.

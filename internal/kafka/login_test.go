@@ -9,8 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/host/socket"
 	"tideline/internal/security/securitytest"
+	"tideline/internal/transport/socket"
 )
 
 // The password is new for each run, so no input may get in.

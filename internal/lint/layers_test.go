@@ -23,10 +23,10 @@ var layers = [][]string{
 	{"kafka/protocol"},
 	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
 	{"audit", "config"},
-	{"sim", "host/poll"}, // So the simulator cannot reach a socket.
-	{"host/socket"},
-	{"host/queue", "host/gate", "security"},
-	{"host/session"},
+	{"sim", "transport/poll"}, // So the simulator cannot reach a socket.
+	{"transport/socket"},
+	{"transport/queue", "transport/gate", "security"},
+	{"transport/session"},
 	{"monitor"},
 	{"kafka", "web"},
 	{"host", "client"},
@@ -102,11 +102,11 @@ func TestLayerRuleFires(t *testing.T) {
 	}{
 		{"internal/replica", "internal/wire", true},
 		{"internal/host", "internal/host/disk", true},
-		{"client", "internal/host/socket", true},
+		{"client", "internal/transport/socket", true},
 		{"internal/wire", "internal/replica", false},
 		{"internal/raft", "internal/state", false},
 		{"client", "internal/host/disk", false},
-		{"internal/sim/network", "internal/host/socket", false},
+		{"internal/sim/network", "internal/transport/socket", false},
 		{"internal/wireless", "internal/assert", false},
 	} {
 		if err := checkImport("tideline/"+example.from, "tideline/"+example.to); (err == nil) != example.allowed {

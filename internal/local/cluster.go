@@ -23,8 +23,8 @@ import (
 	"sync"
 
 	"tideline/internal/config"
-	"tideline/internal/host/socket"
 	"tideline/internal/security"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

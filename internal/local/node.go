@@ -12,7 +12,7 @@ import (
 
 	"tideline/internal/config"
 	"tideline/internal/host/fault"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"tideline/internal/config"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tideline/internal/host/session"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

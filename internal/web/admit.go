@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"net/netip"
 
-	"tideline/internal/host/gate"
 	"tideline/internal/security"
+	"tideline/internal/transport/gate"
 	"tideline/internal/wire"
 )
 

@@ -21,9 +21,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"tideline/internal/host/session"
 	"tideline/internal/monitor"
 	"tideline/internal/security"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

@@ -9,11 +9,11 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
-	"tideline/internal/host/queue"
-	"tideline/internal/host/session"
 	"tideline/internal/monitor"
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

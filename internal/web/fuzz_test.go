@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/host/queue"
-	"tideline/internal/host/session"
 	"tideline/internal/monitor"
 	"tideline/internal/replica"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

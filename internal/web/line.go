@@ -7,8 +7,8 @@ import (
 
 	"tideline/internal/assert"
 	"tideline/internal/caller"
-	"tideline/internal/host/session"
 	"tideline/internal/security"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/host/session"
 	"tideline/internal/monitor"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 

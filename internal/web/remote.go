@@ -11,7 +11,7 @@ import (
 	"net/http"
 	"time"
 
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 )
 
 // maxRemoteBytes is far more than any answer that a Remote asks for.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

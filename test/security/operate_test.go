@@ -12,10 +12,10 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/host/socket"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/security"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net"
 	"sync"
 
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 )
 
 // Network subjects a network to the injector's faults. While the replica is isolated nothing crosses in either

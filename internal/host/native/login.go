@@ -6,9 +6,9 @@ import (
 	"io"
 	"net"
 
-	"tideline/internal/host/gate"
-	"tideline/internal/host/socket"
 	"tideline/internal/security"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/host/poll"
-	"tideline/internal/host/session"
-	"tideline/internal/host/socket"
 	"tideline/internal/security"
+	"tideline/internal/transport/poll"
+	"tideline/internal/transport/session"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

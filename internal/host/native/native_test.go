@@ -15,12 +15,12 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tideline/internal/compression"
-	"tideline/internal/host/gate"
-	"tideline/internal/host/poll"
-	"tideline/internal/host/queue"
-	"tideline/internal/host/session"
-	"tideline/internal/host/socket"
 	"tideline/internal/replica"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/poll"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

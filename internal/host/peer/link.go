@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"tideline/internal/host/queue"
-	"tideline/internal/host/socket"
 	"tideline/internal/replica"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 	"log/slog"
 	"sync"
 
-	"tideline/internal/host/queue"
-	"tideline/internal/host/socket"
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tideline/internal/host/fault"
-	"tideline/internal/host/gate"
-	"tideline/internal/host/queue"
-	"tideline/internal/host/socket"
 	"tideline/internal/replica"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -8,10 +8,10 @@ import (
 	"net"
 	"time"
 
-	"tideline/internal/host/gate"
-	"tideline/internal/host/socket"
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/gate"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 

@@ -14,7 +14,7 @@ import (
 	"time"
 	_ "unsafe" // breaks: import
 
-	_ "tideline/internal/host/queue" // breaks: import
+	_ "tideline/internal/transport/queue" // breaks: import
 	"tideline/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"sync"
 
-	"tideline/internal/host/poll"
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"tideline/internal/host/poll"
+	"tideline/internal/transport/poll"
 )
 
 // Network makes every connection of a replica. Injected faults are a Network that wraps another.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tideline/internal/host/queue"
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
 )
 
 // Limits bound what sessions hold, in bytes.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"tideline/internal/host/queue"
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
 	"tideline/internal/wire"
 )
 

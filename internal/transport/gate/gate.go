@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tideline/internal/host/socket"
+	"tideline/internal/transport/socket"
 )
 
 const (
