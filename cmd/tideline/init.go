@@ -135,10 +135,7 @@ func (s *setup) init(hosts []string, out io.Writer) error {
 }
 
 func (s *setup) explainInit(common config.Config, out io.Writer) error {
-	var copies []string
-	for _, member := range common.Members {
-		copies = append(copies, s.copyCommand(member))
-	}
+	placing, home := s.placement(common.Members...)
 	dir, err := filepath.Abs(s.dir)
 	if err != nil {
 		return err
@@ -146,12 +143,11 @@ func (s *setup) explainInit(common config.Config, out io.Writer) error {
 	_, err = fmt.Fprintf(out, `Wrote cluster %v to %[2]s. Keep that directory private: its ca.key can make a replica,
 and its admin.password has every right. Neither belongs on the hosts.
 
-1. Copy each host's files to a directory that the replica's user can read:
-%[3]s
+1. %[3]s
 
 2. On each host, with its own number for N, run the first of these once, and the second from then on:
-     tideline found --config /etc/tideline/node-N.toml
-     tideline serve --config /etc/tideline/node-N.toml
+     tideline found --config %[5]s/node-N.toml
+     tideline serve --config %[5]s/node-N.toml
    For systemd, deploy/tideline@.service in the source has these steps and the unit.
 
 3. Look at the cluster from here:
@@ -160,13 +156,23 @@ and its admin.password has every right. Neither belongs on the hosts.
 
 4. Give each service a user of its own, and copy users.toml to the hosts again:
      tideline user add billing --file %[2]s/users.toml --append invoices. --read orders.
-`, common.Cluster, dir, strings.Join(copies, "\n"), common.Members[0].Addr)
+`, common.Cluster, dir, placing, common.Members[0].Addr, home)
 	return err
 }
 
-func (s *setup) copyCommand(member config.Member) string {
-	host := member.Addr[:strings.LastIndexByte(member.Addr, ':')]
-	return fmt.Sprintf("     scp %s/{%s.*,ca.crt,users.toml} %s:/etc/tideline/", s.dir, nodeName(member.ID), host)
+// placement says how the members' files get to their hosts, and in which directory they then are.
+func (s *setup) placement(members ...config.Member) (advice, home string) {
+	advice, home = "Copy each host's files to a directory that the replica's user can read:", "/etc/tideline"
+	remote := false
+	for _, member := range members {
+		host := member.Addr[:strings.LastIndexByte(member.Addr, ':')]
+		remote = remote || !config.IsLoopback(strings.Trim(host, "[]"))
+		advice += fmt.Sprintf("\n     scp %s/{%s.*,ca.crt,users.toml} %s:%s/", s.dir, nodeName(member.ID), host, home)
+	}
+	if !remote {
+		return "Leave the files where they are, since the host is this machine.", s.dir
+	}
+	return advice, home
 }
 
 // addHost takes the next ID after all that the directory has seen, and the other settings from the newest replica.
@@ -199,16 +205,16 @@ func (s *setup) addHost(host string, out io.Writer) error {
 	if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 		return err
 	}
+	placing, home := s.placement(member)
 	_, err = fmt.Fprintf(out, `Wrote the files of replica %d.
 
-1. Copy them to the host:
-%[2]s
+1. %[2]s
 
 2. Start it there, without 'tideline found':
-     tideline serve --config /etc/tideline/%[3]s.toml
+     tideline serve --config %[6]s/%[3]s.toml
 
 3. As an admin, add it, or put it in the place of another with 'member replace ID':
      tideline member add --addr %[4]s --config %[5]s/%[3]s.toml
-`, member.ID, s.copyCommand(member), nodeName(member.ID), common.Members[0].Addr, s.dir)
+`, member.ID, placing, nodeName(member.ID), common.Members[0].Addr, s.dir, home)
 	return err
 }

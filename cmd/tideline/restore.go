@@ -67,7 +67,7 @@ func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage,
 		if err := writeNew(*path, seed.Encode()); err != nil {
 			return err
 		}
-		describeNextSteps(command.OutOrStdout(), *path, seed, settings.Members)
+		describeNextSteps(command.OutOrStdout(), *path, seed, settings)
 		return nil
 	})
 }
@@ -99,16 +99,20 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	}
 }
 
-func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, members []config.Member) {
+func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, settings config.Config) {
 	fmt.Fprintf(out, "\nNothing has changed yet. To go on, copy %s to each of\n\n", path)
-	for _, member := range members {
+	for _, member := range settings.Members {
 		fmt.Fprintf(out, "  replica %d at %s\n", member.ID, member.Addr)
+	}
+	var certify string
+	if settings.Security != nil {
+		certify = ", and give it a certificate for that ID with 'tideline certify'"
 	}
 	fmt.Fprintf(out, `
 and on each of them:
 
-  1. put cluster = %q in its config
+  1. put cluster = %q in its config%s
   2. tideline found --config FILE --seed %s
   3. tideline serve --config FILE
-`, seed.Cluster, path)
+`, seed.Cluster, certify, path)
 }

@@ -51,13 +51,15 @@ func (c Config) checkSecurity() error {
 	return nil
 }
 
-// listensOnlyOnLoopback trusts no name but localhost, since what another resolves to can change.
+// IsLoopback trusts no name but localhost, since what another resolves to can change.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
 func (c Config) listensOnlyOnLoopback() bool {
 	hosts := c.Hosts()
 	if c.Bind != "" {
 		hosts = []string{c.Bind}
 	}
-	return !slices.ContainsFunc(hosts, func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() })
+	return !slices.ContainsFunc(hosts, func(host string) bool { return !IsLoopback(host) })
 }
 
 func (l Limits) check() error {
