@@ -1,7 +1,7 @@
 // Package host runs a replica on a real machine. It decides nothing about the log: it turns what sockets, disks and
 // clocks do into events, and carries out the replica's effects. It stays thin because the simulator cannot see it.
 //
-//	client ── native ── session ──┐               ┌── jobs ── disk, archive
+//	client ─── door ─── session ──┐               ┌── jobs ── disk, archive
 //	                              ├─ inbox ─ loop ┤
 //	replica ─────────── peer ─────┘               └── session, peer
 //
