@@ -135,7 +135,9 @@ func (c *candidate) advance() {
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (c *candidate) mandate(allowance time.Duration) mandate {
 	won := tally(c.votes, c.log.seats, len(c.learners) == 0)
-	awaited := c.now-c.askedAt < c.config.Heartbeat+allowance && c.awaitsAnswer()
+	// A trial against a live leader cannot wait, since the next heartbeat ends it. The election that follows will.
+	hurried := c.former != nil && c.former.leader != 0 && c.now-c.former.heardAt < c.config.ElectionTimeout
+	awaited := !hurried && c.now-c.askedAt < c.config.Heartbeat+allowance && c.awaitsAnswer()
 	if won == byProven && c.needsEveryone() {
 		if awaited {
 			return noMandate

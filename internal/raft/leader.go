@@ -113,15 +113,15 @@ func (l *leader) advance() {
 		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
 	}
 	l.advanceCommit()
-	if l.admissible(self) {
-		l.admit()
-	}
 	if l.working() {
 		l.stalledSince = l.now
 	}
 	l.answerQueries()
 	if l.resignIfUnfit() {
 		return
+	}
+	if l.admissible(self) {
+		l.admit()
 	}
 	l.advanceHandover()
 	if l.Accepting() {
