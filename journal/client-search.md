@@ -42,3 +42,11 @@ are the producers':
 the cluster takes up to 4 s and the leader may be out of the client's reach. The longest wait is 4.66 s, with no network
 delay. It found that a client would wait for ever on a try that a deposed leader had swallowed, if that replica then
 led again; a try is now given up when its term has passed.
+
+## A reader that outlived every address it knew
+
+Under the race detector, `TestReplaceEveryMember` once left a reader waiting for good. A client learned the members only
+from a `Welcome`, and the leader from a `Pong` up to 2 s old. One that stayed on the last founder therefore knew only
+founders, and that one exits some 60 ms after it first names a new member as leader. Putting the members in each `Pong`
+would only have narrowed the gap. A replica now repeats its `Welcome` whenever the members change, and its own successor
+always joins before it leaves. A client that is connected to nobody throughout still needs new addresses.

@@ -1,10 +1,14 @@
 package test
 
 import (
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 
@@ -69,4 +73,25 @@ func TestChangeThatWouldLoseTheMajorityIsRefused(t *testing.T) {
 	load.command("", "member", "remove", idOf(nodes[4])).done()
 	load.resumes()
 	load.audit()
+}
+
+// A reader can stay on one replica, asking nothing, until that is the last that it has heard of.
+func TestQuietConnectionHearsOfNewMembers(t *testing.T) {
+	c := startCluster(t)
+	connection, err := net.Dial("tcp", c.roles()[1].Config.Addr)
+	must(t, err)
+	defer connection.Close()
+	must(t, connection.SetDeadline(time.Now().Add(localtest.Patience)))
+	must(t, socket.Write(connection, &wire.Hello{Version: wire.ProtocolVersion}))
+	reader := socket.NewReader(connection, nil)
+	members := func() int {
+		message, err := reader.Next()
+		must(t, err)
+		return len(message.(*wire.Welcome).Members)
+	}
+	before := members()
+	c.join("add")
+	if after := members(); before != 5 || after != 6 {
+		t.Errorf("it was told of %d members, and then of %d", before, after)
+	}
 }

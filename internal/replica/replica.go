@@ -110,16 +110,18 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.store.Advance(r.now)
 		r.checkHalt()
 	}
-	r.effects = Effects{ToClients: r.replies, Halt: r.halt}
+	var changed []wire.Member
+	if members := r.node.Log().Membership().Members; !slices.Equal(members, r.members) {
+		r.members, changed = members, members
+		r.announceMembers()
+	}
+	r.effects = Effects{ToClients: r.replies, Members: changed, Halt: r.halt}
 	r.replies = r.replies[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.node.Emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
 	r.effects.Notices = r.board.Take()
-	if members := r.node.Log().Membership().Members; !slices.Equal(members, r.members) {
-		r.members, r.effects.Members = members, members
-	}
 	return &r.effects
 }
 

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"tideline/internal/feed"
 	"tideline/internal/wire"
@@ -12,6 +14,8 @@ type session struct {
 	reader *feed.Reader
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
+	// told is the members in its latest Welcome.
+	told []wire.Member
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -64,9 +68,23 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 		r.reject(connection, wire.WrongCluster, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
-		r.send(connection, &wire.Welcome{
-			Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
-		})
+		r.welcome(connection)
+	}
+}
+
+func (r *Replica) welcome(connection Connection) {
+	members := r.node.Log().Membership().Members
+	r.sessions[connection].told = members
+	r.send(connection, &wire.Welcome{Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: members})
+}
+
+// announceMembers welcomes clients again. One that stays on this replica while all the others are replaced would
+// otherwise know no address that still works when this one goes too.
+func (r *Replica) announceMembers() {
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told, r.members) {
+			r.welcome(connection)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ type Hello struct {
 	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
 }
 
-// Welcome accepts a Hello.
+// Welcome accepts a Hello. It comes again, unasked, whenever the members change.
 type Welcome struct {
 	Cluster ClusterID
 	Node    NodeID
