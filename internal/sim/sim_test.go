@@ -62,7 +62,7 @@ func abridge(t *testing.T, fullLoad *plan.Plan) *plan.Plan {
 	if testing.Short() {
 		t.Skip("a seed at full load takes 20 seconds, and minutes with the race detector")
 	}
-	brief := strings.NewReplacer("over 10m0s", "over 3s", "lack 90000000", "lack 450000", "lack 85000000", "lack 1")
+	brief := strings.NewReplacer("over 10m0s", "over 3s", "lack 90000000", "lack 450000", "lack 89000000", "lack 1")
 	abridged, err := plan.Parse(brief.Replace(fullLoad.String()))
 	if err != nil {
 		t.Fatal(err)
