@@ -109,6 +109,9 @@ func (f *follower) neglected() bool {
 	if f.now < f.busyUntil {
 		patience *= busyPatience
 	}
+	if f.answered && f.forwardedAt <= f.neglectedSince {
+		return false // One late answer proves little, if the client has not come back.
+	}
 	return f.neglectedSince != 0 && f.now-f.forwardedAt < 2*patience && f.tooLong(f.neglectedSince, patience)
 }
 
@@ -139,7 +142,7 @@ func (n *Node) takeUpChallenge() {
 func (n *Node) Forward(write *wire.Forward) {
 	f := n.role.(*follower)
 	if f.neglectedSince == 0 || n.now-f.forwardedAt > busyPatience*n.config.Patience {
-		f.neglectedSince = n.now
+		f.neglectedSince, f.answered = n.now, false
 	}
 	f.forwardedAt = n.now
 	n.Send(f.leader, write)
