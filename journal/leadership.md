@@ -70,7 +70,7 @@ Virtual time, so they do not depend on the machine.
 
 | | before | after |
 | --- | --- | --- |
-| seeds that break promise 5 | 2 of 2,000 | 6 of 42,000 |
+| seeds that break promise 5 | 2 of 2,000 | 7 of 48,000 |
 | time to resume: median, p90, p99 | 58, 1,283, 2,560 ms | about 53, 1,080, 2,100 ms |
 | leader killed: median, longest of 100 | 108, 409 ms | 108, 258 ms |
 | leader frozen or cut off | 360, 657 ms | 708, 859 ms |
@@ -82,3 +82,5 @@ been measured yet.
 ## Still open
 
 The sum leaves no slack after a restart, and about one seed in 7,000 still breaks promise 5. In `leader-that-crawls`, 4 seeds of 31 keep the lossy leader for over 5 seconds.
+The same sweep had three failures of other checks, not yet explained: a disk taken for lost, a stuck reader, and a
+replica that never held the whole log.
