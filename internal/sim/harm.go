@@ -70,7 +70,11 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 		case plan.Wipe:
 			n.Disk.Wipe()
 		case plan.CopyBack:
-			n.Disk.CopyFrom(n.backup.Incomplete(chance.Mix(w.plan.Seed + uint64(w.now()))))
+			image := *n.backup
+			if !w.plan.WholeCopies {
+				image = image.Incomplete(chance.Mix(w.plan.Seed + uint64(w.now())))
+			}
+			n.Disk.CopyFrom(image)
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
 			w.ledger.RolledBack |= place.SetOf(n.Place)

@@ -30,6 +30,8 @@ type Settings struct {
 	MayLose bool
 	// MayHalt lets faults impair a majority of disks.
 	MayHalt bool
+	// WholeCopies keeps a file-level copy from lacking a file, as it otherwise does half of the time.
+	WholeCopies bool
 }
 
 // Defaults are the settings that a plan's text leaves out: five replicas, light traffic, and limits small enough for a
@@ -74,7 +76,7 @@ func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
 		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
-		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference},
+		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},
 
