@@ -113,7 +113,8 @@ func TestHTTPRefusesBadRequestsBeforeTheLog(t *testing.T) {
 	a.call(node, "POST /v1/append/s?lines=true", strings.Repeat("\n", 1<<20)).is(413)
 	a.call(node, "POST /v1/append", `{"entries":[`+strings.Repeat("{},", 1<<20)+"{}]}").is(413)
 	largest := strings.Repeat(entry+"\n", 8)
-	a.call(node, "POST /v1/append/s?lines=true&"+slowly, largest).is(200, `"index":0`)
+	// Without an ID the answer may rightly be unknown, since a busy machine can cause an election at any time.
+	a.call(node, "POST /v1/append/s?lines=true&client=c&sequence=1&"+slowly, largest).is(200, `"index":0`)
 	if a.call(node, "GET /v1/read?text=true&linearizable=true&"+slowly, "").is(200).body != largest {
 		t.Error("the largest append came back changed")
 	}
