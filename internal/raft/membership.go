@@ -10,7 +10,7 @@ import (
 )
 
 // ErrChangeLater means that a membership change should be asked for again shortly, perhaps of another leader.
-var ErrChangeLater = errors.New("another change is under way")
+var ErrChangeLater = errors.New("another change is under way, or the leader is still filling in its log")
 
 // Changes go one step at a time, each only once the last has committed and the leader has committed in its own term.
 // A step adds or removes one seat, or begins or ends the sharing of one, so any two majorities of neighbouring
@@ -95,6 +95,9 @@ func (l *leader) change(next wire.Membership, why string) error {
 			l.startHandover(l.chooseSuccessor(), "this replica is to be removed")
 		}
 		return ErrChangeLater
+	}
+	if l.Conditions.HasGap && len(next.Removed) > len(l.log.Membership().Removed) {
+		return ErrChangeLater // The replica that would leave may have the only copy of what this one is still filling in.
 	}
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
