@@ -24,7 +24,7 @@ func (m *Monitor) vote(r *run, number wire.Term, candidate wire.NodeID) {
 }
 
 func (m *Monitor) stand(r *run, envelope *wire.Envelope, request *wire.VoteRequest) {
-	if envelope.Standing == wire.Lost && !r.admitted {
+	if envelope.Standing == wire.Lost {
 		failure.Raise(failure.Mandated, "replica %v is Lost, and stands for term %d", r.place, request.Term)
 	}
 	if !request.Trial {
