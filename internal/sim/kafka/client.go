@@ -31,7 +31,13 @@ func (c *client) later(do func()) {
 }
 
 func (c *client) anyBroker() (found place.Place) {
-	for found = range c.Machines.Nth(c.random.Below(c.Machines.Count())).All() {
+	brokers := c.Machines
+	// Real clients call only on the brokers that Metadata lists. These are that careful only while traffic is paused.
+	// Otherwise machines that are not members, and keep them waiting, could cost them their sessions for ever.
+	if c.Paused() {
+		brokers = c.Ledger.Voters() | c.Ledger.Learners()
+	}
+	for found = range brokers.Nth(c.random.Below(brokers.Count())).All() {
 	}
 	return found
 }

@@ -33,7 +33,7 @@ type Mix struct {
 type Setting struct {
 	Timeline *timeline.Timeline
 	Network  *network.Network
-	// Ledger is only for judging answers. No client acts on it.
+	// Ledger is for judging answers. No client acts on it, except that Kafka's take their list of brokers from it.
 	Ledger   *ledger.Ledger
 	Seed     uint64
 	Machines place.Set // Every machine that there will ever be.
