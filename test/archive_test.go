@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"tideline/client"
 	"tideline/internal/audit"
 	"tideline/internal/config"
+	"tideline/internal/local"
 	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -159,8 +161,11 @@ func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {
 	if !errors.Is(refusal, client.ErrDiskFull) {
 		t.Errorf("the refusal does not blame the disks: %v", refusal)
 	}
+	// The leader need not be among them: the lead passes to a replica that had one more segment ready, if there is one.
+	eventually(t, "a majority report full disks", func() bool {
+		return len(slices.DeleteFunc(load.Nodes(), func(n *local.Node) bool { return !noticed(n, notice.DiskFilled) })) >= 3
+	})
 	old := load.leader()
-	load.notices(old, notice.DiskFilled)
 	old.Kill()
 	load.leader()
 	load.command("x\n", "append", "--stream", "s", "--timeout", "2s").fails(3, "full")
