@@ -8,8 +8,10 @@
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
 .PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers
 
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+
 # The fixed seeds. They are few on a small machine: a hundred for each core.
-SEEDS ?= 1..$(shell echo $$((100 * $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN))))
+SEEDS ?= 1..$(shell echo $$((100 * $(CORES))))
 
 # Each commit also tries 64 seeds of its own. Outside a repository they are derived from the source instead.
 REVISION = git rev-parse HEAD 2>/dev/null || find client cmd internal -name '*.go' | LC_ALL=C sort | xargs cat
@@ -46,10 +48,11 @@ lint:
 unit:
 	go test -timeout 30m ./...
 
-# The tests on real processes then run replicas that have the race detector too.
+# The tests on real processes then run replicas that have the race detector too. Five of those starve on one core,
+# so there is one cluster for every two.
 race:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 30m ./...
+	go test -race -short -parallel $$((($(CORES) + 1) / 2)) -timeout 30m ./...
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
