@@ -1,0 +1,21 @@
+# How `make test` is laid out
+
+2027-01-04
+
+Its parts had only ever been run alone, on a machine where programs had been installed by hand. `test/need` now installs
+or names each of those first.
+
+**The parts run one after another.** Side by side they would finish no sooner, since the long ones each fill the machine,
+and a sweep would starve the tests that have 5 seconds to keep. On a 32-core VM that other work kept at a load average
+of 50 to 110, with warm download caches:
+
+| tools, lint, deploy | unit | race | sweep | mutant-replay, with 35 stale seeds | clients, browser |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 min | 2 min | 4 min | 4.5 min | 3 min | 1.5 min |
+
+**On two shared cores** `unit` took 9 minutes, and its tests on real processes passed. Under the race detector, with two
+clusters at once, `./test` took 14 minutes and three tests failed; one resumed after 5.4 s. `race` now runs one cluster for
+every two cores. That has not been measured.
+
+**Open.** Under the race detector and a load average over 100, `TestFullDisksRefuseAppendsAndGoOn` once ran out of its
+probe's 2 s, both for an append and for a read. Starvation is the likely cause, but that was not shown.
