@@ -15,11 +15,13 @@ const leastTermLeap, termLeapSpread = 64, 1024
 // candidate is one round of asking for votes: first a trial that changes nothing, and then the election itself.
 type candidate struct {
 	*Node
-	term      wire.Term
-	trial     bool
-	transfer  bool
-	votes     []vote
-	learners  []wire.NodeID // Those that a mandate by all still waits for.
+	term     wire.Term
+	trial    bool
+	transfer bool
+	votes    []vote
+	learners []wire.NodeID // Those that a mandate by all still waits for.
+	// overdue is this term's election, if the trial is for the next. Its ballots may only be slow, and are still good.
+	overdue   *candidate
 	startedAt time.Duration
 	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
 	deadline  time.Duration
@@ -88,6 +90,11 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Ballot:
 		switch {
+		case c.overdue != nil && !body.Trial:
+			c.overdue.receive(from, envelope)
+			if won := c.overdue.mandate(0); won != noMandate {
+				c.becomeLeader(won, c.overdue.votes)
+			}
 		case body.Term != c.term || body.Trial != c.trial || c.answered(from.id):
 		case c.log.Membership().IsVoter(from.id):
 			c.votes = append(c.votes, vote{from.id, envelope.FromBoot, envelope.Standing, body.Granted, body.Waited})
@@ -127,6 +134,10 @@ func (c *candidate) advance() {
 	case c.now < c.deadline+3*diskTime:
 	case c.mayStand():
 		c.standForTrial(false)
+		next := c.role.(*candidate)
+		if next.overdue = c.overdue; !c.trial {
+			next.overdue = c
+		}
 	default:
 		c.becomeFollower()
 	}
