@@ -92,8 +92,8 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 		switch {
 		case c.overdue != nil && !body.Trial:
 			c.overdue.receive(from, envelope)
-			if won := c.overdue.mandate(0); won != noMandate {
-				c.becomeLeader(won, c.overdue.votes)
+			if c.overdue.mandate(0) != noMandate {
+				c.role = c.overdue // It takes office when it next advances, as any winner does.
 			}
 		case body.Term != c.term || body.Trial != c.trial || c.answered(from.id):
 		case c.log.Membership().IsVoter(from.id):
