@@ -59,5 +59,14 @@ func Linger(connection net.Conn) {
 		half.CloseWrite()
 	}
 	connection.SetReadDeadline(time.Now().Add(lingerFor))
-	io.Copy(io.Discard, connection)
+	io.Copy(io.Discard, innermost(connection))
+}
+
+// innermost is the connection beneath any wrappers. A gate stops reading a stranger early, which would cut a linger
+// short, and what is only discarded takes no memory.
+func innermost(connection net.Conn) net.Conn {
+	if wrapper, ok := connection.(interface{ NetConn() net.Conn }); ok {
+		return innermost(wrapper.NetConn())
+	}
+	return connection
 }
