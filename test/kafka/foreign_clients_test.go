@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"tideline/internal/local/localtest"
 )
 
 // installed is a path in the folder that clients/install fills.
@@ -90,7 +92,7 @@ func TestClientKafkasOwnTools(t *testing.T) {
 	tool := func(class, input, arguments string, wanted ...string) string {
 		t.Helper()
 		line := "org.apache.kafka.tools." + class + " --bootstrap-server " + c.brokers[0] + " " + arguments
-		out := get(execute(c.ctx, strings.NewReader(input), java(strings.Fields(line)...)...))(t)
+		out := localtest.Get(execute(c.ctx, strings.NewReader(input), java(strings.Fields(line)...)...))(t)
 		for _, pattern := range wanted {
 			if !regexp.MustCompile(pattern).MatchString(out) {
 				t.Fatalf("%s should print %q, but printed:\n%s", line, pattern, out)

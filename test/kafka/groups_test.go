@@ -8,6 +8,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/local/localtest"
 )
 
 func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
@@ -46,22 +48,22 @@ func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {
 				Topic: "work", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Partition: 3, Offset: int64(generation)}},
 			}},
 		}
-		return kerr.ErrorForCode(get(request.RequestWith(c.ctx, first))(t).Topics[0].Partitions[0].ErrorCode)
+		return kerr.ErrorForCode(localtest.Get(request.RequestWith(c.ctx, first))(t).Topics[0].Partitions[0].ErrorCode)
 	}
-	must(t, commit(generation))
+	localtest.Must(t, commit(generation))
 	requireError(t, commit(generation-1), kerr.IllegalGeneration)
 
 	second.Close()
 	awaitShares(1)
 	first.Close()
 	c.Kill()
-	must(t, c.Start())
+	localtest.Must(t, c.Start())
 	c.leader()
-	if saved, _ := get(admin.FetchOffsets(c.ctx, "crew"))(t).Lookup("work", 3); saved.At != int64(generation) {
+	if saved, _ := localtest.Get(admin.FetchOffsets(c.ctx, "crew"))(t).Lookup("work", 3); saved.At != int64(generation) {
 		t.Fatalf("after a restart the committed offset is %d, not %d", saved.At, generation)
 	}
-	get(admin.DeleteGroup(c.ctx, "crew"))(t)
-	if saved := get(admin.FetchOffsets(c.ctx, "crew"))(t); len(saved) != 0 {
+	localtest.Get(admin.DeleteGroup(c.ctx, "crew"))(t)
+	if saved := localtest.Get(admin.FetchOffsets(c.ctx, "crew"))(t); len(saved) != 0 {
 		t.Fatalf("a deleted group has the offsets %v", saved)
 	}
 }
@@ -94,7 +96,7 @@ func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
 			lines[number%connections].send(requests[number])
 		}
 		for number, request := range requests {
-			must(t, kerr.ErrorForCode(check(number, lines[number%connections].receive(request))))
+			localtest.Must(t, kerr.ErrorForCode(check(number, lines[number%connections].receive(request))))
 		}
 	}
 	var members [groups]string

@@ -38,28 +38,12 @@ func startCluster(t *testing.T, changes ...func(*config.Config)) *cluster {
 	}})}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
 	t.Cleanup(cancel)
-	c.ctx, c.native = ctx, get(client.New(client.Config{Addrs: c.Addrs()}))(t)
+	c.ctx, c.native = ctx, localtest.Get(client.New(client.Config{Addrs: c.Addrs()}))(t)
 	t.Cleanup(func() { c.native.Close() })
 	for _, node := range c.Nodes() {
 		c.brokers = append(c.brokers, node.Config.Kafka)
 	}
 	return c
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// get is must for a call that also returns a value.
-func get[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		must(t, err)
-		return value
-	}
 }
 
 func (c *cluster) eventually(what string, holds func() bool) {
@@ -71,13 +55,13 @@ func (c *cluster) eventually(what string, holds func() bool) {
 	}
 }
 
-func (c *cluster) leader() *local.Node { return get(c.Settle(c.ctx))(c.t) }
+func (c *cluster) leader() *local.Node { return localtest.Get(c.Settle(c.ctx))(c.t) }
 
 func (c *cluster) follower() *local.Node { return c.Node(c.leader().ID()%5 + 1) }
 
 func (c *cluster) franz(options ...kgo.Opt) *kgo.Client {
 	options = append([]kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.AllowAutoTopicCreation()}, options...)
-	kafka := get(kgo.NewClient(append(options, franzTiming...)...))(c.t)
+	kafka := localtest.Get(kgo.NewClient(append(options, franzTiming...)...))(c.t)
 	c.t.Cleanup(kafka.Close)
 	return kafka
 }
@@ -85,19 +69,19 @@ func (c *cluster) franz(options ...kgo.Opt) *kgo.Client {
 func (c *cluster) admin() *kadm.Client { return kadm.NewClient(c.franz()) }
 
 func (c *cluster) createTopic(name string, partitions int32) {
-	get(c.admin().CreateTopic(c.ctx, partitions, -1, nil, name))(c.t)
+	localtest.Get(c.admin().CreateTopic(c.ctx, partitions, -1, nil, name))(c.t)
 }
 
 // entries reads a stream through the native door.
 func (c *cluster) entries(stream string) (entries []client.Entry) {
-	reader := get(c.native.Open(c.ctx, client.Query{Streams: []string{stream}, Linearizable: true}))(c.t)
+	reader := localtest.Get(c.native.Open(c.ctx, client.Query{Streams: []string{stream}, Linearizable: true}))(c.t)
 	defer reader.Close()
 	for {
 		entry, err := reader.Next(c.ctx)
 		if errors.Is(err, io.EOF) {
 			return entries
 		}
-		must(c.t, err)
+		localtest.Must(c.t, err)
 		entries = append(entries, entry)
 	}
 }
@@ -106,7 +90,7 @@ func (c *cluster) poll(consumer *kgo.Client, count int) (records []*kgo.Record) 
 	c.t.Helper()
 	for len(records) < count {
 		fetches := consumer.PollRecords(c.ctx, count-len(records))
-		must(c.t, fetches.Err())
+		localtest.Must(c.t, fetches.Err())
 		records = append(records, fetches.Records()...)
 	}
 	return records
@@ -119,7 +103,7 @@ type line struct {
 }
 
 func (c *cluster) dial(node *local.Node) line {
-	connection := get(net.Dial("tcp", node.Config.Kafka))(c.t)
+	connection := localtest.Get(net.Dial("tcp", node.Config.Kafka))(c.t)
 	c.t.Cleanup(func() { connection.Close() })
 	deadline, _ := c.ctx.Deadline()
 	connection.SetDeadline(deadline)
@@ -130,7 +114,7 @@ func encode(request kmsg.Request) []byte {
 	return new(kmsg.RequestFormatter).AppendRequest(nil, request, 1)
 }
 
-func (l line) send(request kmsg.Request) { get(l.Write(encode(request)))(l.t) }
+func (l line) send(request kmsg.Request) { localtest.Get(l.Write(encode(request)))(l.t) }
 
 // receive returns the response to a request of an inflexible version, or nil if the broker hung up.
 func (l line) receive(request kmsg.Request) kmsg.Response {
@@ -140,11 +124,11 @@ func (l line) receive(request kmsg.Request) kmsg.Response {
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	must(l.t, err)
+	localtest.Must(l.t, err)
 	body := make([]byte, binary.BigEndian.Uint32(header[:])-4)
-	get(io.ReadFull(l, body))(l.t)
+	localtest.Get(io.ReadFull(l, body))(l.t)
 	response := request.ResponseKind()
-	must(l.t, response.ReadFrom(body))
+	localtest.Must(l.t, response.ReadFrom(body))
 	return response
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func rewritten(batch wire.Batch, change func(*kmsg.RecordBatch)) wire.Batch {
 
 func compressed(t *testing.T, batch wire.Batch, codec kgo.CompressionCodec) wire.Batch {
 	return rewritten(batch, func(b *kmsg.RecordBatch) {
-		records, number := get(kgo.DefaultCompressor(codec))(t).Compress(new(bytes.Buffer), b.Records)
+		records, number := localtest.Get(kgo.DefaultCompressor(codec))(t).Compress(new(bytes.Buffer), b.Records)
 		b.Records, b.Attributes = records, int16(number)
 	})
 }
@@ -80,7 +81,7 @@ func TestBadBatchesNeverReachTheLog(t *testing.T) {
 			t.Errorf("%s: got %v, and want %v", name, kerr.ErrorForCode(code), bad.want)
 		}
 	}
-	if end := get(c.native.End(c.ctx))(t); end.Index != 0 {
+	if end := localtest.Get(c.native.End(c.ctx))(t); end.Index != 0 {
 		t.Errorf("the log has %d entries", end.Index)
 	}
 	if part := producer.ask(produceOf("t", good)).(*kmsg.ProduceResponse).Topics[0].Partitions[0]; part.ErrorCode != 0 {
@@ -91,7 +92,7 @@ func TestBadBatchesNeverReachTheLog(t *testing.T) {
 func TestBadRequestsHarmNoOtherClient(t *testing.T) {
 	c := startCluster(t)
 	leader, bystander := c.leader(), c.franz(kgo.DefaultProduceTopic("calm"))
-	must(t, bystander.ProduceSync(c.ctx, new(kgo.Record)).FirstErr())
+	localtest.Must(t, bystander.ProduceSync(c.ctx, new(kgo.Record)).FirstErr())
 	for name, request := range map[string][]byte{
 		"another protocol":  []byte("GET / HTTP/1.1\r\n\r\n"),
 		"a negative length": {0xff, 0xff, 0xff, 0xff, 0, 0},
@@ -102,7 +103,7 @@ func TestBadRequestsHarmNoOtherClient(t *testing.T) {
 		"a transaction":     encode(new(kmsg.EndTxnRequest)),
 	} {
 		attacker := c.dial(leader)
-		get(attacker.Write(request))(t)
+		localtest.Get(attacker.Write(request))(t)
 		if response := attacker.receive(new(kmsg.MetadataRequest)); response != nil {
 			t.Errorf("%s was answered with %+v", name, response)
 		}
@@ -119,17 +120,17 @@ func TestBadRequestsHarmNoOtherClient(t *testing.T) {
 		request := slices.Clone(seeds[random.IntN(len(seeds))])
 		request[4+random.IntN(len(request)-4)] = byte(random.IntN(256))
 		attacker := c.dial(leader)
-		get(attacker.Write(request))(t)
+		localtest.Get(attacker.Write(request))(t)
 		attacker.Close()
 	}
 
 	// This one asks for much and reads nothing, and that one stops in the middle of a request.
-	must(t, bystander.ProduceSync(c.ctx, &kgo.Record{Value: make([]byte, 900_000)}).FirstErr())
+	localtest.Must(t, bystander.ProduceSync(c.ctx, &kgo.Record{Value: make([]byte, 900_000)}).FirstErr())
 	deaf := fetchFrom("calm", 0)
 	deaf.Version = 10
-	get(c.dial(leader).Write(bytes.Repeat(encode(deaf), 200)))(t)
-	get(c.dial(leader).Write([]byte{0, 0xf0, 0, 0, 0, 0, 0, 8}))(t)
+	localtest.Get(c.dial(leader).Write(bytes.Repeat(encode(deaf), 200)))(t)
+	localtest.Get(c.dial(leader).Write([]byte{0, 0xf0, 0, 0, 0, 0, 0, 8}))(t)
 	for range 20 {
-		must(t, bystander.ProduceSync(c.ctx, new(kgo.Record)).FirstErr())
+		localtest.Must(t, bystander.ProduceSync(c.ctx, new(kgo.Record)).FirstErr())
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"tideline/client"
 	"tideline/internal/config"
 	"tideline/internal/kafka/broker"
+	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
 			{Key: []byte("null value")},
 			{Key: []byte{}, Value: []byte{}},
 		}
-		must(
+		localtest.Must(
 			t,
 			c.franz(
 				kgo.DefaultProduceTopic("mixed"),
@@ -64,7 +65,7 @@ func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
 		Time:    time.UnixMilli(7),
 		Headers: []client.Header{{Name: "h", Value: []byte("v")}},
 	}
-	get(c.native.Append(c.ctx, native))(t)
+	localtest.Get(c.native.Append(c.ctx, native))(t)
 	sent = append(
 		sent,
 		&kgo.Record{
@@ -127,17 +128,17 @@ func TestDeletingATopicHidesItAndRewritesNothing(t *testing.T) {
 	c.createTopic("orders", 2)
 	_, err = admin.CreateTopic(c.ctx, 2, -1, nil, "orders")
 	requireError(t, err, kerr.TopicAlreadyExists)
-	get(produce("old"))(t)
-	get(admin.DeleteTopic(c.ctx, "orders"))(t)
+	localtest.Get(produce("old"))(t)
+	localtest.Get(admin.DeleteTopic(c.ctx, "orders"))(t)
 
-	must(t, c.Stop())
-	must(t, c.Start())
+	localtest.Must(t, c.Stop())
+	localtest.Must(t, c.Start())
 	c.leader()
-	if names := get(c.admin().ListTopics(c.ctx))(t).Names(); len(names) != 0 {
+	if names := localtest.Get(c.admin().ListTopics(c.ctx))(t).Names(); len(names) != 0 {
 		t.Fatalf("the topics are %v", names)
 	}
 	c.createTopic("orders", 2)
-	if offset := get(produce("new"))(t); offset != 1 {
+	if offset := localtest.Get(produce("new"))(t); offset != 1 {
 		t.Fatalf("the new record has offset %d", offset)
 	}
 	if first := c.poll(c.franz(kgo.ConsumeTopics("orders")), 1)[0]; string(first.Value) != "new" {
@@ -156,11 +157,11 @@ func TestOffsetsAreFoundByTime(t *testing.T) {
 		for _, millis := range times {
 			records = append(records, &kgo.Record{Timestamp: time.UnixMilli(millis)})
 		}
-		must(t, producer.ProduceSync(c.ctx, records...).FirstErr())
+		localtest.Must(t, producer.ProduceSync(c.ctx, records...).FirstErr())
 	}
 	for _, topic := range []string{"timed", wire.WholeLogTopic} {
 		for millis, want := range map[int64]int64{0: 0, 20: 1, 21: 2, 31: 4, 51: 5} {
-			if got, _ := get(kadm.NewClient(producer).ListOffsetsAfterMilli(c.ctx, millis, topic))(t).Lookup(topic, 0); got.Offset != want {
+			if got, _ := localtest.Get(kadm.NewClient(producer).ListOffsetsAfterMilli(c.ctx, millis, topic))(t).Lookup(topic, 0); got.Offset != want {
 				t.Errorf("in %s time %d is at offset %d, not %d", topic, millis, got.Offset, want)
 			}
 		}
@@ -185,7 +186,7 @@ func (l line) fetch(topic string, offset int64) kmsg.FetchResponseTopicPartition
 
 func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
 	c := startCluster(t)
-	get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
+	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
 	leader, steered := c.leader(), map[int32]bool{}
 	for toLeader := c.dial(leader); len(steered) < 4 && c.ctx.Err() == nil; {
 		if part := toLeader.fetch("s", 0); part.PreferredReadReplica > 0 && len(part.RecordBatches) == 0 {
@@ -201,7 +202,7 @@ func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
 	}
 
 	request := produceOf("s", wire.NewBatch(wire.Record{}))
-	response := get(request.RequestWith(c.ctx, c.franz().Broker(int(c.follower().ID()))))(t)
+	response := localtest.Get(request.RequestWith(c.ctx, c.franz().Broker(int(c.follower().ID()))))(t)
 	part := response.Topics[0].Partitions[0]
 	if part.ErrorCode != kerr.NotLeaderForPartition.Code || part.CurrentLeader.LeaderID != int32(leader.ID()) ||
 		fmt.Sprintf("%s:%d", response.Brokers[0].Host, response.Brokers[0].Port) != leader.Config.Kafka {
@@ -212,19 +213,19 @@ func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
 // TestALaggingReplicaNeverSaysOutOfRange has a frozen follower wake to a fetch of an offset that it has not heard of.
 func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
 	c := startCluster(t)
-	get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
+	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
 	for round := int64(1); round <= 5; round++ {
 		follower := c.follower()
 		consumer := c.dial(follower)
 		consumer.fetch("s", 0)
-		must(t, follower.Pause())
+		localtest.Must(t, follower.Pause())
 		var last client.Receipt
 		for range 20 {
-			last = get(c.native.Append(c.ctx, client.Record{Stream: "s", Value: make([]byte, 100_000)}))(t)
+			last = localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s", Value: make([]byte, 100_000)}))(t)
 		}
 		request := fetchFrom("s", int64(last.Offset))
 		consumer.send(request)
-		must(t, follower.Resume())
+		localtest.Must(t, follower.Resume())
 		if response, ok := consumer.receive(request).(*kmsg.FetchResponse); ok {
 			if code := response.Topics[0].Partitions[0].ErrorCode; code != 0 && code != kerr.NotLeaderForPartition.Code {
 				t.Fatal(kerr.ErrorForCode(code))

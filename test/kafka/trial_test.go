@@ -12,6 +12,7 @@ import (
 
 	"tideline/client"
 	"tideline/internal/audit"
+	"tideline/internal/local/localtest"
 )
 
 // kafkaClient is a client library, set up as docs/kafka.md advises.
@@ -42,43 +43,43 @@ func trial(t *testing.T, kafka kafkaClient) {
 	}
 
 	progress("the start")
-	get(c.native.Handover(c.ctx, 0))(t)
+	localtest.Get(c.native.Handover(c.ctx, 0))(t)
 	progress("a handover")
 
 	// With slow disks the leader always has batches in flight. They commit under the next, and are sent again.
 	for _, node := range c.Nodes() {
-		must(t, node.SlowDisk(50*time.Millisecond))
+		localtest.Must(t, node.SlowDisk(50*time.Millisecond))
 	}
 	progress("slowing the disks")
 	killed := c.leader()
 	killed.Kill()
 	afterDeath := progress("the leader's death")
-	must(t, killed.Start())
+	localtest.Must(t, killed.Start())
 	silent := c.leader()
-	must(t, silent.Isolate())
+	localtest.Must(t, silent.Isolate())
 	afterSilence := progress("the leader's silence")
-	must(t, silent.Heal())
+	localtest.Must(t, silent.Heal())
 	if max(afterDeath, afterSilence) > audit.ResumeWithin {
 		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
 	}
 
 	close(stop)
-	must(t, <-produced)
+	localtest.Must(t, <-produced)
 	count := <-sent
 	var values []string
 	for _, entry := range c.entries(trialTopic) {
 		values = append(values, string(entry.Value))
 	}
 	requireNumbers(t, "the log", values, 0, count)
-	requireNumbers(t, "the group", get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", count))(t), 0, count)
+	requireNumbers(t, "the group", localtest.Get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", count))(t), 0, count)
 	const more = 3
 	for number := range more {
-		get(c.native.Append(c.ctx, client.Record{Stream: trialTopic, Value: []byte(strconv.Itoa(count + number))}))(t)
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: trialTopic, Value: []byte(strconv.Itoa(count + number))}))(t)
 	}
 	requireNumbers(
 		t,
 		"the group, on returning,",
-		get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", more))(t),
+		localtest.Get(kafka.consume(c.ctx, c.brokers, trialTopic, "readers", more))(t),
 		count,
 		more,
 	)
@@ -107,7 +108,7 @@ func writeNumbers(feed io.WriteCloser, stop <-chan struct{}) (count int) {
 func (c *cluster) awaitProgress(after string, produced <-chan error) time.Duration {
 	began := time.Now()
 	end := func() uint64 {
-		leader := get(c.Leader(c.ctx))(c.t)
+		leader := localtest.Get(c.Leader(c.ctx))(c.t)
 		status, err := leader.Status(c.ctx)
 		if err != nil {
 			return 0

@@ -10,13 +10,14 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/local/localtest"
 	"tideline/internal/security"
 )
 
 // SASL is where Kafka's clients differ most from the standard, so each logs in here by every mechanism.
 func TestClientsOfOtherLanguagesLogIn(t *testing.T) {
 	c := startCluster(t)
-	installed, broker := get(filepath.Abs("../../.clients"))(t), c.Node(1).Config.Kafka
+	installed, broker := localtest.Get(filepath.Abs("../../.clients"))(t), c.Node(1).Config.Kafka
 	authority, password := filepath.Join(c.dir, security.AuthorityFile), c.passwords["alice"]
 	execute := func(input string, words ...string) string {
 		command := exec.CommandContext(patient(t), words[0], words[1:]...)
@@ -33,13 +34,13 @@ func TestClientsOfOtherLanguagesLogIn(t *testing.T) {
 	} {
 		topic, path := "a."+mechanism, filepath.Join(t.TempDir(), "client.properties")
 		common := "security.protocol=SASL_SSL\nsasl.mechanism=" + mechanism + "\n"
-		must(t, os.WriteFile(path, fmt.Appendf(nil, "%sssl.ca.location=%s\nsasl.username=alice\nsasl.password=%s\n",
+		localtest.Must(t, os.WriteFile(path, fmt.Appendf(nil, "%sssl.ca.location=%s\nsasl.username=alice\nsasl.password=%s\n",
 			common, authority, password), 0o600))
 		execute("kcat\n", "kcat", "-F", path, "-b", broker, "-P", "-t", topic, "-X", "enable.idempotence=true")
 		execute(pythonProducer, "python3", "-", broker, authority, mechanism, password, topic)
 		execute(nodeProducer, "node", "-", broker, authority, mechanism, password, topic)
 
-		must(t, os.WriteFile(path, fmt.Appendf(nil, "%sssl.truststore.type=PEM\nssl.truststore.location=%s\n"+
+		localtest.Must(t, os.WriteFile(path, fmt.Appendf(nil, "%sssl.truststore.type=PEM\nssl.truststore.location=%s\n"+
 			`sasl.jaas.config=org.apache.kafka.common.security.%sLoginModule required username="alice" password="%s";`,
 			common, authority, module, password), 0o600))
 		read := execute("", "java", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", installed+"/java/*",

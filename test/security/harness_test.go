@@ -55,22 +55,6 @@ func patient(t *testing.T) context.Context {
 	return ctx
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// get is must for a call that also returns a value.
-func get[T any](value T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
-		t.Helper()
-		must(t, err)
-		return value
-	}
-}
-
 func errorOf[T any](_ T, err error) error { return err }
 
 // expect requires that an error is the one wanted, which may be none.
@@ -98,7 +82,7 @@ func (c *cluster) awaitLogs(phrase string) {
 }
 
 func (c *cluster) checkNoSecretIsLogged() {
-	text := string(get(os.ReadFile(filepath.Join(c.dir, security.UsersFile)))(c.t))
+	text := string(localtest.Get(os.ReadFile(filepath.Join(c.dir, security.UsersFile)))(c.t))
 	for _, node := range c.Nodes() {
 		text += node.Log()
 	}
@@ -135,11 +119,11 @@ func (c *cluster) user(arguments ...string) string {
 	return succeed(c.t, nil, append([]string{"user", "--file", filepath.Join(c.dir, security.UsersFile)}, arguments...)...)
 }
 
-func (c *cluster) leader() *local.Node { return get(c.Settle(c.ctx))(c.t) }
+func (c *cluster) leader() *local.Node { return localtest.Get(c.Settle(c.ctx))(c.t) }
 
 func (c *cluster) connect(settings client.Config) *client.Client {
 	settings.Addrs = c.Addrs()
-	log := get(client.New(settings))(c.t)
+	log := localtest.Get(client.New(settings))(c.t)
 	c.t.Cleanup(func() { log.Close() })
 	return log
 }
@@ -152,7 +136,7 @@ func (c *cluster) as(user, clientID string) *client.Client {
 func (c *cluster) values() string {
 	var values []string
 	for entry, err := range c.as("admin", "").Read(c.ctx, client.Query{Linearizable: true}) {
-		must(c.t, err)
+		localtest.Must(c.t, err)
 		values = append(values, entry.Stream+"="+string(entry.Value))
 	}
 	return strings.Join(values, " ")
@@ -174,12 +158,12 @@ func (c *cluster) files() securitytest.Cluster {
 func (c *cluster) foreign() securitytest.Cluster { return securitytest.NewCluster(c.t, c.files().ID) }
 
 func (c *cluster) trustingAnother() *tls.Config {
-	return get(security.Trusting(filepath.Join(c.foreign().Dir, security.AuthorityFile)))(c.t)
+	return localtest.Get(security.Trusting(filepath.Join(c.foreign().Dir, security.AuthorityFile)))(c.t)
 }
 
 // presenting trusts the cluster, and offers a replica's certificate.
 func (c *cluster) presenting(replica config.Config) *tls.Config {
-	settings, pair := c.Admin().TLS.Clone(), get(tls.LoadX509KeyPair(replica.Security.Cert, replica.Security.Key))(c.t)
+	settings, pair := c.Admin().TLS.Clone(), localtest.Get(tls.LoadX509KeyPair(replica.Security.Cert, replica.Security.Key))(c.t)
 	settings.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }
 	return settings
 }

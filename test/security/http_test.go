@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"tideline/internal/local/localtest"
 )
 
 func (c *cluster) browser(trust *tls.Config) *http.Client {
@@ -18,7 +20,7 @@ func (c *cluster) browser(trust *tls.Config) *http.Client {
 func (c *cluster) call(browser *http.Client, user, password, line string) (*http.Response, error) {
 	method, path, _ := strings.Cut(line, " ")
 	url := "https://" + c.Node(1).Config.HTTP + path
-	request := get(http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(user)))(c.t)
+	request := localtest.Get(http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(user)))(c.t)
 	if user != "" {
 		request.SetBasicAuth(user, password)
 	}
@@ -27,9 +29,9 @@ func (c *cluster) call(browser *http.Client, user, password, line string) (*http
 
 func (c *cluster) answers(browser *http.Client, user, password, line string, want int) {
 	c.t.Helper()
-	response := get(c.call(browser, user, password, line))(c.t)
+	response := localtest.Get(c.call(browser, user, password, line))(c.t)
 	defer response.Body.Close()
-	if body := get(io.ReadAll(response.Body))(c.t); response.StatusCode != want {
+	if body := localtest.Get(io.ReadAll(response.Body))(c.t); response.StatusCode != want {
 		c.t.Errorf("%s as %q: got %d, want %d: %.200s", line, user, response.StatusCode, want, body)
 	}
 }
@@ -73,7 +75,7 @@ func TestHTTPDoorEnforcesRights(t *testing.T) {
 	c.answers(browser, "alice", c.passwords["alice"], "GET /v1/follow?stream=b.1", http.StatusForbidden)
 
 	// A user's client ID is the same one at every door, and nobody else's at any.
-	must(t, errorOf(c.as("alice", "named").Append(c.ctx, record("shared", "native"))))
+	localtest.Must(t, errorOf(c.as("alice", "named").Append(c.ctx, record("shared", "native"))))
 	c.answers(browser, "bob", c.passwords["bob"], "POST /v1/append/shared?client=named&sequence=2", http.StatusConflict)
 	c.answers(browser, "bob", c.passwords["bob"], "DELETE /v1/clients/named", http.StatusOK)
 	c.answers(browser, "bob", c.passwords["bob"], "DELETE /v1/clients/~1@alice", http.StatusForbidden)

@@ -16,6 +16,7 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
+	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -28,7 +29,7 @@ func mechanisms(user, password string) []sasl.Mechanism {
 }
 
 func (c *cluster) franz(trust *tls.Config, mechanism sasl.Mechanism, options ...kgo.Opt) *kgo.Client {
-	kafka := get(kgo.NewClient(append(options, kgo.SeedBrokers(c.Node(1).Config.Kafka), kgo.AllowAutoTopicCreation(),
+	kafka := localtest.Get(kgo.NewClient(append(options, kgo.SeedBrokers(c.Node(1).Config.Kafka), kgo.AllowAutoTopicCreation(),
 		kgo.DialTLSConfig(trust), kgo.SASL(mechanism))...))(c.t)
 	c.t.Cleanup(kafka.Close)
 	return kafka
@@ -54,7 +55,7 @@ func produceOf(topic string, batch wire.Batch) *kmsg.ProduceRequest {
 
 // direct sends a request to the leader as it is, without the checks that a client would make first.
 func direct[Response kmsg.Response](c *cluster, kafka *kgo.Client, request kmsg.Request) Response {
-	return get(kafka.Broker(int(c.leader().ID())).Request(c.ctx, request))(c.t).(Response)
+	return localtest.Get(kafka.Broker(int(c.leader().ID())).Request(c.ctx, request))(c.t).(Response)
 }
 
 func TestKafkaDoorTurnsStrangersAway(t *testing.T) {
@@ -89,7 +90,7 @@ func TestKafkaDoorTurnsStrangersAway(t *testing.T) {
 func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
 	c := startCluster(t)
 	alice, admin, ctx := c.franzAs("alice"), c.franzAs("admin"), c.ctx
-	must(t, c.produce(admin, "b.1", "his"))
+	localtest.Must(t, c.produce(admin, "b.1", "his"))
 	consume := func(user, topic string) error {
 		return c.franzAs(user, kgo.ConsumeTopics(topic)).PollRecords(ctx, 1).Err()
 	}
@@ -104,7 +105,7 @@ func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
 	for _, topic := range []string{"b.1", "shared", "_all"} {
 		c.expect("consuming "+topic, consume("alice", topic), kerr.TopicAuthorizationFailed)
 	}
-	if seen := get(kadm.NewClient(alice).ListTopicsWithInternal(ctx))(t).Names(); !slices.Equal(seen, []string{"a.1", "shared"}) {
+	if seen := localtest.Get(kadm.NewClient(alice).ListTopicsWithInternal(ctx))(t).Names(); !slices.Equal(seen, []string{"a.1", "shared"}) {
 		t.Errorf("she sees topics %v", seen)
 	}
 	remove := func(kafka *kgo.Client) error {
@@ -118,10 +119,10 @@ func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
 
 func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 	c := startCluster(t)
-	must(t, c.produce(c.franzAs("alice"), "a.1", "hers"))
+	localtest.Must(t, c.produce(c.franzAs("alice"), "a.1", "hers"))
 	member := c.franzAs("alice", kgo.ConsumerGroup("a.group"), kgo.ConsumeTopics("a.1"))
-	must(t, member.PollRecords(c.ctx, 1).Err())
-	must(t, member.CommitUncommittedOffsets(c.ctx))
+	localtest.Must(t, member.PollRecords(c.ctx, 1).Err())
+	localtest.Must(t, member.CommitUncommittedOffsets(c.ctx))
 	id, generation := member.GroupMetadata()
 
 	const name = "a.group"
@@ -147,7 +148,7 @@ func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 			t.Errorf("got groups %+v, want %d", groups, want)
 		}
 	}
-	if saved, _ := get(kadm.NewClient(member).FetchOffsets(c.ctx, name))(t).Lookup("a.1", 0); saved.At != 1 {
+	if saved, _ := localtest.Get(kadm.NewClient(member).FetchOffsets(c.ctx, name))(t).Lookup("a.1", 0); saved.At != 1 {
 		t.Errorf("her offset is %d", saved.At)
 	}
 }
@@ -156,7 +157,7 @@ func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 	c := startCluster(t)
 	alice, bob := c.franzAs("alice"), c.franzAs("bob")
-	get(kadm.NewClient(alice).CreateTopic(c.ctx, 1, -1, nil, "shared"))(t)
+	localtest.Get(kadm.NewClient(alice).CreateTopic(c.ctx, 1, -1, nil, "shared"))(t)
 	id := direct[*kmsg.InitProducerIDResponse](c, alice, new(kmsg.InitProducerIDRequest)).ProducerID
 	send := func(kafka *kgo.Client, epoch uint16, sequence uint32, value string) error {
 		batch := wire.NewBatch(wire.Record{Value: []byte(value)})

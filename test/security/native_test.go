@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -17,7 +18,7 @@ type line struct {
 }
 
 func (c *cluster) dial(address string, credentials socket.Credentials, first ...wire.Message) line {
-	connection := get(credentials.Over(socket.DialTCP)(c.ctx, address))(c.t)
+	connection := localtest.Get(credentials.Over(socket.DialTCP)(c.ctx, address))(c.t)
 	c.t.Cleanup(func() { connection.Close() })
 	deadline, _ := c.ctx.Deadline()
 	connection.SetDeadline(deadline)
@@ -82,7 +83,7 @@ func TestNativeDoorTurnsStrangersAway(t *testing.T) {
 	if _, err := deceived.Over(socket.DialTCP)(c.ctx, c.Addrs()[0]); err == nil || !strings.Contains(err.Error(), "x509") {
 		t.Errorf("a client logged in to a replica with a certificate that it does not trust: %v", err)
 	}
-	must(t, errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "hers"))))
+	localtest.Must(t, errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "hers"))))
 	c.holds("a.1=hers")
 }
 
@@ -156,15 +157,15 @@ func TestClientIDsBelongToTheirUsers(t *testing.T) {
 	// Under either spelling of her named ID he gets a new one of his own.
 	bob := c.as("bob", "")
 	for _, id := range []string{"named", "named@alice"} {
-		last, result := get(bob.LastSequence(c.ctx, id))(t), c.ask("bob", saving(id, 2, "shared", "stolen"))
+		last, result := localtest.Get(bob.LastSequence(c.ctx, id))(t), c.ask("bob", saving(id, 2, "shared", "stolen"))
 		if last != 0 || result.Code != wire.SequenceGap {
 			t.Errorf("%s: he sees number %d, and gets %+v", id, last, result)
 		}
-		must(t, bob.Retire(c.ctx, id))
+		localtest.Must(t, bob.Retire(c.ctx, id))
 	}
 	// Owners must outlast the leader that knew them, and a restart.
 	c.Kill()
-	must(t, c.Start())
+	localtest.Must(t, c.Start())
 	for _, id := range []string{"named", issued} {
 		retry, next := c.ask("alice", saving(id, 1, "shared", "hers")), c.ask("alice", saving(id, 2, "shared", "next"))
 		if retry.Code != wire.OK || next.Code != wire.OK {

@@ -21,18 +21,18 @@ import (
 
 func TestChangesToUsersReachOpenConnections(t *testing.T) {
 	c := startCluster(t)
-	reader := get(c.as("alice", "").Open(c.ctx, client.Query{Streams: []string{"a.1"}, Follow: true}))(t)
-	events := get(c.call(c.browser(c.Admin().TLS), "alice", c.passwords["alice"], "GET /v1/follow?stream=a.1"))(t)
+	reader := localtest.Get(c.as("alice", "").Open(c.ctx, client.Query{Streams: []string{"a.1"}, Follow: true}))(t)
+	events := localtest.Get(c.call(c.browser(c.Admin().TLS), "alice", c.passwords["alice"], "GET /v1/follow?stream=a.1"))(t)
 	defer events.Body.Close()
 	bob := c.dial(c.Addrs()[0], socket.Credentials{TLS: c.Admin().TLS, User: "bob", Password: c.passwords["bob"]}, hello())
-	get(bob.reader.Next())(t)
+	localtest.Get(bob.reader.Next())(t)
 
 	c.user("change", "alice", "--read", "")
 	c.expect("her open read", errorOf(reader.Next(c.ctx)), client.ErrDenied)
 	if _, err := io.ReadAll(events.Body); err != nil || events.StatusCode != http.StatusOK {
 		t.Errorf("her open HTTP read began with %d, and ended with %v", events.StatusCode, err)
 	}
-	must(t, socket.Write(bob, &wire.Ping{ID: 1}))
+	localtest.Must(t, socket.Write(bob, &wire.Ping{ID: 1}))
 	if pong, err := bob.reader.Next(); wire.ReplyID(pong) != 1 {
 		t.Errorf("his connection did not outlast a change to her: %+v, %v", pong, err)
 	}
@@ -44,7 +44,7 @@ func TestChangesToUsersReachOpenConnections(t *testing.T) {
 	c.awaitLogs("users=2")
 	c.expect("his return", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
 
-	must(t, os.WriteFile(filepath.Join(c.dir, security.UsersFile), []byte("[broken"), 0o600))
+	localtest.Must(t, os.WriteFile(filepath.Join(c.dir, security.UsersFile), []byte("[broken"), 0o600))
 	c.awaitLogs("a security file is wrong")
 	c.expect("her append, with the file broken", errorOf(c.as("alice", "").Append(c.ctx, record("a.1", "v"))), nil)
 }
@@ -53,9 +53,9 @@ func TestChangesToUsersReachOpenConnections(t *testing.T) {
 func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	c := startCluster(t)
 	next, trusted := c.foreign(), filepath.Join(c.dir, security.AuthorityFile)
-	oldText, nextText := get(os.ReadFile(trusted))(t), get(os.ReadFile(filepath.Join(next.Dir, security.AuthorityFile)))(t)
+	oldText, nextText := localtest.Get(os.ReadFile(trusted))(t), localtest.Get(os.ReadFile(filepath.Join(next.Dir, security.AuthorityFile)))(t)
 	stolen := c.presenting(c.files().Enrol(2))
-	stolen.RootCAs = get(security.Trusting(filepath.Join(next.Dir, security.AuthorityFile)))(t).RootCAs
+	stolen.RootCAs = localtest.Get(security.Trusting(filepath.Join(next.Dir, security.AuthorityFile)))(t).RootCAs
 	serves := func(address string) func() bool {
 		return func() bool {
 			connection, err := tls.Dial("tcp", address, stolen)
@@ -67,7 +67,7 @@ func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 		return c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: stolen}, claim, new(wire.Ping)).result().Detail
 	}
 
-	must(t, security.WriteSecret(trusted, slices.Concat(oldText, nextText)))
+	localtest.Must(t, security.WriteSecret(trusted, slices.Concat(oldText, nextText)))
 	for _, node := range c.Nodes() {
 		succeed(t, nil, "certify", "--config", node.ConfigPath, "--authority", next.Dir)
 	}
@@ -79,28 +79,28 @@ func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	if told := stolenGets(); !strings.Contains(told, "only envelopes") {
 		t.Errorf("while both authorities are trusted, an old certificate gets %q", told)
 	}
-	must(t, security.WriteSecret(trusted, nextText))
+	localtest.Must(t, security.WriteSecret(trusted, nextText))
 	c.eventually("an old certificate is refused", func() bool { return strings.Contains(stolenGets(), "bad certificate") })
 	log := c.connect(client.Config{TLS: stolen, User: "admin", Password: c.passwords["admin"]})
-	must(t, errorOf(log.Append(c.ctx, record("s", "v"))))
+	localtest.Must(t, errorOf(log.Append(c.ctx, record("s", "v"))))
 }
 
 // This does what the commands say to do, except that the hosts are one machine and share the directory.
 func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 	t.Parallel()
-	ports, dir := get(local.ReservePorts())(t), t.TempDir()
+	ports, dir := localtest.Get(local.ReservePorts())(t), t.TempDir()
 	defer ports.Release()
 	host := func(id int) string { return fmt.Sprint("localhost:", ports.First+id-1) }
 	path := func(id int) string { return filepath.Join(dir, fmt.Sprintf("node-%d.toml", id)) }
 	open := func() *local.Cluster {
-		replicas := get(local.Open(local.Options{Dir: dir, Binary: localtest.Binary(t)}))(t)
+		replicas := localtest.Get(local.Open(local.Options{Dir: dir, Binary: localtest.Binary(t)}))(t)
 		t.Cleanup(replicas.Close)
 		return replicas
 	}
 	// Package local knows a replica that it has started by this file.
 	addPIDFile := func(id int) {
-		text := fmt.Appendf(nil, "pid_file = 'node-%d.pid'\n%s", id, get(os.ReadFile(path(id)))(t))
-		must(t, os.WriteFile(path(id), text, 0o600))
+		text := fmt.Appendf(nil, "pid_file = 'node-%d.pid'\n%s", id, localtest.Get(os.ReadFile(path(id)))(t))
+		localtest.Must(t, os.WriteFile(path(id), text, 0o600))
 	}
 	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--dir", dir, "--data-dir", ".")
 	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".")
@@ -114,7 +114,7 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 	}
 	password := succeed(t, nil, "user", "add", "billing", "--file", filepath.Join(dir, "users.toml"), "--append", "invoices.")
 	replicas := open()
-	must(t, replicas.Start())
+	localtest.Must(t, replicas.Start())
 	defer localtest.CheckLogs(t, replicas)
 
 	_, exports, _ := strings.Cut(advice, "export ")

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -48,9 +49,9 @@ func TestReplicasSendNothingToAnImpostor(t *testing.T) {
 		"replica 2":                     {c.files().Keyring(2).ForDoors(), false},
 		"another authority's replica 3": {c.foreign().Keyring(3).ForDoors(), false},
 	} {
-		listener := get(tls.Listen("tcp", c.Node(3).Config.Peer, example.settings))(t)
+		listener := localtest.Get(tls.Listen("tcp", c.Node(3).Config.Peer, example.settings))(t)
 		for decided := false; !decided; {
-			connection := get(listener.Accept())(t)
+			connection := localtest.Get(listener.Accept())(t)
 			message, err := socket.NewReader(connection, nil).Next()
 			connection.Close()
 			// On a busy machine a replica may give up on a handshake, which says nothing either way.

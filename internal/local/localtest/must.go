@@ -1,0 +1,20 @@
+package localtest
+
+import "testing"
+
+// Must ends the test on an error.
+func Must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Get is Must for a call that also returns a value.
+func Get[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		Must(t, err)
+		return value
+	}
+}
