@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/assert"
 	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -55,6 +56,9 @@ func (u *Upkeep) reportDamage(from wire.Position) {
 	}
 	u.Board.Warn(notice.DamageFound, "segment %d is damaged at or after byte %d; repairing it", from.Segment(), from.Within())
 	u.Store.SetMissing(u.missing().With(damaged))
+	if damaged.To > u.Store.Manifest().Floor.End {
+		u.SaveHints() // The repair waits for the floor to rise.
+	}
 }
 
 func (u *Upkeep) fill() {
@@ -81,7 +85,8 @@ func (u *Upkeep) fill() {
 }
 
 // hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
-// land on top of a filled frame.
+// land on top of a filled frame. It must also lie beneath the floor on disk: a filled frame has no stamp, and beyond the
+// floor the next start would take that for damage.
 func (u *Upkeep) hireFillers() {
 	f, vacancies := &u.filling, fillers
 	for _, w := range f.fillers {
@@ -91,7 +96,7 @@ func (u *Upkeep) hireFillers() {
 	}
 	vacancies = min(vacancies, maxFillers-len(f.fillers))
 	for _, gap := range u.missing() {
-		for gap.To = min(gap.To, u.settled()); gap.From < gap.To && vacancies > 0; {
+		for gap.To = min(gap.To, u.settled(), u.Store.Saved().Floor.End); gap.From < gap.To && vacancies > 0; {
 			segment := gap.From.Segment()
 			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
 			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
@@ -172,6 +177,7 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 }
 
 func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
+	assert.That(w.rest.To <= u.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
 	from, fileBytes := w.rest.From, u.config.FileBytes
 	u.startFilling(w, origin, func(devices store.Devices) (wire.Position, error) {
 		frames := get(devices)
