@@ -75,8 +75,10 @@ func (l *leader) advanceMembership() {
 	}
 }
 
+func (l *leader) changing() bool { return l.log.membershipEnd > l.log.Commit().End }
+
 func (l *leader) change(next wire.Membership, why string) error {
-	if l.log.membershipEnd > l.log.Commit().End {
+	if l.changing() {
 		return ErrChangeLater
 	}
 	seats, healthy := next.Seats(), 0

@@ -85,8 +85,9 @@ func (l *leader) wantsRound() bool {
 }
 
 func (l *leader) answerQueries() {
-	// Until it has committed in its own term, a leader does not know how much earlier leaders committed.
-	if len(l.queries) == 0 || !l.established() {
+	// Until it has committed in its own term, a leader does not know how much earlier leaders committed. And while a
+	// change is uncommitted, its majority is one of voters that may never be: reads wait for the one commit, as writes do.
+	if len(l.queries) == 0 || !l.established() || l.changing() {
 		return
 	}
 	for confirmed := l.confirmedRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
