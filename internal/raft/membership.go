@@ -10,11 +10,15 @@ import (
 )
 
 // ErrChangeLater means that a membership change should be asked for again shortly, perhaps of another leader.
-var ErrChangeLater = errors.New("another change is under way, or the leader is still filling in its log")
+var ErrChangeLater = errors.New("another change is under way, or replicas are still filling in their logs")
 
 // Changes go one step at a time, each only once the last has committed and the leader has committed in its own term.
 // A step adds or removes one seat, or begins or ends the sharing of one, so any two majorities of neighbouring
 // memberships overlap. A leader never removes itself: it hands over first.
+//
+// In plain Raft, a majority that commits a change holds all that came before it. Here it may have gaps. So the voters
+// change only when a majority of the next ones hold the log up to the last change, with no gap. Every later frame is
+// on a majority of the present voters, and so within any majority of the next.
 
 // AddMember proposes a new learner. The node must be Accepting.
 func (n *Node) AddMember(member wire.Member) error {
@@ -81,13 +85,8 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if l.changing() {
 		return ErrChangeLater
 	}
-	seats, healthy := next.Seats(), 0
-	for _, seat := range seats {
-		if l.healthy(l.progressOf(seat[0])) && l.healthy(l.progressOf(seat[1])) {
-			healthy++
-		}
-	}
-	if healthy < majority(len(seats)) {
+	seats := next.Seats()
+	if healthy := l.countSeats(seats, l.healthy); healthy < majority(len(seats)) {
 		return fmt.Errorf("only %d of the %d voters that would remain are caught up and in touch, which is no majority",
 			healthy, len(seats))
 	}
@@ -98,11 +97,38 @@ func (l *leader) change(next wire.Membership, why string) error {
 		}
 		return ErrChangeLater
 	}
-	if l.Conditions.HasGap && len(next.Removed) > len(l.log.Membership().Removed) {
-		return ErrChangeLater // The replica that would leave may have the only copy of what this one is still filling in.
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
+		return ErrChangeLater
 	}
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
 	l.reviseMembers()
 	return nil
+}
+
+// countSeats counts the seats whose holders all pass the test.
+func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count int) {
+	for _, seat := range seats {
+		if test(l.progressOf(seat[0])) && test(l.progressOf(seat[1])) {
+			count++
+		}
+	}
+	return count
+}
+
+// inherited reports whether a member holds everything up to the latest membership's frame.
+func (l *leader) inherited(p *progress) bool {
+	whole := l.whole()
+	if p.id != l.config.ID {
+		whole = l.enrol(p.id).pulse.Whole
+	}
+	return l.healthy(p) && whole >= l.log.membershipEnd
+}
+
+// whole is how far this replica has synced the committed log, or 0 if it has a gap.
+func (n *Node) whole() wire.Position {
+	if n.Conditions.HasGap {
+		return 0
+	}
+	return min(n.log.Commit().End, n.storage.Durable())
 }

@@ -15,6 +15,7 @@ type roster struct {
 	peers     []*peer
 	sightings []wire.Sighting
 	pulseAt   time.Duration
+	toldWhole wire.Position
 }
 
 // peer describes the latest known run of another replica.
@@ -91,9 +92,10 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 }
 
 func (n *Node) pulse() {
-	due := n.now >= n.pulseAt
+	// The next change of voters may be waiting to hear that this replica holds the last.
+	due := n.now >= n.pulseAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
 	if due {
-		n.pulseAt = n.now + 2*n.config.Heartbeat
+		n.pulseAt, n.toldWhole = n.now+2*n.config.Heartbeat, n.whole()
 		n.reviseRoster()
 	}
 	for _, p := range n.peers {
@@ -101,7 +103,7 @@ func (n *Node) pulse() {
 			p.owedPulse = false
 			n.SendTo(p.id, p.boot, &wire.Pulse{
 				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
-				Seats: uint64(len(n.log.seats)), SentAt: uint64(n.now), Echo: p.pulse.SentAt,
+				Seats: uint64(len(n.log.seats)), SentAt: uint64(n.now), Echo: p.pulse.SentAt, Whole: n.whole(),
 				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
 			})
 		}

@@ -4,10 +4,11 @@ package wire
 
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
-	Last      Mark   // The end of the sender's log.
-	Seats     uint64 // How many votes there are, by that log.
-	SentAt    uint64 // By the sender's clock.
-	Echo      uint64 // The SentAt of the latest pulse from the receiver.
+	Last      Mark     // The end of the sender's log.
+	Whole     Position // It has synced the committed log up to here, with no gap. 0 while it has any.
+	Seats     uint64   // How many votes there are, by that log.
+	SentAt    uint64   // By the sender's clock.
+	Echo      uint64   // The SentAt of the latest pulse from the receiver.
 	HearsYou  bool
 	Leads     bool
 	DiskFull  bool
@@ -86,6 +87,7 @@ type Expel struct{ Removed bool }
 
 func (p *Pulse) Fields(c *Codec) {
 	p.Last.Fields(c)
+	Uint(c, &p.Whole)
 	Uint(c, &p.Seats)
 	Uint(c, &p.SentAt)
 	Uint(c, &p.Echo)

@@ -18,6 +18,7 @@ const (
 	SyncedAtCommit   Check = "a frame is synced on a majority of disks when it commits"
 	SyncedAtReply    Check = "an append is synced on a majority of disks when it is acknowledged"
 	StaysSynced      Check = "a committed frame stays on a majority of disks"
+	Inherited        Check = "every majority of new voters holds each committed frame"
 	ArchivedIntact   Check = "the archive holds what the log says it does"
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"

@@ -179,6 +179,7 @@ func (l *Ledger) commit(last *sealed) {
 		frame.committed, l.committed = true, append(l.committed, frame)
 		l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
 		l.apply(frame)
+		l.checkInheritance(frame)
 		frame.shed()
 	}
 }

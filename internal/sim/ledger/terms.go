@@ -39,6 +39,20 @@ func (l *Ledger) checkChange(fresh *sealed) {
 	}
 }
 
+// checkInheritance judges a frame as it commits. If it changes the voters, the loss of a minority of the new ones must
+// not take the last copy of any older frame.
+func (l *Ledger) checkInheritance(change *sealed) {
+	if change.changedAt != change.End() {
+		return
+	}
+	for _, frame := range l.committed[l.find(l.kept()):] {
+		l.look(frame)
+		if change.sides.HaveMajorityIn(^(frame.holders | frame.destroyed)) && !l.excuse(frame) {
+			l.fail(failure.Inherited, "the voters have become {%v}, and %s", change.voters, l.describeCopies(frame))
+		}
+	}
+}
+
 // LeaderOf is the replica that led a term, or 0.
 func (l *Ledger) LeaderOf(term wire.Term) place.Place { return l.leaders[term] }
 
