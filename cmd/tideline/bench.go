@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +21,7 @@ type benchCommand struct {
 	bench.Options
 	credentials                     credentials
 	jsonPath, htmlPath, profilePath string
+	startAt                         int64
 }
 
 func newBenchCommand() *cobra.Command {
@@ -32,7 +34,8 @@ func newBenchCommand() *cobra.Command {
 			"A run that fails its audit has no figures, and exits with 1.",
 		Example: `  tideline bench workloads/smoke.toml
   tideline bench workloads/failover.toml --dir /mnt/ssd --html failover.html
-  tideline bench workloads/flood.toml --addr 10.0.0.1:7100 --json flood.json`,
+  tideline bench workloads/flood.toml --addr 10.0.0.1:7100 --json flood.json
+  tideline bench workloads/harrowgate.toml --addr 10.0.0.1:7100 --part 2/3 --meet 10.0.1.1:7000`,
 		Args: cobra.ExactArgs(1),
 		RunE: b.run,
 	}
@@ -41,6 +44,10 @@ func newBenchCommand() *cobra.Command {
 	b.credentials.addFlags(command)
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")
+	flags.Var(&b.Part, "part", "run this share of the clients; start each part with the same workload, --addr and --meet")
+	flags.StringVar(&b.Meet, "meet", "", "the host:port where part 1, which audits and reports, listens for the others")
+	flags.BoolVar(&b.FaultsByHand, "faults-by-hand", false, "with --addr: mark the faults, and leave doing them to you")
+	flags.Int64Var(&b.startAt, "start-at", 0, "end the warm-up at this Unix time, from which the faults' at_s count")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
@@ -63,6 +70,9 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	if !command.Flags().Changed("seed") {
 		b.Seed = uint64(rand.Uint32())
 	}
+	if b.startAt != 0 {
+		b.StartAt = time.Unix(b.startAt, 0)
+	}
 	b.Name, b.Progress = filepath.Base(arguments[0]), command.ErrOrStderr()
 	// Emptying the files now finds a bad path before the run, and leaves no earlier result to be taken for this one.
 	for _, path := range []string{b.jsonPath, b.htmlPath, b.profilePath} {
@@ -74,7 +84,7 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	err = errors.Join(err, result.WriteText(command.OutOrStdout()),
 		writeTo(b.jsonPath, result.WriteJSON), writeTo(b.htmlPath, result.WriteHTML))
 	if !result.AuditOK {
-		return errors.Join(err, errors.New("the benchmark failed"))
+		return errors.Join(err, errors.New("the benchmark failed. "+result.Failure()))
 	}
 	return err
 }

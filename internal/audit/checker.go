@@ -38,16 +38,30 @@ type stream struct {
 func NewChecker(scope Scope, histories ...*History) *Checker {
 	c := &Checker{scope: scope, next: scope.From, streams: make(map[string]*stream)}
 	for _, history := range histories {
-		for len(c.machines) <= int(history.Machine) {
-			c.machines = append(c.machines, nil)
-		}
-		c.seed, c.machines[history.Machine] = history.Seed, newMachine(history)
-		for _, writer := range history.Writers {
-			c.verdict.add(writer.Broken)
-		}
+		c.addMachine(history)
 	}
 	c.setMarks()
 	return c
+}
+
+func (c *Checker) addMachine(history *History) {
+	for len(c.machines) <= int(history.Machine) {
+		c.machines = append(c.machines, nil)
+	}
+	c.seed, c.machines[history.Machine] = history.Seed, newMachine(history)
+	for _, writer := range history.Writers {
+		c.verdict.add(writer.Broken)
+	}
+}
+
+// checkMachines judges what each history says of its own appends, now that the whole log has been seen.
+func (c *Checker) checkMachines() {
+	for _, m := range c.machines {
+		if m != nil {
+			c.findMissing(m)
+			c.checkPauses(m.history)
+		}
+	}
 }
 
 // Check audits one history against a whole log that is held in memory.
@@ -93,12 +107,7 @@ func (c *Checker) Err() error { return c.verdict.Err() }
 func (c *Checker) Finish(copies ...*Read) Verdict {
 	c.closeAppend()
 	c.passMarks()
-	for _, m := range c.machines {
-		if m != nil {
-			c.findMissing(m)
-			c.checkPauses(m.history)
-		}
-	}
+	c.checkMachines()
 	c.failMarksBeyondEnd()
 	for _, replica := range copies {
 		c.checkCopy(replica)

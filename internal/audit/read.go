@@ -19,10 +19,10 @@ type Read struct {
 	Broken     *Violation // The first mistake that was plain without knowing the log.
 
 	// The next offset of each stream. The latest stream's is kept outside the map, which most readers never need.
-	offsets map[string]wire.Offset
-	starts  map[string]wire.Offset // Not nil in a read by offset.
-	stream  string
-	offset  wire.Offset
+	Offsets map[string]wire.Offset
+	Starts  map[string]wire.Offset // Not nil in a read by offset.
+	Stream  string
+	Offset  wire.Offset
 }
 
 // NewRead starts a read that belongs to no history, such as a replica's copy for Checker.Finish.
@@ -32,7 +32,7 @@ func NewRead(name string, streams []string, from wire.Index) *Read {
 }
 
 // StartAt says that the read was asked to begin at this offset of its one stream.
-func (r *Read) StartAt(offset wire.Offset) { r.stream, r.offset = r.Streams[0], offset }
+func (r *Read) StartAt(offset wire.Offset) { r.Stream, r.Offset = r.Streams[0], offset }
 
 // Deliver records the next entry. The error, a *Violation, is only an early warning: the verdict includes it.
 func (r *Read) Deliver(entry *Entry) error {
@@ -40,7 +40,7 @@ func (r *Read) Deliver(entry *Entry) error {
 		r.From, r.Next = entry.Index, entry.Index
 	}
 	broken := r.follow(entry)
-	r.Next, r.offset = max(r.Next, entry.Index+1), entry.Offset+1
+	r.Next, r.Offset = max(r.Next, entry.Index+1), entry.Offset+1
 	r.Seen = r.Seen.plus(tallyOf(entry, contentDigest(entry.Stream, &entry.Record)))
 	if broken == nil {
 		return nil
@@ -60,7 +60,7 @@ func (r *Read) Reach(next wire.Index) {
 }
 
 func (r *Read) follow(entry *Entry) *Violation {
-	if entry.Stream != r.stream {
+	if entry.Stream != r.Stream {
 		if _, wanted := slices.BinarySearch(r.Streams, entry.Stream); !wanted && len(r.Streams) > 0 {
 			return violation(OneOrder, "%s got index %d, in stream %q, which it does not follow",
 				r.Name, entry.Index, entry.Stream)
@@ -68,27 +68,27 @@ func (r *Read) follow(entry *Entry) *Violation {
 		r.turnTo(entry)
 	}
 	switch {
-	case entry.Index < r.Next && r.starts == nil:
+	case entry.Index < r.Next && r.Starts == nil:
 		return violation(OneOrder, "%s got index %d when it had everything before %d", r.Name, entry.Index, r.Next)
 	case entry.Index > r.Next && len(r.Streams) == 0:
 		return violation(OneOrder, "%s got index %d instead of %d", r.Name, entry.Index, r.Next)
-	case entry.Offset != r.offset:
+	case entry.Offset != r.Offset:
 		return violation(OneOrder, "%s got offset %d of stream %q, at index %d, instead of offset %d",
-			r.Name, entry.Offset, entry.Stream, entry.Index, r.offset)
+			r.Name, entry.Offset, entry.Stream, entry.Index, r.Offset)
 	}
 	return nil
 }
 
 func (r *Read) turnTo(entry *Entry) {
-	if r.stream != "" {
-		if r.offsets == nil {
-			r.offsets = make(map[string]wire.Offset)
+	if r.Stream != "" {
+		if r.Offsets == nil {
+			r.Offsets = make(map[string]wire.Offset)
 		}
-		r.offsets[r.stream] = r.offset
+		r.Offsets[r.Stream] = r.Offset
 	}
-	offset, known := r.offsets[entry.Stream]
+	offset, known := r.Offsets[entry.Stream]
 	if !known && r.From > 0 {
 		offset = entry.Offset
 	}
-	r.stream, r.offset = entry.Stream, offset
+	r.Stream, r.Offset = entry.Stream, offset
 }

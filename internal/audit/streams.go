@@ -12,7 +12,7 @@ import (
 // Every stream must have been empty when the history began, and every read must come from ReadByOffset.
 type StreamChecker struct {
 	checker *Checker
-	history *History
+	reads   []*Read
 	streams map[string]*loneStream
 	wanted  []Tally // What each read should have been given.
 }
@@ -21,8 +21,8 @@ type loneStream struct {
 	next   wire.Offset
 	tally  Tally
 	marks  map[wire.Offset][]func()
-	newest time.Duration // The latest beginning of an append or a linearizable read that is placed so far.
-	turns  map[uint32]*turn
+	newest []time.Duration // By machine: the latest beginning of an append or a linearizable read that is placed so far.
+	turns  map[*Writer]*turn
 }
 
 // turn is how far one writer has come in one stream.
@@ -35,39 +35,43 @@ type turn struct {
 // ReadByOffset adds a read whose entries have no indexes, and that starts at an offset of each of its streams.
 func (h *History) ReadByOffset(name string, streams []string, offsets []wire.Offset) *Read {
 	read := h.Read(name, streams, 0)
-	read.starts = make(map[string]wire.Offset)
+	read.Starts = make(map[string]wire.Offset)
 	for i, stream := range streams {
-		read.starts[stream] = offsets[i]
+		read.Starts[stream] = offsets[i]
 	}
-	read.offsets = maps.Clone(read.starts)
+	read.Offsets = maps.Clone(read.Starts)
 	return read
 }
 
-// NewStreamChecker prepares to check one history.
-func NewStreamChecker(history *History) *StreamChecker {
-	s := &StreamChecker{
-		checker: &Checker{seed: history.Seed, machines: make([]*machine, history.Machine+1)},
-		history: history, streams: make(map[string]*loneStream), wanted: make([]Tally, len(history.Reads)),
+// NewStreamChecker prepares to check the histories of one run.
+func NewStreamChecker(histories ...*History) *StreamChecker {
+	s := &StreamChecker{checker: &Checker{}, streams: make(map[string]*loneStream)}
+	for _, history := range histories {
+		s.checker.addMachine(history)
+		s.reads = append(s.reads, history.Reads...)
 	}
-	s.checker.machines[history.Machine] = newMachine(history)
+	s.wanted = make([]Tally, len(s.reads))
 	verdict := &s.checker.verdict
-	for i, read := range history.Reads {
+	for i, read := range s.reads {
 		verdict.add(read.Broken)
 		verdict.Deliveries += read.Seen.Count
 		for _, name := range read.Streams {
-			in, end := s.stream(name), read.offsets[name]
-			if name == read.stream {
-				end = read.offset
+			in, end := s.stream(name), read.Offsets[name]
+			if name == read.Stream {
+				end = read.Offset
 			}
-			in.at(read.starts[name], func() { s.wanted[i] = s.wanted[i].minus(in.tally) })
+			in.at(read.Starts[name], func() { s.wanted[i] = s.wanted[i].minus(in.tally) })
 			in.at(end, func() { s.wanted[i] = s.wanted[i].plus(in.tally) })
 		}
 	}
-	for _, sighting := range history.Sightings {
-		verdict.Linearizable++
-		for i, name := range sighting.Streams {
-			in := s.stream(name)
-			in.at(sighting.Offsets[i], func() { in.newest = max(in.newest, sighting.Span.From) })
+	for _, history := range histories {
+		for _, sighting := range history.Sightings {
+			verdict.Linearizable++
+			for i, name := range sighting.Streams {
+				in := s.stream(name)
+				newest := &in.newest[history.Machine]
+				in.at(sighting.Offsets[i], func() { *newest = max(*newest, sighting.Span.From) })
+			}
 		}
 	}
 	return s
@@ -75,7 +79,10 @@ func NewStreamChecker(history *History) *StreamChecker {
 
 func (s *StreamChecker) stream(name string) *loneStream {
 	if s.streams[name] == nil {
-		s.streams[name] = &loneStream{marks: make(map[wire.Offset][]func()), turns: make(map[uint32]*turn)}
+		s.streams[name] = &loneStream{
+			marks: make(map[wire.Offset][]func()), turns: make(map[*Writer]*turn),
+			newest: make([]time.Duration, len(s.checker.machines)),
+		}
 	}
 	return s.streams[name]
 }
@@ -100,7 +107,7 @@ func (s *StreamChecker) Next(entry *Entry) {
 	content := contentDigest(entry.Stream, &entry.Record)
 	in.next, in.tally = entry.Offset+1, in.tally.plus(tallyOf(entry, content))
 	verdict.Entries++
-	if stamp, ok := ReadStamp(s.history.Seed, &entry.Record); ok && s.checker.known(stamp) {
+	if stamp, ok := ReadStamp(s.checker.seed, &entry.Record); ok && s.checker.known(stamp) {
 		s.place(in, entry, stamp, content)
 	} else {
 		verdict.fail(NotInvented, "offset %d of stream %q is not an entry that any client sent", entry.Offset, entry.Stream)
@@ -108,8 +115,8 @@ func (s *StreamChecker) Next(entry *Entry) {
 }
 
 func (s *StreamChecker) place(in *loneStream, entry *Entry, stamp Stamp, content uint64) {
-	writer, verdict := s.history.Writers[stamp.Writer], &s.checker.verdict
-	sent, last := writer.At(stamp.Append), in.turns[stamp.Writer]
+	writer, verdict := s.checker.machines[stamp.Machine].history.Writers[stamp.Writer], &s.checker.verdict
+	sent, last := writer.At(stamp.Append), in.turns[writer]
 	fail := func(promise Promise, why string) {
 		verdict.fail(
 			promise,
@@ -126,7 +133,7 @@ func (s *StreamChecker) place(in *loneStream, entry *Entry, stamp Stamp, content
 		fail(AtMostOnce, "for the second time")
 	case last == nil:
 		last = &turn{id: stamp.Append}
-		in.turns[stamp.Writer] = last
+		in.turns[writer] = last
 	case stamp.Append > last.id:
 		*last = turn{id: stamp.Append}
 	}
@@ -140,10 +147,11 @@ func (s *StreamChecker) place(in *loneStream, entry *Entry, stamp Stamp, content
 		fail(NeverRefused, "though it was refused")
 	case sent.Outcome() == Saved && sent.Offset != entry.Offset:
 		fail(Placed, "and was told another")
-	case sent.Acknowledged() && sent.Ended < in.newest:
+	case sent.Acknowledged() && sent.Ended < in.newest[stamp.Machine]:
 		fail(Linearizable, "behind an append or an end that was asked for after it was acknowledged")
 	}
-	in.newest, last.digest = max(in.newest, sent.Began), sent.extend(last.digest, content, entry.Time)
+	in.newest[stamp.Machine] = max(in.newest[stamp.Machine], sent.Began)
+	last.digest = sent.extend(last.digest, content, entry.Time)
 	if last.parts++; last.parts == sent.Entries {
 		if seen.found[stamp.Append/64] |= 1 << (stamp.Append % 64); last.digest != sent.Digest {
 			fail(Unaltered, "and is not what was sent")
@@ -159,7 +167,7 @@ func (s *StreamChecker) Finish() Verdict {
 			c.verdict.fail(OneOrder, "a client saw beyond offset %d of stream %q, where it ends", in.next, name)
 		}
 	}
-	for i, read := range s.history.Reads {
+	for i, read := range s.reads {
 		if read.Seen != s.wanted[i] {
 			c.verdict.fail(
 				OneOrder,
@@ -170,8 +178,7 @@ func (s *StreamChecker) Finish() Verdict {
 			)
 		}
 	}
-	c.findMissing(c.machines[s.history.Machine])
-	c.checkPauses(s.history)
+	c.checkMachines()
 	c.verdict.Copies = 1
 	return c.verdict
 }

@@ -12,6 +12,7 @@
 //	consumers.go linearizable.go a goroutine for each reader
 //	faults.go connected.go       what is done to the replicas, and when a majority was left
 //	watch.go costs.go            what the replicas say of themselves, and what they use
+//	part.go meeting.go           a run split over several machines
 //	final.go figures.go          the audit, and the figures
 //
 // docs/benchmark.md says how each figure is defined.
@@ -25,8 +26,10 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"tideline/internal/bench/probe"
 	"tideline/internal/bench/report"
@@ -49,6 +52,13 @@ type Options struct {
 	TLS bool
 	// Kafka drives the load through the Kafka protocol. Addrs may then be those of any server that speaks it.
 	Kafka bool
+	// Part is this process's share of the clients. The parts meet at the address Meet, where the first listens.
+	Part Part
+	Meet string
+	// FaultsByHand leaves a given cluster's faults, but for handovers, to somebody else. The run only marks them.
+	FaultsByHand bool
+	// StartAt, if set, is when the measured time is to begin, so that such faults can be timed.
+	StartAt time.Time
 	// Dir is where the run makes its directory. The default is the system's temporary one.
 	Dir  string
 	Keep bool // Leave that directory behind.
@@ -62,13 +72,22 @@ func (o *Options) Check() error {
 	if o.TLS && len(o.Addrs) > 0 {
 		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
 	}
+	if split := o.Part.count() > 1; split != (o.Meet != "") || split && len(o.Addrs) == 0 {
+		return errors.New("a split run needs --part, --meet and --addr")
+	}
+	if o.FaultsByHand && len(o.Addrs) == 0 {
+		return errors.New("--faults-by-hand is for a cluster given by --addr")
+	}
 	for _, f := range o.Workload.Faults {
+		if o.FaultsByHand && f.Do != workload.Handover {
+			continue
+		}
 		if len(o.Addrs) > 0 && o.Kafka {
 			return fmt.Errorf("the fault %q at %v s cannot be done through the Kafka protocol: leave out --addr", f.Do, f.At)
 		}
 		if len(o.Addrs) > 0 && f.Do != workload.Handover {
 			return fmt.Errorf("the fault %q at %v s needs control of the replicas' processes, and with --addr only "+
-				"handover is possible: leave out --addr, or remove the fault", f.Do, f.At)
+				"handover is possible: leave out --addr, or give --faults-by-hand", f.Do, f.At)
 		}
 	}
 	return nil
@@ -77,14 +96,20 @@ func (o *Options) Check() error {
 // Run always returns a report, which has figures only if the run was finished and passed its audit.
 func Run(ctx context.Context, options Options) *report.Report {
 	result := &report.Report{Workload: options.Name, About: options.Workload.About, Seed: options.Seed}
-	r := &run{workload: options.Workload, seed: options.Seed, console: &console{out: cmp.Or(options.Progress, io.Discard)}}
+	r := &run{
+		workload: options.Workload, seed: options.Seed, console: &console{out: cmp.Or(options.Progress, io.Discard)},
+		part: options.Part, startAt: options.StartAt, faultsByHand: options.FaultsByHand,
+	}
 	ctx, abort := context.WithCancelCause(ctx)
 	var progress sync.WaitGroup
 	progress.Go(func() { r.showProgress(ctx) })
 	if err := r.start(ctx, abort, &options, result); err != nil || ctx.Err() != nil {
 		result.Figures, result.Error = nil, cmp.Or(context.Cause(ctx), err).Error()
 	}
-	result.AuditOK = result.Figures != nil
+	if result.Seed, result.AuditOK = r.seed, result.Error == "" && result.Audit.OK(); !r.part.first() {
+		result.Part = r.part.String()
+	}
+	r.meeting.leave(result.Failure())
 	abort(nil)
 	progress.Wait()
 	return result
@@ -100,14 +125,18 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	}
 	defer dir.remove()
 	r.dir = dir.path
-	r.say("measuring the machine, in %s", r.dir)
-	machine, err := measureMachine(ctx, r.dir, options.Addrs)
+	r.setProgress(func() string { return "waiting for the other parts" })
+	if err := r.meeting.gather(ctx, abort, options.Meet, options.hello()); err != nil {
+		return err
+	}
+	r.setProgress(nil)
+	machine, err := r.measureMachine(ctx, options.Addrs)
 	if err != nil {
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	r.warnOfFewSockets()
 	r.setProgress(func() string { return "setting memory aside" })
-	defer runtime.KeepAlive(spaceOutCollections(r.workload))
+	defer runtime.KeepAlive(spaceOutCollections(r.workload, r.part.count()))
 	r.setProgress(nil)
 	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {
@@ -115,6 +144,11 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 			return err
 		}
 		defer r.processes.Close()
+		defer func() {
+			if result.Figures == nil {
+				result.Logs = lastWords(r.processes)
+			}
+		}()
 		addrs, credentials = r.processes.Addrs(), r.processes.Admin()
 	} else if r.workload.RetainMB > 0 {
 		r.say("retain_mb is not applied: a cluster given by --addr keeps its own setting")
@@ -126,7 +160,7 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	}
 	defer disconnect()
 	defer r.setProgress(nil)
-	if result.Audit, err = r.play(ctx); err != nil || !result.Audit.OK() {
+	if result.Audit, err = r.play(ctx); err != nil || !result.Audit.OK() || !r.part.first() {
 		return err
 	}
 	// A ceiling that was measured while a neighbour had the disk would flatter the run, so the better of two counts.
@@ -193,6 +227,7 @@ func (r *run) warnOfFewSockets() {
 	for _, g := range r.workload.Consumers {
 		clients += g.Count
 	}
+	clients /= r.part.count()
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < uint64(5*clients) {
 		r.say("warning: %d clients may need %d sockets while they look for a leader, and `ulimit -n` allows %d",
@@ -200,7 +235,21 @@ func (r *run) warnOfFewSockets() {
 	}
 }
 
-func measureMachine(ctx context.Context, dir string, addrs []string) (report.Machine, error) {
+// lastWords keeps the ends of the replicas' logs, which are about to be removed with their data.
+func lastWords(cluster *local.Cluster) (words string) {
+	const kept = 8
+	for _, node := range cluster.Nodes() {
+		lines := strings.Split(strings.TrimSpace(node.Log()), "\n")
+		words += fmt.Sprintf("replica %d:\n  %s\n", node.ID(), strings.Join(lines[max(len(lines)-kept, 0):], "\n  "))
+	}
+	return words
+}
+
+func (r *run) measureMachine(ctx context.Context, addrs []string) (report.Machine, error) {
+	if !r.part.first() {
+		return report.Machine{}, nil
+	}
+	r.say("measuring the machine, in %s", r.dir)
 	trip, err := probe.LoopbackRoundTrip()
 	if len(addrs) > 0 {
 		trip, err = probe.RemoteRoundTrip(addrs)
@@ -208,7 +257,7 @@ func measureMachine(ctx context.Context, dir string, addrs []string) (report.Mac
 	if err != nil {
 		return report.Machine{}, err
 	}
-	disk, err := probe.MeasureDisk(ctx, dir)
+	disk, err := probe.MeasureDisk(ctx, r.dir)
 	return report.Machine{
 		Cores: runtime.NumCPU(), Sync: score.InMilliseconds(disk.Sync), RoundTrip: score.InMilliseconds(trip),
 		WriteMBPerS: disk.BytesPerSecond / 1e6, DirectWrites: disk.Direct, HoldsCluster: len(addrs) == 0,

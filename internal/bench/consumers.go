@@ -59,7 +59,7 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 	for i := range spec.Count {
 		c := &consumer{
 			run: r, group: g, name: fmt.Sprintf("consumer %d.%d", number, i+1), random: r.newRandom(),
-			client: r.system.Connect(window), deliveries: score.Batch{Series: &g.deliveries},
+			deliveries: score.Batch{Series: &g.deliveries},
 		}
 		for _, stream := range weights.DrawDistinct(c.random, spec.StreamCount()) {
 			c.streams = append(c.streams, r.streams[stream])
@@ -70,7 +70,10 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 		if spec.Stall != nil {
 			c.phase = time.Duration(c.random.Float64() * float64(spec.Stall.Every.Duration()))
 		}
-		g.consumers = append(g.consumers, c)
+		if r.deal() {
+			c.client = r.system.Connect(window)
+			g.consumers = append(g.consumers, c)
+		}
 	}
 	return g
 }
@@ -154,8 +157,12 @@ func (c *consumer) take(ctx context.Context, count uint64) error {
 		_ = c.read.Deliver(&entry) // The verdict repeats any complaint.
 		c.taken.Store(c.read.Seen.Count)
 		stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
-		if ok && stamp.Machine == c.run.history.Machine && !c.run.foreign(entry.Stream) {
+		switch {
+		case !ok || c.run.foreign(entry.Stream):
+		case stamp.Machine == c.run.history.Machine:
 			c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
+		default:
+			c.deliveries.Add(score.Sample{Done: now, Count: 1, Untimed: true})
 		}
 		c.served = now
 	}

@@ -49,7 +49,7 @@ func (r *run) newInjector() *injector {
 // inject returns once every fault has been done and undone, which is at the end of the measured time at the latest.
 func (in *injector) inject(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	if slices.ContainsFunc(in.faults, func(f *fault) bool { return f.Do == workload.OldDisk }) {
+	if slices.ContainsFunc(in.faults, func(f *fault) bool { return f.Do == workload.OldDisk }) && !in.run.faultsByHand {
 		group.Go(func() error { return in.copyDisks(ctx) })
 	}
 	for _, f := range in.faults {
@@ -86,6 +86,10 @@ func (in *injector) each(ids []wire.NodeID, do func(*local.Node) error) error {
 
 func (in *injector) play(ctx context.Context, f *fault) error {
 	r := in.run
+	if r.faultsByHand && f.Do != workload.Handover {
+		in.witness(ctx, f)
+		return nil
+	}
 	r.sleepUntil(ctx, r.measured.From+f.At.Duration())
 	if f.LosesDisk() && slices.ContainsFunc(in.faults, func(f *fault) bool { return f.Do == workload.OldDisk }) {
 		<-in.copied
@@ -121,6 +125,26 @@ func (in *injector) play(ctx context.Context, f *fault) error {
 	defer in.mutex.Unlock()
 	in.markDown(f, false)
 	return err
+}
+
+// witness marks a fault that somebody else does at its time. Of its targets only the leader can be known, and it is
+// noted a moment early, since their clock may be ahead.
+func (in *injector) witness(ctx context.Context, f *fault) {
+	r := in.run
+	f.fired, f.undone = r.measured.From+f.At.Duration(), r.measured.Until
+	if f.For != nil {
+		f.undone = min(f.undone, f.fired+f.For.Duration())
+	}
+	f.undoing = f.undone
+	r.sleepUntil(ctx, f.fired-surveyTimeout)
+	if leader, _ := r.watch.latest().leader(); f.Target == workload.All {
+		f.targets = r.system.Replicas()
+	} else if leader != 0 && f.Target == workload.Leader {
+		f.targets = []wire.NodeID{leader}
+	}
+	if r.sleepUntil(ctx, f.fired) {
+		r.say("%s of %s is due, by hand", f.Do, f.Target)
+	}
 }
 
 // aim chooses the fault's targets among the replicas that no other fault has taken down, if it can yet.

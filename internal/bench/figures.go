@@ -34,7 +34,10 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 		Seconds: float64(r.workload.Seconds), Appends: appends.Figures(), Deliveries: deliveries.Figures(),
 		LongestPause: score.Longest(appends.Whole().Pause, deliveries.Whole().Pause),
 		Machine:      machine, DiskCeiling: machine.WriteMBPerS * 1e6 / probe.Writers / r.meanEntryBytes(),
-		Generator: report.Generator{Lateness: score.Group{&r.lateness}.Figures(), Cost: *r.costs[generator]},
+		Generator: report.Generator{Lateness: score.Group{&r.lateness}.Figures(), Parts: r.parts},
+	}
+	for _, part := range r.parts {
+		f.Generator.Cores, f.Generator.PeakMiB = f.Generator.Cores+part.Cores, f.Generator.PeakMiB+part.PeakMiB
 	}
 	f.EntriesPerSecond, f.AppendP99, f.DeliveryP99 = f.Appends.PerSecond, f.Appends.P99, f.Deliveries.P99
 	r.addGroups(f)
@@ -133,7 +136,7 @@ func (r *run) faultFigures(done *fault, usual score.Milliseconds) report.Fault {
 	f.ProducerPause = r.appends().Between(done.fired, until).Pause
 	f.ConsumerPause = r.liveDeliveries().Between(done.fired, until).Pause
 	f.NormalAfter = r.appends().NormalAfter(done.fired, usual)
-	if done.Do == workload.Handover {
+	if done.Do == workload.Handover || len(done.targets) == 0 {
 		return f
 	}
 	level := done.undoing

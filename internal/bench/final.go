@@ -17,6 +17,10 @@ const copyPatience = 2 * time.Minute
 
 // audit reads every replica's own copy at once. The first is checked against the history, and the others against it.
 func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
+	histories, err := r.gatherRecords(ctx)
+	if err != nil {
+		return audit.Verdict{}, err
+	}
 	last, err := r.findEnd(ctx)
 	if err != nil {
 		return audit.Verdict{}, err
@@ -26,9 +30,9 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 		r.history.Connected = connectedSpans(r.system.Replicas(), r.injector.outages(), whole)
 	}
 	if r.kafka != nil {
-		return r.auditByOffset(ctx)
+		return r.auditByOffset(ctx, histories)
 	}
-	checker := audit.NewChecker(r.scope, r.history)
+	checker := audit.NewChecker(r.scope, histories...)
 	var copies []*audit.Read
 	var read atomic.Int64
 	total := max(int64(last-r.scope.From)*int64(len(r.system.Replicas())), 1)

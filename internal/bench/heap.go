@@ -22,8 +22,8 @@ const collectEvery = 5 * time.Second
 // spaceOutCollections returns ballast to be kept alive. It is never touched, so it takes no memory itself, but it
 // lets that much garbage gather between collections. The room for the garbage is touched now, since first use of a
 // page can cost more than an append does.
-func spaceOutCollections(w *workload.Workload) (ballast []byte) {
-	bytes := int(min(garbagePerSecond(w)*collectEvery.Seconds(), float64(availableMemory()/6)))
+func spaceOutCollections(w *workload.Workload, parts int) (ballast []byte) {
+	bytes := int(min(garbagePerSecond(w)/float64(parts)*collectEvery.Seconds(), float64(availableMemory()/6)))
 	heap.PreferHugePages(2*bytes + 1<<30)
 	ballast = make([]byte, bytes)
 	rooms := make([][]byte, runtime.GOMAXPROCS(0))

@@ -90,7 +90,6 @@ func (k *kafka) createTopics(ctx context.Context, topics []string) error {
 			strconv.Itoa(copies/2 + 1),
 		), "max.message.bytes": new(strconv.Itoa(wire.MaxEncodedAppendBytes)),
 	}, topics...)
-	k.topics = topics
 	return errors.Join(err, created.Error())
 }
 

@@ -44,7 +44,7 @@ func (c *consumer) catchUp(ctx context.Context) error {
 }
 
 // auditByOffset reads every stream once, from whichever broker the cluster chooses.
-func (r *run) auditByOffset(ctx context.Context) (audit.Verdict, error) {
+func (r *run) auditByOffset(ctx context.Context, histories []*audit.History) (audit.Verdict, error) {
 	client := r.system.Connect(0)
 	defer client.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -56,7 +56,7 @@ func (r *run) auditByOffset(ctx context.Context) (audit.Verdict, error) {
 		return audit.Verdict{}, fmt.Errorf("finding the ends of the topics: %w", err)
 	}
 	reader, err := client.Open(ctx, Query{Streams: r.streams, Offsets: make([]wire.Offset, len(r.streams))})
-	total, checker := sum(ends.Offsets), audit.NewStreamChecker(r.history)
+	total, checker := sum(ends.Offsets), audit.NewStreamChecker(histories...)
 	r.setProgress(func() string { return fmt.Sprintf("auditing %d entries", total) })
 	var entry audit.Entry
 	for read := uint64(0); read < total && err == nil; read++ {

@@ -3,12 +3,14 @@ package bench_test
 import (
 	"bufio"
 	"encoding/json"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -91,6 +93,59 @@ func TestEveryKindOfClientThroughTheKafkaProtocol(t *testing.T) {
 		t.Fatal(err)
 	}
 	passes(t, path, "--kafka", "--addr", localtest.Start(t, local.Options{}).Nodes()[0].Config.Kafka)
+}
+
+func TestARunInThreeParts(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{})
+	text, _ := os.ReadFile("testdata/every-client.toml")
+	path := filepath.Join(t.TempDir(), "by-hand.toml")
+	if err := os.WriteFile(path, []byte(strings.NewReplacer(`"handover"`, `"pause"`, `"follower"`, `"all"`).
+		Replace(string(text))), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for _, door := range [][]string{
+		{"testdata/every-client.toml", "--addr", strings.Join(cluster.Addrs(), ",")},
+		{path, "--addr", strings.Join(cluster.Addrs(), ","), "--faults-by-hand"},
+	} {
+		flags := append(door[1:], "--meet", freeAddress(t), "--part")
+		var others sync.WaitGroup
+		for _, part := range []string{"2/3", "3/3"} {
+			run, _ := command(t, door[0], slices.Concat(flags, []string{part})...)
+			others.Go(func() {
+				if output, err := run.CombinedOutput(); err != nil {
+					t.Errorf("part %s: %v\n%s", part, err, output)
+				}
+			})
+		}
+		result := passes(t, door[0], append(flags, "1/3")...)
+		others.Wait()
+		if due := result.Groups[0].Count; due < 6000 || due > 7500 || len(result.Generator.Parts) != 3 {
+			t.Errorf("%d entries were due, of about 6,750, in the parts %+v", due, result.Generator.Parts)
+		}
+	}
+}
+
+func TestPartsWithDifferentWorkloadsBothSayWhy(t *testing.T) {
+	var parts sync.WaitGroup
+	meet := freeAddress(t)
+	for part, workload := range map[string]string{"1/2": "flood.toml", "2/2": "handover.toml"} {
+		run, _ := command(t, "../../workloads/"+workload, "--addr", "127.0.0.1:1", "--meet", meet, "--part", part)
+		parts.Go(func() {
+			if output, err := run.CombinedOutput(); err == nil || !strings.Contains(string(output), "another workload") {
+				t.Errorf("part %s: %v\n%s", part, err, output)
+			}
+		})
+	}
+	parts.Wait()
+}
+
+func freeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
 }
 
 func TestFaultsAreRefusedOnAGivenCluster(t *testing.T) {

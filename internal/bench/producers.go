@@ -46,31 +46,34 @@ const (
 	maxShards             = 16
 )
 
-// shardCount depends on the workload alone, so that a seed gives the same arrivals on any machine.
-func shardCount(spec *workload.Producers) int {
+// shardCount depends on the workload and the number of parts alone, so that a seed gives the same arrivals on any machine.
+func shardCount(spec *workload.Producers, parts int) int {
 	entries := spec.Share()
 	if spec.Burst != nil {
 		entries *= max(spec.Burst.Times, 1)
 	}
 	load := max(entries/float64(spec.EntriesPerAppend)/shardAppendsPerSecond, entries/shardEntriesPerSecond,
 		entries*spec.MeanEntryBytes()/shardBytesPerSecond)
-	return int(min(math.Ceil(load), float64(spec.Count), maxShards))
+	return min(parts*int(min(math.Ceil(load/float64(parts)), maxShards)), spec.Count)
 }
 
 func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGroup {
 	g := &producerGroup{Producers: spec, name: fmt.Sprintf("producers %d", number)}
 	g.sizes = workload.NewWeights(len(spec.Sizes), func(i int) float64 { return spec.Sizes[i][1] })
-	total, count := workload.ZipfWeights(spec.Count, spec.Zipf).Total(), shardCount(spec)
+	total, count := workload.ZipfWeights(spec.Count, spec.Zipf).Total(), shardCount(spec, r.part.count())
 	for first := range count {
 		s := newShard(r, g)
+		s.weights = workload.NewWeights((spec.Count-first+count-1)/count, func(i int) float64 {
+			return workload.Zipf(spec.Zipf, first+i*count) / total
+		})
+		if s.quota = r.dealPrefill(spec.Share() * s.weights.Total()); !r.deal() {
+			continue
+		}
 		for rank := first; rank < spec.Count; rank += count {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
 			s.connect(p)
 			s.producers = append(s.producers, p)
 		}
-		s.weights = workload.NewWeights(len(s.producers), func(i int) float64 {
-			return workload.Zipf(spec.Zipf, first+i*count) / total
-		})
 		g.shards = append(g.shards, s)
 	}
 	return g
@@ -126,19 +129,14 @@ func (s *shard) close(c *connection) {
 	}
 }
 
-// prefillQuotas shares the entries out over all shards by the producers' own mix.
-func prefillQuotas(groups []*producerGroup, entries int64) map[*shard]int64 {
-	var total, sum float64
-	for _, g := range groups {
+// dealPrefill is the next shard's part of prefill_entries, given its weight in the producers' mix.
+func (r *run) dealPrefill(share float64) int64 {
+	var total float64
+	for _, g := range r.workload.Producers {
 		total += g.Share()
 	}
-	quotas, given := make(map[*shard]int64), int64(0)
-	for _, g := range groups {
-		for _, s := range g.shards {
-			sum += g.Share() * s.weights.Total()
-			quotas[s] = int64(math.Round(float64(entries)*sum/total)) - given
-			given += quotas[s]
-		}
-	}
-	return quotas
+	dealt := func() int64 { return int64(math.Round(float64(r.workload.PrefillEntries) * r.sharesDealt / total)) }
+	before := dealt()
+	r.sharesDealt += share
+	return dealt() - before
 }

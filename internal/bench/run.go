@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tideline/internal/audit"
+	"tideline/internal/bench/report"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
 	"tideline/internal/local"
@@ -33,6 +36,14 @@ type run struct {
 	dir       string
 	seed      uint64
 	seeds     *rand.Rand
+
+	part         Part
+	meeting      meeting
+	dealt        int           // Shards and readers, to all parts,
+	sharesDealt  float64       // and the shards' weights.
+	parts        []report.Part // On the first part, once the load is over.
+	startAt      time.Time
+	faultsByHand bool
 
 	scope   audit.Scope
 	streams []string
@@ -65,24 +76,50 @@ func (r *run) record(change func(*audit.History)) {
 
 func (r *run) foreign(stream string) bool { return r.scope.Foreign != nil && r.scope.Foreign(stream) }
 
-// prepare names the streams and makes the clients. In somebody else's log the run keeps to new streams of its own.
-func (r *run) prepare(ctx context.Context) (err error) {
-	r.clock, r.seeds, r.history = clock{time.Now()}, rand.New(rand.NewPCG(r.seed, 0)), audit.NewHistory(r.seed, 0)
-	prefix := "s"
-	if r.processes == nil {
-		prefix = fmt.Sprintf("bench-%08x-", rand.Uint32())
-		r.scope.Foreign = func(stream string) bool { return !strings.HasPrefix(stream, prefix) }
-		if r.scope.From, err = r.findEnd(ctx); err != nil {
-			return err
+// agree settles the plan. In somebody else's log the run keeps to new streams of its own.
+func (r *run) agree(ctx context.Context) (agreed plan, err error) {
+	if !r.part.first() {
+		notes, err := r.meeting.hear(ctx)
+		if err != nil || notes[0].Plan == nil {
+			return plan{}, cmp.Or(err, errors.New("the first part sent no plan"))
 		}
+		return *notes[0].Plan, nil
 	}
-	for i := range r.workload.Streams.Count {
-		r.streams = append(r.streams, fmt.Sprint(prefix, i))
+	agreed = plan{Seed: r.seed, Prefix: "s"}
+	if r.processes == nil {
+		agreed.Prefix = fmt.Sprintf("bench-%08x-", rand.Uint32())
+		if agreed.From, err = r.findEnd(ctx); err != nil {
+			return plan{}, err
+		}
 	}
 	if r.kafka != nil {
-		if err := r.kafka.createTopics(ctx, r.streams); err != nil {
-			return fmt.Errorf("creating the topics: %w", err)
+		if err := r.kafka.createTopics(ctx, agreed.streams(r.workload)); err != nil {
+			return plan{}, fmt.Errorf("creating the topics: %w", err)
 		}
+	}
+	return agreed, r.meeting.tell(note{Plan: &agreed})
+}
+
+func (p plan) streams(w *workload.Workload) (names []string) {
+	for i := range w.Streams.Count {
+		names = append(names, fmt.Sprint(p.Prefix, i))
+	}
+	return names
+}
+
+// prepare names the streams and makes the clients.
+func (r *run) prepare(ctx context.Context) error {
+	r.clock, r.history, r.meeting.first = clock{time.Now()}, audit.NewHistory(0, uint8(r.part.index())), r.part.first()
+	agreed, err := r.agree(ctx)
+	if err != nil {
+		return err
+	}
+	r.seed, r.history.Seed, r.seeds = agreed.Seed, agreed.Seed, rand.New(rand.NewPCG(agreed.Seed, 0))
+	if r.streams, r.scope.From = agreed.streams(r.workload), agreed.From; r.processes == nil {
+		r.scope.Foreign = func(stream string) bool { return !strings.HasPrefix(stream, agreed.Prefix) }
+	}
+	if r.kafka != nil {
+		r.kafka.topics = r.streams
 	}
 	r.traffic = workload.ZipfWeights(len(r.streams), r.workload.Streams.Zipf)
 	for i := range r.workload.Producers {
@@ -99,6 +136,12 @@ func (r *run) prepare(ctx context.Context) (err error) {
 func (r *run) play(ctx context.Context) (audit.Verdict, error) {
 	if err := r.prepare(ctx); err != nil {
 		return audit.Verdict{}, err
+	}
+	if !r.part.first() {
+		if err := r.load(ctx); err != nil {
+			return audit.Verdict{}, err
+		}
+		return audit.Verdict{}, r.handIn(ctx)
 	}
 	var watcher sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
@@ -118,6 +161,9 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
+	if err := r.meeting.inStep(ctx, func() error { return r.awaitStart(ctx) }); err != nil {
+		return err
+	}
 	r.startClock()
 	group, ctx := errgroup.WithContext(ctx)
 	producing, produced := context.WithCancel(ctx)
@@ -130,7 +176,9 @@ func (r *run) load(ctx context.Context) error {
 	group.Go(func() error {
 		return r.eachConsumer(ctx, func(ctx context.Context, c *consumer) error { return c.work(ctx, producing) })
 	})
-	group.Go(func() error { return r.injector.inject(ctx) })
+	if r.part.first() {
+		group.Go(func() error { return r.injector.inject(ctx) })
+	}
 	group.Go(func() error { r.measureCosts(ctx); return nil })
 	return group.Wait()
 }
@@ -150,11 +198,12 @@ func (r *run) setUp(ctx context.Context) error {
 	}
 	if entries := r.workload.PrefillEntries; entries > 0 {
 		r.setProgress(func() string { return fmt.Sprintf("prefilling: %d of %d entries", r.appends().Finished(), entries) })
-		quotas := prefillQuotas(r.producers, entries)
-		err := r.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.prefill(ctx, quotas[s]) })
-		if err != nil {
+		if err := r.eachShard(ctx, func(ctx context.Context, s *shard) error { return s.prefill(ctx) }); err != nil {
 			return err
 		}
+	}
+	if err := r.meeting.inStep(ctx, func() error { return nil }); err != nil {
+		return err
 	}
 	for _, g := range r.consumers {
 		for _, c := range g.consumers {
@@ -183,15 +232,34 @@ func (r *run) connect(ctx context.Context, who string, clients []func(context.Co
 	return nil
 }
 
-func (r *run) startClock() {
-	r.started = r.now()
-	r.measured.From = r.started + r.workload.Warmup.Duration()
-	r.measured.Until = r.measured.From + r.workload.Seconds.Duration()
+// awaitStart holds the warm-up back so that the measured time begins when it was asked to.
+func (r *run) awaitStart(ctx context.Context) error {
+	if r.startAt.IsZero() {
+		return nil
+	}
+	left := time.Until(r.startAt) - r.workload.Warmup.Duration()
+	if left < 0 {
+		return fmt.Errorf("the clients were ready %v too late to warm up before --start-at", -left.Round(time.Millisecond))
+	}
+	r.setProgress(func() string { return "waiting for the start" })
+	r.sleepUntil(ctx, r.now()+left)
+	return ctx.Err()
+}
+
+// series lists all that the run measures, in the same order on every part.
+func (r *run) series() score.Group {
 	all := append(r.appends(), &r.lateness)
 	for _, g := range r.consumers {
 		all = append(all, &g.deliveries, &g.linearizable)
 	}
-	for _, series := range all {
+	return all
+}
+
+func (r *run) startClock() {
+	r.started = r.now()
+	r.measured.From = r.started + r.workload.Warmup.Duration()
+	r.measured.Until = r.measured.From + r.workload.Seconds.Duration()
+	for _, series := range r.series() {
 		series.Measure(r.measured.From, r.measured.Until)
 	}
 	r.setProgress(r.describeLoad())

@@ -24,6 +24,7 @@ type shard struct {
 
 	producers []*producer
 	weights   workload.Weights // The producers' shares of the whole group's rate.
+	quota     int64            // Its part of prefill_entries.
 	renewals  []*producer
 	open      map[*connection]bool
 	closing   sync.WaitGroup
@@ -69,8 +70,9 @@ func newShard(r *run, g *producerGroup) *shard {
 	}
 }
 
-// prefill appends this many entries as fast as the log takes them.
-func (s *shard) prefill(ctx context.Context, entries int64) error {
+// prefill appends the shard's quota as fast as the log takes it.
+func (s *shard) prefill(ctx context.Context) error {
+	entries := s.quota
 	for (entries > 0 || s.bytes > 0) && s.failures == 0 && ctx.Err() == nil {
 		for entries > 0 && s.bytes < prefillWindowBytes {
 			count := min(entries, int64(s.group.EntriesPerAppend))

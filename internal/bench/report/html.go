@@ -13,14 +13,14 @@ var pageText string
 func (r *Report) WriteHTML(out io.Writer) error {
 	page := struct {
 		*Report
-		Failure, Passed string
-		Width, Height   float64
-		Charts          []chart
-		Tables          []table
-		Notes           []string
+		Excuse, Passed string
+		Width, Height  float64
+		Charts         []chart
+		Tables         []table
+		Notes          []string
 	}{Report: r, Width: plotWidth, Height: plotHeight}
 	if r.Figures == nil {
-		page.Failure = r.failure()
+		page.Excuse = r.excuse()
 	} else {
 		page.Passed, page.Charts, page.Tables, page.Notes = r.auditLine(), r.charts(), r.tables(), r.notes()
 	}

@@ -19,6 +19,10 @@ type Report struct {
 	AuditOK  bool          `json:"audit_ok"`
 	Error    string        `json:"error,omitempty"` // Why the run could not be finished and audited.
 	Audit    audit.Verdict `json:"audit"`
+	// Logs are the last lines of the run's own replicas, if it failed.
+	Logs string `json:"replica_logs,omitempty"`
+	// Part is set on all but the first part of a split run. Only the first has the audit's counts and the figures.
+	Part string `json:"part,omitempty"`
 	*Figures
 }
 
@@ -100,6 +104,16 @@ type Cost struct {
 // Generator is the load generator's account of itself. Its lateness is part of every append's wait.
 type Generator struct {
 	Lateness score.Figures `json:"lateness"`
+	Cost                   // Of all its parts.
+	Parts    []Part        `json:"parts"`
+}
+
+// Part is one of the generator's processes. One that is much later or slower than the rest was short of something.
+type Part struct {
+	Number       int                `json:"number"`
+	MachineCores int                `json:"machine_cores"`
+	LatenessP99  score.Milliseconds `json:"lateness_p99_ms"`
+	AppendP99    score.Milliseconds `json:"append_p99_ms"`
 	Cost
 }
 

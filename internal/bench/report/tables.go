@@ -97,6 +97,11 @@ func (r *Report) replicasTable() (t table) {
 			whole(replica.GreatestLag)+" entries", whole(replica.MissingBytes>>20)+" MiB", replica.Cost)
 	}
 	add("load generator", "", "", "", &r.Generator.Cost)
+	if parts := r.Generator.Parts; len(parts) > 1 {
+		for _, part := range parts {
+			add(fmt.Sprintf("  part %d, on %d cores", part.Number, part.MachineCores), "", "", "", &part.Cost)
+		}
+	}
 	return t
 }
 
@@ -122,6 +127,11 @@ func (r *Report) notes() (notes []string) {
 	note("Longest pause at any client: %v. Elections without a fault: %d.", r.LongestPause, r.ElectionsWithoutFault)
 	late, m := r.Generator.Lateness, r.Machine
 	note("The generator's own lateness: p50 %v, p99 %v, worst %v.", late.P50, late.P99, late.Worst)
+	if parts := r.Generator.Parts; len(parts) > 1 {
+		for _, part := range parts {
+			note("Part %d alone: lateness p99 %v, append p99 %v.", part.Number, part.LatenessP99, part.AppendP99)
+		}
+	}
 	note("This machine: %d cores, fsync %v, round trip %v, %s MB/s of synced writes by five writers.",
 		m.Cores, m.Sync, m.RoundTrip, whole(m.WriteMBPerS))
 	if !m.DirectWrites {
@@ -137,10 +147,21 @@ func (r *Report) notes() (notes []string) {
 	return notes
 }
 
-// failure explains a report that has no figures.
-func (r *Report) failure() string {
-	if r.Error != "" {
+// Failure says why the run did not pass, if it did not.
+func (r *Report) Failure() string {
+	switch {
+	case r.AuditOK:
+		return ""
+	case r.Error != "":
 		return "The run could not be audited, so it has no figures.\n" + r.Error
 	}
 	return "THE AUDIT FAILED, so the run has no figures.\n" + r.Audit.Err().Error()
+}
+
+// excuse explains a report that has no figures.
+func (r *Report) excuse() string {
+	if r.AuditOK {
+		return fmt.Sprintf("This was part %s. The audit passed, and the first part has the figures.", r.Part)
+	}
+	return strings.TrimSpace(r.Failure() + "\n\n" + r.Logs)
 }

@@ -14,7 +14,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	parts := []string{strings.TrimSpace(title + "\n" + r.About)}
 	if r.Figures == nil {
-		parts = append(parts, r.failure())
+		parts = append(parts, r.excuse())
 	} else {
 		parts = append(parts, r.auditLine())
 		for _, t := range r.tables() {

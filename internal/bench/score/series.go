@@ -20,6 +20,8 @@ type Sample struct {
 	// Idle is since when its client had been given nothing. The client's pause runs from then, or from Due if later.
 	Idle   time.Duration
 	Failed bool // It never succeeded, and was given up at Done.
+	// Untimed work was due on another machine's clock. It counts toward the rate, and nothing else.
+	Untimed bool
 }
 
 // Series is safe for use by many goroutines. Until Measure is called it only counts.
@@ -55,6 +57,12 @@ func (s *Series) Add(samples ...Sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, sample := range samples {
+		if sample.Untimed {
+			if s.from <= sample.Done && sample.Done < s.until {
+				s.slices[(sample.Done-s.from)/s.width].finished += sample.Count
+			}
+			continue
+		}
 		if s.recent.add(sample, sliceDigits); !sample.Failed {
 			s.finished += sample.Count
 		}
@@ -88,7 +96,8 @@ const (
 func (b *Batch) Add(sample Sample) {
 	if len(b.samples) > 0 {
 		last := &b.samples[len(b.samples)-1]
-		if last.Due == sample.Due && last.Done == sample.Done && last.Failed == sample.Failed {
+		if last.Due == sample.Due && last.Done == sample.Done && last.Failed == sample.Failed &&
+			last.Untimed == sample.Untimed {
 			last.Count, last.Idle = last.Count+sample.Count, min(last.Idle, sample.Idle)
 			return
 		}
