@@ -31,7 +31,7 @@ type Config struct {
 	User, Password string
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first one that answers.
+	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first live one that answers.
 	Cluster string
 	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
 	// without a replica. The default is DefaultTimeout.

@@ -42,8 +42,12 @@ the same archive twice would issue the same IDs twice.
 
 ## What the tests found
 
-- A new client binds to the first cluster that answers. With a replica of the dead cluster still running, a client that
-  was given its address bound to that and was refused by the rest. That is safe, and the runbook says to stop them.
+- A new client bound to the first cluster that answered, which could be a leftover replica of the dead one. I first
+  called that safe. It is only if the leftover has restarted, and so answers no reader. One that ran throughout serves
+  entries whose indexes the new cluster has given to others. Now the new cluster tells a leftover that dials it, which
+  stops; and a new client takes nothing from a leaderless replica until it has asked the other addresses for a
+  successor. The first covers all three doors, and the second a leftover that only the client can reach. The leftover
+  dials, rather than the new cluster announcing itself, so that rehearsing a restore elsewhere stops nobody.
 - 347 drawn plans that damage no bytes were cut short, and followed by a restore or a forced restart from 1 and 2.
   329 founded a cluster with everything owed. In 9 there was nothing to salvage, and the command said so. In the other
   9 the best survivor had joined by snapshot and still had a gap, which it reported. Those ended there.

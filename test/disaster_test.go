@@ -11,6 +11,7 @@ import (
 
 	"tideline/client"
 	"tideline/internal/local"
+	"tideline/internal/replica"
 	"tideline/internal/wire"
 )
 
@@ -135,13 +136,35 @@ func TestThreeDisksLostNeedAForcedRestart(t *testing.T) {
 		t.Fatalf("the best survivor has 52 entries, and %d are kept", forced.kept)
 	}
 	c.refound(forced, best, nodes[2], nodes[3], nodes[4])
-	c.start(behind) // Still of the old cluster.
-	// A new client belongs to the first cluster that answers. It learns the old replica's address all the same.
-	run(t, lines(53, 80), "append", "--addr", best.Config.Addr, "--stream", "s", "--client-id", "billing", "--seq", "53").done()
-	if s := c.status(behind); s.Leader != 0 || s.Entries > 52 {
-		t.Errorf("a replica of the dead cluster was let in: %+v", s)
-	}
-	behind.Kill()
+	run(t, "", "serve", "--config", behind.ConfigPath).fails(1, replica.ErrSuperseded.Error(), forced.cluster.String())
+	c.appendLines(53, 80).done()
 	c.refound(forced, behind)
 	c.hasLines(80)
+}
+
+// The replica that was thought lost is still running, and has entries at indexes that the new cluster gives to others.
+func TestAReplicaThatOutlivesItsClusterStops(t *testing.T) {
+	c := startCluster(t)
+	nodes := c.Nodes()
+	survivor, frozen, lost := nodes[0], nodes[1], nodes[2:]
+	c.appendLines(1, 2).done()
+	c.hasLines(2)
+	survivor.Kill()
+	c.command("lost\n", "append", "--stream", "s").done()
+	until(t, frozen, "has the entry that will be lost", func(s *wire.Status) bool { return s.Entries == 3 })
+	must(t, frozen.Pause())
+	for _, node := range lost {
+		must(t, node.Wipe())
+	}
+	c.refound(c.salvage(survivor, "force-restart", risk), append(lost, survivor)...)
+	run(t, lines(3, 3), "append", "--addr", survivor.Config.Addr, "--stream", "s").done()
+
+	must(t, frozen.Resume())
+	if err := frozen.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
+		t.Fatalf("the replica should stop and say why, but: %v", err)
+	}
+	got := run(t, "", "read", "--addr", frozen.Config.Addr+","+survivor.Config.Addr, "--stream", "s", "--from", "2").done()
+	if got != lines(3, 3) {
+		t.Fatalf("a new client read %.20q at index 2", got)
+	}
 }

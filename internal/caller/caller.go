@@ -13,7 +13,7 @@ import (
 // Config is what a user decides about a client. Only Seeds is required.
 type Config struct {
 	Seeds       []string       // Addresses of some replicas. The rest are learned.
-	Cluster     wire.ClusterID // The only cluster to accept. Zero accepts the first one met, and then no other.
+	Cluster     wire.ClusterID // The only cluster to accept. Zero accepts the first live one met, and then no other.
 	ClientID    string         // Empty asks the log for one, and for another if that one is spent.
 	Keep        int            // The least number of latest results that the log should remember.
 	BufferBytes int            // Appends that may be unsettled at once: see HasRoom.
@@ -79,6 +79,7 @@ type Caller struct {
 	lastRequest wire.RequestID
 	nextExpiry  time.Duration // No write times out before this.
 
+	binding    binding
 	peers      []*peer // In this client's own order of preference.
 	searchedAt time.Duration
 
@@ -97,7 +98,7 @@ func New(config Config, seed [2]uint64) *Caller {
 	config.FlightBytes = cmp.Or(config.FlightBytes, DefaultFlightBytes)
 	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
-	c.appends.client = config.ClientID
+	c.appends.client, c.binding.final = config.ClientID, config.Cluster != 0
 	for _, addr := range config.Seeds {
 		c.learn(0, addr)
 	}
@@ -200,8 +201,11 @@ func (c *Caller) Flush(now time.Duration) *Effects {
 	if !c.stopped {
 		c.expireWrites()
 		c.dropSilentLinks()
-		c.flushWrites()
-		c.flushQueries()
+		c.expireQueries()
+		if c.bind() {
+			c.flushWrites()
+			c.flushQueries()
+		}
 		c.tendLinks()
 	}
 	c.flushed = true
@@ -263,7 +267,7 @@ func (c *Caller) abortAll(cause Cause, result *wire.Result) {
 }
 
 func (c *Caller) expireWrites() {
-	if c.now < c.nextExpiry {
+	if !c.due(c.nextExpiry) {
 		return
 	}
 	next := Never

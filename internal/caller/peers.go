@@ -16,6 +16,7 @@ type peer struct {
 	node wire.NodeID // Zero until somebody says.
 
 	link      Link
+	welcomed  bool
 	view      *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
 	asking    bool          // A ping is unanswered.
 	askedAt   time.Duration // When it was last pinged.
@@ -100,7 +101,7 @@ func (c *Caller) visit(p *peer) {
 		c.lastLink++
 		p.link, p.dialledAt = c.lastLink, c.now
 		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})
-		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.config.Cluster})
+		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.insistsOn()})
 	}
 	p.asking, p.askedAt = true, c.now
 	c.send(p, &wire.Ping{ID: c.newRequestID()})
@@ -156,16 +157,10 @@ func (c *Caller) stepSince(since time.Duration) time.Duration {
 }
 
 func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
-	if c.config.Cluster == 0 {
-		c.config.Cluster = welcome.Cluster
-	}
-	if welcome.Cluster != c.config.Cluster {
-		// Its Hello left before the first Welcome came, so the replica could not tell.
-		detail := fmt.Sprintf("it belongs to cluster %v, not %v", welcome.Cluster, c.config.Cluster)
-		c.turnedAway(p, &wire.Result{Code: wire.WrongCluster, Detail: detail})
+	if !c.accepts(p, welcome) {
 		return
 	}
-	p.node = welcome.Node
+	p.node, p.welcomed = welcome.Node, true
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
@@ -223,7 +218,7 @@ func (c *Caller) hangUp(p *peer) {
 	if p.link != 0 {
 		c.effects.Closes = append(c.effects.Closes, p.link)
 	}
-	p.link, p.view, p.asking = 0, nil, false
+	p.link, p.welcomed, p.view, p.asking = 0, false, nil, false
 	if c.route.peer == p {
 		c.loseRoute()
 	}

@@ -29,13 +29,16 @@ type queryState struct {
 	held     int // Delivered, and not yet consumed.
 }
 
-func (c *Caller) flushQueries() {
+func (c *Caller) expireQueries() {
 	for _, call := range c.queries {
 		if !call.ended() && !call.query.open {
 			c.expireQuery(call)
 		}
 	}
 	c.queries = slices.DeleteFunc(c.queries, (*Call).ended)
+}
+
+func (c *Caller) flushQueries() {
 	if slices.ContainsFunc(c.queries, usesSource) {
 		c.chooseSource()
 	} else {
@@ -51,9 +54,6 @@ func (c *Caller) flushQueries() {
 			c.watch(q.peer)
 			c.grantCredit(call)
 		}
-		if !q.open {
-			c.due(call.deadline)
-		}
 		if !q.open && q.peer != nil {
 			c.due(q.sentAt + q.patience)
 		}
@@ -65,7 +65,7 @@ func (c *Caller) flushQueries() {
 
 func (c *Caller) expireQuery(call *Call) {
 	switch q := call.query; {
-	case c.now >= call.deadline:
+	case c.due(call.deadline):
 		c.abort(call, TimedOut, nil)
 	case q.peer != nil && c.now >= q.sentAt+q.patience:
 		q.patience = min(2*q.patience, longestReplyWithin)

@@ -32,6 +32,9 @@ type pretendReplica struct {
 	view    wire.Pong
 }
 
+// successor is the cluster that carries on from the usual one.
+const successor = 9
+
 func addrOf(node wire.NodeID) string { return fmt.Sprint("replica:", node) }
 
 // newWorld starts with replica 1 leading in term 1.
@@ -95,6 +98,9 @@ func (w *world) take(send Send) (reply wire.Message) {
 	switch message := send.Message.(type) {
 	case *wire.Hello:
 		welcome := &wire.Welcome{Cluster: replica.cluster, Node: node, Leader: replica.view.Leader}
+		if replica.cluster == successor {
+			welcome.Forebears = []wire.ClusterID{7}
+		}
 		for _, member := range slices.Sorted(maps.Keys(w.replicas)) {
 			welcome.Members = append(welcome.Members, wire.Member{ID: member, Addr: addrOf(member)})
 		}

@@ -98,6 +98,7 @@ func connect(
 		Cluster:     settings.Cluster,
 		Node:        settings.ID,
 		Address:     settings.Peer,
+		Forebears:   core.Forebears(),
 		WindowBytes: settings.Replica().Limits.WindowBytes,
 		Network:     machine.network,
 		Keyring:     machine.keyring,

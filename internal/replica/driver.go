@@ -38,6 +38,9 @@ type ClientGone struct{ Connection Connection }
 // PeerGone is a hint that a replica's process has died: its machine refused a connection. It only saves time.
 type PeerGone struct{ Node wire.NodeID }
 
+// Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead.
+type Superseded struct{ Detail string }
+
 // JobDone hands back a job that has run.
 type JobDone struct{ Job *store.Job }
 
@@ -48,6 +51,7 @@ func (FromPeer) isEvent()   {}
 func (FromClient) isEvent() {}
 func (ClientGone) isEvent() {}
 func (PeerGone) isEvent()   {}
+func (Superseded) isEvent() {}
 func (JobDone) isEvent()    {}
 func (Shutdown) isEvent()   {}
 

@@ -24,6 +24,9 @@ var ErrRemoved = errors.New("this replica was removed from the cluster")
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
+// ErrSuperseded is the Halt of a replica that has outlived its cluster, and whose entries may not be the new one's.
+var ErrSuperseded = errors.New("this replica's cluster was given up for dead")
+
 // Replica is one member of the cluster. Only one thread may call it.
 type Replica struct {
 	config Config
@@ -68,6 +71,8 @@ func (r *Replica) Step(now Now, event Event) {
 		r.endSession(event.Connection)
 	case PeerGone:
 		r.node.PeerGone(event.Node)
+	case Superseded:
+		r.halt = fmt.Errorf("%w: %s. Found this replica again from that cluster's seed", ErrSuperseded, event.Detail)
 	case JobDone:
 		event.Job.Finish()
 	case Shutdown:

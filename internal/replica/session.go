@@ -75,8 +75,13 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 func (r *Replica) welcome(connection Connection) {
 	members := r.node.Log().Membership().Members
 	r.sessions[connection].told = members
-	r.send(connection, &wire.Welcome{Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: members})
+	r.send(connection, &wire.Welcome{
+		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: members, Forebears: r.Forebears(),
+	})
 }
+
+// Forebears lists the dead clusters that this replica's carries on from.
+func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
 
 // announceMembers welcomes clients again. One that stays on this replica while all the others are replaced would
 // otherwise know no address that still works when this one goes too.

@@ -85,13 +85,34 @@ func (k *Keyring) ForPeers() *tls.Config {
 
 // ToPeer is the TLS for dialling a replica. It accepts only that replica's certificate, at whatever address.
 func (k *Keyring) ToPeer(node wire.NodeID) *tls.Config {
+	return k.dialling(func(certificate *x509.Certificate) error {
+		err := Identity{k.self.Cluster, node}.IsNamedBy(certificate)
+		if len(certificate.URIs) == 1 && certificate.URIs[0].Host != k.self.Cluster.String() {
+			return fmt.Errorf("%w: %w", ErrOtherCluster, err)
+		}
+		return err
+	})
+}
+
+// ErrOtherCluster ends a handshake of ToPeer's with one whom the same authority has certified for another cluster.
+var ErrOtherCluster = errors.New("another cluster is at that address")
+
+// ToOtherCluster is the TLS for asking such a one whether it carries on from this cluster. Send it nothing else.
+func (k *Keyring) ToOtherCluster() *tls.Config {
+	return k.dialling(func(*x509.Certificate) error { return nil })
+}
+
+func (k *Keyring) dialling(check func(*x509.Certificate) error) *tls.Config {
 	now := k.current.Load()
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{now.certificate},
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, // That check is of a host's name. The one below is stricter.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return Identity{k.self.Cluster, node}.verify(state.PeerCertificates, now.authorities, x509.ExtKeyUsageServerAuth)
+			if err := verifyChain(state.PeerCertificates, now.authorities, x509.ExtKeyUsageServerAuth); err != nil {
+				return err
+			}
+			return check(state.PeerCertificates[0])
 		},
 	}
 }

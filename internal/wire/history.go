@@ -1,6 +1,9 @@
 package wire
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // History says which leader wrote each stretch of a log. One leader writes at most one frame at a position, so the
 // history decides whether any frame, found anywhere, belongs to the log. It grows with elections, not with entries.
@@ -44,6 +47,17 @@ func (h History) Passes(mark Mark, end Position) bool {
 func (h History) Holds(frame Frame) bool {
 	reign := h.ReignEnding(frame.Start() + 1)
 	return reign.Term == frame.Term() && reign.Cluster == frame.Cluster()
+}
+
+// Forebears lists the dead clusters that a cluster with this history carries on from.
+func (h History) Forebears(cluster ClusterID) (dead []ClusterID) {
+	for _, reign := range h {
+		if reign.Cluster == cluster {
+			break
+		}
+		dead = append(dead, reign.Cluster)
+	}
+	return slices.Compact(dead)
 }
 
 func (r *Reign) Fields(c *Codec) {

@@ -52,12 +52,14 @@ const (
 	Unauthenticated
 	// Denied refuses a request that its user has no right to make.
 	Denied
+	// Superseded turns away a replica of a dead cluster, from which the one that it dialled carries on.
+	Superseded
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
-		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied")
+		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded")
 }
 
 // Saved reports whether a write with this code is in the log.

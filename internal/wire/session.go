@@ -38,6 +38,8 @@ type Welcome struct {
 	Node    NodeID
 	Leader  NodeID
 	Members []Member
+	// Forebears are the dead clusters that this one carries on from. Some of their replicas may still be running.
+	Forebears []ClusterID
 }
 
 // PeerHello is the first message on a connection from one replica to another.
@@ -77,6 +79,7 @@ func (w *Welcome) Fields(c *Codec) {
 	Uint(c, &w.Node)
 	Uint(c, &w.Leader)
 	List(c, &w.Members)
+	Each(c, &w.Forebears, Uint)
 }
 
 func (h *PeerHello) Fields(c *Codec) {

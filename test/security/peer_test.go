@@ -4,10 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"tideline/internal/local/localtest"
+	"tideline/internal/replica"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -61,5 +64,22 @@ func TestReplicasSendNothingToAnImpostor(t *testing.T) {
 			}
 		}
 		listener.Close()
+	}
+}
+
+// The two clusters share only their authority.
+func TestAReplicaOfADeadClusterIsToldSo(t *testing.T) {
+	c := startCluster(t)
+	c.Kill()
+	survivor, leftover, seed := c.Node(1), c.Node(2), filepath.Join(t.TempDir(), "new.seed")
+	said := succeed(t, nil, "force-restart", "--config", survivor.ConfigPath, "--seed", seed, "--may-lose-acknowledged-appends")
+	localtest.Must(t, survivor.Config.Cluster.UnmarshalText([]byte(regexp.MustCompile(`5eed\w+`).FindString(said))))
+	localtest.Must(t, survivor.Config.Save(survivor.ConfigPath))
+	succeed(t, nil, "certify", "--config", survivor.ConfigPath)
+	succeed(t, nil, "found", "--config", survivor.ConfigPath, "--seed", seed)
+	localtest.Must(t, survivor.Start())
+	code, _, said := run(t, nil, "", "serve", "--config", leftover.ConfigPath)
+	if code != 1 || !strings.Contains(said, replica.ErrSuperseded.Error()) {
+		t.Errorf("the leftover ended with %d:\n%s", code, said)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/transport/queue"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
@@ -62,6 +63,17 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) dial(ctx context.Context) (net.Conn, error) {
+	if l.mesh.Keyring == nil {
+		return l.open(ctx, nil)
+	}
+	connection, err := l.open(ctx, l.mesh.Keyring.ToPeer(l.node))
+	if errors.Is(err, security.ErrOtherCluster) {
+		l.greetOtherCluster(ctx)
+	}
+	return connection, err
+}
+
+func (l *link) open(ctx context.Context, settings *tls.Config) (net.Conn, error) {
 	address := l.mesh.addressOf(l.node)
 	if address == "" {
 		return nil, errNoAddress
@@ -69,15 +81,36 @@ func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := l.mesh.Network.Dial(ctx, address)
-	if err != nil || l.mesh.Keyring == nil {
+	if err != nil || settings == nil {
 		return connection, err
 	}
-	secured := tls.Client(connection, l.mesh.Keyring.ToPeer(l.node))
+	secured := tls.Client(connection, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		connection.Close()
 		return nil, err
 	}
 	return secured, nil
+}
+
+// greetOtherCluster sends nothing but a hello, to hear whether that cluster carries on from this one.
+func (l *link) greetOtherCluster(ctx context.Context) {
+	connection, err := l.open(ctx, l.mesh.Keyring.ToOtherCluster())
+	if err != nil {
+		return
+	}
+	defer connection.Close()
+	connection.SetDeadline(time.Now().Add(dialTimeout))
+	if socket.Write(connection, l.hello()) == nil {
+		refusal, _ := socket.NewReader(connection, nil).Next()
+		l.heed(refusal)
+	}
+}
+
+// heed tells the replica if a refusal says that its cluster is dead.
+func (l *link) heed(refusal wire.Message) {
+	if result, ok := refusal.(*wire.Result); ok && result.Code == wire.Superseded {
+		l.mesh.Urgent.Put(0, replica.Superseded{Detail: result.Detail})
+	}
 }
 
 // dialFailed reports every refusal. A dead leader's last frames can arrive after the first, and seem to disprove it.
@@ -114,20 +147,25 @@ func (l *link) carry(ctx context.Context, connection net.Conn) {
 	l.send(connection, broken)
 	connection.Close()
 	<-broken
+	l.heed(refusal)
 	if result, ok := refusal.(*wire.Result); ok {
 		l.report("a replica turns this one away", fmt.Errorf("%v: %s", result.Code, result.Detail))
 	}
 }
 
-func (l *link) send(connection net.Conn, broken <-chan struct{}) {
-	err := socket.Write(connection, &wire.PeerHello{
+func (l *link) hello() *wire.PeerHello {
+	return &wire.PeerHello{
 		Version: wire.ProtocolVersion,
 		Cluster: l.mesh.Cluster,
 		From:    l.mesh.Node,
 		To:      l.node,
 		Peer:    l.mesh.Address,
 		Lane:    l.lane,
-	})
+	}
+}
+
+func (l *link) send(connection net.Conn, broken <-chan struct{}) {
+	err := socket.Write(connection, l.hello())
 	sound := time.NewTimer(soundAfter)
 	defer sound.Stop()
 	var batch []*wire.Envelope

@@ -25,6 +25,8 @@ type Options struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
 	Address string // Where peers find this replica.
+	// Forebears are the dead clusters that this one carries on from. Their replicas are told so, and stop.
+	Forebears []wire.ClusterID
 	// WindowBytes is the most that the replica sends to one follower before it hears back.
 	WindowBytes int
 	Network     socket.Network

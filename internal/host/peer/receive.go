@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
@@ -87,6 +88,9 @@ func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 
 // admit holds a replica to the ID in its certificate, since every envelope must then come from that ID.
 func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
+	if slices.Contains(m.Forebears, hello.Cluster) {
+		return refuse(wire.Superseded, "cluster %v, at %s, carries on from cluster %v", m.Cluster, m.Address, hello.Cluster)
+	}
 	if m.Keyring != nil {
 		certificate := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
 		if err := (security.Identity{Cluster: m.Cluster, Node: hello.From}).IsNamedBy(certificate); err != nil {
