@@ -135,9 +135,7 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	r.warnOfFewSockets()
-	r.setProgress(func() string { return "setting memory aside" })
-	defer runtime.KeepAlive(spaceOutCollections(r.workload, r.part.count()))
-	r.setProgress(nil)
+	tuneRuntime()
 	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {
 		if r.processes, err = r.startCluster(ctx, abort, options); err != nil {
