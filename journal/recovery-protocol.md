@@ -49,6 +49,14 @@ the newcomer treats its vote as spent.
 After the last two, the leader counts the runs that elected it until it has admitted them. They do not become Proven by
 voting: if two rolled-back replicas did, and the leader then died, they could elect a third that lacks an entry.
 
+**A Proven majority is never overruled by a bet.** A Proven replica may vote and then acknowledge nothing, and restarted
+replicas count only after a commit. So after a long stall we used to call such an election unconfirmed, in order to count
+them. A review pointed out that this told the operator of a risk that had not been run, and let the checker excuse losses
+that three Proven votes rule out. Now the restarted voters are a reserve. Only if they have had the term's first frame
+for two heartbeats, and it has not committed, does the leader record a bet and count them. That bet is real but small:
+that none has forgotten a vote for a candidate still standing in a later term, which the term leap makes all but
+impossible. The simulator excuses no loss by it.
+
 *Why "by all" is safe where the roll call was not.* Every request is addressed at one instant, to the boot numbers known
 at that instant, and is never repeated. So all the runs that answer were alive together, and whatever they had forgotten
 was forgotten before then. A commit that had finished has an intact holder among them, who compares logs. One still in
@@ -65,6 +73,11 @@ period ran from the start of the stall. A review showed that a holder returning 
 each Proven replica has acknowledged, and replicas gossip and save these sightings. Within a term an acknowledged position
 is never truncated, so an intact disk is never behind a sighting. An Unproven disk is compared as it stood when it was
 last Proven, so it cannot outgrow the evidence by restarting or by raising its term.
+
+A disk rolled back to a time when its replica was the *only* voter is a whole cluster, and knows of nobody to ask. So a
+sole voter listens for an election timeout before it elects itself. If no later member reaches it in that time it forks,
+under strict recovery too: that is every disk of a cluster rolled back, and no minority. The simulator leaves out just
+that rollback. At first it left out every rollback of a replica that had ever been alone.
 
 **When the bet is lost.** If an unconfirmed quorum did hold a rolled-back disk, a returning holder has committed entries
 that the cluster lacks. It halts and says so, and keeps its files. An unconfirmed election leaps a random 64 to 1,087

@@ -125,7 +125,7 @@ func (c *candidate) advance() {
 	switch won := c.mandate(2 * diskTime); {
 	case won != noMandate && !c.trial:
 		c.becomeLeader(won, c.votes)
-	case won == unconfirmed:
+	case won == unconfirmed || won == hedged:
 		c.standForElection(c.term+leastTermLeap+wire.Term(c.random.IntN(termLeapSpread)), c.transfer)
 	case won != noMandate:
 		c.standForElection(c.term, c.transfer)
@@ -155,7 +155,7 @@ func (c *candidate) mandate(allowance time.Duration) mandate {
 		}
 		wider := tally(asUnproven(c.votes), c.log.seats, len(c.learners) == 0)
 		if wider != noMandate && c.hasUnprovenVote() {
-			won = wider
+			won = max(wider, hedged)
 		}
 	}
 	if won == unconfirmed && (c.config.StrictRecovery || awaited) {
@@ -170,7 +170,7 @@ func (c *candidate) awaitsAnswer() bool {
 	})
 }
 
-// needsEveryone reports whether the stall has lasted so long that the restarted replicas should count from the start. A
+// needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
 // Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit.
 func (c *candidate) needsEveryone() bool {
 	return !c.config.StrictRecovery && c.now-c.stalledSince >= c.config.Grace

@@ -38,7 +38,7 @@
 //     With an even number of voters the learners must agree too, since a forgotten promotion could rest on one.
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
 //     forward. This is a bet that none of them was rolled back. It is recorded in the log, and strict recovery
-//     forbids it.
+//     forbids it. If Proven replicas won the election, the bet is made only when they then commit nothing (reserve.go).
 //
 // journal/recovery-protocol.md has the argument in full.
 //

@@ -16,6 +16,7 @@ type leader struct {
 	// members has an entry for each member. The leader's own is treated like any other, with its disk for a network.
 	members []*progress
 	vouched []vote // Runs that count although they are not Proven, because this term's mandate rests on them.
+	reserve reserve
 
 	round       uint64 // Of the latest heartbeats.
 	heartbeatAt time.Duration
@@ -30,28 +31,24 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
 	n.role = l
 	n.reads.askAgain()
-	var voters []wire.NodeID
-	for _, v := range votes {
-		if v.granted && v.standing != wire.Lost && (won != unconfirmed || v.waited) {
-			voters = append(voters, v.from)
-			if won != byProven {
-				l.vouched = append(l.vouched, v)
-			}
-		}
-	}
+	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
+	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
 
 	// The first frame lets earlier terms commit beneath it, and tells a replica that starts empty who the members are.
 	membership := n.log.Membership()
 	opening := []wire.Command{&membership}
 	switch won {
+	case hedged:
+		l.reserve.votes = patient
+		fallthrough
 	case byProven:
-		n.board.Info(notice.ElectionWon, "leading term %d, elected by %v", n.hard.Term, voters)
+		n.board.Info(notice.ElectionWon, "leading term %d, elected by %v", n.hard.Term, votersOf(backers))
 	case byAll:
-		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard", n.hard.Term, voters)
+		l.vouched = backers
+		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard",
+			n.hard.Term, votersOf(backers))
 	default:
-		n.board.Warn(notice.ElectionUnconfirmed, "leading term %d unconfirmed: %v resumed without the other voters, "+
-			"and could not prove that none of their disks was rolled back", n.hard.Term, voters)
-		opening = append(opening, &wire.Unconfirmed{Voters: voters})
+		opening = append(opening, l.bet(patient))
 	}
 	l.reviseMembers()
 	n.Propose(opening, 0)
@@ -113,6 +110,7 @@ func (l *leader) advance() {
 		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
 	}
 	l.advanceCommit()
+	l.callOnReserve()
 	if l.working() {
 		l.stalledSince = l.now
 	}

@@ -58,10 +58,11 @@ func (n *Node) setStanding(standing wire.Standing) {
 	n.storage.SaveState(n.hard)
 }
 
-// mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it.
+// mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
+// voter cannot tell who they are: its disk may have been rolled back to before the others joined.
 func (n *Node) mayVote() bool {
 	return n.hard.Standing != wire.Unproven || n.now >= n.config.ElectionTimeout ||
-		!slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
+		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
 }
 
 // hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.

@@ -49,6 +49,7 @@ type mandate uint8
 const (
 	noMandate mandate = iota
 	unconfirmed
+	hedged // By the proven, with a reserve.
 	byAll
 	byProven
 )
@@ -60,6 +61,13 @@ type vote struct {
 	standing wire.Standing
 	granted  bool
 	waited   bool
+}
+
+func votersOf(votes []vote) (ids []wire.NodeID) {
+	for _, v := range votes {
+		ids = append(ids, v.from)
+	}
+	return ids
 }
 
 // voteOf is a seat's vote, which is the weaker of its holders'.

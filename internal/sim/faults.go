@@ -48,7 +48,7 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.FillDisk:
 		do, undo = func(n *node) { n.FillDisk(true) }, func(n *node) { n.FillDisk(false) }
 	case plan.BackUp:
-		do = func(n *node) { n.backup = new(n.Disk.Image()) }
+		do = func(n *node) { n.backup, n.backupAlone = new(n.Disk.Image()), w.ledger.IsAlone(n.Place) }
 	default:
 		return false
 	}

@@ -17,9 +17,10 @@ import (
 
 // harms is what has been done to the contents of one disk.
 type harms struct {
-	backup  *disk.Image
-	foreign bool     // It holds another replica's directory.
-	damage  []damage // Not yet written over.
+	backup      *disk.Image
+	backupAlone bool     // By that image it is the only voter.
+	foreign     bool     // It holds another replica's directory.
+	damage      []damage // Not yet written over.
 
 	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
 	batch, syncedBatch wire.Position
@@ -61,8 +62,8 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack) {
 		return false
 	}
-	if a.Verb == plan.RollBack && w.ledger.WasAlone(n.Place) {
-		return false // That would roll back every disk of the cluster as it then was, which is no minority.
+	if a.Verb == plan.RollBack && n.backupAlone {
+		return false // The image is a whole cluster, which nothing could keep from going on by itself. That is no minority.
 	}
 	w.cutPower(n)
 	w.ledger.Harm(n.Place, func() {

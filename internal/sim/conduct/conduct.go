@@ -58,6 +58,7 @@ type peer struct {
 type term struct {
 	ballots []ballot
 	judged  bool // Its election has been checked.
+	byAll   bool // Every voter granted or abstained.
 	acked   map[*run]wire.Position
 }
 

@@ -58,6 +58,7 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 			}
 		}
 	}
+	t.byAll = heard == voters
 	if !sides.HaveMajorityIn(proven) && (!sides.HaveMajorityIn(intact) || heard != voters && !unconfirmed) {
 		failure.Raise(failure.Mandated, "replica %v leads term %d (unconfirmed: %t). Of the voters {%v}, {%v} granted; "+
 			"{%v} of those were not Lost, and {%v} Proven", leader.place, status.Term, unconfirmed, voters, heard, intact, proven)

@@ -47,15 +47,17 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 	m.acks[wire.Sighting{Node: envelope.From, Reached: wire.Mark{Term: envelope.Term, End: match}}] = true
 }
 
-// checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader.
+// checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader
+// by all, or on a bet that the committed log records.
 func (m *Monitor) checkCommit(leader *run, round Round) {
 	before, after := round.Before, round.After
 	if before == nil || before.Role != wire.Leader || before.Term != after.Term || before.Commit == after.Commit {
 		return
 	}
 	t, counted := m.term(after.Term), place.SetOf(leader.place)
+	vouched := t.byAll || m.ledger.UnconfirmedBy(after.Term, after.Commit)
 	for r, acked := range t.acked {
-		elected := func(b ballot) bool { return b.from == r && b.standing != wire.Lost }
+		elected := func(b ballot) bool { return vouched && b.from == r && b.standing != wire.Lost }
 		if acked >= after.Commit && (r.proven || slices.ContainsFunc(t.ballots, elected)) {
 			counted |= place.SetOf(r.place)
 		}

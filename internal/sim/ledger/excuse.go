@@ -14,9 +14,9 @@ import (
 // is out of reach. A frame's loss is excused only if a leader was elected without it, later in time or in term,
 // by an unconfirmed quorum that really held a rolled-back disk.
 type excuses struct {
-	unconfirmed int
-	tainted     []*sealed // The frames that record such elections.
-	forked      bool
+	bets    []*sealed // The frames that record an unconfirmed term.
+	tainted []*sealed // Those that can excuse a loss.
+	forked  bool
 
 	// OnFork is called as a loss is excused, while the ledger still holds the history that clients were shown.
 	OnFork func()
@@ -26,10 +26,16 @@ func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
 	if l.rules.StrictRecovery {
 		failure.Raise(failure.StrictWaits, "{%v} elected the leader of term %d", voters, frame.Term())
 	}
-	frame.unconfirmed = true
-	if l.unconfirmed++; voters&l.RolledBack != 0 {
+	l.bets = append(l.bets, frame)
+	// A later record follows an election by the proven, which can have lost nothing.
+	if frame == frame.opening && voters&l.RolledBack != 0 {
 		l.tainted = append(l.tainted, frame)
 	}
+}
+
+// UnconfirmedBy reports whether a leader has recorded, by a position in its log, that its term is unconfirmed.
+func (l *Ledger) UnconfirmedBy(term wire.Term, end wire.Position) bool {
+	return slices.ContainsFunc(l.bets, func(bet *sealed) bool { return bet.Term() == term && bet.End() <= end })
 }
 
 func (l *Ledger) excuse(lost *sealed) bool {
@@ -70,4 +76,4 @@ func (l *Ledger) ExcuseFork() bool {
 func (l *Ledger) Forked() bool { return l.forked }
 
 // Unconfirmed is how many leaders were elected without proof that no disk was rolled back.
-func (l *Ledger) Unconfirmed() int { return l.unconfirmed }
+func (l *Ledger) Unconfirmed() int { return len(l.bets) }

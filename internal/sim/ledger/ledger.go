@@ -69,9 +69,8 @@ type sealed struct {
 	learners  place.Set
 	committed bool
 
-	opening     *sealed       // The first frame of its term.
-	changedAt   wire.Position // The end of the last frame, up to this one, that changed the voters.
-	unconfirmed bool
+	opening   *sealed       // The first frame of its term.
+	changedAt wire.Position // The end of the last frame, up to this one, that changed the voters.
 
 	holders   place.Set // Disks on which it was last seen synced.
 	destroyed place.Set // Disks on which it was synced until an injected fault.
@@ -208,10 +207,12 @@ func (l *Ledger) Voters() place.Set {
 	return l.committed[len(l.committed)-1].voters
 }
 
-// WasAlone reports whether a replica has ever been the only voter.
-func (l *Ledger) WasAlone(replica place.Place) bool {
+// IsAlone reports whether a replica is the only voter, by the committed log or by a change that its disk holds.
+func (l *Ledger) IsAlone(replica place.Place) bool {
 	alone := place.SetOf(replica)
-	return l.rules.Founders == alone || slices.ContainsFunc(l.memberships, func(s *sealed) bool { return s.voters == alone })
+	return l.Voters() == alone || slices.ContainsFunc(l.memberships, func(s *sealed) bool {
+		return s.voters == alone && !s.committed && l.keeps(replica, s)
+	})
 }
 
 // fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.

@@ -59,7 +59,7 @@ func (l *Ledger) LeaderOf(term wire.Term) place.Place { return l.leaders[term] }
 // Opening describes a term's first frame, if it has been seen.
 func (l *Ledger) Opening(term wire.Term) (sides Sides, unconfirmed, seen bool) {
 	if latest := l.latest[term]; latest != nil {
-		return latest.opening.sides, latest.opening.unconfirmed, true
+		return latest.opening.sides, l.UnconfirmedBy(term, latest.opening.End()), true
 	}
 	return Sides{}, false, false
 }
