@@ -23,7 +23,7 @@ import (
 type simFlags struct {
 	seed, seeds, scenario string
 	json, trace, plan     bool
-	kafka                 bool
+	kafka, rescues        bool
 	workers, stopAfter    int
 	html, keep            string
 	shrink                time.Duration
@@ -49,6 +49,7 @@ func newSimCommand() *cobra.Command {
 	set.StringVar(&flags.seeds, "seeds", "", "run the seeds `A..B`, both included")
 	set.StringVar(&flags.scenario, "scenario", "", "run a scenario, or a `file` ending in .plan, under any seeds given")
 	set.BoolVar(&flags.kafka, "kafka", false, "add Kafka clients to each seed's plan")
+	set.BoolVar(&flags.rescues, "rescues", false, "draw plans that test promise 5 alone, with worse outsiders")
 	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
 	set.BoolVar(&flags.trace, "trace", false, "print every event")
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
@@ -63,7 +64,7 @@ func newSimCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
-		{"kafka", "scenario"},
+		{"kafka", "scenario"}, {"rescues", "scenario"}, {"rescues", "kafka"},
 	} {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
@@ -102,6 +103,9 @@ func (f *simFlags) options() (options sweep.Options, err error) {
 	options = sweep.Options{Plan: plan.Draw, Workers: max(f.workers, 1), StopAfter: f.stopAfter}
 	if f.kafka {
 		options.Plan, options.Arguments = plan.DrawWithKafka, "--kafka "
+	}
+	if f.rescues {
+		options.Plan, options.Arguments = plan.DrawRescues, "--rescues "
 	}
 	if f.scenario != "" {
 		written, err := loadScenario(f.scenario)

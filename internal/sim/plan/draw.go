@@ -32,7 +32,7 @@ func Draw(seed uint64) *Plan {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()
 		}
-		d.rescue()
+		d.rescue(0, 1, 1, 1, 2)
 	}
 	d.note = "Everything is mended, and must come right."
 	d.add(Step{Verb: Heal})
@@ -60,6 +60,27 @@ func (d *drawing) drawSwarm() {
 			d.swarm = append(d.swarm, episode)
 		}
 	}
+}
+
+// DrawRescues is a plan that tests little but promise 5, and tests it harder: few faults lead up to each rescue, and the
+// replicas outside the majority have several lasting faults at once.
+func DrawRescues(seed uint64) *Plan {
+	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "rescues", 0)}
+	d.Replicas, d.Rehearse = chance.Pick(d.random, 5, 5, 5, 5, 5, 3), false
+	d.swarm = append(d.episodes(), d.stopOne, d.stopOne, d.stopMany, d.stopMany, d.stopMany)
+	d.pace, d.aimPercent = chance.Scale(d.random, 30*time.Millisecond, 300*time.Millisecond), 30
+
+	d.wait(time.Second)
+	d.add(Step{Verb: BackUp, Who: All})
+	for range 3 {
+		d.weather()
+		for range d.random.Below(4) {
+			d.choose()
+			chance.Pick(d.random, d.swarm...)()
+		}
+		d.rescue(1, 1, 2, 2, 3)
+	}
+	return d.Plan
 }
 
 // DrawWithKafka is the plan of a seed, with Kafka's clients beside the native ones.

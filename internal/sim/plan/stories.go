@@ -187,7 +187,7 @@ func (d *drawing) outrunCommit() {
 }
 
 // rescue tests promise 5, with the two outsiders left as they are or broken afresh.
-func (d *drawing) rescue() {
+func (d *drawing) rescue(faultsEach ...int) {
 	if d.random.OneIn(2) { // Otherwise it meets the logs just as the last fault left them.
 		d.wait(d.pace)
 	}
@@ -197,7 +197,7 @@ func (d *drawing) rescue() {
 		if d.random.OneIn(3) {
 			d.add(Step{Verb: Start, Who: outsider})
 		}
-		for range chance.Pick(d.random, 0, 1, 1, 1, 2) {
+		for range chance.Pick(d.random, faultsEach...) {
 			d.add(d.lastingFault(outsider))
 		}
 	}

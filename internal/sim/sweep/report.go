@@ -19,6 +19,7 @@ const (
 	// leastSavedPerSeed is the average below which a sweep has tested too little to mean anything.
 	leastSavedPerSeed = 200
 	mostFailuresKept  = 1000
+	slowestKept       = 20
 )
 
 // Report sums up some runs.
@@ -38,6 +39,7 @@ type Report struct {
 	Unconfirmed    int                 `json:"unconfirmed_elections"`
 	Excused        int                 `json:"excused_losses"`
 	Resumptions    Distribution        `json:"resumptions"`
+	Slowest        []Slow              `json:"slowest,omitempty"` // The near misses of promise 5, nearest first.
 	Faults         map[plan.Verb]int   `json:"faults"`
 	Notices        map[notice.Name]int `json:"notices"`
 
@@ -69,6 +71,19 @@ type Distribution struct {
 	Longest int64 `json:"max_ms"`
 }
 
+// Slow is a run's longest resumption.
+type Slow struct {
+	Seed   uint64 `json:"seed"`
+	Millis int64  `json:"ms"`
+}
+
+func (r *Report) rank(slow Slow) {
+	at, _ := slices.BinarySearchFunc(r.Slowest, slow, func(a, b Slow) int {
+		return cmp.Or(cmp.Compare(b.Millis, a.Millis), cmp.Compare(a.Seed, b.Seed))
+	})
+	r.Slowest = slices.Insert(r.Slowest, at, slow)[:min(len(r.Slowest)+1, slowestKept)]
+}
+
 func newReport() *Report {
 	return &Report{Faults: map[plan.Verb]int{}, Notices: map[notice.Name]int{}}
 }
@@ -82,6 +97,9 @@ func (r *Report) add(seed uint64, arguments string, outcome *sim.Outcome) {
 	r.Saved += outcome.Saved
 	r.Unconfirmed += outcome.Unconfirmed
 	r.resumptions = append(r.resumptions, outcome.Resumptions...)
+	if len(outcome.Resumptions) > 0 {
+		r.rank(Slow{seed, slices.Max(outcome.Resumptions).Milliseconds()})
+	}
 	if outcome.Excused {
 		r.Excused++
 	}

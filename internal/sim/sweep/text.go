@@ -25,8 +25,8 @@ func (r *Report) Write(out io.Writer) {
 	fmt.Fprintf(out, "work         %d appends saved through %d faults; %d histories also judged by porcupine\n",
 		r.Saved, faults, r.SecondOpinions)
 	if d := r.Resumptions; d.Count > 0 {
-		fmt.Fprintf(out, "promise 5    appends resumed %d times: median %d ms, p90 %d ms, p99 %d ms, longest %d ms\n",
-			d.Count, d.Median, d.P90, d.P99, d.Longest)
+		fmt.Fprintf(out, "promise 5    appends resumed %d times: median %d ms, p90 %d ms, p99 %d ms, longest %d ms (seed %d)\n",
+			d.Count, d.Median, d.P90, d.P99, d.Longest, r.Slowest[0].Seed)
 	}
 	fmt.Fprintf(out, "rollbacks    %d unconfirmed elections, %d losses excused\n", r.Unconfirmed, r.Excused)
 	r.writeStates(out)
