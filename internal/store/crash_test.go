@@ -43,7 +43,7 @@ func (r *rig) life() {
 	r.drain()
 
 	for _, frame := range gap {
-		r.must(store.Fill(r.disk, []wire.Frame{frame}, segmentBytes))
+		r.must(store.Fill(r.disk, r.store.Manifest().Key, []wire.Frame{frame}, segmentBytes))
 		r.store.SetMissing(r.store.Manifest().Missing.Without(store.Range{From: frame.Start(), To: frame.End()}))
 	}
 	r.store.Drop(r.store.Manifest().Checkpoint.Mark.End.Segment())

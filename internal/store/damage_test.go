@@ -141,10 +141,30 @@ func TestFillWritesOnlyWhatIsDamaged(t *testing.T) {
 		}
 		return nil
 	}
-	r.must(store.Fill(r.disk, frames, segmentBytes))
+	r.must(store.Fill(r.disk, r.store.Manifest().Key, frames, segmentBytes))
 	r.disk.LoseUnsynced()
-	if reached, err := store.Confirm(r.disk, history, whole, segmentBytes); reached != whole.To || err != nil {
+	if reached, err := store.Confirm(r.disk, r.lacking(whole), whole, segmentBytes); reached != whole.To || err != nil {
 		t.Errorf("after the repair the segment holds to %v: %v", reached, err)
+	}
+}
+
+func (r *rig) lacking(gap store.Range) store.Holdings {
+	return store.Holdings{History: historyOf(r.log), Key: r.store.Manifest().Key, Missing: store.Ranges{gap}}
+}
+
+// A client's value can look just like a slot. Here one is left lying at the very place in a gap where a frame belongs.
+func TestAForgeryInAGapIsNotTheLogs(t *testing.T) {
+	r := writeSlowly(t)
+	forged := r.seal(1)[0]
+	gap, name := store.Range{From: forged.Start(), To: forged.End()}, store.SegmentName(forged.Start().Segment())
+	slot := make([]byte, wire.BlockBytes)
+	copy(slot[wire.StampBytes:], forged)
+	r.must(r.disk.Write(name, gap.From.Within(), slot))
+	if frames, err := store.OnDisk(r.disk).Frames(historyOf(r.log), gap, segmentBytes); len(frames) != 1 {
+		t.Fatalf("the forgery is not good enough to test anything: %v", err)
+	}
+	if reached, err := store.Confirm(r.disk, r.lacking(gap), gap, segmentBytes); reached != gap.From || err != nil {
+		t.Errorf("the gap was taken to be filled to %v: %v", reached, err)
 	}
 }
 

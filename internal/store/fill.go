@@ -8,7 +8,7 @@ import (
 
 // Fill makes consecutive committed frames of one segment durable at their positions. It writes only those that the
 // disk lacks, because a power loss during a needless write would destroy a good copy.
-func Fill(disk Disk, frames []wire.Frame, segmentBytes int) error {
+func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 	start, last := frames[0].Start(), frames[len(frames)-1]
 	name := SegmentName(start.Segment())
 	if err := prepare(disk, start.Segment(), segmentBytes); err != nil {
@@ -28,7 +28,7 @@ func Fill(disk Disk, frames []wire.Frame, segmentBytes int) error {
 			to++
 		}
 		if to > from {
-			if err := disk.Write(name, frames[from].Start().Within(), slotParts(frames[from:to], unsigned)...); err != nil {
+			if err := disk.Write(name, frames[from].Start().Within(), slotParts(frames[from:to], key.seal)...); err != nil {
 				return err
 			}
 		}
@@ -38,11 +38,11 @@ func Fill(disk Disk, frames []wire.Frame, segmentBytes int) error {
 }
 
 // Confirm checks how much of the start of a range the disk already holds, and makes that much durable.
-func Confirm(disk Disk, history wire.History, within Range, maxBytes int) (wire.Position, error) {
+func Confirm(disk Disk, holdings Holdings, within Range, maxBytes int) (wire.Position, error) {
 	if err := SyncIfPresent(disk, SegmentName(within.From.Segment())); err != nil {
 		return within.From, err
 	}
-	frames, _ := OnDisk(disk).Frames(history, within, maxBytes) // Trouble just means that the disk holds no more.
+	frames, _ := holdings.Frames(disk, within, maxBytes) // Trouble just means that the disk holds no more.
 	if len(frames) == 0 {
 		return within.From, nil
 	}

@@ -6,6 +6,7 @@ import "tideline/internal/wire"
 type flush struct {
 	operations   []operation
 	salt         uint64
+	key          Key
 	stamp        stamp
 	prepared     segments
 	segmentBytes int
@@ -52,7 +53,10 @@ func (f flush) write(disk Disk, frames []wire.Frame) error {
 		}
 	}
 	name := SegmentName(start.Segment())
-	parts := slotParts(frames, func(slot []byte, at wire.Position) { f.stamp.put(slot, f.salt, at) })
+	parts := slotParts(frames, func(slot []byte, frame wire.Frame) {
+		f.stamp.put(slot, f.salt, frame.Start())
+		f.key.seal(slot, frame)
+	})
 	if err := disk.Write(name, start.Within(), parts...); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ import (
 //	+------------+-----+---------+--------+--------+-------
 //
 // The CRC covers the version, the length and the fields.
-const Version = 1
+const Version = 2
 
 const (
 	manifestName        = "manifest"
@@ -38,6 +38,7 @@ type Manifest struct {
 	Node       wire.NodeID
 	Identity   uint64 // Of the manifest file itself. A file-level copy has another.
 	Salt       uint64 // Keys the stamps, so that neither a payload nor another disk's slot can pass for one.
+	Key      Key    // Unlike the salt, it never changes.
 
 	Hard      raft.HardState
 	Sightings []wire.Sighting
@@ -60,6 +61,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.Node)
 	wire.Uint(c, &m.Identity)
 	wire.Uint(c, &m.Salt)
+	wire.Uint(c, &m.Key)
 	m.Hard.Fields(c)
 	wire.List(c, &m.Sightings)
 	m.Floor.Fields(c)

@@ -41,7 +41,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 	if survey == nil {
 		board.Warn(notice.DiskEmpty, "the data directory holds no log; this replica will not vote or answer readers until "+
 			"the others have rebuilt it (a new cluster needs `tideline found` first)")
-		m := Manifest{Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt}
+		m := Manifest{Generation: 1, Cluster: owner.Cluster, Node: owner.Node, Salt: salt, Key: Key(salt)}
 		if err := checkStrayFrames(disk, owner); err != nil {
 			return nil, err
 		}
@@ -59,7 +59,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		return nil, err
 	}
 	m.Generation++
-	m.Salt = cmp.Or(m.Salt, salt) // A directory is founded without one.
+	m.Salt, m.Key = cmp.Or(m.Salt, salt), cmp.Or(m.Key, Key(salt)) // A directory is founded without them.
 	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
 	switch {

@@ -46,11 +46,11 @@ func ListSegments(disk Disk) ([]wire.Segment, error) {
 
 // stamp is what a replica writes before each frame of the live log. It only matters beyond the manifest's floor, where
 // it tells a torn tail from damage: a slot that fails its checks was never synced, unless a later stamp says it was.
-// Frames that are filled in or archived have a stamp of zeros.
+// A frame that is filled in has only the seal, and one that is archived has a stamp of zeros.
 //
 //	0            8         16    20     24
 //	+------------+---------+-----+------+
-//	| generation | durable | CRC | zero |     The CRC also covers the manifest's salt and the slot's position.
+//	| generation | durable | CRC | seal |     The CRC also covers the manifest's salt and the slot's position.
 //	+------------+---------+-----+------+
 type stamp struct {
 	generation uint64        // Of the manifest when the slot was written.
@@ -83,18 +83,18 @@ func parseStamp(slot []byte, salt uint64, at wire.Position) (s stamp, valid bool
 var zeros [wire.BlockBytes]byte
 
 // slotParts lays out consecutive frames of one segment for a single write. It calls sign to fill in each stamp.
-func slotParts(frames []wire.Frame, sign func(slot []byte, at wire.Position)) [][]byte {
+func slotParts(frames []wire.Frame, sign func(slot []byte, frame wire.Frame)) [][]byte {
 	parts := make([][]byte, 0, 3*len(frames))
 	stamps := make([]byte, wire.StampBytes*len(frames))
 	for i, frame := range frames {
 		slot := stamps[wire.StampBytes*i:][:wire.StampBytes]
-		sign(slot, frame.Start())
+		sign(slot, frame)
 		parts = append(parts, slot, frame, zeros[:frame.SlotBytes()-wire.StampBytes-len(frame)])
 	}
 	return parts
 }
 
-func unsigned([]byte, wire.Position) {}
+func unsigned([]byte, wire.Frame) {}
 
 // Medium reads bytes of the log from a disk or an archive. It is short at the end of the segment.
 type Medium func(at wire.Position, length int) ([]byte, error)
@@ -150,12 +150,17 @@ func slotBytes(slot []byte) int {
 
 // Frames reads about maxBytes of committed frames from the start of a range, all from one segment. With an error it
 // still returns those that came before the trouble.
-func (read Medium) Frames(history wire.History, within Range, maxBytes int) (frames []wire.Frame, err error) {
-	_, err = read.Scan(within, maxBytes, func(frame wire.Frame, _ []byte) bool {
-		if history.Holds(frame) {
-			frames = append(frames, frame)
+func (read Medium) Frames(history wire.History, within Range, maxBytes int) ([]wire.Frame, error) {
+	return read.collect(within, maxBytes, func(frame wire.Frame, _ []byte) bool { return history.Holds(frame) })
+}
+
+func (read Medium) collect(within Range, maxBytes int, accept func(wire.Frame, []byte) bool) (frames []wire.Frame, err error) {
+	_, err = read.Scan(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
+		if !accept(frame, slot) {
+			return false
 		}
-		return history.Holds(frame)
+		frames = append(frames, frame)
+		return true
 	})
 	return frames, err
 }

@@ -187,7 +187,7 @@ func (s *Store) Advance(now time.Duration) {
 
 func (s *Store) startFlush(now time.Duration) {
 	f := flush{
-		operations: s.queue, salt: s.saved.Salt, stamp: stamp{s.saved.Generation, s.durable},
+		operations: s.queue, salt: s.saved.Salt, key: s.saved.Key, stamp: stamp{s.saved.Generation, s.durable},
 		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes,
 	}
 	if s.retryAt == 0 {

@@ -36,7 +36,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 		return err
 	}
 	m := &Manifest{
-		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node,
+		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node, Key: old.Key,
 		Hard:  raft.HardState{Term: mark.Term, Standing: wire.Unproven},
 		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}),
 	}

@@ -136,8 +136,9 @@ func (u *Upkeep) step(w *filler) {
 	history, rest, stepBytes := u.State.History, w.rest, fillChunks*u.config.ChunkBytes
 	switch from := w.sources[0]; {
 	case from == u.config.Node:
+		holdings := u.holdings()
 		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (wire.Position, error) {
-			return store.Confirm(devices.Disk, history, rest, stepBytes)
+			return store.Confirm(devices.Disk, holdings, rest, stepBytes)
 		})
 	case u.filling.allowance <= 0:
 	case from == archiveSource:
@@ -178,13 +179,13 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 
 func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
 	assert.That(w.rest.To <= u.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
-	from, fileBytes := w.rest.From, u.config.FileBytes
+	from, key, fileBytes := w.rest.From, u.Store.Manifest().Key, u.config.FileBytes
 	u.startFilling(w, origin, func(devices store.Devices) (wire.Position, error) {
 		frames := get(devices)
 		if len(frames) == 0 {
 			return from, nil
 		}
-		return frames[len(frames)-1].End(), store.Fill(devices.Disk, frames, fileBytes)
+		return frames[len(frames)-1].End(), store.Fill(devices.Disk, key, frames, fileBytes)
 	})
 }
 
@@ -213,9 +214,9 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 		return
 	}
 	u.filling.serving++
-	history, maxBytes := u.State.History, int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
+	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
 	store.Start(u.Jobs, store.JobRead, func(devices store.Devices) ([]wire.Frame, error) {
-		return store.OnDisk(devices.Disk).Frames(history, wanted, maxBytes)
+		return holdings.Frames(devices.Disk, wanted, maxBytes)
 	}, func(frames []wire.Frame, err error) {
 		u.filling.serving--
 		u.Node.Send(to, &wire.Fetched{From: fetch.From, Frames: frames})
@@ -223,6 +224,10 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 			u.reportDamage(endOf(frames, wanted.From))
 		}
 	})
+}
+
+func (u *Upkeep) holdings() store.Holdings {
+	return store.Holdings{History: u.State.History, Key: u.Store.Manifest().Key, Missing: u.missing()}
 }
 
 func endOf(frames []wire.Frame, start wire.Position) wire.Position {

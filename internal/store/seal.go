@@ -1,0 +1,39 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"tideline/internal/wire"
+)
+
+// Key is a directory's secret. It seals each slot that the replica writes, so that what lies in a gap can be told from
+// a forgery: a block there may be the middle of some older frame, and so hold whatever a client chose to append.
+type Key uint64
+
+const sealAt = 20
+
+func (k Key) sealOf(frame wire.Frame) uint32 {
+	var covered [12]byte
+	binary.LittleEndian.PutUint64(covered[:], uint64(k))
+	binary.LittleEndian.PutUint32(covered[8:], frame.Digest())
+	return wire.Checksum(covered[:])
+}
+
+func (k Key) seal(slot []byte, frame wire.Frame) {
+	binary.LittleEndian.PutUint32(slot[sealAt:], k.sealOf(frame))
+}
+
+// Holdings is what a job must know to read frames from the disk where some may be missing.
+type Holdings struct {
+	History wire.History
+	Key     Key
+	Missing Ranges
+}
+
+// Frames is Medium.Frames for the disk. In a range that is listed as missing, a frame must also bear the seal.
+func (h Holdings) Frames(disk Disk, within Range, maxBytes int) ([]wire.Frame, error) {
+	return OnDisk(disk).collect(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
+		return h.History.Holds(frame) && (!h.Missing.Overlaps(Range{frame.Start(), frame.End()}) ||
+			binary.LittleEndian.Uint32(slot[sealAt:]) == h.Key.sealOf(frame))
+	})
+}
