@@ -25,6 +25,15 @@ type Config struct {
 	Timing Timing
 }
 
+// keptSegments is about how many segment files the replica will settle at, or 0 if it drops none.
+func (c Config) keptSegments() int {
+	const beyondRetention = 6 // The one being written, the spare ones, and those that wait for the archive.
+	if c.RetainBytes == 0 || !c.HasArchive && !c.DeleteOld {
+		return 0
+	}
+	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
+}
+
 // Limits are the sizes of things. The simulator shrinks them so that every boundary is met often.
 type Limits struct {
 	SegmentBytes     int // A segment ends with the frame that reaches this size.

@@ -216,6 +216,6 @@ func (r *Replica) Describe(status *wire.Status) {
 		Entries: r.state.Entries(), Commit: r.state.Mark.End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
-		DiskFull: r.store.Full(), Unconfirmed: r.state.Unconfirmed,
+		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 	}
 }

@@ -38,7 +38,7 @@ type Manifest struct {
 	Node       wire.NodeID
 	Identity   uint64 // Of the manifest file itself. A file-level copy has another.
 	Salt       uint64 // Keys the stamps, so that neither a payload nor another disk's slot can pass for one.
-	Key      Key    // Unlike the salt, it never changes.
+	Key        Key    // Unlike the salt, it never changes.
 
 	Hard      raft.HardState
 	Sightings []wire.Sighting

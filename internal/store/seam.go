@@ -11,7 +11,7 @@ var (
 // Disk is one flat directory: the store's whole seam to the machine. Jobs call it concurrently.
 //
 // Nothing is durable until it is synced. A power loss may keep, drop or garble any unsynced block, and undo any
-// creation or removal since the last SyncDirectory, but it never harms a block that was not being written.
+// change of names since the last SyncDirectory, but it never harms a block that was not being written.
 type Disk interface {
 	// Allocate creates the file if need be, and reserves room so that writes below size cannot run out of space.
 	// It never shrinks a file or changes bytes in it.
@@ -25,7 +25,10 @@ type Disk interface {
 	Sync(name string) error
 	// Remove deletes a file. It succeeds if there is none.
 	Remove(name string) error
-	// SyncDirectory makes creations and removals durable.
+	// Reuse gives a file a new name, and no write to the old name lands in it afterwards. It may do nothing instead, and
+	// always does if the new name is taken or the old one is not.
+	Reuse(old, name string) error
+	// SyncDirectory makes creations, removals and new names durable.
 	SyncDirectory() error
 	// List names the files, in order.
 	List() ([]string, error)
@@ -64,10 +67,11 @@ const (
 	JobScrub
 	JobArchive
 	JobRemove
+	JobFormat
 )
 
 func (k JobKind) String() string {
-	return [...]string{"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove"}[k]
+	return [...]string{"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format"}[k]
 }
 
 // Job is an effect that may block: a short, straight-line program against the devices. It is as deterministic as

@@ -13,15 +13,12 @@ import (
 // record that old segments may go.
 const spareSegments = 2
 
-// space is the store's care of files ahead of the log and behind it.
+// space is the store's care of the files ahead of the log.
 type space struct {
 	prepared  segments
 	preparing bool
 	prepareAt time.Duration
 	full      bool
-
-	removed  wire.Segment // The files before this are known to be gone.
-	removing bool
 }
 
 // segments is a run of segments.
@@ -81,24 +78,4 @@ func (s *Store) Drop(before wire.Segment) {
 	s.manifest.First = before
 	s.SetMissing(s.manifest.Missing)
 	s.queueManifest(false)
-}
-
-// removeDropped goes by the directory's listing, so it also clears what a crash or a late job left behind.
-func (s *Store) removeDropped() {
-	first := s.saved.First
-	if s.removing || s.removed >= first {
-		return
-	}
-	s.removing = true
-	Start(s.jobs, JobRemove, func(devices Devices) (wire.Segment, error) {
-		present, err := ListSegments(devices.Disk)
-		for i := 0; err == nil && i < len(present) && present[i] < first; i++ {
-			err = devices.Disk.Remove(SegmentName(present[i]))
-		}
-		return first, err
-	}, func(removed wire.Segment, err error) {
-		if s.removing = false; s.Check(err) {
-			s.removed = removed
-		}
-	})
 }

@@ -18,6 +18,7 @@ const retryPause = 100 * time.Millisecond
 type Limits struct {
 	SegmentBytes  int // What a segment's file is allocated at.
 	UnsyncedBytes int
+	KeptSegments  int // About how many files there will be once old ones are dropped, or 0 if none ever is.
 }
 
 // Store is the ordered queue in front of a replica's disk. It implements raft.Storage.
@@ -45,6 +46,7 @@ type Store struct {
 	failure error
 
 	space
+	reuse reuse
 }
 
 // operation is a frame to append or a manifest to write.
@@ -182,7 +184,7 @@ func (s *Store) Advance(now time.Duration) {
 		s.startFlush(now)
 	}
 	s.prepareAhead(now)
-	s.removeDropped()
+	s.advanceReuse(now)
 }
 
 func (s *Store) startFlush(now time.Duration) {

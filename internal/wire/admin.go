@@ -24,6 +24,7 @@ type Status struct {
 	FirstLocal   Segment // It has dropped the segments before this.
 	Archived     Segment // The archive holds the segments before this.
 	DiskFull     bool
+	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
 }
 
@@ -63,6 +64,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.FirstLocal)
 	Uint(c, &s.Archived)
 	c.Bool(&s.DiskFull)
+	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)
 }
 

@@ -30,6 +30,7 @@ type Disk struct {
 	directory *os.File
 	files     *fileCache
 
+	renaming         sync.RWMutex // Keeps a write from finding a file by a name that it is about to lose.
 	syncingDirectory sync.Mutex
 	// failure is the first failed sync. The kernel reports a lost write only once, so a retry would seem to succeed.
 	failure atomic.Pointer[error]
@@ -75,11 +76,15 @@ func (d *Disk) Close() error {
 
 // Allocate implements store.Disk.
 func (d *Disk) Allocate(name string, size int64) error {
+	d.renaming.RLock()
+	defer d.renaming.RUnlock()
 	return d.files.use(name, os.O_CREATE, func(f *file) error { return f.allocate(size) })
 }
 
 // Write implements store.Disk.
 func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
+	d.renaming.RLock()
+	defer d.renaming.RUnlock()
 	return d.files.use(name, 0, func(f *file) error { return f.write(offset, parts) })
 }
 
@@ -134,6 +139,23 @@ func (d *Disk) Remove(name string) error {
 	}
 	return err
 }
+
+// Reuse implements store.Disk.
+func (d *Disk) Reuse(old, name string) error {
+	from := filepath.Join(d.path, old)
+	if info, err := os.Stat(from); err != nil || links(info) != 1 { // Somebody's backup may be a hard link.
+		return nil
+	}
+	d.renaming.Lock()
+	defer d.renaming.Unlock()
+	// It fails if the name is taken or the file system cannot tell. A broken device will fail the next call too.
+	if renameUnlessTaken(from, filepath.Join(d.path, name)) == nil {
+		d.files.forget(old)
+	}
+	return nil
+}
+
+func links(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Nlink) }
 
 // List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.
 func (d *Disk) List() ([]string, error) {
@@ -199,7 +221,7 @@ const GentleBytes = 1 << 20
 // blocks can otherwise hold up every sync for tens of milliseconds.
 func freeGently(file *os.File) {
 	info, err := file.Stat()
-	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0 { // Somebody's backup may be a hard link.
+	if err != nil || links(info) > 0 { // Somebody's backup may be a hard link.
 		return
 	}
 	for size := info.Size() - 2*GentleBytes; size > 0; size -= 2 * GentleBytes {

@@ -16,6 +16,10 @@ func bypassCache(descriptor int) error {
 
 func reserve(descriptor int, size int64) error { return unix.Fallocate(descriptor, 0, 0, size) }
 
+func renameUnlessTaken(from, to string) error {
+	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)
+}
+
 func syncData(descriptor int) error { return unix.Fdatasync(descriptor) }
 
 // DropCache makes later reads of a synced file come from the device.

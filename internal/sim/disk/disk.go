@@ -28,12 +28,13 @@ type Disk struct {
 	serial   uint64 // Numbers files and changes, so that a sync saves only what came before it was called.
 }
 
-// link is a creation or a removal that is not yet durable.
+// link is a creation, a removal or a new name that is not yet durable.
 type link struct {
-	serial  uint64
-	name    string
-	file    *file
-	removed bool
+	serial   uint64
+	name     string
+	file     *file
+	removed  bool
+	formerly string // The name that the file loses by the same change.
 }
 
 type file struct {
@@ -215,6 +216,21 @@ func (d *Disk) Remove(name string) error {
 	return nil
 }
 
+// Reuse implements store.Disk.
+func (d *Disk) Reuse(old, name string) error {
+	operation := Operation{Verb: Reuse, Name: old}
+	if err := d.before(operation); err != nil {
+		return err
+	}
+	defer d.after(operation)
+	if f := d.files[old]; f != nil && d.files[name] == nil {
+		delete(d.files, old)
+		d.files[name] = f
+		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old})
+	}
+	return nil
+}
+
 // SyncDirectory implements store.Disk. It saves nothing that changed while it waited in Before.
 func (d *Disk) SyncDirectory() error {
 	operation, called := Operation{Verb: SyncDirectory}, d.next()
@@ -234,6 +250,7 @@ func (d *Disk) saveLink(change link) {
 	if change.removed {
 		delete(d.durable, change.name)
 	} else {
+		delete(d.durable, change.formerly)
 		d.durable[change.name] = change.file
 	}
 }

@@ -18,6 +18,7 @@ const (
 	Read
 	Sync
 	Remove
+	Reuse
 	SyncDirectory
 	List
 	Identity
@@ -28,7 +29,8 @@ const (
 
 func (v Verb) String() string {
 	return [...]string{
-		"allocate", "write", "read", "sync", "remove", "sync-directory", "list", "identity", "put", "get", "list-objects",
+		"allocate", "write", "read", "sync", "remove", "reuse", "sync-directory", "list", "identity",
+		"put", "get", "list-objects",
 	}[v]
 }
 
