@@ -31,6 +31,7 @@ type ReplicaStatus struct {
 	FirstLocal   uint64 // It has dropped the segments before this one.
 	Archived     uint64 // The archive holds the segments before this one.
 	DiskFull     bool
+	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
 }
 
@@ -45,7 +46,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
-		DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed,
+		DiskFull: s.DiskFull, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed,
 	}
 	for _, m := range s.Members {
 		status.Members = append(status.Members, Member{

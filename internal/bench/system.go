@@ -62,4 +62,5 @@ type ReplicaView struct {
 	Entries      wire.Index
 	MissingBytes uint64
 	Trusted      bool // It votes and answers readers.
+	Formatting   bool
 }

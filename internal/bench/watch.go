@@ -73,6 +73,21 @@ func (r *run) survey(ctx context.Context) survey {
 	return taken
 }
 
+// awaitFormatting lets new replicas write out their first segments, as they would between being installed and used.
+// It gives up on a cluster that others keep too busy for that.
+func (r *run) awaitFormatting(ctx context.Context) {
+	r.setProgress(func() string { return "waiting for the replicas to format their first segments" })
+	for deadline := r.now() + 2*patience; r.now() < deadline; {
+		formatting := false
+		for _, view := range r.survey(ctx).views {
+			formatting = formatting || view.Formatting
+		}
+		if !formatting || !r.sleepUntil(ctx, r.now()+surveyEvery) {
+			return
+		}
+	}
+}
+
 func (w *watch) all() []survey {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

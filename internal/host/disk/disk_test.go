@@ -40,6 +40,27 @@ func inBothModes(t *testing.T, test func(*testing.T, *Disk)) {
 	}
 }
 
+func TestReuseNeverTakesAFileThatIsInUse(t *testing.T) {
+	d := openDisk(t, t.TempDir(), true)
+	for _, name := range []string{"dropped", "live", "backed-up"} {
+		must(t, d.Allocate(name, block))
+		must(t, d.Write(name, 0, bytes.Repeat([]byte(name[:1]), block)))
+	}
+	must(t, os.Link(filepath.Join(d.path, "backed-up"), filepath.Join(t.TempDir(), "backup")))
+	must(t, d.Reuse("dropped", "live"))
+	must(t, d.Reuse("backed-up", "next"))
+	must(t, d.Reuse("absent", "next"))
+	must(t, d.Reuse("dropped", "next"))
+	if err := d.Write("dropped", 0, make([]byte, block)); !errors.Is(err, store.ErrNotFound) {
+		t.Errorf("a write by the old name gave %v", err)
+	}
+	for name, want := range map[string]string{"live": "l", "backed-up": "b", "next": "d"} {
+		if got, err := d.Read(name, 0, 1); string(got) != want {
+			t.Errorf("%s holds %q, not %q: %v", name, got, want, err)
+		}
+	}
+}
+
 // Random calls, with sizes on both sides of each buffer's, must leave the file equal to a slice of bytes.
 func TestFileActsLikeASlice(t *testing.T) {
 	inBothModes(t, func(t *testing.T, d *Disk) {
