@@ -102,6 +102,6 @@ func (s *Settings) list() []setting {
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},
-		{"blank-entries", &mix.Load.Blank},
+		{"blank-entries", &mix.Load.Blank}, {"flight-bytes", &mix.Load.FlightBytes},
 	}
 }

@@ -18,7 +18,8 @@ type client struct {
 	*Traffic
 	name   string
 	zone   place.Place
-	window int // In bytes, for each read and for the first flight of appends.
+	window int // In bytes, for each read.
+	flight int // In bytes, for the first flight of appends.
 	random *chance.Stream
 	alarm  *timeline.Alarm
 
@@ -42,7 +43,8 @@ type link struct {
 func (t *Traffic) newClient(kind string, number int) *client {
 	c := &client{
 		Traffic: t, name: kind + "-" + strconv.Itoa(number), zone: place.East + place.Place(number%2),
-		random: chance.New(t.Seed, kind, number), window: t.mix.ReadWindowBytes,
+		random: chance.New(t.Seed, kind, number),
+		window: t.mix.ReadWindowBytes, flight: min(t.mix.ReadWindowBytes, caller.DefaultFlightBytes),
 	}
 	c.alarm = t.Timeline.NewAlarm(c.flush)
 	return c
@@ -54,7 +56,7 @@ func (c *client) restart(clientID string) {
 		stream := &l.connection.ToServer
 		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
 	}
-	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: min(c.window, caller.DefaultFlightBytes)}
+	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: c.flight}
 	for machine := range c.Machines.All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}

@@ -16,6 +16,8 @@ type Load struct {
 	EntriesPerSecond int // Offered by all of them together, however slowly they are answered.
 	EntriesPerAppend int
 	EntryBytes       int
+	// FlightBytes is how much each producer may have in flight however slow the answers are. 0 is the client's default.
+	FlightBytes int
 	// Blank leaves each value zeros after its stamp, which costs the simulator almost no memory to store.
 	Blank bool
 }
@@ -40,7 +42,9 @@ func (t *Traffic) startProducers() {
 		p.records[i].Value = make([]byte, max(load.EntryBytes, audit.StampBytes))
 	}
 	for number := range load.Producers {
-		w := t.newWriter(t.newClient("producer", number), issued)
+		c := t.newClient("producer", number)
+		c.flight = load.FlightBytes
+		w := t.newWriter(c, issued)
 		w.record.Blank, p.writers = load.Blank, append(p.writers, w)
 	}
 	// Each append comes at a random moment of its own slot, so that the rate is exact and arrivals are not regular.
