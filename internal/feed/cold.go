@@ -63,15 +63,19 @@ func (f *Feed) serveCold() {
 func (f *Feed) startCold(r *read, l *lane) {
 	l.jobs++
 	pull, reader, began, useArchive := f.plan(r), f.archives.NewReader(), f.now, l == &f.archive
+	source := &tracker{Source: reader, old: r.trail}
 	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (wire.Entries, error) {
 		if reader.Devices = devices; devices.Archive != nil && !useArchive {
 			reader.Devices.Archive = withheld{}
 		}
-		return pull.run(reader)
+		return pull.run(source)
 	}, func(entries wire.Entries, err error) {
 		l.jobs--
 		f.board.Trace(notice.ReadFromDisk)
 		f.archives.Review(reader)
+		if err == nil {
+			r.trail = source.fresh
+		}
 		v := &f.vigil
 		if useArchive {
 			v.watched = slices.DeleteFunc(v.watched, func(w watchedRead) bool { return w.read == r })

@@ -149,6 +149,7 @@ func (f *Feed) serveFromCache(r *read) (bytes int) {
 		f.disk.waiting = append(f.disk.waiting, r)
 		return 0
 	}
+	r.trail = nil
 	f.deliver(r, entries, err)
 	return len(entries.Data)
 }

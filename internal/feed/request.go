@@ -36,6 +36,7 @@ type read struct {
 	queued     bool       // It is waiting for something other than entries or credit.
 	closed     bool
 	restUntil  time.Duration
+	trail      trail
 }
 
 // awaited is the streams whose growth concerns the read. One with an end must see that end pass, whatever brings it.

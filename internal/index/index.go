@@ -39,6 +39,9 @@ type Pointer struct {
 // First is the index of the first entry in the batch or frame.
 func (p Pointer) First() wire.Index { return p.End.Index - wire.Index(p.Count) }
 
+// LeadsToBlock reports whether the pointer leads to more of the index.
+func (p Pointer) LeadsToBlock() bool { return p.Count == 0 }
+
 // Check tells whether some bytes are what a pointer leads to.
 type Check func(Pointer, []byte) bool
 
