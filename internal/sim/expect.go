@@ -145,14 +145,26 @@ func (w *world) expectDelivery() {
 	}
 }
 
-// awaitKafka shows that Kafka's clients are not left stuck. No speed is promised, so they need only keep moving.
+// awaitKafka shows that Kafka's clients are neither stuck nor crawling. Producers have the time of promise 5. The group
+// has longer, since it may have to sit out the sessions of several members.
 func (w *world) awaitKafka(lookEvery time.Duration) {
-	var last string
-	for movedAt := w.now(); w.kafka.Waiting() != "" && !w.ledger.Forked(); w.runFor(lookEvery) {
-		if waiting := w.kafka.Waiting(); waiting != last {
+	const longestStall, inAll = 30 * time.Second, time.Minute
+	began, movedAt, last := w.now(), w.now(), ""
+	for ; !w.ledger.Forked(); w.runFor(lookEvery) {
+		waiting, limit := w.kafka.Unanswered(), patience
+		if waiting == "" {
+			waiting, limit = w.kafka.Unread(), inAll
+		}
+		if waiting == "" {
+			if d := w.now() - began; d > 20*time.Second {
+				println("DBG", w.plan.Seed, d.String())
+			}
+			return
+		} else if waiting != last {
 			last, movedAt = waiting, w.now()
-		} else if w.now()-movedAt > 6*patience {
-			failure.Raise(failure.Converges, "through the Kafka door, %s\n%s", waiting, w.describe())
+		}
+		if w.now()-began > limit || w.now()-movedAt > longestStall {
+			failure.Raise(failure.Converges, "through the Kafka door, after %v %s\n%s", w.now()-began, waiting, w.describe())
 		}
 	}
 }

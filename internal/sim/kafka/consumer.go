@@ -217,8 +217,12 @@ func (c *consumer) fetch() {
 			PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
 		})
 	}
-	// A consumer's idea of the leader can be so old that it names a replica that is far behind.
-	from := chance.Pick(c.random, c.source, c.source, c.source, c.anyBroker())
+	// A consumer's idea of the leader can be so old that it names a replica that is far behind. Once the faults are
+	// over it keeps to one, as real ones do, since each move throws away what the last had read ahead.
+	from := c.source
+	if !c.Paused() && c.random.OneIn(4) {
+		from = c.anyBroker()
+	}
 	if from == 0 {
 		from = c.leader
 	}

@@ -63,10 +63,8 @@ func (k *Clients) newClient(kind string, number int) *client {
 	}
 }
 
-// Waiting describes a batch that has no answer or a record that the group has not been given, or is "" if there is none.
-// The text changes with any progress. That includes a higher commit, since a new owner first reads again what the last
-// one had not committed.
-func (k *Clients) Waiting() string {
+// Unanswered describes a batch that has no answer, or is "" if there is none.
+func (k *Clients) Unanswered() string {
 	for _, p := range k.producers {
 		for _, q := range p.queues {
 			if len(q.batches) > 0 {
@@ -74,6 +72,12 @@ func (k *Clients) Waiting() string {
 			}
 		}
 	}
+	return ""
+}
+
+// Unread describes a record that the group has not been given, or is "" if there is none. The text changes with any
+// progress. That includes a higher commit, since a new owner first reads again what the last one had not committed.
+func (k *Clients) Unread() string {
 	for number := range partitions {
 		if len(k.consumers) > 0 && k.delivered[number] < k.end(number) && k.delivered[number] >= k.oldest(number) {
 			return fmt.Sprintf("the group has read partition %d only as far as offset %d, and committed %d",
