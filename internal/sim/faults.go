@@ -151,7 +151,7 @@ func (w *world) damageArchive(a action) bool {
 		return false
 	}
 	name, offset, bit := chance.Pick(random, names...), int64(random.Below(headBytes)), random.Below(8)
-	original := archive.Stored(name, offset, 1)
+	original := slices.Clone(archive.Stored(name, offset, 1))
 	archive.FlipBit(name, offset, bit)
 	w.damagedObjects = append(w.damagedObjects, name)
 	w.lasts(a.For, func() {

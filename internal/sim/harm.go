@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/sim/blob"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
@@ -35,7 +36,7 @@ type block struct {
 
 type damage struct {
 	block
-	content []byte
+	content blob.Blob
 }
 
 func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offset, wire.BlockBytes) }
@@ -112,7 +113,7 @@ func (w *world) damageBlock(n *node, a action) bool {
 		}
 	})
 	n.scarred, n.rolledBackTo = true, nil
-	n.damage = append(n.damage, damage{victim, n.contentOf(victim)})
+	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim))})
 	return true
 }
 
@@ -134,7 +135,10 @@ func (n *node) blocksOf(part string) (blocks []block) {
 }
 
 func (n *node) forgetRepairs() {
-	n.damage = slices.DeleteFunc(n.damage, func(d damage) bool { return !bytes.Equal(n.contentOf(d.block), d.content) })
+	n.damage = slices.DeleteFunc(n.damage, func(d damage) bool {
+		remains, _ := n.Disk.Holds(d.name, d.offset, wire.BlockBytes, d.content)
+		return !remains
+	})
 }
 
 // followDamage keeps track of the last synced batch, and sees whether a replica starts with damage in it.

@@ -61,10 +61,8 @@ func (w *world) rehearseDamage(n *node) {
 }
 
 func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Manifest, error) {
-	if w.scratch == nil {
-		w.scratch = make([]byte, 8*w.plan.Replica.Limits.SegmentBytes)
-	}
-	copied.Scratch = w.scratch // Only the manifest is kept, and it points to none of this.
+	w.scratch.Reset() // Only the manifest is kept, and it points to none of this.
+	copied.Scratch = func() *disk.Scratch { return &w.scratch }
 	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/conduct"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/ledger"
@@ -42,7 +43,7 @@ type world struct {
 
 	heard       []*wire.Envelope // Only to spare each round an allocation.
 	rehearsals  *chance.Stream
-	scratch     []byte // What each rehearsal reads into.
+	scratch     disk.Scratch // What each rehearsal reads into.
 	candidacies map[candidacy]wire.Mark
 
 	script

@@ -49,8 +49,9 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 	if _, found := a.objects[name]; !found {
 		return nil, fmt.Errorf("%s: %w", name, store.ErrNotFound)
 	}
-	data := a.Stored(name, offset, length)
-	if len(data) == 0 || a.random.IntN(100) >= a.WrongPercent {
+	stored := a.Stored(name, offset, length)
+	data := a.memory(len(stored))
+	if copy(data, stored); len(data) == 0 || a.random.IntN(100) >= a.WrongPercent {
 		return data, nil
 	}
 	switch at := a.random.IntN(len(data)); a.random.IntN(3) {
@@ -60,7 +61,7 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 		data = data[:at]
 	case 2:
 		names := a.Names()
-		data = a.Stored(names[a.random.IntN(len(names))], offset, length)
+		data = slices.Clone(a.Stored(names[a.random.IntN(len(names))], offset, length))
 	}
 	return data, nil
 }
@@ -78,11 +79,11 @@ func (a *Archive) List(prefix string) ([]string, error) {
 // Names lists every object, without the hooks.
 func (a *Archive) Names() []string { return sortedKeys(a.objects) }
 
-// Stored is Get without the hooks or the wrong bytes.
+// Stored is Get without the hooks or the wrong bytes. It returns the object's own memory.
 func (a *Archive) Stored(name string, offset int64, length int) []byte {
 	object := a.objects[name]
 	object = object[min(offset, int64(len(object))):]
-	return slices.Clone(object[:min(length, len(object))])
+	return object[:min(length, len(object))]
 }
 
 // FlipBit damages one bit, from 0 to 7, of a byte in an existing object.

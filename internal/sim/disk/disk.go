@@ -18,8 +18,6 @@ type Disk struct {
 	Capacity int64
 	// Pool holds what is written. Disks that are given the same one share their memory.
 	Pool *blob.Pool
-	// Scratch is memory that Read uses up before it allocates any. It is for a disk that is read once and thrown away.
-	Scratch []byte
 
 	random   *rand.Rand
 	files    map[string]*file // What the running process sees.
@@ -150,12 +148,7 @@ func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length = f.visible.readable(offset, length); length == 0 || length > len(d.Scratch) {
-		return f.visible.read(offset, length), nil
-	}
-	data := d.Scratch[:length:length]
-	d.Scratch = d.Scratch[length:]
-	clear(data)
+	data := d.memory(f.visible.readable(offset, length))
 	f.visible.fill(data, offset)
 	return data, nil
 }

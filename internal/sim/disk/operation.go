@@ -49,7 +49,7 @@ func (o Operation) String() string {
 	return fmt.Sprintf("%v %s %d+%d", o.Verb, o.Name, o.Offset, o.Length)
 }
 
-// Hooks watch a device's operations. Either may be nil.
+// Hooks watch a device's operations. Any may be nil.
 type Hooks struct {
 	// Before runs before the operation has any effect. Its error fails the operation the way a real one fails: a write
 	// may have stored its first blocks, a sync may have lost what it was to save, and a put may have succeeded anyway.
@@ -57,6 +57,36 @@ type Hooks struct {
 	Before func(Operation) error
 	// After runs once the operation has had its effect, even if it failed.
 	After func(Operation)
+	// Scratch is asked for the memory of each read. If it gives none, the memory is fresh.
+	Scratch func() *Scratch
+}
+
+// Scratch is memory for reads whose results are soon thrown away. Using it again keeps it in the processor's cache.
+type Scratch struct {
+	memory []byte
+	used   int
+}
+
+// Reset takes back all that has been read into it.
+func (s *Scratch) Reset() { s.used = 0 }
+
+// memory returns zeros to read into.
+func (h *Hooks) memory(length int) []byte {
+	const largestScratch = 4 << 20
+	var s *Scratch
+	if h.Scratch != nil {
+		s = h.Scratch()
+	}
+	if s == nil || s.used+length > largestScratch {
+		return make([]byte, length)
+	}
+	if s.used+length > len(s.memory) {
+		s.memory, s.used = make([]byte, 2*len(s.memory)+length), 0
+	}
+	s.used += length
+	data := s.memory[s.used-length : s.used : s.used]
+	clear(data)
+	return data
 }
 
 func (h *Hooks) before(operation Operation) error {

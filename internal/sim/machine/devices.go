@@ -5,6 +5,7 @@ import (
 
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
+	"tideline/internal/store"
 )
 
 // diskTrouble is what is wrong with a disk's behaviour, as opposed to its contents.
@@ -94,5 +95,20 @@ func (s *Site) AddArchive() {
 		}
 		return err
 	}
-	s.Archive = a
+	a.Scratch, s.Archive = s.scratch, a
+}
+
+// scratch lends memory to the jobs that keep nothing of what they read, which between them read the most.
+func (s *Site) scratch() *disk.Scratch {
+	t := s.running
+	if t == nil || t.job.Kind != store.JobScrub && t.job.Kind != store.JobArchive {
+		return nil
+	}
+	if last := len(s.spareScratches) - 1; t.scratch == nil && last >= 0 {
+		t.scratch, s.spareScratches = s.spareScratches[last], s.spareScratches[:last]
+		t.scratch.Reset()
+	} else if t.scratch == nil {
+		t.scratch = new(disk.Scratch)
+	}
+	return t.scratch
 }

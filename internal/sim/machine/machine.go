@@ -30,7 +30,8 @@ type Site struct {
 
 	Archive *Archive // Nil if there is none.
 
-	running *task
+	running        *task
+	spareScratches []*disk.Scratch
 }
 
 // Speeds are how long things typically take on a healthy machine.
@@ -85,7 +86,7 @@ func (s *Site) New(config replica.Config) *Machine {
 	}
 	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}
 	m.Disk = disk.New(m.diskRandom.Uint64())
-	m.Disk.Hooks = disk.Hooks{Before: m.beforeOperation, After: m.afterOperation}
+	m.Disk.Hooks = disk.Hooks{Before: m.beforeOperation, After: m.afterOperation, Scratch: s.scratch}
 	m.bandwidth.BytesPerSecond = s.Speeds.DiskBytes
 	s.Network.Attach(m.Place, m, s.Speeds.NetworkBytes)
 	return m

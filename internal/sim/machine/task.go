@@ -19,7 +19,8 @@ type task struct {
 	coroutine *timeline.Coroutine // Nil once the work is done.
 	job       *store.Job
 	run, wake func() // Bound once, since a task is used again and again.
-	onDisk    bool   // It is waiting for the machine's own disk.
+	scratch   *disk.Scratch
+	onDisk    bool // It is waiting for the machine's own disk.
 }
 
 // startTask runs a job as a coroutine, and then hands it back. Each is a little late, as it would be on another thread.
@@ -67,7 +68,9 @@ func (t *task) resume() (ended bool) {
 	site := t.process.machine.site
 	site.running = t
 	ended = t.coroutine.Resume()
-	site.running = nil
+	if site.running = nil; ended && t.scratch != nil {
+		site.spareScratches, t.scratch = append(site.spareScratches, t.scratch), nil
+	}
 	return ended
 }
 

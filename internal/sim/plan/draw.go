@@ -25,7 +25,8 @@ func Draw(seed uint64) *Plan {
 	if d.Replicas == 5 && chance.New(seed, "opening", 0).OneIn(50) {
 		d.outrunCommit()
 	}
-	for range chance.Between(d.random, 1, 3) {
+	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
+	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
 		d.note = "Faults."
 		d.weather()
 		for range chance.Scale(d.random, 3, 16) {

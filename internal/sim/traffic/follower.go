@@ -6,8 +6,9 @@ import (
 	"tideline/internal/wire"
 )
 
-// followerWindowBytes lets a follower keep up with the writers, so that it is usually waiting at the tail.
-const followerWindowBytes = 32 << 10
+// longReadWindowBytes is the least credit of those that read the whole log. It lets a follower keep up with the
+// writers, so that it is usually waiting at the tail. The other readers try tiny credits.
+const longReadWindowBytes = 32 << 10
 
 // follower reads some streams for as long as the run lasts. A read that falls silent breaks no rule of order, so only
 // a reader that is held to reaching the end can show one.

@@ -74,6 +74,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 	}
 	t.probe = t.newWriter(t.newClient("probe", 0), issued)
 	t.operator = t.newClient("operator", 0)
+	t.operator.window = max(t.operator.window, longReadWindowBytes)
 	t.operator.restart("")
 	for number := range mix.Writers {
 		c := t.newClient("writer", number)
@@ -93,7 +94,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 		if f.random.OneIn(2) {
 			f.replica = t.Machines.Nth(f.random.Below(t.Machines.Count()))
 		}
-		f.window = max(f.window, followerWindowBytes)
+		f.window = max(f.window, longReadWindowBytes)
 		f.restart("")
 		f.begin()
 	}
