@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -60,7 +59,7 @@ func newSimCommand() *cobra.Command {
 		"how long to spend shrinking the first failure; 0 for not at all, which is the default with --json or --trace")
 	set.StringVar(&flags.keep, "keep", filepath.Join(os.TempDir(), "tideline-sim"),
 		"the `folder` for a failure's shrunken plan and its page")
-	command.AddCommand(newExploreCommand())
+	command.AddCommand(newExploreCommand(), newSumCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
@@ -87,16 +86,7 @@ func (f *simFlags) run(command *cobra.Command) error {
 	defer sweep.TuneCollector(options.Plan(options.First))()
 	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)
 	report := sweep.Run(command.Context(), options)
-	if f.json {
-		err = json.NewEncoder(out).Encode(report)
-	} else {
-		report.Write(out)
-	}
-	err = errors.Join(err, f.explain(command, options, report))
-	if !report.Passed() {
-		return errors.Join(errors.New("the simulation failed"), err)
-	}
-	return errors.Join(err, command.Context().Err())
+	return errors.Join(printReport(command, report, f.json), f.explain(command, options, report), command.Context().Err())
 }
 
 func (f *simFlags) options() (options sweep.Options, err error) {
@@ -145,11 +135,15 @@ func parseSeeds(text string) (first, last uint64, err error) {
 	return first, last, nil
 }
 
-// showSweepProgress prints a line every few seconds, which suits a terminal and a log alike.
+// showSweepProgress names each failure at once and prints a line every few seconds, which suits a terminal and
+// a log alike.
 func showSweepProgress(out io.Writer, total uint64) func(*sweep.Report) {
 	const every = 5 * time.Second
-	began, shown := time.Now(), time.Now()
+	began, shown, told := time.Now(), time.Now(), 0
 	return func(report *sweep.Report) {
+		for ; total > 1 && told < len(report.Failed); told++ {
+			fmt.Fprintf(out, "seed %d broke: %s\n", report.Failed[told].Seed, report.Failed[told].Check)
+		}
 		if time.Since(shown) < every {
 			return
 		}

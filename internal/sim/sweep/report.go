@@ -3,8 +3,9 @@ package sweep
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
-	"time"
+	"strconv"
 
 	"tideline/internal/notice"
 	"tideline/internal/sim"
@@ -30,10 +31,12 @@ type Report struct {
 	TraceHash Hash   `json:"trace_hash"`
 
 	Failed []Failed `json:"failed,omitempty"` // By seed.
+	// Ordinary says that these were the plans that seeds draw by default, which should reach every named state.
+	Ordinary bool `json:"ordinary"`
 	// Gaps are why a large sweep proves too little, although none of its seeds may have failed.
 	Gaps []string `json:"gaps,omitempty"`
 
-	VirtualSeconds int64               `json:"virtual_seconds"`
+	VirtualMillis  int64               `json:"virtual_ms"`
 	Saved          int                 `json:"appends_saved"`
 	SecondOpinions int                 `json:"second_opinions"`
 	Unconfirmed    int                 `json:"unconfirmed_elections"`
@@ -42,9 +45,6 @@ type Report struct {
 	Slowest        []Slow              `json:"slowest,omitempty"` // The near misses of promise 5, nearest first.
 	Faults         map[plan.Verb]int   `json:"faults"`
 	Notices        map[notice.Name]int `json:"notices"`
-
-	elapsed     time.Duration
-	resumptions []time.Duration
 }
 
 // Hash is written as hexadecimal text, since JSON's numbers are too short for it.
@@ -54,6 +54,13 @@ func (h Hash) String() string { return fmt.Sprintf("%016x", uint64(h)) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 16, 64)
+	*h = Hash(value)
+	return err
+}
 
 // Failed is one run that failed.
 type Failed struct {
@@ -68,7 +75,21 @@ type Distribution struct {
 	Median  int64 `json:"p50_ms"`
 	P90     int64 `json:"p90_ms"`
 	P99     int64 `json:"p99_ms"`
+	P999    int64 `json:"p99.9_ms"`
 	Longest int64 `json:"max_ms"`
+	// ByMillis counts the times that took each whole number of milliseconds. The rest follows from it.
+	ByMillis map[int64]int `json:"by_ms"`
+}
+
+func (d *Distribution) finish() {
+	var times []int64
+	for _, millis := range slices.Sorted(maps.Keys(d.ByMillis)) {
+		times = append(times, slices.Repeat([]int64{millis}, d.ByMillis[millis])...)
+	}
+	if d.Count = len(times); d.Count > 0 {
+		at := func(perMille int) int64 { return times[(d.Count-1)*perMille/1000] }
+		d.Median, d.P90, d.P99, d.P999, d.Longest = at(500), at(900), at(990), at(999), at(1000)
+	}
 }
 
 // Slow is a run's longest resumption.
@@ -84,55 +105,78 @@ func (r *Report) rank(slow Slow) {
 	r.Slowest = slices.Insert(r.Slowest, at, slow)[:min(len(r.Slowest)+1, slowestKept)]
 }
 
-func newReport() *Report {
-	return &Report{Faults: map[plan.Verb]int{}, Notices: map[notice.Name]int{}}
-}
-
-// add takes in a run. The arguments are those of the command that replays it.
-func (r *Report) add(seed uint64, arguments string, outcome *sim.Outcome) {
-	r.Seeds++
-	r.Events += outcome.Events
-	r.TraceHash += Hash(chance.Mix(outcome.Hash ^ chance.Mix(seed)))
-	r.elapsed += outcome.Elapsed
-	r.Saved += outcome.Saved
-	r.Unconfirmed += outcome.Unconfirmed
-	r.resumptions = append(r.resumptions, outcome.Resumptions...)
+// reportOf describes one run. The arguments are those of the command that replays it.
+func reportOf(seed uint64, arguments string, outcome *sim.Outcome) *Report {
+	r := &Report{
+		Seeds: 1, Events: outcome.Events, TraceHash: Hash(chance.Mix(outcome.Hash ^ chance.Mix(seed))),
+		VirtualMillis: outcome.Elapsed.Milliseconds(), Saved: outcome.Saved, Unconfirmed: outcome.Unconfirmed,
+		Faults: outcome.Faults, Notices: outcome.Notices, Resumptions: Distribution{ByMillis: map[int64]int{}},
+	}
+	for _, took := range outcome.Resumptions {
+		r.Resumptions.ByMillis[took.Milliseconds()]++
+	}
 	if len(outcome.Resumptions) > 0 {
 		r.rank(Slow{seed, slices.Max(outcome.Resumptions).Milliseconds()})
 	}
 	if outcome.Excused {
-		r.Excused++
+		r.Excused = 1
 	}
 	if outcome.SecondOpinion {
-		r.SecondOpinions++
+		r.SecondOpinions = 1
 	}
-	for verb, count := range outcome.Faults {
-		r.Faults[verb] += count
+	if outcome.Failure != nil {
+		r.Failures, r.Failed = 1, []Failed{{seed, outcome.Failure, "tideline sim " + arguments + " --trace"}}
 	}
-	for name, count := range outcome.Notices {
-		r.Notices[name] += count
+	return r
+}
+
+func (r *Report) add(part *Report) {
+	r.Seeds += part.Seeds
+	r.Failures += part.Failures
+	r.Events += part.Events
+	r.TraceHash += part.TraceHash
+	r.VirtualMillis += part.VirtualMillis
+	r.Saved += part.Saved
+	r.SecondOpinions += part.SecondOpinions
+	r.Unconfirmed += part.Unconfirmed
+	r.Excused += part.Excused
+	addCounts(&r.Faults, part.Faults)
+	addCounts(&r.Notices, part.Notices)
+	addCounts(&r.Resumptions.ByMillis, part.Resumptions.ByMillis)
+	for _, slow := range part.Slowest {
+		r.rank(slow)
 	}
-	if outcome.Failure == nil {
-		return
+	r.Failed = append(r.Failed, part.Failed[:min(len(part.Failed), mostFailuresKept-len(r.Failed))]...)
+}
+
+func addCounts[K comparable](sum *map[K]int, part map[K]int) {
+	if *sum == nil {
+		*sum = map[K]int{}
 	}
-	if r.Failures++; len(r.Failed) < mostFailuresKept {
-		r.Failed = append(r.Failed, Failed{seed, outcome.Failure, "tideline sim " + arguments + " --trace"})
+	for key, count := range part {
+		(*sum)[key] += count
 	}
+}
+
+// Sum gives the report that one sweep of all the parts' seeds would have given.
+func Sum(parts ...*Report) *Report {
+	sum := new(Report)
+	for _, part := range parts {
+		sum.add(part)
+		sum.Ordinary = sum.Ordinary || part.Ordinary
+	}
+	sum.finish()
+	return sum
 }
 
 // Passed reports whether every run passed, and whether that means enough.
 func (r *Report) Passed() bool { return r.Failures == 0 && len(r.Gaps) == 0 }
 
-// finish works out what depends on all of the runs. Only drawn plans can be expected to reach every state.
-func (r *Report) finish(drawn bool) {
+// finish works out what depends on all of the runs.
+func (r *Report) finish() {
 	slices.SortFunc(r.Failed, func(a, b Failed) int { return cmp.Compare(a.Seed, b.Seed) })
-	r.VirtualSeconds = int64(r.elapsed / time.Second)
-	if count := len(r.resumptions); count > 0 {
-		slices.Sort(r.resumptions)
-		at := func(percent int) int64 { return r.resumptions[(count-1)*percent/100].Milliseconds() }
-		r.Resumptions = Distribution{Count: count, Median: at(50), P90: at(90), P99: at(99), Longest: at(100)}
-	}
-	if drawn && r.Seeds >= LargeSweep {
+	r.Resumptions.finish()
+	if r.Ordinary && r.Seeds >= LargeSweep {
 		for _, name := range notice.All() {
 			if r.Notices[name] == 0 {
 				r.Gaps = append(r.Gaps, fmt.Sprintf("the state %s was never reached", name))

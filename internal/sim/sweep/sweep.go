@@ -57,7 +57,7 @@ func TuneCollector(typical *plan.Plan) (restore func()) {
 func Run(ctx context.Context, options Options) *Report {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	report := newReport()
+	report := &Report{Ordinary: options.Arguments == ""}
 	var (
 		taken   atomic.Uint64
 		turns   sync.Mutex
@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) *Report {
 				seed := options.First + offset
 				outcome := runOne(options.Plan(seed), options.Observer)
 				turns.Lock()
-				report.add(seed, fmt.Sprintf("%s--seed %d", options.Arguments, seed), outcome)
+				report.add(reportOf(seed, fmt.Sprintf("%s--seed %d", options.Arguments, seed), outcome))
 				if options.StopAfter > 0 && report.Failures >= options.StopAfter {
 					stop()
 				}
@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) *Report {
 		})
 	}
 	workers.Wait()
-	report.finish(options.Arguments == "")
+	report.finish()
 	return report
 }
 

@@ -20,8 +20,7 @@ func (r *Report) Write(out io.Writer) {
 		faults += count
 	}
 	fmt.Fprintf(out, "runs         %d, of which %d failed\n", r.Seeds, r.Failures)
-	fmt.Fprintf(out, "events       %d in %v of virtual time, trace hash %v\n", r.Events, r.elapsed.Round(time.Second),
-		r.TraceHash)
+	fmt.Fprintf(out, "events       %d in %s of virtual time, trace hash %v\n", r.Events, r.virtualTime(), r.TraceHash)
 	fmt.Fprintf(out, "work         %d appends saved through %d faults; %d histories also judged by porcupine\n",
 		r.Saved, faults, r.SecondOpinions)
 	if d := r.Resumptions; d.Count > 0 {
@@ -33,6 +32,14 @@ func (r *Report) Write(out io.Writer) {
 	for _, gap := range r.Gaps {
 		fmt.Fprintf(out, "NOT TESTED   %s\n", gap)
 	}
+}
+
+func (r *Report) virtualTime() string {
+	const year = 365 * 24 * time.Hour
+	if years := float64(r.VirtualMillis) / float64(year.Milliseconds()); years >= 0.1 {
+		return fmt.Sprintf("%.2f years", years)
+	}
+	return (time.Duration(r.VirtualMillis) * time.Millisecond).Round(time.Second).String()
 }
 
 func (r *Report) writeStates(out io.Writer) {

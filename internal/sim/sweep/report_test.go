@@ -1,0 +1,30 @@
+package sweep_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"tideline/internal/sim/plan"
+	"tideline/internal/sim/sweep"
+)
+
+func TestSplitSweepSumsToTheWhole(t *testing.T) {
+	written, err := plan.Parse("expect 5 appends\ncrash leader\nheal\nexpect appends to resume\nexpect 1 to be leader")
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(first, last uint64) (report *sweep.Report) {
+		text, err := json.Marshal(sweep.Run(t.Context(), sweep.Options{
+			First: first, Last: last, Plan: written.WithSeed, Workers: 2,
+		}))
+		if err != nil || json.Unmarshal(text, &report) != nil {
+			t.Fatalf("%s does not survive as JSON: %v", text, err)
+		}
+		return report
+	}
+	whole := run(1, 6)
+	want, _ := json.Marshal(whole)
+	if got, _ := json.Marshal(sweep.Sum(run(5, 6), run(1, 4))); string(got) != string(want) || whole.Failures == 0 {
+		t.Errorf("the parts sum to\n%s\nand the whole, in which some seeds should fail, is\n%s", got, want)
+	}
+}
