@@ -82,22 +82,30 @@ func (m mishap) befall(ctx context.Context, t *testing.T, cluster *local.Cluster
 
 // One machine cannot lose power or delay packets, so this is only the small part of the audit in docs/audit.md.
 func TestPromisesHoldOnOneMachine(t *testing.T) {
-	cluster := localtest.Start(t, local.Options{RetainMB: 16})
+	audit(t, local.Options{RetainMB: 16}, mishaps(filepath.Join(t.TempDir(), "backup")))
+}
+
+func TestPromisesHoldWithSecurity(t *testing.T) {
+	audit(t, local.Options{RetainMB: 16, Secure: true}, mishaps("")[1:4])
+}
+
+func audit(t *testing.T, options local.Options, mishaps []mishap) {
+	cluster := localtest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
 	defer cancel()
 
 	var faults []check.Fault
 	writing, stopWriting := context.WithCancel(ctx)
-	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	dir, admin := t.TempDir(), cluster.Admin()
 	go func() {
 		defer stopWriting()
-		for _, m := range mishaps(backup) {
+		for _, m := range mishaps {
 			time.Sleep(time.Second)
 			faults = append(faults, m.befall(ctx, t, cluster))
 		}
 	}()
-	err := record.Run(writing,
-		record.Load{Addrs: cluster.Addrs(), Dir: dir, Seed: 1, Rate: 1000, Writers: 8, Followers: 8, Reread: 1 << 62})
+	err := record.Run(writing, record.Load{Addrs: cluster.Addrs(), Dir: dir, Seed: 1, Rate: 1000, Writers: 8, Followers: 8,
+		Reread: 1 << 62, DoorRate: 200, TLS: admin.TLS, User: admin.User, Password: admin.Password})
 	if err != nil {
 		t.Error(err)
 	}
@@ -111,7 +119,12 @@ func TestPromisesHoldOnOneMachine(t *testing.T) {
 		t.Error(example)
 	}
 	if min(report.Refused, report.Unknown, report.MultiStream, report.Conditional, report.Repeated,
-		report.Linearizable, report.AfterRestart) == 0 {
+		report.Linearizable, report.AfterRestart, report.Bookmarks) == 0 {
 		t.Error("some kind of call never happened, so its rules were not tried")
+	}
+	for door, traffic := range report.Doors {
+		if min(traffic.Saved, traffic.Refused, traffic.Unknown, traffic.EntriesRead, traffic.Linearizable) == 0 {
+			t.Errorf("some kind of call never went through the %s door", door)
+		}
 	}
 }

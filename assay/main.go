@@ -2,10 +2,13 @@
 //
 //	assay record --addr A,B --dir history --machine 1 --duration 5m --rate 50000
 //	assay check --dir history --faults faults.json
+//	assay fleet serve|record|check --hosts hosts.txt --clusters 200
 package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"os"
@@ -19,7 +22,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "assay", Short: "Audit a Tideline cluster from the outside", SilenceUsage: true}
-	root.AddCommand(recordCommand(), checkCommand())
+	root.AddCommand(recordCommand(), checkCommand(), fleetCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -28,12 +31,18 @@ func main() {
 func recordCommand() *cobra.Command {
 	var load record.Load
 	var duration time.Duration
+	var authority string
 	command := &cobra.Command{
 		Use:   "record --addr A,B",
 		Short: "Load a new cluster, and record all that is sent and answered",
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := os.MkdirAll(load.Dir, 0o755); err != nil {
-				return err
+			if authority != "" {
+				certificates, err := os.ReadFile(authority)
+				if err != nil {
+					return err
+				}
+				load.TLS, load.Password = &tls.Config{RootCAs: x509.NewCertPool()}, os.Getenv("TIDELINE_PASSWORD")
+				load.TLS.RootCAs.AppendCertsFromPEM(certificates)
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), duration)
 			defer cancel()
@@ -42,6 +51,9 @@ func recordCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
+	flags.IntVar(&load.DoorRate, "door-rate", 0, "use the HTTP and Kafka doors too, with so many Kafka appends a second")
+	flags.StringVar(&authority, "ca", "", "the authority's certificate, for a cluster that has security")
+	flags.StringVar(&load.User, "user", "admin", "with --ca, a user with every right, whose password is TIDELINE_PASSWORD")
 	flags.StringVar(&load.Dir, "dir", "history", "where to write the history")
 	flags.Uint32Var(&load.Machine, "machine", 0, "a small number that no other recorder of this history has")
 	flags.Uint64Var(&load.Seed, "seed", 1, "the seed of the workload's choices")
@@ -55,34 +67,42 @@ func recordCommand() *cobra.Command {
 }
 
 func checkCommand() *cobra.Command {
+	return judgeCommand("check.Fault", func(dir string, faults []check.Fault, skew time.Duration) (any, bool, error) {
+		report, err := check.History(dir, faults, skew)
+		return report, len(report.Broken) == 0, err
+	})
+}
+
+func judgeCommand[Fault any](faultType string,
+	judge func(dir string, faults []Fault, skew time.Duration) (report any, passed bool, err error)) *cobra.Command {
 	var dir, schedule string
 	var skew time.Duration
 	command := &cobra.Command{
 		Use:   "check",
-		Short: "Hold a history to the promises, and exit with 1 if it breaks one",
+		Short: "Hold what was recorded to the promises, and exit with 1 if it breaks one",
 		RunE: func(command *cobra.Command, _ []string) error {
-			faults, err := readFaults(schedule)
+			faults, err := readFaults[Fault](schedule)
 			if err != nil {
 				return err
 			}
-			report, err := check.History(dir, faults, skew)
+			report, passed, err := judge(dir, faults, skew)
 			if err != nil {
 				return err
 			}
-			if len(report.Broken) > 0 {
+			if !passed {
 				err = errors.New("the history does not pass")
 			}
 			return errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(report))
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&dir, "dir", "history", "the files of every recorder")
-	flags.StringVar(&schedule, "faults", "", "a JSON list of check.Fault (default: there were none)")
+	flags.StringVar(&dir, "dir", "history", "the recorders' files")
+	flags.StringVar(&schedule, "faults", "", "a JSON list of "+faultType+" (default: there were none)")
 	flags.DurationVar(&skew, "skew", 100*time.Millisecond, "how far the machines' clocks may differ")
 	return command
 }
 
-func readFaults(path string) (faults []check.Fault, err error) {
+func readFaults[Fault any](path string) (faults []Fault, err error) {
 	if path == "" {
 		return nil, nil
 	}

@@ -39,6 +39,8 @@ func (c *checker) checkOutcome(a history.Append) {
 		c.broke(Lost, "its client ID's last number went back: %+v", a)
 	case a.Outcome == history.Forgotten && !fate.present && len(c.holes) == 0:
 		c.broke(Lost, "it is nowhere: %+v", a)
+	case a.Outcome == history.Forgotten && a.Door != history.Kafka && a.Kind != history.Retried:
+		c.broke(Placeless, "%+v", a)
 	case a.Outcome != history.Saved:
 	case a.Index >= uint64(len(c.log)):
 		c.broke(Lost, "the log ends at %d: %+v", len(c.log), a)
@@ -73,6 +75,10 @@ func (c *checker) count(a history.Append, before *fate) {
 	tally(&c.Forgotten, a.Outcome == history.Forgotten)
 	tally(&c.Refused, a.Outcome == history.Refused)
 	tally(&c.Unknown, a.Outcome == history.Unknown)
+	tally(&c.traffic[a.Door].Saved, saved)
+	tally(&c.traffic[a.Door].Forgotten, a.Outcome == history.Forgotten)
+	tally(&c.traffic[a.Door].Refused, a.Outcome == history.Refused)
+	tally(&c.traffic[a.Door].Unknown, a.Outcome == history.Unknown)
 	tally(&c.UnknownButPresent, a.Outcome == history.Unknown && before.present)
 	tally(&c.MultiStream, saved && a.Parts > 1)
 	tally(&c.Conditional, saved && a.Kind == history.Conditional)
@@ -102,9 +108,10 @@ func (c *checker) checkFates() {
 
 // checkRealTime requires an append to follow all that were acknowledged before it was first sent.
 func (c *checker) checkRealTime(a history.Append) {
-	if a.Outcome != history.Saved || a.Kind == history.Retried {
+	if a.Outcome != history.Saved || a.Kind == history.Retried || a.Kind == history.Bookmark {
 		return
 	}
+	a = c.withIndex(a)
 	if end := c.acks.before(a.Machine, a.Began); a.Index < end {
 		c.broke(Reordered, "the log had reached %d before %+v", end, a)
 	}

@@ -25,6 +25,7 @@ const (
 	Torn        Rule = "partly saved append"
 	Unfenced    Rule = "condition ignored"
 	Trespass    Rule = "skipped number or retired ID accepted"
+	Placeless   Rule = "saved without its index"
 	Offsets     Rule = "offsets not dense"
 	Reordered   Rule = "append out of order"
 	Gap         Rule = "read with a gap or repeat"
@@ -47,10 +48,20 @@ type Report struct {
 	Forbidden                          int
 	LogEntries, EntriesRead            int
 	Linearizable, AfterRestart         int // Reads that were held to promises 3 and 6.
+	Bookmarks                          int
+	Doors                              map[string]Traffic
+	ByReplica                          map[uint32]int // Entries that were read from each one's own copy.
 	Faults                             map[string]int
 	Pauses                             []Pause // The longest, of any steady writer while a majority was connected.
 	Silence                            Pause   // The longest of all writers together.
 	Calm                               Calm
+}
+
+// Traffic is what went through one door.
+type Traffic struct {
+	Saved, Forgotten, Refused, Unknown int
+	EntriesRead, Linearizable          int
+	Pause                              Pause // The longest.
 }
 
 type checker struct {
@@ -62,18 +73,25 @@ type checker struct {
 	streams map[uint16][]uint64
 	fates   map[uint32][]fate // By writer and serial.
 	acks    acknowledgements
+	traffic [history.Kafka + 1]Traffic
 }
 
 // History checks the history in a directory. Skew bounds how far the recorders' clocks and the faults' differ.
 func History(dir string, faults []Fault, skew time.Duration) (Report, error) {
-	c := &checker{Report: Report{Broken: map[Rule]int{}, Faults: map[string]int{}}, faults: faults,
-		streams: map[uint16][]uint64{}, fates: map[uint32][]fate{}, acks: acknowledgements{skew: skew}}
+	c := &checker{faults: faults, streams: map[uint16][]uint64{}, fates: map[uint32][]fate{},
+		acks: acknowledgements{skew: skew}}
+	c.Broken, c.Faults, c.ByReplica = map[Rule]int{}, map[string]int{}, map[uint32]int{}
 	if err := history.EachRead(dir, c.witness); err != nil {
 		return Report{}, err
 	}
 	c.surveyLog()
 	pace := newPace(faults)
 	err := history.EachAppend(dir, func(a history.Append) {
+		if a.Kind == history.Bookmark {
+			c.checkBookmark(a)
+			return
+		}
+		a = c.withIndex(a)
 		c.checkOutcome(a)
 		c.acks.note(a)
 		pace.note(a)
@@ -90,6 +108,10 @@ func History(dir string, faults []Fault, skew time.Duration) (Report, error) {
 		return Report{}, err
 	}
 	c.checkPauses(pace)
+	c.Doors = map[string]Traffic{}
+	for door := range c.traffic {
+		c.Doors[history.Door(door).String()] = c.traffic[door]
+	}
 	c.Silence, c.Calm = c.longestSilence(), pace.calm()
 	for _, fault := range faults {
 		if fault.Kind != "" {

@@ -73,6 +73,21 @@ func (s *story) stall() {
 	}
 }
 
+// throughKafka has every append and the last two reads go through the door that tells only one number.
+func (s *story) throughKafka() {
+	for i := range s.appends {
+		s.appends[i].Door, s.appends[i].Index = history.Kafka, 0
+	}
+	all, odd := &s.reads[1], &s.reads[2]
+	all.Door, odd.Door, odd.Position = history.Kafka, history.Kafka, uint64(len(odd.Entries))
+	for i := range all.Entries {
+		all.Entries[i].Offset = 0
+	}
+	for i := range odd.Entries {
+		odd.Entries[i].Index = odd.Entries[i].Offset
+	}
+}
+
 func (s *story) during(fault Fault) {
 	fault.From, fault.To = dawn+3*second, dawn+4*second
 	s.faults = append(s.faults, fault)
@@ -164,6 +179,34 @@ var doctorings = map[string]struct {
 		for i := 10; i < entries; i++ {
 			s.appends[i].Outcome = history.Unknown
 		}
+	}},
+	"a first try is saved without its index": {Placeless, func(s *story) { s.appends[5].Outcome = history.Forgotten }},
+	"Kafka: untouched":                       {"", (*story).throughKafka},
+	"Kafka: the last entry is lost":          {Lost, func(s *story) { s.forget(entries - 1); s.throughKafka() }},
+	"Kafka: a receipt has the wrong offset":  {Offsets, func(s *story) { s.throughKafka(); s.appends[5].Offset++ }},
+	"Kafka: a topic has another order": {TwoOrders, func(s *story) {
+		s.throughKafka()
+		seen := s.reads[2].Entries
+		seen[4].Name, seen[6].Name = seen[6].Name, seen[4].Name
+	}},
+	"Kafka: an entry is served that never commits": {TwoOrders, func(s *story) {
+		s.throughKafka()
+		s.reads[1].Entries = append(s.reads[1].Entries, history.Entry{Index: entries, Intact: true})
+	}},
+	"Kafka: a consumer skips an entry": {Gap, func(s *story) {
+		s.throughKafka()
+		s.reads[2].Entries = slices.Delete(s.reads[2].Entries, 3, 4)
+	}},
+	"Kafka: the latest offset is stale": {Stale, func(s *story) {
+		s.throughKafka()
+		s.reads[2].Entries, s.reads[2].From, s.reads[2].Position = nil, entries/2-1, entries/2-1
+	}},
+	"Kafka: the latest offset is beyond the log": {TwoOrders, func(s *story) {
+		s.throughKafka()
+		s.reads[2].Entries, s.reads[2].From, s.reads[2].Position = nil, entries/2+1, entries/2+1
+	}},
+	"Kafka: a committed offset is lost": {Lost, func(s *story) {
+		s.appends = append(s.appends, history.Append{Door: history.Kafka, Kind: history.Bookmark, Outcome: history.Denied})
 	}},
 	"no reader saw the first entry": {Unwitnessed, func(s *story) {
 		for i := range 2 {

@@ -14,10 +14,17 @@ type slot struct {
 // witness lays a read's entries into the one log, which must have room for them all (promise 2).
 func (c *checker) witness(read history.Read) {
 	c.EntriesRead += len(read.Entries)
+	c.traffic[read.Door].EntriesRead += len(read.Entries)
+	if read.Replica != 0 {
+		c.ByReplica[read.Replica] += len(read.Entries)
+	}
 	for _, entry := range read.Entries {
 		if !entry.Intact {
 			c.broke(Corrupt, "%+v from replica %d at %v", entry, read.Replica, read.Began)
 			continue
+		}
+		if read.Door == history.Kafka {
+			continue // It lacks a number, and is held to the log once the others have laid that.
 		}
 		c.log = grown(c.log, entry.Index)
 		got := slot{entry.Name, uint32(entry.Offset), entry.Stream, entry.Part, true}

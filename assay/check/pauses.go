@@ -39,7 +39,7 @@ type Pause struct {
 	Writer  uint32
 }
 
-// Calm describes the time from the warm-up to the first fault. The waits are those of the steady writers.
+// Calm describes the time from the warm-up to the first fault. The waits are the steady native writers'.
 type Calm struct{ Seconds, SavedPerSecond, MedianMs, P99Ms float64 }
 
 type span struct{ from, to history.Instant }
@@ -53,6 +53,7 @@ type pace struct {
 }
 
 type progress struct {
+	door                 history.Door
 	lastSaved, lastEnded history.Instant
 	gaps                 []span
 }
@@ -70,7 +71,7 @@ func (p *pace) note(a history.Append) {
 		p.calmSpan.from = a.Began.Add(warmUp)
 	}
 	if a.Outcome == history.Saved && a.Began >= p.calmSpan.from && a.Began < p.calmSpan.to {
-		if p.saved++; a.Kind == history.Steady {
+		if p.saved++; a.Kind == history.Steady && a.Door == history.Native {
 			p.waits = append(p.waits, a.Ended.Sub(a.Began))
 		}
 	}
@@ -79,7 +80,7 @@ func (p *pace) note(a history.Append) {
 	}
 	writer := p.writers[a.Writer]
 	if writer == nil {
-		writer = &progress{lastSaved: a.Began}
+		writer = &progress{door: a.Door, lastSaved: a.Began}
 		p.writers[a.Writer] = writer
 	}
 	if writer.lastEnded = a.Ended; a.Outcome == history.Saved {
@@ -112,11 +113,14 @@ func (c *checker) checkPauses(p *pace) {
 		for _, gap := range append(writer.gaps, span{writer.lastSaved, writer.lastEnded}) {
 			longest := gap.within(connected)
 			if longest.length() > promisedPause {
-				c.broke(Paused, "writer %d had nothing saved from %v to %v", number, longest.from, longest.to)
+				c.broke(Paused, "%v writer %d had nothing saved from %v to %v", writer.door, number, longest.from, longest.to)
 			}
-			second := longest.from / 1e6
-			if seconds := longest.length().Seconds(); seconds > worst[second].Seconds {
-				worst[second] = Pause{longest.from.String(), seconds, number}
+			pause, second := Pause{longest.from.String(), longest.length().Seconds(), number}, longest.from/1e6
+			if pause.Seconds > worst[second].Seconds {
+				worst[second] = pause
+			}
+			if door := &c.traffic[writer.door]; pause.Seconds > door.Pause.Seconds {
+				door.Pause = pause
 			}
 		}
 	}

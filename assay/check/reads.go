@@ -8,6 +8,9 @@ import (
 
 // checkRead requires a read to be a run of the one log (promise 2) that goes far enough (promises 3 and 6).
 func (c *checker) checkRead(read history.Read) {
+	if read.Door == history.Kafka {
+		read = c.withIndexes(read)
+	}
 	next := read.From
 	for _, entry := range read.Entries {
 		if entry.Index < next || read.Stream != history.Everything && entry.Stream != read.Stream {
@@ -31,6 +34,7 @@ func (c *checker) checkRead(read history.Read) {
 	}
 	if read.Linearizable {
 		c.Linearizable++
+		c.traffic[read.Door].Linearizable++
 		reach(Stale, c.acks.before(read.Machine, read.Began))
 	} else if stopped, found := c.lastRestart(read); found {
 		c.AfterRestart++

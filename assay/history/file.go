@@ -35,13 +35,13 @@ func create(dir string, number uint32, suffix string) *File {
 
 // Append records a call.
 func (f *File) Append(a Append) {
-	f.put(uint64(a.Writer), uint64(a.Serial), uint64(a.Machine), uint64(a.Kind), uint64(a.Outcome), uint64(a.Parts),
-		uint64(a.Began), uint64(a.Ended-a.Began), a.Index, a.Offset, a.Condition)
+	f.put(uint64(a.Writer), uint64(a.Serial), uint64(a.Machine), uint64(a.Door), uint64(a.Kind), uint64(a.Outcome),
+		uint64(a.Parts), uint64(a.Began), uint64(a.Ended-a.Began), a.Index, a.Offset, a.Condition)
 }
 
 // Read records a read.
 func (f *File) Read(r Read) {
-	f.put(uint64(r.Machine), uint64(r.Replica), uint64(r.Stream), bit(r.Linearizable), bit(r.Finished),
+	f.put(uint64(r.Machine), uint64(r.Door), uint64(r.Replica), uint64(r.Stream), bit(r.Linearizable), bit(r.Finished),
 		uint64(r.Began), r.From, r.Position, uint64(len(r.Entries)))
 	previous := r.From
 	for _, e := range r.Entries {
@@ -83,8 +83,8 @@ func bit(set bool) uint64 {
 // EachAppend visits every call in a history, each writer's in the order that they ended.
 func EachAppend(dir string, visit func(Append)) error {
 	return eachRecord(dir, appendsSuffix, func(d *decoder) {
-		a := Append{Name: d.name(), Machine: uint32(d.next()), Kind: Kind(d.next()), Outcome: Outcome(d.next()),
-			Parts: uint8(d.next()), Began: Instant(d.next())}
+		a := Append{Name: d.name(), Machine: uint32(d.next()), Door: Door(d.next()), Kind: Kind(d.next()),
+			Outcome: Outcome(d.next()), Parts: uint8(d.next()), Began: Instant(d.next())}
 		a.Ended, a.Index, a.Offset, a.Condition = a.Began+Instant(d.next()), d.next(), d.next(), d.next()
 		visit(a)
 	})
@@ -94,7 +94,7 @@ func EachAppend(dir string, visit func(Append)) error {
 func EachRead(dir string, visit func(Read)) error {
 	var entries []Entry
 	return eachRecord(dir, readsSuffix, func(d *decoder) {
-		r := Read{Machine: uint32(d.next()), Replica: uint32(d.next()), Stream: uint16(d.next()),
+		r := Read{Machine: uint32(d.next()), Door: Door(d.next()), Replica: uint32(d.next()), Stream: uint16(d.next()),
 			Linearizable: d.next() == 1, Finished: d.next() == 1, Began: Instant(d.next()),
 			From: d.next(), Position: d.next()}
 		entries = entries[:0]

@@ -1,5 +1,4 @@
-// Package history is what clients sent and got back, as files. It knows nothing of Tideline's code or of any one door,
-// so a recorder for another protocol has only to write the same files.
+// Package history is what clients sent and got back, as files. It knows nothing of Tideline's code.
 //
 // A history is a directory. Each writer has one file of Appends, and each reader one file of Reads. The files of
 // several machines are joined by copying them into one directory.
@@ -28,6 +27,19 @@ func (i Instant) String() string { return time.UnixMicro(int64(i)).UTC().Format(
 // Name identifies one append, over all of its retries. Every entry's value carries it.
 type Name struct{ Writer, Serial uint32 }
 
+// Door is the protocol that a call went through.
+type Door uint8
+
+// The doors. Kafka's never tells both numbers of an entry. Its receipts have no index. Its reads of everything have no
+// offsets, and its reads of one stream give offsets wherever the others give indexes.
+const (
+	Native Door = iota
+	HTTP
+	Kafka
+)
+
+func (d Door) String() string { return [...]string{"native", "http", "kafka"}[d] }
+
 // Outcome is how a call ended.
 type Outcome uint8
 
@@ -37,7 +49,7 @@ const (
 	Forgotten         // Saved, but too long ago for the log to say where.
 	Refused
 	Unknown
-	Denied // The log said that this sequence number was never saved, after it had said that it was.
+	Denied // The log said that this sequence number or bookmark was never saved, after it had said that it was.
 )
 
 // Kind is what else is expected of an append.
@@ -50,12 +62,14 @@ const (
 	Retried                 // It may be called many times under one sequence number.
 	Conditional             // It may be saved only at the offset Condition.
 	Forbidden               // It skips a sequence number or uses a retired ID, so it may never be saved.
+	Bookmark                // A Kafka group's committed offset, which takes no index, was asked for again.
 )
 
 // Append is one call.
 type Append struct {
 	Name
 	Machine       uint32 // Whose clock timed it.
+	Door          Door
 	Kind          Kind
 	Outcome       Outcome
 	Parts         uint8 // How many entries it has.
@@ -79,6 +93,7 @@ const Everything = 1<<16 - 1
 // Read is one read, or with no entries and From equal to Position, one question about the log's end.
 type Read struct {
 	Machine      uint32
+	Door         Door
 	Replica      uint32 // Zero unless it asked for one replica's own copy.
 	Stream       uint16
 	Linearizable bool

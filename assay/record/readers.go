@@ -26,7 +26,7 @@ func (a *actor) followEverything(ctx context.Context) {
 		}
 		query := client.Query{Follow: true}
 		if a.frontier.Load() < position+uint64(a.Rate) { // Otherwise it is behind, and cannot afford a dead replica.
-			query.Node = a.anyReplica()
+			query.Node = a.anyReplica().ID
 		}
 		var err error
 		if position, err = a.read(ctx, visit, history.Everything, position, query); errors.Is(err, client.ErrGone) {
@@ -40,14 +40,14 @@ func (a *actor) followStream(ctx context.Context) {
 	stream := uint16(a.random.IntN(fencedStream + 1))
 	for ctx.Err() == nil {
 		a.read(ctx, math.MaxInt64, stream, a.frontier.Load(), client.Query{Follow: true})
-		time.Sleep(breath)
+		a.breathe(1)
 	}
 }
 
 // probe reads a stream's recent entries from one replica, to the end. Two reads in three are linearizable.
 func (a *actor) probe(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(breath) {
-		query := client.Query{Node: a.anyReplica(), Linearizable: a.random.IntN(3) > 0}
+	for ; ctx.Err() == nil; a.breathe(1) {
+		query := client.Query{Node: a.anyReplica().ID, Linearizable: a.random.IntN(3) > 0}
 		from := a.frontier.Load()
 		a.read(ctx, 10*breath+a.shortly(), a.anyStream(), from-min(from, 1000), query)
 	}
@@ -55,19 +55,19 @@ func (a *actor) probe(ctx context.Context) {
 
 // browse reads old entries, at every age, from the disks and the archive.
 func (a *actor) browse(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(5 * breath) {
+	for ; ctx.Err() == nil; a.breathe(5) {
 		frontier := a.frontier.Load()
 		from := frontier - a.random.Uint64N(frontier>>a.random.IntN(6)+1)
 		stream := uint16(history.Everything)
 		if a.random.IntN(2) == 0 {
 			stream = a.anyStream()
 		}
-		a.read(ctx, visit, stream, from, client.Query{Node: a.anyReplica(), Until: min(from+2000, frontier)})
+		a.read(ctx, visit, stream, from, client.Query{Node: a.anyReplica().ID, Until: min(from+2000, frontier)})
 	}
 }
 
 func (a *actor) askForEnds(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(breath) {
+	for ; ctx.Err() == nil; a.breathe(1) {
 		a.askForEnd(ctx, time.Second)
 	}
 }
@@ -84,8 +84,8 @@ func (a *actor) askForEnd(ctx context.Context, timeout time.Duration) (uint64, e
 	began := history.Now()
 	end, err := a.log.End(ctx)
 	if err == nil {
-		a.file.Read(history.Read{Machine: a.Machine, Stream: history.Everything, Linearizable: true, Finished: true,
-			Began: began, From: end.Index, Position: end.Index})
+		a.file.Read(history.Read{Machine: a.Machine, Door: a.door, Stream: history.Everything, Linearizable: true,
+			Finished: true, Began: began, From: end.Index, Position: end.Index})
 	}
 	return end.Index, err
 }
@@ -104,13 +104,12 @@ func (a *actor) read(ctx context.Context, timeout time.Duration, stream uint16, 
 	query client.Query) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	query.From = client.AtIndex(from)
 	if stream != history.Everything {
 		query.Streams = streamNames[stream:][:1]
 	}
-	read := history.Read{Machine: a.Machine, Replica: uint32(query.Node), Stream: stream,
+	read := history.Read{Machine: a.Machine, Door: a.door, Replica: uint32(query.Node), Stream: stream,
 		Linearizable: query.Linearizable, Began: history.Now(), From: from, Position: from}
-	reader, err := a.log.Open(ctx, query)
+	reader, err := a.log.open(ctx, from, query)
 	if err == nil {
 		err = a.drain(ctx, reader, &read)
 	}
@@ -125,7 +124,7 @@ func (a *actor) read(ctx context.Context, timeout time.Duration, stream uint16, 
 	return max(from, read.Position), err
 }
 
-func (a *actor) drain(ctx context.Context, reader *client.Reader, read *history.Read) error {
+func (a *actor) drain(ctx context.Context, reader reader, read *history.Read) error {
 	defer reader.Close()
 	for {
 		entry, err := reader.Next(ctx)

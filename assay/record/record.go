@@ -1,11 +1,14 @@
-// Package record loads a cluster through the public client, as a user would, and writes down all that it sends and gets
-// back. It judges nothing, except whether an entry's bytes are the ones that its name calls for.
+// Package record loads a cluster through its doors, as users would, and writes down all that it sends and gets
+// back. It judges only what one answer shows by itself, such as whether an entry has the bytes that its name calls for.
 package record
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +27,13 @@ type Load struct {
 	Writers   int    // Pipelining writers. A quarter of them have short timeouts.
 	Followers int    // Readers of one stream each, beside the one that reads everything.
 	Reread    uint64 // How many of the last entries to read again from every replica at the end.
+	// DoorRate, unless it is zero, adds clients of the HTTP and Kafka doors. It is the Kafka producers' appends a second.
+	DoorRate int
+	// Rest slows the clients that would otherwise call again at once, for replicas that have little processor time.
+	Rest time.Duration
+
+	TLS            *tls.Config
+	User, Password string
 }
 
 const (
@@ -40,7 +50,8 @@ type recorder struct {
 	actors   uint32
 	frontier atomic.Uint64 // An index that the log is known to have reached.
 	end      atomic.Uint64 // Where the log ended after the last append. Zero until then.
-	replicas atomic.Pointer[[]int]
+	replicas atomic.Pointer[[]client.Member]
+	web      *http.Client
 
 	mutex sync.Mutex
 	err   error
@@ -51,57 +62,116 @@ type actor struct {
 	*recorder
 	number uint32
 	random *rand.Rand
-	log    *client.Client
+	door   history.Door
+	log    connection
 	file   *history.File
 }
 
+// connection is what the native and HTTP doors have in common. Kafka's actors make clients of their own.
+type connection interface {
+	AppendBatch(context.Context, client.Batch) (client.Receipt, error)
+	LastSequence(ctx context.Context, clientID string) (uint64, error)
+	Retire(ctx context.Context, clientID string) error
+	End(ctx context.Context, streams ...string) (client.End, error)
+	open(ctx context.Context, from uint64, query client.Query) (reader, error)
+	Close() error
+}
+
+type reader interface {
+	Next(context.Context) (client.Entry, error)
+	Position() uint64
+	Close()
+}
+
+type native struct{ *client.Client }
+
+func (n native) open(ctx context.Context, from uint64, query client.Query) (reader, error) {
+	query.From = client.AtIndex(from)
+	return n.Open(ctx, query)
+}
+
+// role is a number of like actors.
+type role struct {
+	count  int
+	create func(dir string, number uint32) *history.File
+	act    func(*actor, context.Context)
+}
+
+func writers(count int, act func(*actor, context.Context)) role {
+	return role{count, history.CreateAppends, act}
+}
+
+func readers(count int, act func(*actor, context.Context)) role {
+	return role{count, history.CreateReads, act}
+}
+
 // Run appends until the context ends, and returns once the readers have caught up. The faults must end first.
+//
+// An actor's choices follow from its number, so new roles go last: the earlier ones then do as they always have.
 func Run(writing context.Context, load Load) error {
+	if err := os.MkdirAll(load.Dir, 0o755); err != nil {
+		return err
+	}
 	r := &recorder{Load: load}
-	r.replicas.Store(&[]int{0})
+	r.replicas.Store(&[]client.Member{{}})
+	r.web = &http.Client{Transport: &http.Transport{TLSClientConfig: r.TLS.Clone(), MaxIdleConnsPerHost: 64}}
+	defer r.web.CloseIdleConnections()
 	reading, stopReading := context.WithCancel(context.WithoutCancel(writing))
 	defer stopReading()
 
 	var busy, following sync.WaitGroup
-	r.start(writing, &busy, load.Writers, history.CreateAppends, (*actor).pipeline)
-	r.start(writing, &busy, retriers, history.CreateAppends, (*actor).retry)
-	r.start(writing, &busy, fencers, history.CreateAppends, (*actor).fence)
-	r.start(writing, &busy, 1, history.CreateAppends, (*actor).trespass)
-	r.start(writing, &busy, 1, history.CreateReads, (*actor).askForEnds)
-	r.start(writing, &busy, probers, history.CreateReads, (*actor).probe)
-	r.start(writing, &busy, 1, history.CreateReads, (*actor).browse)
-	r.start(writing, &busy, load.Followers, history.CreateReads, (*actor).followStream)
-	r.start(reading, &following, 1, history.CreateReads, (*actor).followEverything)
+	common := []role{writers(retriers, (*actor).retry), writers(fencers, (*actor).fence), writers(1, (*actor).trespass),
+		readers(1, (*actor).askForEnds), readers(probers, (*actor).probe), readers(1, (*actor).browse)}
+	r.start(writing, &busy, history.Native, writers(load.Writers, (*actor).pipeline))
+	r.start(writing, &busy, history.Native, common...)
+	r.start(writing, &busy, history.Native, readers(load.Followers, (*actor).followStream))
+	r.start(reading, &following, history.Native, readers(1, (*actor).followEverything))
 	busy.Go(func() { r.watchMembers(writing) })
+	if load.DoorRate > 0 && r.awaitMembers(writing) {
+		r.start(writing, &busy, history.HTTP, append(common, webRoles...)...)
+		r.start(writing, &busy, history.Kafka, kafkaRoles...)
+	}
 	busy.Wait()
 
 	defer time.AfterFunc(2*patience, stopReading).Stop()
-	r.start(reading, &busy, 1, history.CreateReads, (*actor).findEnd)
+	r.start(reading, &busy, history.Native, readers(1, (*actor).findEnd))
 	busy.Wait()
 	for _, replica := range *r.replicas.Load() {
-		r.start(reading, &following, 1, history.CreateReads, func(a *actor, ctx context.Context) { a.reread(ctx, replica) })
+		r.start(reading, &following, history.Native, readers(1, func(a *actor, ctx context.Context) {
+			a.reread(ctx, replica.ID)
+		}))
 	}
 	following.Wait()
 	return r.err
 }
 
-func (r *recorder) start(ctx context.Context, group *sync.WaitGroup, count int,
-	create func(string, uint32) *history.File, act func(*actor, context.Context)) {
-	for range count {
-		r.actors++
-		number := r.Machine*actorsPerMachine + r.actors
-		a := &actor{recorder: r, number: number, random: rand.New(rand.NewPCG(r.Seed, uint64(number))),
-			log: r.connect(""), file: create(r.Dir, number)}
-		group.Go(func() {
-			act(a, ctx)
-			a.log.Close()
-			r.fail(a.file.Close())
-		})
+func (r *recorder) start(ctx context.Context, group *sync.WaitGroup, door history.Door, roles ...role) {
+	for _, role := range roles {
+		for range role.count {
+			r.actors++
+			number := r.Machine*actorsPerMachine + r.actors
+			a := &actor{recorder: r, number: number, random: rand.New(rand.NewPCG(r.Seed, uint64(number))), door: door,
+				file: role.create(r.Dir, number)}
+			a.log = a.connect("")
+			group.Go(func() {
+				role.act(a, ctx)
+				a.log.Close()
+				r.fail(a.file.Close())
+			})
+		}
 	}
 }
 
-func (r *recorder) connect(clientID string) *client.Client {
-	log, err := client.New(client.Config{Addrs: r.Addrs, ClientID: clientID, BufferBytes: 9 << 20})
+func (a *actor) connect(clientID string) connection {
+	if a.door == history.HTTP {
+		return webClient{a, clientID}
+	}
+	return native{a.newClient(clientID)}
+}
+
+func (r *recorder) newClient(clientID string) *client.Client {
+	log, err := client.New(client.Config{Addrs: r.Addrs, ClientID: clientID, BufferBytes: 9 << 20,
+		TLS: r.TLS, User: r.User, Password: r.Password})
 	if err != nil {
 		panic(err) // Only a malformed address can cause it.
 	}
@@ -116,22 +186,34 @@ func (r *recorder) fail(err error) {
 
 // watchMembers keeps the list of replicas to read from true while members come and go.
 func (r *recorder) watchMembers(ctx context.Context) {
-	log := r.connect("")
+	log := r.newClient("")
 	defer log.Close()
-	for ; ctx.Err() == nil; time.Sleep(20 * breath) {
+	for ; ctx.Err() == nil; r.breathe(20) {
 		status, err := log.Status(ctx)
 		if err != nil || status.Leader == 0 || len(status.Nodes) == 0 {
 			continue
 		}
-		var replicas []int
+		var replicas []client.Member
 		for _, node := range status.Nodes {
-			replicas = append(replicas, node.ID)
+			replicas = append(replicas, node.Member)
 		}
 		r.replicas.Store(&replicas)
 	}
 }
 
-func (a *actor) anyReplica() int {
+// awaitMembers reports whether the addresses of the other doors have come to be known.
+func (r *recorder) awaitMembers(ctx context.Context) bool {
+	for ; ctx.Err() == nil; r.breathe(1) {
+		if (*r.replicas.Load())[0].ID != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *recorder) breathe(breaths time.Duration) { time.Sleep(breaths*breath + r.Rest) }
+
+func (a *actor) anyReplica() client.Member {
 	replicas := *a.replicas.Load()
 	return replicas[a.random.IntN(len(replicas))]
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"tideline/assay/history"
@@ -18,39 +19,53 @@ const (
 	mostBehind = time.Second
 )
 
-// pipeline appends at a fixed rate without waiting for answers. One append in fifty spans several streams.
+// pipeline appends at a fixed rate without waiting for answers.
 func (a *actor) pipeline(ctx context.Context) {
+	log := a.log.(native)
 	var memory [mostParts][valueBytes]byte
 	var records []client.Record
-	interval := time.Second * time.Duration(a.Writers) / time.Duration(a.Rate)
-	due := time.Now().Add(time.Duration(a.random.Int64N(int64(interval + tick))))
-	for serial := uint32(1); ctx.Err() == nil; serial++ {
-		if wait := time.Until(due); wait > 0 {
-			time.Sleep(max(wait, tick))
-		} else if wait < -mostBehind {
-			due = time.Now()
-		}
-		due = due.Add(interval)
-
-		kind, timeout, parts := history.Steady, steadyTimeout, 1
+	for serial := range a.paced(ctx, time.Second*time.Duration(a.Writers)/time.Duration(a.Rate)) {
+		kind, timeout := history.Steady, steadyTimeout
 		if a.number%4 == 0 {
 			kind, timeout = history.Hasty, a.shortly()
 		}
-		if a.random.IntN(50) == 0 {
-			parts = 2 + a.random.IntN(mostParts-1)
-		}
-		call := a.begin(serial, kind, parts)
+		call := a.begin(serial, kind, a.someParts())
 		records = records[:0]
-		for part := range parts {
-			records = append(records, compose(memory[part][:], call.Name, a.anyStream(), uint8(part)))
+		for part := range call.Parts {
+			records = append(records, compose(memory[part][:], call.Name, a.anyStream(), part))
 		}
 		limit, cancel := context.WithTimeout(context.Background(), timeout)
-		a.log.Submit(limit, client.Batch{Records: records}, func(receipt client.Receipt, err error) {
+		log.Submit(limit, client.Batch{Records: records}, func(receipt client.Receipt, err error) {
 			a.finish(call, receipt, err)
 		})
 		cancel()
 	}
-	a.log.Flush(context.Background()) // Every append has a deadline.
+	log.Flush(context.Background()) // Every append has a deadline.
+}
+
+// paced yields serial numbers from 1, each when it is due.
+func (a *actor) paced(ctx context.Context, interval time.Duration) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		due := time.Now().Add(time.Duration(a.random.Int64N(int64(interval + tick))))
+		for serial := uint32(1); ctx.Err() == nil; serial++ {
+			if wait := time.Until(due); wait > 0 {
+				time.Sleep(max(wait, tick))
+			} else if wait < -mostBehind {
+				due = time.Now()
+			}
+			if due = due.Add(interval); !yield(serial) {
+				return
+			}
+		}
+	}
+}
+
+// someParts makes one append in fifty span several streams.
+func (a *actor) someParts() int {
+	if a.random.IntN(50) == 0 {
+		return 2 + a.random.IntN(mostParts-1)
+	}
+	return 1
 }
 
 // retry appends under a named ID, and repeats each number until it is saved, often from a new client as a restarted
@@ -130,6 +145,7 @@ func (a *actor) restart(clientID string) {
 
 // send makes one call of one entry, with a short timeout.
 func (a *actor) send(serial uint32, kind history.Kind, stream uint16, batch client.Batch) error {
+	time.Sleep(a.Rest)
 	ctx, cancel := context.WithTimeout(context.Background(), a.shortly())
 	defer cancel()
 	call := a.begin(serial, kind, 1)
@@ -143,8 +159,8 @@ func (a *actor) send(serial uint32, kind history.Kind, stream uint16, batch clie
 }
 
 func (a *actor) begin(serial uint32, kind history.Kind, parts int) history.Append {
-	return history.Append{Name: history.Name{Writer: a.number, Serial: serial}, Machine: a.Machine, Kind: kind,
-		Parts: uint8(parts), Began: history.Now()}
+	return history.Append{Name: history.Name{Writer: a.number, Serial: serial}, Machine: a.Machine, Door: a.door,
+		Kind: kind, Parts: uint8(parts), Began: history.Now()}
 }
 
 func (a *actor) finish(call history.Append, receipt client.Receipt, err error) {
@@ -154,7 +170,9 @@ func (a *actor) finish(call history.Append, receipt client.Receipt, err error) {
 		call.Outcome = history.Forgotten
 	case err == nil:
 		call.Outcome, call.Index, call.Offset = history.Saved, receipt.Index, receipt.Offset
-		a.frontier.Store(receipt.Index)
+		if a.door != history.Kafka {
+			a.frontier.Store(receipt.Index)
+		}
 	case refused == errors.Is(err, client.ErrUnknown):
 		a.fail(fmt.Errorf("not exactly one of refused and unknown: %w", err))
 		call.Outcome = history.Unknown

@@ -1,0 +1,73 @@
+package record
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+)
+
+const (
+	kafkaTimeout = 500 * time.Millisecond
+	shunFor      = 2 * time.Second
+)
+
+// kafkaClient has the settings that docs/kafka.md gives for promise 5.
+func (a *actor) kafkaClient(options ...kgo.Opt) *kgo.Client {
+	var seeds []string
+	for _, replica := range *a.replicas.Load() {
+		seeds = append(seeds, replica.Kafka)
+	}
+	dialer := &shunner{tls: a.TLS}
+	options = append(options, kgo.SeedBrokers(seeds...), kgo.AllowAutoTopicCreation(),
+		kgo.Dialer(dialer.dial), kgo.WithHooks(dialer), kgo.RequestTimeoutOverhead(kafkaTimeout),
+		kgo.ProduceRequestTimeout(100*time.Millisecond), kgo.MetadataMinAge(100*time.Millisecond),
+		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }))
+	if a.TLS != nil {
+		options = append(options, kgo.SASL(scram.Auth{User: a.User, Pass: a.Password}.AsSha512Mechanism()))
+	}
+	kafka, err := kgo.NewClient(options...)
+	if err != nil {
+		panic(err) // Only a malformed address can cause it.
+	}
+	return kafka
+}
+
+// shunner takes a broker that has just been silent for one that is down, so that all that is queued for it fails at once.
+type shunner struct {
+	tls    *tls.Config
+	silent sync.Map // When each address last was.
+}
+
+func (s *shunner) dial(ctx context.Context, network, addr string) (connection net.Conn, err error) {
+	if last, found := s.silent.Load(addr); found && time.Since(last.(time.Time)) < shunFor {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
+	}
+	dialer := &net.Dialer{Timeout: kafkaTimeout}
+	if s.tls != nil {
+		connection, err = (&tls.Dialer{NetDialer: dialer, Config: s.tls}).DialContext(ctx, network, addr)
+	} else {
+		connection, err = dialer.DialContext(ctx, network, addr)
+	}
+	s.note(addr, err)
+	return connection, err
+}
+
+// OnBrokerRead is a kgo.HookBrokerRead.
+func (s *shunner) OnBrokerRead(broker kgo.BrokerMetadata, _ int16, _ int, _, _ time.Duration, err error) {
+	s.note(net.JoinHostPort(broker.Host, strconv.Itoa(int(broker.Port))), err)
+}
+
+func (s *shunner) note(addr string, err error) {
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+		s.silent.Store(addr, time.Now())
+	}
+}
