@@ -83,7 +83,7 @@ func (f *simFlags) run(command *cobra.Command) error {
 	if f.trace {
 		options.Observer = trace.Printer(out)
 	}
-	defer sweep.TuneCollector(options.Plan(options.First))()
+	defer sweep.TuneCollector(options.Plan(options.First), options.Workers)()
 	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)
 	report := sweep.Run(command.Context(), options)
 	return errors.Join(printReport(command, report, f.json), f.explain(command, options, report), command.Context().Err())

@@ -46,7 +46,7 @@ func TestScenarios(t *testing.T) {
 				t.Parallel()
 			} else { // These take turns, since a seed needs up to 3 GB.
 				options.Last, options.Plan = 0, abridge(t, written).WithSeed
-				defer sweep.TuneCollector(written)()
+				defer sweep.TuneCollector(written, 1)()
 			}
 			mustPass(t, options)
 			if written.Seed > options.Last { // A shrunken plan names the seed under which it failed.
@@ -158,7 +158,7 @@ func TestFalseExpectationsFail(t *testing.T) {
 // BenchmarkSeeds measures how many events one core simulates in the ordinary sweep. It goes by the process's processor
 // time, the collector's and the kernel's included, so that other work on the machine matters less. Run it with -cpu 1.
 func BenchmarkSeeds(b *testing.B) {
-	defer sweep.TuneCollector(plan.Draw(1))()
+	defer sweep.TuneCollector(plan.Draw(1), 1)()
 	var seed, events uint64
 	before := processorTime(b)
 	for b.Loop() {

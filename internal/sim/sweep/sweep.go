@@ -5,6 +5,7 @@ package sweep
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -42,15 +43,20 @@ func stuckAfter(p *plan.Plan) time.Duration {
 	return limit
 }
 
-// TuneCollector suits the garbage collector to runs like this one, until the result is called. Most keep little and
-// allocate much, so collecting seldom is worth the memory. One at full load keeps gigabytes.
-func TuneCollector(typical *plan.Plan) (restore func()) {
-	percent := 1200
-	if typical.Traffic.Load.Producers > 0 {
-		percent = 60
+// TuneCollector suits the garbage collector to runs like this one, until the result is called. One at full load keeps
+// gigabytes. The rest keep little and allocate much, so each worker gets a fixed allowance of garbage, in the form of
+// memory that is never touched. A large percentage instead makes the heap swing, and the kernel refills it each time.
+func TuneCollector(typical *plan.Plan, workers int) (restore func()) {
+	const allowanceBytes = 48 << 20
+	percent, allowance := 60, []byte(nil)
+	if typical.Traffic.Load.Producers == 0 {
+		percent, allowance = 100, make([]byte, workers*allowanceBytes)
 	}
 	before := debug.SetGCPercent(percent)
-	return func() { debug.SetGCPercent(before) }
+	return func() {
+		debug.SetGCPercent(before)
+		runtime.KeepAlive(allowance)
+	}
 }
 
 // Run sweeps a range of seeds. If the context ends first, the report covers the seeds that were run.
