@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/caller"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 
@@ -58,11 +59,15 @@ func (c *Client) Append(ctx context.Context, records ...Record) (Receipt, error)
 
 // AppendBatch is Append with conditions or a sequence number.
 func (c *Client) AppendBatch(ctx context.Context, batch Batch) (Receipt, error) {
-	call := &caller.Call{Request: batch.encode()}
-	if err := c.do(ctx, call); err != nil {
+	s := newSubmission(&batch)
+	if err := c.do(ctx, &s.call); err != nil {
 		return Receipt{}, err
 	}
-	return receiptOf(&call.Outcome), nil
+	c.mu.Lock()
+	s.released = s.call.Released()
+	c.mu.Unlock()
+	defer s.recycle()
+	return receiptOf(&s.call.Outcome), nil
 }
 
 func receiptOf(outcome *caller.Outcome) Receipt {
@@ -75,24 +80,30 @@ func receiptOf(outcome *caller.Outcome) Receipt {
 	}
 }
 
-// encode copies the records, with one wire batch for each run of them in the same stream.
-func (b *Batch) encode() *wire.AppendRequest {
-	request := &wire.AppendRequest{Append: wire.Append{Sequence: wire.Sequence(b.Sequence)}}
-	now := time.Now().UnixMilli()
-	run := make([]wire.Record, 0, 4)
+// encode copies the records into the submission, with one wire batch for each run of them in the same stream.
+func (s *submission) encode(b *Batch) {
+	now, runs := time.Now().UnixMilli(), 0
+	endsRun := func(i int) bool { return i+1 == len(b.Records) || b.Records[i+1].Stream != b.Records[i].Stream }
 	for i := range b.Records {
-		record := &b.Records[i]
-		run = append(run, record.encode(now))
-		if i+1 == len(b.Records) || b.Records[i+1].Stream != record.Stream {
-			part := wire.StreamBatch{Stream: record.Stream, Batch: wire.NewBatch(run...)}
-			request.Batches, run = append(request.Batches, part), run[:0]
+		if s.records = append(s.records, b.Records[i].encode(now)); endsRun(i) {
+			runs++
 		}
 	}
+	s.memory = socket.Borrow(wire.BatchBytes(s.records) + runs*wire.BatchHeaderBytes)
+	request, free, first := &s.request, s.memory.Bytes, 0
+	for i := range b.Records {
+		if endsRun(i) {
+			batch := wire.NewBatchIn(free, s.records[first:i+1])
+			request.Batches = append(request.Batches, wire.StreamBatch{Stream: b.Records[i].Stream, Batch: batch})
+			free, first = batch[len(batch):], i+1
+		}
+	}
+	clear(s.records)
+	request.Sequence = wire.Sequence(b.Sequence)
 	for _, condition := range b.If {
 		request.Conditions = append(request.Conditions,
 			wire.Condition{Stream: condition.Stream, NextOffset: wire.Offset(condition.NextOffset)})
 	}
-	return request
 }
 
 func (r *Record) encode(now int64) wire.Record {

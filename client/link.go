@@ -21,18 +21,27 @@ const signOfLifeBytes = 64 << 10
 // goroutine for each message. An ordinary program never starts one.
 const crowd = 64
 
+// Clients that read have pollers of their own, so that the answer to an append never waits behind their megabytes.
 var (
-	openLinks atomic.Int64
-	pollers   = poll.NewGroup(8)
+	openClients    atomic.Int64
+	appendPollers  = poll.NewGroup(3)
+	readingPollers = poll.NewGroup(6)
 )
 
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := socket.DialTCP(ctx, addr)
-	if err == nil && openLinks.Load() > crowd {
-		conn = pollers.Adopt(conn)
+	switch {
+	case err != nil || openClients.Load() <= crowd:
+		return conn, err
+	case c.reads.Load():
+		return readingPollers.Adopt(conn), nil
 	}
-	return conn, err
+	return appendPollers.Adopt(conn), nil
 }
+
+// streakGap is how soon after one append another must come to be part of a streak. The first of a streak is written by
+// whoever made it, and the rest gather to be written together.
+const streakGap = 200 * time.Microsecond
 
 // link is one connection: a goroutine that dials and then reads, and one that writes.
 type link struct {
@@ -40,7 +49,10 @@ type link struct {
 	id     caller.Link
 	close  context.CancelFunc
 	duty   *poll.Duty
-	outbox []wire.Message // Under the client's lock. The caller's own limits bound it.
+
+	// These are under the client's lock.
+	outbox *socket.Buffer // Encoded messages, or nil. The caller's own limits bound it.
+	coder  wire.Coder
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
@@ -74,10 +86,15 @@ func plainly(err error) string {
 	return err.Error()
 }
 
-func (l *link) enqueue(message wire.Message) {
-	if l.outbox = append(l.outbox, message); len(l.outbox) == 1 {
-		l.duty.Ring()
+// enqueue reports whether the message is the first to wait, in which case the link's duty must be rung.
+func (l *link) enqueue(message wire.Message) (first bool) {
+	first, size := l.outbox == nil, 256
+	if request, ok := message.(*wire.AppendRequest); ok {
+		size += wire.EstimateSize(&request.Append)
 	}
+	l.outbox = l.outbox.Grow(size)
+	l.outbox.Bytes = l.coder.Encode(l.outbox.Bytes, message)
+	return first
 }
 
 func nudge(ready chan struct{}) {
@@ -88,8 +105,6 @@ func nudge(ready chan struct{}) {
 }
 
 func (l *link) run(ctx context.Context, addr string) error {
-	openLinks.Add(1)
-	defer openLinks.Add(-1)
 	conn, err := l.client.dial(ctx, addr)
 	if err != nil {
 		return err
@@ -108,31 +123,34 @@ func (l *link) run(ctx context.Context, addr string) error {
 // write sends whatever gathered during its last write. It leaves a failure for read to report, so that the answers
 // which arrived before the failure still count.
 func (l *link) write(ctx context.Context, conn net.Conn) {
-	var messages []wire.Message
+	var failure error
 	l.duty.Run(conn, func() bool {
 		l.client.mu.Lock()
-		messages, l.outbox = l.outbox, messages[:0]
+		outbox := l.outbox
+		l.outbox = nil
 		l.client.mu.Unlock()
-		defer clear(messages)
-		return ctx.Err() == nil && socket.Write(conn, messages...) == nil
+		if outbox != nil && failure == nil {
+			_, failure = conn.Write(outbox.Bytes)
+		}
+		outbox.Return()
+		return failure == nil && ctx.Err() == nil
 	})
 }
 
 // read hands the caller all the messages that came together under one lock.
 func (l *link) read(conn net.Conn) (err error) {
 	source := &trickle{link: l, conn: conn}
-	reader := socket.NewReader(source, nil)
-	var messages []wire.Message
-	for err == nil {
-		poll.LendReads(conn, func() bool {
-			messages, err = reader.Arrived(messages, func(int) bool { return true })
-			l.receive(messages, source)
-			return errors.Is(err, poll.ErrWouldBlock)
-		})
-		if err == nil {
-			messages, err = reader.Batch(messages)
+	inflow := socket.NewInflow(source)
+	readAll := func() (more bool) {
+		for err = nil; err == nil; {
+			var messages []wire.Message
+			messages, err = inflow.Next()
 			l.receive(messages, source)
 		}
+		return errors.Is(err, poll.ErrWouldBlock)
+	}
+	if poll.LendReads(conn, readAll); err == nil {
+		readAll()
 	}
 	return err
 }
@@ -146,7 +164,6 @@ func (l *link) receive(messages []wire.Message, source *trickle) {
 			l.client.caller.Received(now, l.id, message)
 		}
 	})
-	clear(messages)
 	source.unreported = 0
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"iter"
@@ -86,6 +87,8 @@ type Reader struct {
 	call   caller.Call
 	ready  chan struct{}
 	inbox  []*wire.Entries // Under the client's lock. Credit bounds it.
+	// visitor, also under that lock, is set while Visit waits with an empty inbox.
+	visitor func([]Entry) bool
 
 	entries  []Entry // Of the message in hand.
 	taken    int
@@ -97,6 +100,7 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+	c.reads.Store(true)
 	r := &Reader{client: c, ready: make(chan struct{}, 1)}
 	r.call = caller.Call{Request: query.encode(), Node: wire.NodeID(query.Node), Tag: r}
 	if !query.Follow {
@@ -118,9 +122,16 @@ func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
 	return r, nil
 }
 
-func (r *Reader) deliver(entries *wire.Entries) {
-	r.inbox = append(r.inbox, entries)
+// deliver takes a message whose bytes are only lent, and reports whether the caller now has credit to grant.
+func (r *Reader) deliver(message *wire.Entries) (creditDue bool) {
+	if r.visitor != nil {
+		r.show(message)
+		return r.client.caller.Consumed(&r.call, len(message.Data))
+	}
+	message.Data = bytes.Clone(message.Data)
+	r.inbox = append(r.inbox, message)
 	nudge(r.ready)
+	return false
 }
 
 func (r *Reader) finish(*caller.Call) { nudge(r.ready) }
@@ -169,15 +180,14 @@ func (r *Reader) Close() { r.client.cancel(&r.call) }
 
 // refill waits for the next message, and unpacks it on this goroutine, outside the client's lock.
 func (r *Reader) refill(ctx context.Context) error {
-	clear(r.entries)
-	r.entries, r.taken = r.entries[:0], 0
 	for r.damage == nil {
-		message, err := r.take()
+		message, err := r.take(nil)
 		if err != nil {
 			return err
 		}
 		if message != nil {
-			return r.unpack(message)
+			r.hold(message)
+			break
 		}
 		select {
 		case <-r.ready:
@@ -188,8 +198,11 @@ func (r *Reader) refill(ctx context.Context) error {
 	return r.damage
 }
 
-// take returns the next message, or why there will be none, or neither.
-func (r *Reader) take() (*wire.Entries, error) {
+// take returns the next message, or why there will be none, or neither. In that last case it leaves the visitor, if
+// there is one, to be shown what arrives.
+func (r *Reader) take(visitor func([]Entry) bool) (*wire.Entries, error) {
+	clear(r.entries)
+	r.entries, r.taken = r.entries[:0], 0
 	c := r.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -205,6 +218,7 @@ func (r *Reader) take() (*wire.Entries, error) {
 		r.inbox = slices.Delete(r.inbox, 0, 1)
 		return message, nil
 	case outcome.Verdict == caller.Pending:
+		r.visitor = visitor
 		return nil, nil
 	case outcome.Verdict == caller.Succeeded:
 		return nil, io.EOF
@@ -213,20 +227,26 @@ func (r *Reader) take() (*wire.Entries, error) {
 	}
 }
 
-func (r *Reader) unpack(message *wire.Entries) error {
+// hold makes a message the one in hand.
+func (r *Reader) hold(message *wire.Entries) {
+	r.entries, r.owed = r.unpack(r.entries, message), len(message.Data)
+}
+
+// unpack appends a message's entries to an empty list, and moves the reader past it unless it is damaged.
+func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 	err := caller.Unpack(message, func(entry caller.Entry) {
 		record := Record{Stream: entry.Stream, Key: entry.Key, Value: entry.Value, Time: time.UnixMilli(entry.Time)}
 		for _, header := range entry.Headers {
 			record.Headers = append(record.Headers, Header(header))
 		}
-		r.entries = append(r.entries, Entry{Index: uint64(entry.Index), Offset: uint64(entry.Offset), Record: record})
+		entries = append(entries, Entry{Index: uint64(entry.Index), Offset: uint64(entry.Offset), Record: record})
 	})
 	if err != nil {
-		r.entries, r.damage = nil, &Error{Detail: "a replica sent damaged entries: " + err.Error()}
-		return r.damage
+		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
+		return entries[:0]
 	}
-	r.owed, r.position = len(message.Data), uint64(message.Next)
-	return nil
+	r.position = uint64(message.Next)
+	return entries
 }
 
 // End is where the log and some of its streams ended at one instant.
@@ -237,6 +257,7 @@ type End struct {
 
 // End asks where the log and the given streams end. The answer is linearizable.
 func (c *Client) End(ctx context.Context, streams ...string) (End, error) {
+	c.reads.Store(true)
 	call := &caller.Call{Request: &wire.EndRequest{Streams: slices.Clone(streams), Linearizable: true}}
 	if err := c.do(ctx, call); err != nil {
 		return End{}, err

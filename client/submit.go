@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tideline/internal/caller"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 
@@ -19,8 +21,8 @@ import (
 // A client's callbacks run one at a time, on a goroutine of its own, and should be brief. They may start other calls,
 // but must not call Flush or Close.
 func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, error)) {
-	s := &submission{client: c, done: done}
-	s.call.Request, s.call.Tag = batch.encode(), s
+	s := newSubmission(&batch)
+	s.client, s.done, s.call.Tag = c, done, s
 	c.mu.Lock()
 	c.unreported++
 	c.mu.Unlock()
@@ -51,19 +53,46 @@ func (c *Client) Flush(ctx context.Context) error {
 	}
 }
 
-// submission is an append that ends in a callback.
+// submission is an append and all of its memory, which a later one reuses if the caller has released it.
 type submission struct {
-	call   caller.Call
+	call     caller.Call
+	request  wire.AppendRequest
+	memory   *socket.Buffer // Of its batches.
+	records  []wire.Record  // Only for encoding.
+	released bool
+
+	// The rest is for one that ends in a callback.
 	client *Client
 	done   func(Receipt, error)
 	unsent error
+}
+
+var spareSubmissions = sync.Pool{New: func() any { return new(submission) }}
+
+func newSubmission(batch *Batch) *submission {
+	s := spareSubmissions.Get().(*submission)
+	s.encode(batch)
+	s.call.Request = &s.request
+	return s
+}
+
+func (s *submission) recycle() {
+	if !s.released {
+		return
+	}
+	s.memory.Return()
+	batches := s.request.Batches
+	clear(batches)
+	*s = submission{records: s.records[:0]}
+	s.request.Batches = batches[:0]
+	spareSubmissions.Put(s)
 }
 
 // finish leaves the callback to another goroutine. On the one that reads the socket, a callback that waited for room
 // would be waiting for itself.
 func (s *submission) finish(*caller.Call) {
 	c := s.client
-	c.finished = append(c.finished, s)
+	c.finished, s.released = append(c.finished, s), s.call.Released()
 	if !c.dispatching {
 		c.dispatching = true
 		go c.dispatch()
@@ -103,6 +132,7 @@ func (c *Client) dispatch() {
 		c.mu.Unlock()
 		for _, s := range ready {
 			s.report()
+			s.recycle()
 		}
 		clear(ready)
 		c.mu.Lock()

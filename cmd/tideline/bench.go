@@ -7,13 +7,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tideline/internal/bench"
-	"tideline/internal/bench/report"
 	"tideline/internal/bench/workload"
 )
 
@@ -80,24 +78,18 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 			return exitError{exitUsage, err}
 		}
 	}
-	result, err := b.measure(command)
-	err = errors.Join(err, result.WriteText(command.OutOrStdout()),
+	var profile bytes.Buffer
+	if b.profilePath != "" {
+		b.Profile = &profile
+	}
+	result := bench.Run(command.Context(), b.Options)
+	err = errors.Join(result.WriteText(command.OutOrStdout()),
+		writeTo(b.profilePath, func(out io.Writer) error { _, err := profile.WriteTo(out); return err }),
 		writeTo(b.jsonPath, result.WriteJSON), writeTo(b.htmlPath, result.WriteHTML))
 	if !result.AuditOK {
 		return errors.Join(err, errors.New("the benchmark failed. "+result.Failure()))
 	}
 	return err
-}
-
-func (b *benchCommand) measure(command *cobra.Command) (*report.Report, error) {
-	if b.profilePath == "" {
-		return bench.Run(command.Context(), b.Options), nil
-	}
-	var profile bytes.Buffer
-	err := pprof.StartCPUProfile(&profile)
-	result := bench.Run(command.Context(), b.Options)
-	pprof.StopCPUProfile()
-	return result, errors.Join(err, os.WriteFile(b.profilePath, profile.Bytes(), 0o644))
 }
 
 // writeTo replaces a file, unless there is no path.

@@ -67,7 +67,7 @@ func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (f
 	encoder.SetEscapeHTML(false)
 	err := frame.Batches(func(delivery wire.Delivery) {
 		entry := client.Entry{Index: uint64(delivery.Index), Offset: uint64(delivery.Batch.Offset())}
-		err := delivery.Batch.Records(func(record *wire.Record) {
+		err := delivery.Batch.Records(func(record wire.Record) {
 			entry.Record = client.Record{
 				Stream: delivery.Stream, Time: time.UnixMilli(record.Time), Key: record.Key, Value: record.Value,
 			}

@@ -65,6 +65,8 @@ type Options struct {
 	// Binary is the program that replicas run. The default is this one.
 	Binary   string
 	Progress io.Writer
+	// Profile, if set, is given the generator's own CPU profile over the measured time.
+	Profile io.Writer
 }
 
 // Check says why the options cannot be run, if they cannot.
@@ -98,7 +100,7 @@ func Run(ctx context.Context, options Options) *report.Report {
 	result := &report.Report{Workload: options.Name, About: options.Workload.About, Seed: options.Seed}
 	r := &run{
 		workload: options.Workload, seed: options.Seed, console: &console{out: cmp.Or(options.Progress, io.Discard)},
-		part: options.Part, startAt: options.StartAt, faultsByHand: options.FaultsByHand,
+		part: options.Part, startAt: options.StartAt, faultsByHand: options.FaultsByHand, profile: options.Profile,
 	}
 	ctx, abort := context.WithCancelCause(ctx)
 	var progress sync.WaitGroup

@@ -53,7 +53,7 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 	if !spec.PicksBusy() {
 		weights = workload.ZipfWeights(len(r.streams), 0)
 	}
-	if spec.Stall != nil || spec.MaxMBPerS > 0 {
+	if spec.Dawdles() {
 		window = slowReaderWindowBytes
 	}
 	for i := range spec.Count {
@@ -137,36 +137,42 @@ func (c *consumer) consume(ctx, producing context.Context) error {
 // take reads until it has had this many entries in all, or the context ends.
 func (c *consumer) take(ctx context.Context, count uint64) error {
 	defer func() { c.read.Reach(c.reader.Position()) }()
-	var entry audit.Entry
-	var now time.Duration
-	for waited := true; c.read.Seen.Count < count; waited = !c.reader.Buffered() {
-		if ctx.Err() != nil {
-			return nil
-		}
-		if err := c.reader.Next(ctx, &entry); err != nil {
-			if ctx.Err() != nil {
-				return nil
-			}
-			return fmt.Errorf("%s: %w", c.name, err)
-		}
+	if c.read.Seen.Count >= count {
+		return nil
+	}
+	follow := eachQuickly
+	if c.group.Dawdles() {
+		follow = each
+	}
+	err := follow(ctx, c.reader, func(entry *audit.Entry, arrived bool) bool {
+		now := c.served
 		// Reading the clock costs as much as checking a tiny entry, and those that arrive together are microseconds apart.
-		if waited || c.read.Seen.Count%32 == 0 || !c.group.Live() {
+		if arrived || c.read.Seen.Count%32 == 0 || c.group.Dawdles() {
 			now = c.holdBack(ctx, entry.Size())
 			c.position.Store(uint64(entry.Index))
 		}
-		_ = c.read.Deliver(&entry) // The verdict repeats any complaint.
-		c.taken.Store(c.read.Seen.Count)
-		stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
-		switch {
-		case !ok || c.run.foreign(entry.Stream):
-		case stamp.Machine == c.run.history.Machine:
-			c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
-		default:
-			c.deliveries.Add(score.Sample{Done: now, Count: 1, Untimed: true})
-		}
-		c.served = now
+		c.note(entry, now)
+		return c.read.Seen.Count < count
+	})
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%s: %w", c.name, err)
 	}
 	return nil
+}
+
+// note audits and times one delivery.
+func (c *consumer) note(entry *audit.Entry, now time.Duration) {
+	_ = c.read.Deliver(entry) // The verdict repeats any complaint.
+	c.taken.Store(c.read.Seen.Count)
+	stamp, ok := audit.ReadStamp(c.run.history.Seed, &entry.Record)
+	switch {
+	case !ok || c.run.foreign(entry.Stream):
+	case stamp.Machine == c.run.history.Machine:
+		c.deliveries.Add(score.Sample{Due: stamp.Due, Done: now, Idle: c.served, Count: 1})
+	default:
+		c.deliveries.Add(score.Sample{Done: now, Count: 1, Untimed: true})
+	}
+	c.served = now
 }
 
 // holdBack makes a stalling or capped reader wait until it may take an entry, and returns the time.

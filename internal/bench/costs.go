@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"runtime"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
@@ -19,6 +20,9 @@ const generator wire.NodeID = 0
 
 func (r *run) measureCosts(ctx context.Context) {
 	r.sleepUntil(ctx, r.measured.From)
+	if r.profile != nil && pprof.StartCPUProfile(r.profile) == nil {
+		defer pprof.StopCPUProfile()
+	}
 	before := r.usages()
 	r.sleepUntil(ctx, r.measured.Until)
 	r.costs = make(costs)

@@ -101,12 +101,12 @@ func readSome(ctx context.Context, client Client, query Query, read *atomic.Int6
 	}
 	defer reader.Close()
 	const step = 1024
-	var entry audit.Entry
-	for err = reader.Next(ctx, &entry); err == nil; err = reader.Next(ctx, &entry) {
-		if visit(&entry); entry.Index%step == step-1 {
+	err = eachQuickly(ctx, reader, func(entry *audit.Entry, _ bool) bool {
+		if visit(entry); entry.Index%step == step-1 {
 			read.Add(step)
 			silence.Reset(patience)
 		}
-	}
+		return true
+	})
 	return reader.Position(), err
 }

@@ -50,10 +50,10 @@ func (c *consumer) readToEnd(ctx context.Context) error {
 	}
 	defer reader.Close()
 	read := audit.NewRead(c.name, c.streams, from)
-	var entry audit.Entry
-	for err = reader.Next(ctx, &entry); err == nil; err = reader.Next(ctx, &entry) {
-		_ = read.Deliver(&entry) // The verdict repeats any complaint.
-	}
+	err = eachQuickly(ctx, reader, func(entry *audit.Entry, _ bool) bool {
+		_ = read.Deliver(entry) // The verdict repeats any complaint.
+		return true
+	})
 	read.Reach(reader.Position())
 	span, complete := audit.Span{From: began, Until: c.run.now()}, errors.Is(err, io.EOF)
 	c.run.record(func(history *audit.History) {

@@ -129,13 +129,28 @@ func (r nativeReader) Position() wire.Index { return wire.Index(r.Reader.Positio
 
 func (r nativeReader) Next(ctx context.Context, entry *audit.Entry) error {
 	got, err := r.Reader.Next(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		convert(&got, entry)
 	}
+	return err
+}
+
+func (r nativeReader) Lend(ctx context.Context, visit visitor) error {
+	var entry audit.Entry
+	return r.Visit(ctx, func(entries []client.Entry) bool {
+		more := true
+		for i := range entries {
+			convert(&entries[i], &entry)
+			more = visit(&entry, i == 0) && more
+		}
+		return more
+	})
+}
+
+func convert(got *client.Entry, entry *audit.Entry) {
 	entry.Index, entry.Stream, entry.Offset = wire.Index(got.Index), got.Stream, wire.Offset(got.Offset)
 	entry.Record = wire.Record{Time: got.Time.UnixMilli(), Key: got.Key, Value: got.Value}
 	for _, header := range got.Headers {
 		entry.Headers = append(entry.Headers, wire.Header(header))
 	}
-	return nil
 }

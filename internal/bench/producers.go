@@ -23,11 +23,12 @@ type producerGroup struct {
 
 // producer is one place in a group, filled by one client after another if they have a lifetime.
 type producer struct {
-	name     string
-	current  *connection
-	backlog  []time.Duration // When the appends were due that current has had no room for.
-	answered time.Duration
-	renewAt  time.Duration
+	name        string
+	current     *connection
+	backlog     []time.Duration // When the appends were due that current has had no room for.
+	answered    time.Duration
+	renewAt     time.Duration
+	bufferBytes int
 }
 
 // connection is one client, with its own ID.
@@ -48,10 +49,7 @@ const (
 
 // shardCount depends on the workload and the number of parts alone, so that a seed gives the same arrivals on any machine.
 func shardCount(spec *workload.Producers, parts int) int {
-	entries := spec.Share()
-	if spec.Burst != nil {
-		entries *= max(spec.Burst.Times, 1)
-	}
+	entries := spec.PeakRate()
 	load := max(entries/float64(spec.EntriesPerAppend)/shardAppendsPerSecond, entries/shardEntriesPerSecond,
 		entries*spec.MeanEntryBytes()/shardBytesPerSecond)
 	return min(parts*int(min(math.Ceil(load/float64(parts)), maxShards)), spec.Count)
@@ -71,12 +69,23 @@ func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGr
 		}
 		for rank := first; rank < spec.Count; rank += count {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
+			p.bufferBytes = bufferBytes(spec, workload.Zipf(spec.Zipf, rank)/total)
 			s.connect(p)
 			s.producers = append(s.producers, p)
 		}
 		g.shards = append(g.shards, s)
 	}
 	return g
+}
+
+// bufferBytes is how much a producer with this share of its group's rate keeps unanswered: a second's worth at its peak,
+// up to the Go client's default. The rest wait their turn as mere times. As entries they would take gigabytes of fresh
+// memory in a stall, which is slow enough to prolong it.
+func bufferBytes(spec *workload.Producers, share float64) int {
+	if spec.InFlight > 0 {
+		return math.MaxInt
+	}
+	return int(min(max(spec.PeakRate()*share*(spec.MeanEntryBytes()+entryOverheadBytes), 64<<10), 16<<20))
 }
 
 func (s *shard) connect(p *producer) {

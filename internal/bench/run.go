@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -55,6 +56,7 @@ type run struct {
 	watch     watch
 	lateness  score.Series
 	costs     costs
+	profile   io.Writer
 
 	started  time.Duration // When the warm-up began.
 	measured audit.Span

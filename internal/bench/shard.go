@@ -36,14 +36,17 @@ type shard struct {
 	values          []byte
 	waits, lateness score.Batch
 	timer           *time.Timer
+	spare           []*reply
 
 	// Clients only note the time of an answer and leave it here, so nothing else needs a lock.
 	mutex          sync.Mutex
-	inbox, handled []reply
+	inbox, handled []*reply
 	wake           chan struct{}
 }
 
+// reply is an append's place to be answered. They are reused, so that a run makes no garbage.
 type reply struct {
+	post       func(audit.Answer)
 	connection *connection
 	id         audit.AppendID
 	bytes      int
@@ -52,8 +55,6 @@ type reply struct {
 }
 
 const (
-	// A producer with a rate keeps no more unanswered than the Go client does by default. The rest wait their turn.
-	producerBufferBytes = 16 << 20
 	// shardPeriod is how late a busy shard may make an append, to spare itself a sleep for each. That counts as wait.
 	shardPeriod        = 300 * time.Microsecond
 	prefillWindowBytes = 4 << 20
@@ -169,7 +170,7 @@ func (s *shard) offer(p *producer, due time.Duration) {
 
 // hasRoom is false for good once patience has run out, so that a generator which is hopelessly behind still ends.
 func (s *shard) hasRoom(p *producer) bool {
-	return (s.group.InFlight > 0 || p.current.bytes < producerBufferBytes) && s.run.now() < s.run.measured.Until+patience
+	return p.current.bytes < p.bufferBytes && s.run.now() < s.run.measured.Until+patience
 }
 
 func (s *shard) sendBacklog(p *producer) {
@@ -193,12 +194,25 @@ func (s *shard) send(p *producer, due time.Duration, entries int) {
 	}
 	bytes := used + entries*entryOverheadBytes
 	c.bytes, s.bytes = c.bytes+bytes, s.bytes+bytes
-	c.client.Append(stream, records, func(answer audit.Answer) {
-		s.post(reply{connection: c, id: id, bytes: bytes, due: due, at: s.run.now(), answer: answer})
-	})
+	awaited := s.newReply()
+	awaited.connection, awaited.id, awaited.bytes, awaited.due = c, id, bytes, due
+	c.client.Append(stream, records, awaited.post)
 }
 
-func (s *shard) post(answered reply) {
+func (s *shard) newReply() (fresh *reply) {
+	if last := len(s.spare) - 1; last >= 0 {
+		fresh, s.spare = s.spare[last], s.spare[:last]
+		return fresh
+	}
+	made := new(reply)
+	made.post = func(answer audit.Answer) {
+		made.at, made.answer = s.run.now(), answer
+		s.post(made)
+	}
+	return made
+}
+
+func (s *shard) post(answered *reply) {
 	s.mutex.Lock()
 	s.inbox = append(s.inbox, answered)
 	first := len(s.inbox) == 1
@@ -234,5 +248,6 @@ func (s *shard) collect() {
 		if s.group.InFlight > 0 && answered.at < s.run.measured.Until && !s.stopped {
 			s.offer(p, answered.at)
 		}
+		s.spare = append(s.spare, answered)
 	}
 }

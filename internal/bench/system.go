@@ -55,6 +55,34 @@ type Reader interface {
 	Close()
 }
 
+// Lender is a Reader that can also show entries where they land, with no copying and no goroutine to wake.
+type Lender interface {
+	// Lend is each, for a visitor that never blocks. It may go on for a few entries after being told to stop.
+	Lend(ctx context.Context, visit visitor) error
+}
+
+// visitor may not keep the entry. Arrived is false for one that came together with the last.
+type visitor func(entry *audit.Entry, arrived bool) (more bool)
+
+// each visits entries until it is told to stop, or Next fails.
+func each(ctx context.Context, reader Reader, visit visitor) error {
+	var entry audit.Entry
+	for arrived := true; ctx.Err() == nil; arrived = !reader.Buffered() {
+		if err := reader.Next(ctx, &entry); err != nil || !visit(&entry, arrived) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// eachQuickly is each for a visitor that never blocks.
+func eachQuickly(ctx context.Context, reader Reader, visit visitor) error {
+	if lender, ok := reader.(Lender); ok {
+		return lender.Lend(ctx, visit)
+	}
+	return each(ctx, reader, visit)
+}
+
 // ReplicaView is what a replica says of itself.
 type ReplicaView struct {
 	Leads        bool

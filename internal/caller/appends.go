@@ -94,7 +94,8 @@ func (c *Caller) settle(call *Call) {
 		a.halted = true
 	}
 	for a.queue.len() > 0 && a.queue.items()[0].write.settled {
-		a.litter -= a.queue.items()[0].write.size
+		front := &a.queue.items()[0].write
+		a.litter, front.left = a.litter-front.size, true
 		a.queue.pop()
 		a.sent = max(a.sent-1, 0)
 	}
@@ -141,7 +142,11 @@ func (c *Caller) sendAppends() {
 		keep := min(max(unanswered, c.config.Keep, wire.MinKeep), wire.MaxKeep)
 		call.write.first = a.sent == 0
 		a.sent, a.inFlight = a.sent+1, a.inFlight+1
-		request := &wire.AppendRequest{Append: original.Append, Conditions: original.Conditions}
+		request := &call.write.firstTry
+		if request.ID != 0 {
+			request = new(wire.AppendRequest)
+		}
+		request.Append, request.Conditions = original.Append, original.Conditions
 		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
 		c.sendTry(call, request)
 	}

@@ -72,6 +72,12 @@ type Outcome struct {
 	Sequence wire.Sequence
 }
 
+// Released reports whether the call is an append that has ended and that the caller will never look at again, so that
+// its memory may be reused. Nearly every saved append is, by the time that it appears in Effects.Done.
+func (call *Call) Released() bool {
+	return call.ended() && call.write.left && !call.write.inFlight && !call.write.inDoubt
+}
+
 func (call *Call) ended() bool { return call.Outcome.Verdict != Pending }
 
 // end reports a call's outcome, unless it has one already.

@@ -78,9 +78,9 @@ func Unpack(entries *wire.Entries, visit func(Entry)) error {
 			return
 		}
 		index, offset := delivery.Index, delivery.Batch.Offset()
-		failure = delivery.Batch.Records(func(record *wire.Record) {
+		failure = delivery.Batch.Records(func(record wire.Record) {
 			if entries.From <= index && index < entries.Next {
-				visit(Entry{index, delivery.Stream, offset, *record})
+				visit(Entry{index, delivery.Stream, offset, record})
 			}
 			index, offset = index+1, offset+1
 		})

@@ -44,6 +44,8 @@ type writeState struct {
 	sequence wire.Sequence // Zero while it holds no number.
 	first    bool          // When it was last sent, no earlier append was unsettled.
 	settled  bool          // It will not be sent again.
+	left     bool          // It is out of the pipeline's queue.
+	firstTry wire.AppendRequest
 }
 
 func (c *Caller) flushWrites() {

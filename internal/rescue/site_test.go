@@ -140,7 +140,7 @@ func (s *site) works() {
 
 func valuesOf(batches []wire.Delivery) (values [][]byte) {
 	for _, delivery := range batches {
-		delivery.Batch.Records(func(record *wire.Record) { values = append(values, record.Value) })
+		delivery.Batch.Records(func(record wire.Record) { values = append(values, record.Value) })
 	}
 	return values
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tideline/internal/compression"
 )
@@ -44,15 +45,23 @@ const (
 )
 
 // NewBatch encodes the records, of which there must be at least one.
-func NewBatch(records ...Record) Batch {
-	size, maxTime := BatchHeaderBytes, records[0].Time
+func NewBatch(records ...Record) Batch { return NewBatchIn(nil, records) }
+
+// BatchBytes is about the size of the records' batch, and seldom less.
+func BatchBytes(records []Record) int {
+	size := BatchHeaderBytes
 	for i := range records {
 		size += records[i].Size() + recordFramingEstimate
-		maxTime = max(maxTime, records[i].Time)
 	}
-	batch := make(Batch, BatchHeaderBytes, size)
+	return size
+}
+
+// NewBatchIn is NewBatch in the given memory, if that has the capacity.
+func NewBatchIn(memory []byte, records []Record) Batch {
+	batch, maxTime := Batch(slices.Grow(memory[:0], BatchBytes(records))[:BatchHeaderBytes]), records[0].Time
+	clear(batch)
 	for i := range records {
-		batch = records[i].appendTo(batch, records[0].Time, i)
+		batch, maxTime = records[i].appendTo(batch, records[0].Time, i), max(maxTime, records[i].Time)
 	}
 	binary.BigEndian.PutUint32(batch[batchLengthAt:], uint32(len(batch)-batchTermAt))
 	batch[batchMagicAt] = batchMagic
@@ -111,9 +120,9 @@ func (b Batch) shaped() bool {
 		b[batchMagicAt] == batchMagic
 }
 
-// Records calls visit for each record of an intact batch, in order. The record is only valid during the call,
-// though the bytes that it points to belong to the batch, or if that is compressed, to nobody.
-func (b Batch) Records(visit func(*Record)) error {
+// Records calls visit for each record of an intact batch, in order. The bytes that a record points to belong to the
+// batch, or if that is compressed, to nobody.
+func (b Batch) Records(visit func(Record)) error {
 	attributes := binary.BigEndian.Uint16(b[batchAttributesAt:])
 	if attributes&^batchCodecMask != 0 {
 		return fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
@@ -133,7 +142,7 @@ func (b Batch) Records(visit func(*Record)) error {
 		if record.readFrom(&c, firstTime, delta); c.failed {
 			return fmt.Errorf("%w: record %d of the batch does not parse", ErrMalformed, delta)
 		}
-		visit(&record)
+		visit(record)
 	}
 	if c.remaining() != 0 {
 		return fmt.Errorf("%w: bytes follow the batch's last record", ErrMalformed)

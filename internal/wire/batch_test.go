@@ -11,7 +11,7 @@ import (
 )
 
 func recordsOf(batch Batch) (records []Record, err error) {
-	err = batch.Records(func(record *Record) { records = append(records, *record) })
+	err = batch.Records(func(record Record) { records = append(records, record) })
 	return records, err
 }
 

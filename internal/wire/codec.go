@@ -132,10 +132,10 @@ func (c *Codec) Bytes(field *[]byte) {
 
 // Text codes a string as Bytes does.
 func (c *Codec) Text(field *string) {
-	if length := c.Count(len(*field)); c.decoding {
-		*field = string(c.take(length))
-	} else {
+	if length := c.Count(len(*field)); !c.decoding {
 		c.data = append(c.data, *field...)
+	} else if text := c.take(length); string(text) != *field { // Decoding over an equal string allocates nothing.
+		*field = string(text)
 	}
 }
 

@@ -138,12 +138,21 @@ func (*Login) messageTag() uint8           { return tagLogin }
 
 func codeMessage(c *Codec, message *Message) { tagged(c, message, Message.messageTag, freshMessage) }
 
+// Coder holds the little memory that coding a message needs, for whoever codes too many to allocate it each time.
+type Coder struct {
+	codec   Codec
+	message Message
+}
+
 // Encode appends the message, with its header, to buffer.
-func Encode(buffer []byte, message Message) []byte {
+func Encode(buffer []byte, message Message) []byte { return new(Coder).Encode(buffer, message) }
+
+// Encode is the function of that name.
+func (c *Coder) Encode(buffer []byte, message Message) []byte {
 	start := len(buffer)
-	c := Codec{data: append(buffer, make([]byte, MessageHeaderBytes)...)}
-	codeMessage(&c, &message)
-	buffer = c.data
+	*c = Coder{Codec{data: append(buffer, make([]byte, MessageHeaderBytes)...)}, message}
+	codeMessage(&c.codec, &c.message)
+	buffer, *c = c.codec.data, Coder{}
 	header, encoded := buffer[start:], buffer[start+MessageHeaderBytes:]
 	binary.LittleEndian.PutUint32(header, uint32(len(encoded)))
 	binary.LittleEndian.PutUint32(header[4:], Checksum(header[:4]))
@@ -165,7 +174,10 @@ func MessageLength(header []byte) (int, error) {
 
 // Decode verifies and decodes exactly one message, header included. The message keeps data, so the caller must not
 // reuse it. After an error the connection cannot be trusted and should be closed.
-func Decode(data []byte) (Message, error) {
+func Decode(data []byte) (Message, error) { return new(Coder).Decode(data) }
+
+// Decode is the function of that name.
+func (c *Coder) Decode(data []byte) (Message, error) {
 	length, err := MessageLength(data)
 	if err != nil {
 		return nil, err
@@ -174,10 +186,10 @@ func Decode(data []byte) (Message, error) {
 	if length != len(data) || binary.LittleEndian.Uint32(data[8:]) != Checksum(encoded) {
 		return nil, fmt.Errorf("%w: the message's checksum does not match", ErrMalformed)
 	}
-	var message Message
-	c := Codec{data: encoded, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
-	codeMessage(&c, &message)
-	if err := c.finish(); err != nil {
+	c.codec = Codec{data: encoded, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
+	codeMessage(&c.codec, &c.message)
+	message, err := c.message, c.codec.finish()
+	if *c = (Coder{}); err != nil {
 		return nil, fmt.Errorf("%w: the message's fields do not parse", err)
 	}
 	return message, nil

@@ -77,8 +77,8 @@ func (d Delivery) AppendTo(data []byte) []byte {
 // Deliveries calls visit for each delivery, having checked its batch's checksum.
 func (e *Entries) Deliveries(visit func(Delivery)) error {
 	c := Codec{data: e.Data, decoding: true}
+	var delivery Delivery
 	for c.remaining() > 0 {
-		var delivery Delivery
 		if delivery.code(&c); c.failed || !delivery.Batch.Intact() {
 			return ErrMalformed
 		}

@@ -90,7 +90,7 @@ func (r *AppendRequest) check() (Code, error) {
 			return Invalid, fmt.Errorf("the batch for stream %q has a producer's mark that is not allowed", part.Stream)
 		}
 		maxTime := int64(math.MinInt64)
-		err := part.Batch.Records(func(record *Record) {
+		err := part.Batch.Records(func(record Record) {
 			total, largest, maxTime = total+record.Size(), max(largest, record.Size()), max(maxTime, record.Time)
 			expanded += record.Size() + leastRecordFraming
 		})

@@ -56,6 +56,10 @@ func (s *Series) Measure(from, until time.Duration) {
 func (s *Series) Add(samples ...Sample) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.add(samples)
+}
+
+func (s *Series) add(samples []Sample) {
 	for _, sample := range samples {
 		if sample.Untimed {
 			if s.from <= sample.Done && sample.Done < s.until {
@@ -103,8 +107,11 @@ func (b *Batch) Add(sample Sample) {
 		}
 	}
 	b.samples = append(b.samples, sample)
-	if len(b.samples) == batchSamples || sample.Done-b.samples[0].Done > batchAge {
-		b.Flush()
+	// Whoever waited for the lock would hold up other clients' work, so the samples wait instead.
+	if (len(b.samples) >= batchSamples || sample.Done-b.samples[0].Done > batchAge) && b.Series.mutex.TryLock() {
+		b.Series.add(b.samples)
+		b.Series.mutex.Unlock()
+		b.samples = b.samples[:0]
 	}
 }
 

@@ -158,6 +158,14 @@ func (p *Producers) Share() float64 {
 	return p.Rate + float64(p.Count*p.InFlight*p.EntriesPerAppend)*50
 }
 
+// PeakRate is the group's Share during a burst.
+func (p *Producers) PeakRate() float64 {
+	if p.Burst == nil {
+		return p.Share()
+	}
+	return p.Share() * max(p.Burst.Times, 1)
+}
+
 // StreamCount is how many streams each reader follows, or 0 for the whole log.
 func (c *Consumers) StreamCount() int {
 	count, _ := c.Streams.(int64)
@@ -170,8 +178,11 @@ func (c *Consumers) Replays() bool { return c.From == "start" }
 // PicksBusy reports whether streams are drawn by their share of the traffic.
 func (c *Consumers) PicksBusy() bool { return c.Pick == "busy" }
 
+// Dawdles reports whether the readers stall or are capped.
+func (c *Consumers) Dawdles() bool { return c.Stall != nil || c.MaxMBPerS > 0 }
+
 // Live reports whether the readers try to keep up, and so count in the overall delivery figures.
-func (c *Consumers) Live() bool { return !c.Replays() && c.Stall == nil && c.MaxMBPerS == 0 }
+func (c *Consumers) Live() bool { return !c.Replays() && !c.Dawdles() }
 
 // LosesDisk reports whether the fault takes away what its target had saved.
 func (f *Fault) LosesDisk() bool { return f.Do == Wipe || f.Do == OldDisk }

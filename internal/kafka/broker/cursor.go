@@ -99,10 +99,10 @@ func label(delivery wire.Delivery, from wire.Index, room int) wire.Batch {
 	var records []wire.Record
 	index := delivery.Index
 	// The records were parsed before they entered the log, and their checksum still holds.
-	delivery.Batch.Records(func(record *wire.Record) {
+	delivery.Batch.Records(func(record wire.Record) {
 		if index >= from && (room > 0 || len(records) == 0) {
 			record.Headers = append(record.Headers, header)
-			records, room = append(records, *record), room-record.Size()-framing
+			records, room = append(records, record), room-record.Size()-framing
 		}
 		index++
 	})

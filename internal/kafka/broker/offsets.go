@@ -63,7 +63,7 @@ func (c *Conversation) search(
 		found := false
 		if !ok || entries.Deliveries(func(delivery wire.Delivery) {
 			offset, _ := at.span(delivery)
-			delivery.Batch.Records(func(record *wire.Record) {
+			delivery.Batch.Records(func(record wire.Record) {
 				if !found && (time == earliest || record.Time >= time) && start < end {
 					found, part.Offset = true, int64(max(offset, start))
 					if time != earliest {

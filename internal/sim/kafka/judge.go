@@ -89,7 +89,7 @@ func (j *judge) Audit() {
 	for number := range partitions {
 		for _, delivery := range j.partition(number) {
 			var key string
-			delivery.Batch.Records(func(record *wire.Record) { key = string(record.Key) })
+			delivery.Batch.Records(func(record wire.Record) { key = string(record.Key) })
 			places[key] = append(places[key], int64(delivery.Batch.Offset()))
 		}
 	}

@@ -51,7 +51,7 @@ func (l *Ledger) addBatch(added wire.Delivery) {
 		fresh.latest = max(fresh.latest, l.batches[len(l.batches)-1].latest)
 	}
 	l.batches = append(l.batches, fresh)
-	if err := added.Batch.Records(func(*wire.Record) {}); err != nil {
+	if err := added.Batch.Records(func(wire.Record) {}); err != nil {
 		l.fail(failure.Checksummed, "the batch at index %d: %v", added.Index, err)
 	}
 }
@@ -83,8 +83,8 @@ func (l *Ledger) Entries(visit func(*audit.Entry)) {
 	var entry audit.Entry
 	l.Batches(func(next wire.Delivery) {
 		entry = audit.Entry{Index: next.Index, Stream: next.Stream, Offset: next.Batch.Offset()}
-		_ = next.Batch.Records(func(record *wire.Record) { // So was this.
-			entry.Record = *record
+		_ = next.Batch.Records(func(record wire.Record) { // So was this.
+			entry.Record = record
 			visit(&entry)
 			entry.Index++
 			entry.Offset++

@@ -120,6 +120,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		if lent && c.taken >= turnBytes {
+			c.poller.behind = true
 			c.wake(&c.in)
 			return 0, ErrWouldBlock
 		}

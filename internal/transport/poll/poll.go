@@ -10,6 +10,7 @@ package poll
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 )
 
@@ -49,6 +50,9 @@ func LendReads(connection net.Conn, step func() (more bool)) {
 type Duty struct {
 	bell   chan struct{}
 	polled atomic.Pointer[Conn]
+
+	turn sync.Mutex  // Held for each step on a polled connection.
+	step func() bool // Not nil while a step cannot block.
 }
 
 // NewDuty makes a duty, which may be rung before it is run.
@@ -63,13 +67,31 @@ func (d *Duty) Ring() {
 	}
 }
 
+// Attempt is Ring, but calls step itself if that cannot block, which spares the wait for the poller's next round.
+func (d *Duty) Attempt() {
+	if d.turn.TryLock() {
+		done := d.step != nil && !d.Backlogged() && d.step()
+		if d.turn.Unlock(); done {
+			return
+		}
+	}
+	d.Ring()
+}
+
 // Run calls step at once and after each Ring, until it reports false. Step may block only by writing to the connection.
 // On a poller's thread a write never blocks: what does not fit is kept, and step is next called once that has gone.
 // Run returns when all is written or the connection has failed.
 func (d *Duty) Run(connection net.Conn, step func() (more bool)) {
 	if c := beneath(connection); c != nil {
 		d.polled.Store(c)
-		c.lend(&c.out, step)
+		c.lend(&c.out, func() bool {
+			d.turn.Lock()
+			defer d.turn.Unlock()
+			if d.step = step; !step() {
+				d.step = nil
+			}
+			return d.step != nil
+		})
 		_ = c.drain() // A failure is the reading side's to report.
 		return
 	}

@@ -21,6 +21,7 @@ const (
 // poller is one goroutine and the connections that it watches.
 type poller struct {
 	epoll, alarm int
+	behind       bool // This round has cut a connection short, so the next must not wait.
 
 	mutex  sync.Mutex
 	conns  map[int32]*Conn
@@ -115,9 +116,10 @@ func (p *poller) run() {
 			due[i] = nil
 			s.serve()
 		}
-		if count < roundEvents {
+		if count < roundEvents && !p.behind {
 			pacer.Rest(len(due))
 		}
+		p.behind = false
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // poller never starts on this system, so every connection stays with Go's runtime.
-type poller struct{}
+type poller struct{ behind bool }
 
 func startPoller() *poller                             { return nil }
 func (*poller) adopt(connection *net.TCPConn) net.Conn { return connection }
