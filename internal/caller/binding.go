@@ -45,7 +45,7 @@ func (c *Caller) bind() bool {
 	}
 	awaited := false
 	for _, p := range c.peers {
-		if p.view == nil && p.failure == "" {
+		if p.view == nil && p.failure == "" && !c.aside(p) {
 			c.visit(p)
 			awaited = true
 		}

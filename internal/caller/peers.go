@@ -127,7 +127,7 @@ func (c *Caller) search(step time.Duration) {
 	var oldest *peer
 	mayDial := c.mayDial()
 	for _, p := range c.peers {
-		available := !p.asking && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
+		available := !p.asking && !c.aside(p) && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
 		if available && (oldest == nil || p.askedAt < oldest.askedAt) {
 			oldest = p
 		}
@@ -164,9 +164,10 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
+	c.learnRelays(welcome)
 	if welcome.Leader == welcome.Node {
 		c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
-			return old.link == 0 && !slices.Contains(c.config.Seeds, old.addr) &&
+			return old.link == 0 && !c.isSeed(old) && !old.node.IsRelay() &&
 				!slices.ContainsFunc(welcome.Members, func(member wire.Member) bool { return member.Addr == old.addr })
 		})
 	}
@@ -195,13 +196,17 @@ func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 		return
 	}
 	p.rejection = result
-	strangers := 0
+	strangers, others := 0, 0
 	for _, other := range c.peers {
-		if other.rejection != nil {
+		switch {
+		case c.aside(other):
+		case other.rejection != nil:
 			strangers++
+		default:
+			others++
 		}
 	}
-	if 2*strangers > len(c.peers) {
+	if strangers > others {
 		c.abortAll(Answered, result)
 	}
 }

@@ -41,6 +41,7 @@ func (c *Caller) expireQueries() {
 func (c *Caller) flushQueries() {
 	if slices.ContainsFunc(c.queries, usesSource) {
 		c.chooseSource()
+		c.preferRelay()
 	} else {
 		c.source.seeking = false
 	}

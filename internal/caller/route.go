@@ -149,6 +149,7 @@ func (c *Caller) bestRoute() (best *peer, forward bool) {
 			return p, false
 		case p.leads():
 			leader = p
+		case p.node.IsRelay() && !c.config.Tethered: // Only a follower holds it against a leader that ignores forwards.
 		case best == nil && c.responsive(p) && !c.responsive(c.connectedTo(p.view.Leader)):
 			best = p
 		}

@@ -2,11 +2,12 @@ package caller
 
 import "time"
 
-// source is the replica that answers this client's reads, unless they name one.
+// source is the replica or relay that answers this client's reads, unless they name one.
 type source struct {
 	peer    *peer
 	seeking bool
 	since   time.Duration
+	sparing bool // There are relays enough to leave the replicas alone.
 }
 
 // rank is how good a replica is to read from.
@@ -72,7 +73,7 @@ func (c *Caller) chooseSource() {
 // source, which is being left, does not count.
 func (c *Caller) favourite() *peer {
 	for _, p := range c.peers {
-		if p != c.source.peer && p.failure == "" && !c.saidToLead(p) {
+		if p != c.source.peer && p.failure == "" && !c.saidToLead(p) && !c.spared(p) {
 			return p
 		}
 	}
@@ -93,6 +94,6 @@ func (c *Caller) demote(p *peer) {
 	p.demotedUntil = c.now + demoteFor
 	c.passOver(p)
 	if c.source.peer == p {
-		c.source = source{}
+		c.source = source{sparing: c.source.sparing}
 	}
 }

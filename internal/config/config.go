@@ -1,4 +1,4 @@
-// Package config is the file that describes one replica. docs/configuration.md explains each key.
+// Package config is the file that describes one replica or relay. docs/configuration.md explains each key.
 package config
 
 import (
@@ -22,6 +22,9 @@ type Config struct {
 	Bind    string `toml:"bind,omitempty"`
 	DataDir string `toml:"data_dir"`
 	PIDFile string `toml:"pid_file,omitempty"`
+
+	// Follow is the source that a relay prefers.
+	Follow wire.NodeID `toml:"follow,omitempty"`
 
 	StrictRecovery bool  `toml:"strict_recovery"`
 	RetainMB       int64 `toml:"retain_mb"`
@@ -131,6 +134,8 @@ func (c Config) Replica() replica.Config {
 	config := replica.Config{
 		Cluster:        c.Cluster,
 		Node:           c.ID,
+		Self:           c.Wire(),
+		Follow:         c.Follow,
 		StrictRecovery: c.StrictRecovery,
 		HasArchive:     c.Archive != Archive{},
 		RetainBytes:    c.RetainMB * mebibyte,
@@ -161,6 +166,9 @@ func (c Config) Check() error {
 			NewClusterID())
 	case c.DataDir == "":
 		return errors.New("the key data_dir is missing")
+	case c.Follow != 0 && (!c.ID.IsRelay() || c.Follow >= c.ID):
+		return fmt.Errorf("follow is for a relay, whose id is from %d, and names a replica or a relay with a lower id",
+			wire.FirstRelay)
 	case c.RetainMB < 0 || c.RetainMB > largestRetainMB:
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
@@ -181,6 +189,9 @@ func (c Config) checkMembers() error {
 	for i, member := range c.Members {
 		if err := member.check(); err != nil {
 			return fmt.Errorf("[[members]] number %d: %w", i+1, err)
+		}
+		if member.ID.IsRelay() {
+			return fmt.Errorf("[[members]] number %d has a relay's id: list only replicas", i+1)
 		}
 		if member.ID == c.ID && member != c.Member {
 			return fmt.Errorf("[[members]] gives replica %d other addresses than the top of the file does", c.ID)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 
 	"tideline/internal/wire"
 )
@@ -23,6 +24,10 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 			ID: request.ID, Cluster: cluster, Term: f.node.Term(), Leader: f.node.Leader(),
 			Members: f.node.Log().Membership().Members, Alive: append(f.node.InTouch(), self), Readers: f.node.Readers(),
 			Trimmed: f.state.Deleted > 0, Listing: request.ListTopics || request.ListStreams,
+		}
+		catalog.Members = slices.Concat(catalog.Members, f.node.Relays())
+		for _, relay := range f.node.Relays() {
+			catalog.Alive = append(catalog.Alive, relay.ID)
 		}
 		if request.ListTopics {
 			catalog.Topics, catalog.Next = f.state.ListTopics(request.From)

@@ -8,6 +8,7 @@ const (
 	ElectionUnconfirmed Name = "election.unconfirmed"
 	BetterLogAwaited    Name = "election.better-log-awaited"
 	LeaderFound         Name = "leader.found"
+	SourceFound         Name = "relay.source-found"
 	LeaderLostQuorum    Name = "leader.lost-quorum"
 	LeaderStuck         Name = "leader.stuck"
 	LeaderChallenged    Name = "leader.challenged"
@@ -67,7 +68,7 @@ func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverAbandoned,
-		MembershipChanged, MembershipUndone,
+		MembershipChanged, MembershipUndone, SourceFound,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,

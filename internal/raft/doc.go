@@ -42,6 +42,12 @@
 //
 // journal/recovery-protocol.md has the argument in full.
 //
+// # Relays
+//
+// A relay is a node that is no member. It has one role (relay.go), in which it takes committed frames from a source of
+// its own choosing (relay_source.go): a follower, or another relay. Any node can be that source (relay_supply.go), and
+// treats a relay's linearizable read as one of its own. journal/relays.md has the reasons.
+//
 // # Left out
 //
 // There are no leases, so no answer depends on a clock. Joint consensus is only for replacing one voter by another,

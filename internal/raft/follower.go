@@ -190,7 +190,7 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 			n.board.Trace(notice.SnapshotOverConflict)
 		}
 		*n.log, replaced = *NewLog(base, nil, 0), true
-		if _, following := n.role.(*follower); !following {
+		if n.Role() == wire.Candidate {
 			n.becomeFollower()
 		}
 	}

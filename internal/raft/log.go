@@ -88,6 +88,17 @@ func (l *Log) Evict(limit wire.Position, keepBytes int) {
 	}
 }
 
+// batch is the cached frames from one frame's start up to another's end, as many as fit in maxBytes but at least one.
+func (l *Log) batch(from, to wire.Position, maxBytes int) (frames []wire.Frame) {
+	for _, frame := range l.frames[l.search(from):l.search(to)] {
+		if maxBytes -= frame.SlotBytes(); maxBytes < 0 && len(frames) > 0 {
+			break
+		}
+		frames = append(frames, frame.Frame)
+	}
+	return frames
+}
+
 // search counts the cached frames that end by the position.
 func (l *Log) search(position wire.Position) int {
 	return sort.Search(len(l.frames), func(i int) bool { return l.frames[i].End() > position })

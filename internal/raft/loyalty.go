@@ -140,7 +140,11 @@ func (n *Node) takeUpChallenge() {
 
 // Forward passes a client's write on to the leader, which must be known.
 func (n *Node) Forward(write *wire.Forward) {
-	f := n.role.(*follower)
+	f, following := n.role.(*follower)
+	if !following { // A relay, which holds nothing against any leader.
+		n.SendTo(n.Leader(), n.leaderBoot(), write)
+		return
+	}
 	if f.neglectedSince == 0 || n.now-f.forwardedAt > busyPatience*n.config.Patience {
 		f.neglectedSince, f.answered = n.now, false
 	}

@@ -29,6 +29,8 @@ func (n *Node) AddMember(member wire.Member) error {
 		return nil
 	case present || slices.Contains(membership.Removed, member.ID):
 		return fmt.Errorf("the ID %d has been used; a new replica needs a new ID", member.ID)
+	case member.ID.IsRelay():
+		return fmt.Errorf("the ID %d is a relay's, and a relay needs only to be started", member.ID)
 	case len(membership.Members) >= wire.MaxMembers:
 		return fmt.Errorf("a cluster has at most %d members", wire.MaxMembers)
 	case member.Replaces != 0 && !membership.IsVoter(member.Replaces):

@@ -17,6 +17,9 @@ type Config struct {
 	Boot           wire.Boot
 	Seeds          []wire.NodeID
 	StrictRecovery bool
+	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
+	Self   wire.Member
+	Follow wire.NodeID
 
 	SegmentBytes int
 	WindowBytes  int
@@ -60,6 +63,7 @@ type Node struct {
 
 	roster
 	turns
+	supply
 	reads reads
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
@@ -88,7 +92,9 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
 	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
 	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
-	n.becomeFollower()
+	if n.becomeFollower(); config.ID.IsRelay() {
+		n.becomeRelay()
+	}
 	return n
 }
 
@@ -103,6 +109,9 @@ func (n *Node) SetTime(now time.Duration) {
 func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 {
 		return false
+	}
+	if envelope.From.IsRelay() || envelope.To.IsRelay() {
+		return n.receiveRelaying(envelope)
 	}
 	from := n.meet(envelope)
 	if from == nil {
@@ -170,7 +179,10 @@ func (n *Node) Advance() {
 func (n *Node) Emit() []*wire.Envelope {
 	n.askForReads()
 	n.role.emit()
-	n.pulse()
+	n.supplyRelays()
+	if !n.config.ID.IsRelay() {
+		n.pulse()
+	}
 	if n.storage.StateSaved() {
 		n.outbox = append(n.outbox, n.held...)
 		n.held = nil
@@ -196,6 +208,8 @@ func (n *Node) SendTo(id wire.NodeID, boot wire.Boot, body wire.Body) {
 func (n *Node) Send(id wire.NodeID, body wire.Body) {
 	if to := n.find(id); to != nil {
 		n.send(to, body)
+	} else if to := n.visitor(id); to != nil {
+		n.SendTo(id, to.boot, body)
 	}
 }
 
@@ -250,6 +264,8 @@ func (n *Node) Role() wire.Role {
 		return wire.Leader
 	case *candidate:
 		return wire.Candidate
+	case *relay:
+		return wire.Relay
 	}
 	if !n.log.Membership().IsVoter(n.config.ID) {
 		return wire.Learner
@@ -262,6 +278,8 @@ func (n *Node) Leader() wire.NodeID {
 	switch role := n.role.(type) {
 	case *leader:
 		return n.config.ID
+	case *relay:
+		return role.leader()
 	case *follower:
 		if !role.gone && n.now-role.heardAt < n.config.ElectionTimeout {
 			return role.leader

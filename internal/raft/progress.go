@@ -141,9 +141,9 @@ func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
 	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit}
 }
 
-// Needed is the start of the oldest frame that a follower in touch has yet to be sent from the cache.
+// Needed is the start of the oldest frame that a follower or relay in touch has yet to be sent from the cache.
 func (n *Node) Needed() wire.Position {
-	needed := n.log.Last().End
+	_, needed := n.relaysBehind()
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
 			if known := n.find(p.id); known != nil && n.inTouch(known) && !l.straggles(p) {
@@ -154,13 +154,13 @@ func (n *Node) Needed() wire.Position {
 	return needed
 }
 
-// Stragglers lists the followers in touch that need frames which have left the cache. Only a leader has any.
+// Stragglers lists the followers and relays in touch that need frames from this node which have left its cache.
 func (n *Node) Stragglers() []wire.NodeID {
+	ids, _ := n.relaysBehind()
 	l, leads := n.role.(*leader)
 	if !leads {
-		return nil
+		return ids
 	}
-	var ids []wire.NodeID
 	for _, p := range l.members {
 		if known := n.find(p.id); known != nil && n.inTouch(known) && l.straggles(p) {
 			ids = append(ids, p.id)

@@ -48,8 +48,8 @@ func (r *reads) answer(answer wire.ReadAnswer) {
 func (r *reads) askAgain() { r.retryAt = 0 }
 
 func (n *Node) askForReads() {
-	r, leaderID := &n.reads, n.Leader()
-	if r.answered >= r.wanted || leaderID == 0 || r.asked >= r.wanted && n.now < r.retryAt {
+	r, source := &n.reads, n.Source()
+	if r.answered >= r.wanted || source == 0 || r.asked >= r.wanted && n.now < r.retryAt {
 		return
 	}
 	r.asked++
@@ -57,7 +57,7 @@ func (n *Node) askForReads() {
 	if l, leads := n.role.(*leader); leads {
 		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
 	} else {
-		n.Send(leaderID, &wire.ReadQuery{Number: uint64(r.asked)})
+		n.Send(source, &wire.ReadQuery{Number: uint64(r.asked)})
 	}
 }
 
@@ -101,7 +101,7 @@ func (l *leader) answerQueries() {
 	}
 }
 
-// Readers lists the followers that a leader may send readers to: those that answer them, and are keeping up.
+// Readers lists the followers and relays that a leader may send readers to: those that answer them, and are keeping up.
 func (n *Node) Readers() (ids []wire.NodeID) {
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
@@ -110,6 +110,7 @@ func (n *Node) Readers() (ids []wire.NodeID) {
 				ids = append(ids, p.id)
 			}
 		}
+		ids = n.withRelays(ids)
 	}
 	return ids
 }

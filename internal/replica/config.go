@@ -12,6 +12,9 @@ type Config struct {
 	Node    wire.NodeID
 	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
 	Seeds []wire.NodeID
+	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.
+	Self   wire.Member
+	Follow wire.NodeID
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
 	StrictRecovery bool
 	// HasArchive says that jobs will be given an archive.

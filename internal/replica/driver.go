@@ -63,7 +63,7 @@ type Effects struct {
 	ToClients []ToClient
 	Jobs      []*store.Job
 	Notices   []notice.Notice
-	// Members is not nil when the membership has changed, and in the first Effects of a replica that knows any.
+	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
 	// WakeAt is when to call Flush again if nothing else happens first.
 	WakeAt time.Duration

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -15,10 +14,13 @@ import (
 
 // Found prepares an empty directory as one of a new cluster's first members. It refuses any other directory.
 func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []wire.Member) error {
+	if node.IsRelay() {
+		return fmt.Errorf("%d is a relay's ID, and a relay is not founded: it needs only `tideline serve`", node)
+	}
 	var membership wire.Membership
 	for _, member := range members {
-		if _, repeated := membership.Find(member.ID); repeated || member.ID == 0 {
-			return errors.New("each member needs an ID of its own, from 1")
+		if _, repeated := membership.Find(member.ID); repeated || member.ID == 0 || member.ID.IsRelay() {
+			return fmt.Errorf("each member needs an ID of its own, from 1 to %d", wire.FirstRelay-1)
 		}
 		membership = membership.With(member)
 	}
@@ -53,8 +55,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	r.node = raft.New(raft.Config{
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
-		StrictRecovery: config.StrictRecovery,
-		SegmentBytes:   limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
+		SegmentBytes: limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Patience: timing.Patience, Grace: timing.Grace,
 	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.upkeep = upkeep.New(upkeep.Config{

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tideline/internal/feed"
@@ -27,7 +26,7 @@ var ErrForked = errors.New("this replica holds committed entries that the cluste
 // ErrSuperseded is the Halt of a replica that has outlived its cluster, and whose entries may not be the new one's.
 var ErrSuperseded = errors.New("this replica's cluster was given up for dead")
 
-// Replica is one member of the cluster. Only one thread may call it.
+// Replica is one member of the cluster, or a relay. Only one thread may call it.
 type Replica struct {
 	config Config
 	board  notice.Board
@@ -50,7 +49,7 @@ type Replica struct {
 	handovers []pendingHandover
 	leaving   *leaving
 
-	members []wire.Member // As last told to the driver.
+	directory
 	effects Effects
 	replies []ToClient
 	halt    error
@@ -115,11 +114,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.store.Advance(r.now)
 		r.checkHalt()
 	}
-	var changed []wire.Member
-	if members := r.node.Log().Membership().Members; !slices.Equal(members, r.members) {
-		r.members, changed = members, members
-		r.announceMembers()
-	}
+	changed := r.reviseDirectory()
 	r.effects = Effects{ToClients: r.replies, Members: changed, Halt: r.halt}
 	r.replies = r.replies[:0]
 	if r.halt == nil {
@@ -213,9 +208,13 @@ func (r *Replica) Describe(status *wire.Status) {
 	*status = wire.Status{
 		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
+		Relays:  r.node.Relays(),
 		Entries: r.state.Entries(), Commit: r.state.Mark.End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
+	}
+	if status.Role == wire.Relay {
+		status.Source = r.node.Source()
 	}
 }

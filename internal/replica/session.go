@@ -2,8 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"tideline/internal/feed"
 	"tideline/internal/wire"
@@ -14,8 +12,9 @@ type session struct {
 	reader *feed.Reader
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
-	// told is the members in its latest Welcome.
-	told []wire.Member
+	// told is its latest Welcome.
+	told  *wire.Welcome
+	reads bool // It has asked for something that a relay could have answered.
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -33,12 +32,14 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case wire.Write:
 		r.enqueue(origin{connection: connection}, request)
 	case *wire.ReadRequest:
+		r.noteReading(connection, s)
 		r.feed.Open(s.reader, request)
 	case *wire.Credit:
 		r.feed.Credit(s.reader, request)
 	case *wire.Cancel:
 		r.feed.Cancel(s.reader, request.ID)
 	case *wire.EndRequest:
+		r.noteReading(connection, s)
 		r.feed.End(s.reader, request)
 	case *wire.CatalogRequest:
 		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
@@ -69,27 +70,6 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
 		r.welcome(connection)
-	}
-}
-
-func (r *Replica) welcome(connection Connection) {
-	members := r.node.Log().Membership().Members
-	r.sessions[connection].told = members
-	r.send(connection, &wire.Welcome{
-		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(), Members: members, Forebears: r.Forebears(),
-	})
-}
-
-// Forebears lists the dead clusters that this replica's carries on from.
-func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
-
-// announceMembers welcomes clients again. One that stays on this replica while all the others are replaced would
-// otherwise know no address that still works when this one goes too.
-func (r *Replica) announceMembers() {
-	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told, r.members) {
-			r.welcome(connection)
-		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (w *world) expect(a action) {
 	case plan.ExpectLoss:
 		met = w.runUntil(deadline, w.ledger.Forked)
 	case plan.ExpectConvergence:
-		w.expectConvergence(place.Machines)
+		w.expectConvergence(place.Everywhere)
 	case plan.ExpectConvergenceAt:
 		w.expectConvergence(a.who)
 	case plan.ExpectRate:
@@ -56,8 +56,11 @@ func (w *world) expect(a action) {
 	}
 }
 
-// is reports whether the word is the replica's standing, its role, or why it stopped for good.
+// is reports whether the word is the replica's standing, its role, why it stopped for good, or "fed-by-" and its source.
 func (n *node) is(state string) bool {
+	if source, named := strings.CutPrefix(state, "fed-by-"); named {
+		return n.Status != nil && fmt.Sprint(n.Status.Source) == source
+	}
 	return n.fate == state || n.Status != nil && (n.Status.Standing.String() == state || n.Status.Role.String() == state)
 }
 
@@ -111,7 +114,7 @@ func (w *world) expectConvergence(servers place.Set) {
 		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit == w.ledger.End() &&
 			whole[n.Place] == w.ledger.End()
 	}
-	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters(), level) != w.ledger.Voters() {
+	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters()|w.relays, level) != w.ledger.Voters()|w.relays {
 		if w.runFor(lookEvery); w.ledger.Forked() {
 			return
 		}
@@ -121,7 +124,7 @@ func (w *world) expectConvergence(servers place.Set) {
 	}
 
 	var served place.Set
-	voters := w.ledger.Voters() & servers
+	voters := (w.ledger.Voters() | w.relays) & servers
 	for where := range voters.All() {
 		w.readCopy(where, func() { served |= place.SetOf(where) })
 	}
@@ -185,7 +188,7 @@ func (w *world) describe() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "at %v the log ends at %v, the voters are {%v}, the learners {%v} and the impaired disks {%v}",
 		w.now(), w.ledger.End(), w.ledger.Voters(), w.ledger.Learners(), w.ledger.Impaired)
-	w.each(w.machines, func(n *node) {
+	w.each(w.machines|w.relays, func(n *node) {
 		fmt.Fprintf(&text, "\n  replica %v: ", n.Place)
 		if s := n.Status; s != nil {
 			fmt.Fprintf(&text, "%v %v in term %d, leader %d, commit %v, durable %v, missing %d bytes, disk full %t, ",

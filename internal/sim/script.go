@@ -78,7 +78,7 @@ func (w *world) pick(target plan.Target, who place.Set) (picked place.Set) {
 	for _, part := range target.Parts() {
 		picked |= w.pickOne(part, who)
 	}
-	return picked & (w.machines | place.Clients)
+	return picked & (w.machines | w.relays | place.Clients)
 }
 
 func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
@@ -93,10 +93,14 @@ func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
 		return w.it
 	case plan.Other:
 		return w.other
+	case plan.Relays:
+		return w.relays
+	case plan.Source:
+		return w.firstSource()
 	case plan.All:
-		return w.machines
+		return w.machines | w.relays
 	case plan.Others:
-		return w.machines &^ who
+		return (w.machines | w.relays) &^ who
 	case plan.Clients:
 		return place.Clients
 	case plan.East:
@@ -178,6 +182,7 @@ func (w *world) heal() {
 	w.ongoing = nil
 	w.network.Protect(0)
 	w.mend(w.machines)
+	w.each(w.relays, w.revive)
 	w.outsiders = 0
 }
 
@@ -202,8 +207,10 @@ func (w *world) rescue(without place.Set) {
 func (w *world) mend(machines place.Set) {
 	w.rescues, w.rescuedAt, w.rescued = w.rescues+1, w.now(), machines
 	w.recorder.Record(&trace.Event{Kind: trace.Mended, Who: machines | place.Clients}, 0)
-	w.each(machines, func(n *node) {
-		n.Mend()
-		w.start(n)
-	})
+	w.each(machines, w.revive)
+}
+
+func (w *world) revive(n *node) {
+	n.Mend()
+	w.start(n)
 }

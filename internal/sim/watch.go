@@ -65,6 +65,10 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 	}
+	if w.relays.Has(m.Place) {
+		w.checkRelay(n, before, effects)
+		return
+	}
 	acknowledges := false
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
@@ -86,7 +90,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	}
 	w.heard = w.heard[:0]
 	for _, event := range events {
-		if from, isPeer := event.(replica.FromPeer); isPeer {
+		if from, isPeer := event.(replica.FromPeer); isPeer && !from.Envelope.From.IsRelay() {
 			w.heard = append(w.heard, from.Envelope)
 		} else if event == (replica.Shutdown{}) && n.parting == nil {
 			n.parting = append([]wire.Sighting{}, n.told...)

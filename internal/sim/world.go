@@ -40,6 +40,7 @@ type world struct {
 	nodes    [place.Limit]*node
 	founders place.Set
 	machines place.Set // Those that exist so far.
+	relays   place.Set
 
 	heard       []*wire.Envelope // Only to spare each round an allocation.
 	rehearsals  *chance.Stream
@@ -56,6 +57,7 @@ type node struct {
 	wanted bool   // Its supervisor restarts it if it exits.
 	fate   string // Why it has stopped for good, if it has.
 	led    wire.Term
+	owed   wire.Position        // Where the log ended when a relay's process started.
 	asked  map[request]question // What it has not yet answered.
 	harms
 	promises
@@ -90,6 +92,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	}
 	w.traffic = traffic.Start(traffic.Setting{
 		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
+		Relays: firstRelays(p.Relays),
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	return w
@@ -110,6 +113,10 @@ func (w *world) found() {
 		w.runFor(random.Latency(time.Millisecond))
 		w.start(n)
 	}
+	for where := range w.traffic.Relays.All() {
+		w.newborn |= place.SetOf(where)
+		w.start(w.addMachine(where))
+	}
 }
 
 func (w *world) foundOn(n *node, id wire.ClusterID) {
@@ -128,10 +135,14 @@ func (w *world) addMachine(where place.Place) *node {
 	for seed := range (w.traffic.Machines &^ place.SetOf(where)).All() {
 		config.Seeds = append(config.Seeds, seed.Node())
 	}
+	if config.Self = memberAt(where); where > place.FirstRelay && where < place.FirstRelay+3 {
+		config.Follow = config.Node - 1
+	}
 	n := &node{Machine: w.site.New(config), asked: map[request]question{}}
 	w.ledger.Watch(where, n.Disk)
 	w.kafka.Host(n.Machine)
-	w.nodes[where], w.machines = n, w.machines|place.SetOf(where)
+	w.nodes[where] = n
+	w.machines, w.relays = w.machines|place.SetOf(where)&place.Machines, w.relays|place.SetOf(where)&place.Relays
 	return n
 }
 
@@ -176,7 +187,7 @@ func (w *world) runFor(length time.Duration) {
 
 // each calls do for the machines in the set.
 func (w *world) each(set place.Set, do func(*node)) {
-	for where := range (set & w.machines).All() {
+	for where := range (set & (w.machines | w.relays)).All() {
 		do(w.nodes[where])
 	}
 }

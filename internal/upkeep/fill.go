@@ -209,7 +209,8 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 // serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing.
 func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
-	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First || u.filling.serving >= maxServedFetches {
+	busy := u.filling.serving >= maxServedFetches || to.IsRelay() && u.filling.serving >= maxServedFetches/2
+	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First || busy {
 		u.Node.Send(to, &wire.Fetched{From: fetch.From})
 		return
 	}

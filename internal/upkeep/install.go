@@ -23,7 +23,7 @@ type receiving struct {
 }
 
 func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
-	if envelope.Term != u.Node.Term() || envelope.From != u.Node.Leader() || chunk.Mark.End <= u.Node.Log().Commit().End {
+	if envelope.Term != u.Node.Term() || envelope.From != u.Node.Source() || chunk.Mark.End <= u.Node.Log().Commit().End {
 		return
 	}
 	r := u.receiving

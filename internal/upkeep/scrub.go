@@ -36,7 +36,7 @@ func (u *Upkeep) scrub() {
 			func(devices store.Devices, _ wire.History) store.Medium { return store.OnDisk(devices.Disk) },
 			func(at wire.Position, _ error) { u.reportDamage(at) })
 	}
-	if !u.config.HasArchive || !u.scrubbing.archive.due(u.now) {
+	if !u.config.HasArchive || u.config.Node.IsRelay() || !u.scrubbing.archive.due(u.now) {
 		return
 	}
 	archived := store.Range{From: u.State.Deleted.Start(), To: u.State.Archived.Start()}

@@ -13,6 +13,8 @@ type Status struct {
 	Term     Term
 	Leader   NodeID
 	Members  []Member
+	Relays   []Member // Those that have lately been heard of.
+	Source   NodeID   // What a relay copies from, or 0.
 
 	Entries Index    // How many committed entries this replica knows of.
 	Commit  Position // Where they end.
@@ -55,6 +57,8 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Term)
 	Uint(c, &s.Leader)
 	List(c, &s.Members)
+	List(c, &s.Relays)
+	Uint(c, &s.Source)
 	Uint(c, &s.Entries)
 	Uint(c, &s.Commit)
 	Uint(c, &s.Durable)

@@ -26,9 +26,9 @@ type Catalog struct {
 	Cluster ClusterID
 	Term    Term
 	Leader  NodeID
-	Members []Member
-	Alive   []NodeID // This replica, and those that it is in touch with.
-	Readers []NodeID // Followers that are fit to take readers. Only the leader knows them.
+	Members []Member // And after them, the relays.
+	Alive   []NodeID // This replica, those that it is in touch with, and the relays.
+	Readers []NodeID // Followers and relays that are fit to take readers. Only the leader knows them.
 	Trimmed bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
 	Listing bool        // It answers ListTopics.

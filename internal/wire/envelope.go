@@ -17,7 +17,7 @@ type Envelope struct {
 	From     NodeID
 	FromBoot Boot
 	To       NodeID
-	ToBoot   Boot // Only a Pulse may be addressed to a run that has ended, or to none.
+	ToBoot   Boot // Only a Pulse or a Visit may be addressed to a run that has ended, or to none.
 	Term     Term
 	Standing Standing // The sender's.
 	Body     Body
@@ -96,6 +96,8 @@ const (
 	tagForwarded
 	tagArchiveOrder
 	tagArchiveReport
+	tagVisit
+	tagBeacon
 )
 
 func freshBody(tag uint8) Body {
@@ -140,6 +142,10 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveOrder)
 	case tagArchiveReport:
 		return new(ArchiveReport)
+	case tagVisit:
+		return new(Visit)
+	case tagBeacon:
+		return new(Beacon)
 	}
 	return nil
 }
@@ -164,3 +170,5 @@ func (*Forward) bodyTag() uint8        { return tagForward }
 func (*Forwarded) bodyTag() uint8      { return tagForwarded }
 func (*ArchiveOrder) bodyTag() uint8   { return tagArchiveOrder }
 func (*ArchiveReport) bodyTag() uint8  { return tagArchiveReport }
+func (*Visit) bodyTag() uint8          { return tagVisit }
+func (*Beacon) bodyTag() uint8         { return tagBeacon }

@@ -28,6 +28,8 @@ const (
 	MinKeep, MaxKeep = 5, 1024
 	// MaxMembers bounds the replicas of one cluster, learners included.
 	MaxMembers = 16
+	// MaxRelays bounds the relays that a cluster serves at once.
+	MaxRelays = 256
 
 	maxOwnerBytes = 64
 )

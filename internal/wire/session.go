@@ -32,12 +32,14 @@ type Hello struct {
 	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
 }
 
-// Welcome accepts a Hello. It comes again, unasked, whenever the members change.
+// Welcome accepts a Hello. It comes again, unasked, whenever the members change, and to a client that reads,
+// whenever the relays do.
 type Welcome struct {
 	Cluster ClusterID
 	Node    NodeID
 	Leader  NodeID
 	Members []Member
+	Relays  []Member // With only their IDs and native addresses.
 	// Forebears are the dead clusters that this one carries on from. Some of their replicas may still be running.
 	Forebears []ClusterID
 }
@@ -79,6 +81,7 @@ func (w *Welcome) Fields(c *Codec) {
 	Uint(c, &w.Node)
 	Uint(c, &w.Leader)
 	List(c, &w.Members)
+	List(c, &w.Relays)
 	Each(c, &w.Forebears, Uint)
 }
 

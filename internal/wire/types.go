@@ -21,6 +21,12 @@ type Term uint64
 // NodeID names a replica, from 1. Zero means nobody.
 type NodeID uint32
 
+// FirstRelay is the lowest ID of a relay. A certificate names an ID, so a relay's can never pass for a replica's.
+const FirstRelay NodeID = 1001
+
+// IsRelay tells a relay, which only copies the committed log, from a replica.
+func (id NodeID) IsRelay() bool { return id >= FirstRelay }
+
 // Boot is a random number that a replica draws each time it starts. It is never zero.
 type Boot uint64
 
@@ -97,15 +103,18 @@ func (s Standing) String() string { return nameOf(s, "lost", "unproven", "proven
 // Role is what a replica is doing in the protocol.
 type Role uint8
 
-// The roles. A learner is a follower that has no vote yet.
+// The roles. A learner is a follower that has no vote yet, and a relay is no member at all.
 const (
 	Follower Role = iota
 	Candidate
 	Leader
 	Learner
+	Relay
 )
 
-func (r Role) String() string { return nameOf(r, "follower", "candidate", "leader", "learner") }
+func (r Role) String() string {
+	return nameOf(r, "follower", "candidate", "leader", "learner", "relay")
+}
 
 func nameOf[T ~uint8](value T, names ...string) string {
 	if int(value) < len(names) {

@@ -31,7 +31,7 @@ func (c *client) later(do func()) {
 }
 
 func (c *client) anyBroker() (found place.Place) {
-	brokers := c.Machines
+	brokers := c.Servers()
 	// Real clients call only on the brokers that Metadata lists. These are that careful only while traffic is paused.
 	// Otherwise machines that are not members, and keep them waiting, could cost them their sessions for ever.
 	if c.Paused() {

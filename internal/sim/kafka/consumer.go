@@ -9,6 +9,7 @@ import (
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
+	"tideline/internal/wire"
 )
 
 const session = 1500 * time.Millisecond
@@ -244,7 +245,7 @@ func (c *consumer) receive(part kmsg.FetchResponseTopicPartition) (reset bool) {
 	switch part.ErrorCode {
 	case protocol.None:
 		if *position = c.fetched(int(part.Partition), *position, part.RecordBatches); part.PreferredReadReplica > 0 {
-			c.source = place.Place(part.PreferredReadReplica)
+			c.source = place.Of(wire.NodeID(part.PreferredReadReplica))
 		}
 	case protocol.NotLeaderOrFollower:
 		c.source, c.leader = 0, 0

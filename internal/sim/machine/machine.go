@@ -81,7 +81,7 @@ type Machine struct {
 func (s *Site) New(config replica.Config) *Machine {
 	number := int(config.Node)
 	m := &Machine{
-		Place: place.Place(number), site: s, config: config, powered: true,
+		Place: place.Of(config.Node), site: s, config: config, powered: true,
 		random: chance.New(s.Seed, "machine", number), diskRandom: chance.New(s.Seed, "disk", number),
 	}
 	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}

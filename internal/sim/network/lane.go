@@ -19,7 +19,7 @@ const (
 
 // Send carries an envelope from one replica to another, or loses it.
 func (n *Network) Send(envelope *wire.Envelope) {
-	l := n.link(place.Place(envelope.From), place.Place(envelope.To))
+	l := n.link(place.Of(envelope.From), place.Of(envelope.To))
 	lane, sent := &l.lanes[envelope.Lane()], n.encode(l, envelope)
 	switch {
 	case l.cut:

@@ -74,7 +74,7 @@ func (n *Network) Attach(where place.Place, host Host, bytesPerSecond int) {
 
 func (n *Network) link(from, to place.Place) *link {
 	if n.links[from][to] == nil {
-		l := &link{from: from, to: to, random: chance.New(n.seed, "link", int(from)*place.Limit+int(to))}
+		l := &link{from: from, to: to, random: chance.New(n.seed, "link", int(from)*int(place.FirstRelay)+int(to))}
 		l.arrive = func(sent packet) { n.arrive(l, sent) }
 		l.earlier = map[string][]packet{}
 		for lane := range l.lanes {

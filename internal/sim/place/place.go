@@ -10,7 +10,7 @@ import (
 	"tideline/internal/wire"
 )
 
-// Place is one end of a link: a replica's machine, numbered as the replica is, or a zone of clients.
+// Place is one end of a link: a replica's machine, numbered as the replica is, a zone of clients, or a relay's machine.
 type Place uint8
 
 // Clients live in two zones, so that a partition can leave some with an old leader and some with a new one.
@@ -18,12 +18,26 @@ const (
 	LastMachine Place = 13
 	East        Place = 14
 	West        Place = 15
+	FirstRelay  Place = 16
 	// Limit is one more than the last place.
-	Limit = 16
+	Limit = 20
 )
 
-// Node is the replica at a machine's place.
-func (p Place) Node() wire.NodeID { return wire.NodeID(p) }
+// Node is the replica or relay at a machine's place.
+func (p Place) Node() wire.NodeID {
+	if p >= FirstRelay {
+		return wire.FirstRelay + wire.NodeID(p-FirstRelay)
+	}
+	return wire.NodeID(p)
+}
+
+// Of undoes Node.
+func Of(node wire.NodeID) Place {
+	if node.IsRelay() {
+		return FirstRelay + Place(node-wire.FirstRelay)
+	}
+	return Place(node)
+}
 
 func (p Place) String() string {
 	switch p {
@@ -32,17 +46,18 @@ func (p Place) String() string {
 	case West:
 		return "west"
 	}
-	return strconv.Itoa(int(p))
+	return strconv.Itoa(int(p.Node()))
 }
 
 // Set is some places.
-type Set uint16
+type Set uint32
 
 // Sets that are often wanted.
 const (
 	Machines   Set = 1<<(LastMachine+1) - 2
 	Clients    Set = 1<<East | 1<<West
-	Everywhere     = Machines | Clients
+	Relays     Set = 1<<Limit - 1<<FirstRelay
+	Everywhere     = Machines | Clients | Relays
 )
 
 // SetOf makes a set from places or from replicas' IDs.
@@ -57,7 +72,7 @@ func SetOf[T Place | wire.NodeID](members ...T) (s Set) {
 func (s Set) Has(p Place) bool { return s&(1<<p) != 0 }
 
 // Count is the size of the set.
-func (s Set) Count() int { return bits.OnesCount16(uint16(s)) }
+func (s Set) Count() int { return bits.OnesCount32(uint32(s)) }
 
 // Majority is the least number that is more than half of the set.
 func (s Set) Majority() int { return s.Count()/2 + 1 }
@@ -65,7 +80,7 @@ func (s Set) Majority() int { return s.Count()/2 + 1 }
 // All yields the places in order.
 func (s Set) All() iter.Seq[Place] {
 	return func(yield func(Place) bool) {
-		for ; s != 0 && yield(Place(bits.TrailingZeros16(uint16(s)))); s &= s - 1 {
+		for ; s != 0 && yield(Place(bits.TrailingZeros32(uint32(s)))); s &= s - 1 {
 		}
 	}
 }
@@ -91,8 +106,9 @@ func (p Place) Addr() string { return p.String() }
 
 // OfAddr is the machine that an address leads to, or 0.
 func OfAddr(addr string) Place {
-	if number, err := strconv.Atoi(addr); err == nil && number > 0 && number <= int(LastMachine) {
-		return Place(number)
+	number, _ := strconv.Atoi(addr)
+	if p := Of(wire.NodeID(number)); (Machines | Relays).Has(p) && p.Addr() == addr {
+		return p
 	}
 	return 0
 }

@@ -111,6 +111,7 @@ func drawSettings(seed uint64) Settings {
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
+	s.Relays = chance.Pick(chance.New(seed, "relays", 0), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 4)
 	// A heavier load would make each seed longer without making it stranger.
 	const leastPausePerAppend = 5 * time.Millisecond
 	s.Traffic.Pause = max(s.Traffic.Pause, time.Duration(s.Traffic.Writers*s.Traffic.Burst)*leastPausePerAppend)

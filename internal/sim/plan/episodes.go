@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/notice"
 	"tideline/internal/sim/chance"
+	"tideline/internal/wire"
 )
 
 // drawing is a plan being drawn.
@@ -52,6 +53,9 @@ func (d *drawing) length() time.Duration {
 }
 
 func (d *drawing) one() Target {
+	if d.Relays > 0 && d.random.OneIn(3) {
+		return chance.Pick(d.random, Source, Target(strconv.Itoa(int(wire.FirstRelay)+d.random.Below(d.Relays))))
+	}
 	return Target(strconv.Itoa(chance.Between(d.random, 1, d.Replicas+d.changes/2)))
 }
 

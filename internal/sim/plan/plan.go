@@ -51,10 +51,12 @@ const (
 	Leader    Target = "leader"     // The running leader with the highest term.
 	Follower  Target = "follower"   // One other voter.
 	Learner   Target = "learner"    // The replicas that are joining.
+	Relays    Target = "relays"     // Every relay. They are numbered from 1001.
+	Source    Target = "source"     // What the first relay copies from.
 	It        Target = "it"         // Where the last await was met.
 	Other     Target = "other"      // The other end of the message that met it.
-	All       Target = "all"        // Every replica.
-	Others    Target = "others"     // As WHOM: every replica that is not in WHO.
+	All       Target = "all"        // Every replica and relay.
+	Others    Target = "others"     // As WHOM: all of those that are not in WHO.
 	Clients   Target = "clients"    // Both zones of clients.
 	East      Target = "east"       // The zone of half the clients, and of the one that makes expected appends.
 	West      Target = "west"       // The zone of the rest.

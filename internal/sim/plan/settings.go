@@ -14,6 +14,8 @@ type Settings struct {
 	// Seed decides everything that the plan leaves to chance: latencies, traffic, what a power loss tears.
 	Seed     uint64
 	Replicas int
+	// Relays start with the cluster. The second and the third each prefer the one before as their source.
+	Relays int
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
 	Latency time.Duration // Of the network.
@@ -75,7 +77,8 @@ type setting struct {
 func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
-		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
+		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays},
+		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},

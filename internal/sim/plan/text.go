@@ -88,6 +88,9 @@ func Parse(text string) (*Plan, error) {
 	if p.Replicas < 1 || p.Replicas > int(place.LastMachine) {
 		return nil, fmt.Errorf("a plan has from 1 to %d replicas", place.LastMachine)
 	}
+	if p.Relays < 0 || p.Relays > place.Relays.Count() {
+		return nil, fmt.Errorf("a plan has at most %d relays", place.Relays.Count())
+	}
 	return p, nil
 }
 
@@ -155,7 +158,7 @@ func (t Target) Parts() (parts []Target) {
 }
 
 func checkTarget(target Target) error {
-	words := []Target{Leader, Follower, Learner, It, Other, All, Others, Clients, East, West, OutsiderA, OutsiderB}
+	words := []Target{Leader, Follower, Learner, Relays, Source, It, Other, All, Others, Clients, East, West, OutsiderA, OutsiderB}
 	for _, part := range target.Parts() {
 		if !slices.Contains(words, part) && place.OfAddr(string(part)) == 0 {
 			return fmt.Errorf("%q is not a target", part)

@@ -39,7 +39,7 @@ func (r *reader) begin() {
 	}
 	call := &caller.Call{Timeout: r.timeout()}
 	if r.random.OneIn(3) {
-		for machine := range r.Machines.Nth(r.random.Below(r.Machines.Count())).All() {
+		for machine := range r.Servers().Nth(r.random.Below(r.Servers().Count())).All() {
 			call.Node = machine.Node()
 		}
 	}

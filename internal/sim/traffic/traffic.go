@@ -37,6 +37,7 @@ type Setting struct {
 	Ledger   *ledger.Ledger
 	Seed     uint64
 	Machines place.Set // Every machine that there will ever be.
+	Relays   place.Set // Clients are not told of these, and must find them.
 }
 
 // Traffic is all of the clients.
@@ -92,7 +93,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 		f := &follower{client: t.newClient("follower", number)}
 		t.followers = append(t.followers, f)
 		if f.random.OneIn(2) {
-			f.replica = t.Machines.Nth(f.random.Below(t.Machines.Count()))
+			f.replica = t.Servers().Nth(f.random.Below(t.Servers().Count()))
 		}
 		f.window = max(f.window, longReadWindowBytes)
 		f.restart("")
@@ -131,3 +132,6 @@ func (t *Traffic) stream(random *chance.Stream) string {
 }
 
 func (t *Traffic) now() time.Duration { return t.Timeline.Now() }
+
+// Servers are all the places that may answer a read.
+func (s Setting) Servers() place.Set { return s.Machines | s.Relays }

@@ -1,0 +1,184 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// relay is the one role of a node whose ID is a relay's. It takes only committed frames, so any node that has them will
+// do as its source, it never truncates, and nothing that it forgets matters to anyone. Its roster holds those that it
+// visits, and the replicas' rosters never hold it.
+type relay struct {
+	*Node
+	sourcing
+	beacon wire.Beacon // The source's latest.
+
+	attempt uint64
+	told    wire.Position // What the source last heard that this relay has taken.
+	visitAt time.Duration // Of the source.
+
+	// It keeps up if it reaches, in good time, what its source says is committed.
+	chased       debt
+	currentUntil time.Duration
+	// admission is a linearizable read that began with this run. The relay answers readers once that is ready.
+	admission ReadTicket
+}
+
+func (n *Node) becomeRelay() {
+	n.log.commitTo(n.log.Last().End)
+	n.role = &relay{Node: n, admission: n.BeginRead(), sourcing: sourcing{prospects: map[wire.NodeID]prospect{}}}
+}
+
+// receiveRelaying takes an envelope to or from a relay. Only the bodies listed here pass, so none from a relay can
+// touch a vote, a term or a commit.
+func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
+	if visit, isVisit := envelope.Body.(*wire.Visit); isVisit && envelope.From.IsRelay() {
+		n.receiveVisit(envelope, visit)
+		return false
+	}
+	if envelope.ToBoot != n.config.Boot {
+		return false
+	}
+	r, isRelay := n.role.(*relay)
+	switch body := envelope.Body.(type) {
+	case *wire.ReadQuery:
+		n.receiveRelayQuery(envelope, body.Number)
+	case *wire.Fetch, *wire.SnapshotAck:
+		return n.visitor(envelope.From) != nil
+	case *wire.Forward:
+		return !isRelay
+	case *wire.Forwarded:
+		return isRelay
+	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched:
+		if from := n.find(envelope.From); isRelay && from != nil {
+			r.receive(from, envelope)
+			return true
+		}
+	}
+	return false
+}
+
+func (r *relay) receive(from *peer, envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.Beacon:
+		r.receiveBeacon(from, envelope, body)
+	case *wire.Replicate:
+		if from.id == r.source {
+			r.receiveFrames(body)
+		}
+	case *wire.SnapshotChunk:
+		if from.id == r.source {
+			r.suppliedAt = r.now
+		}
+	case *wire.ReadAnswer:
+		r.reads.answer(*body)
+		r.confirmedAt = r.now
+	case *wire.Expel:
+		r.expelled = &wire.Expel{}
+	}
+}
+
+func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.Beacon) {
+	r.noteProspect(from, envelope, beacon)
+	if beacon.Leader != 0 && envelope.Term > r.hard.Term {
+		r.enterTerm(envelope.Term, 0)
+	}
+	if len(beacon.Relays) > 0 && (r.source == 0 || from.id == r.source) {
+		r.relays = beacon.Relays
+	}
+	if from.id != r.source {
+		return
+	}
+	if r.beacon = *beacon; r.chased.end <= r.log.Commit().End {
+		r.chased = debt{beacon.Commit, r.now}
+	}
+}
+
+func (r *relay) receiveFrames(message *wire.Replicate) {
+	if !r.log.Passes(message.After) {
+		if message.Attempt == r.attempt { // Some were lost. Later messages of the same attempt say nothing new.
+			r.attempt, r.visitAt = r.attempt+1, r.now
+		}
+		return
+	}
+	for _, frame := range message.Frames {
+		if frame.After() != r.log.Last() || !r.storage.HasRoom(frame.Start()) {
+			continue
+		}
+		if frame.Term() > r.hard.Term {
+			r.enterTerm(frame.Term(), 0)
+		}
+		r.log.append(frame)
+		r.log.commitTo(frame.End())
+		r.storage.Append(frame)
+		r.suppliedAt = r.now
+	}
+}
+
+func (r *relay) advance() {
+	if r.chased.at != 0 && r.chased.end <= r.log.Commit().End {
+		r.currentUntil = r.chased.at + r.config.Patience
+	}
+	r.chooseSource()
+	if r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {
+		r.board.Info(notice.Admitted, "caught up at %v: this relay now answers readers", r.log.Commit())
+		r.setStanding(wire.Proven)
+		r.tourAt = r.now
+	}
+}
+
+// leader is 0 while the relay is not keeping up, which sends its readers and its own followers elsewhere.
+func (r *relay) leader() wire.NodeID {
+	if r.now >= r.currentUntil {
+		return 0
+	}
+	return r.beacon.Leader
+}
+
+func (r *relay) emit() {
+	touring := r.now >= r.tourAt
+	if touring {
+		r.tourAt = r.now + r.tourPause()
+		r.reviseProspects()
+	}
+	// The source's window reopens with each visit.
+	hungry := r.told < r.log.CacheStart() || r.log.bytesFrom(r.told) >= r.config.WindowBytes/4
+	for _, p := range r.peers {
+		follows := p.id == r.source
+		if !touring && !p.owedPulse && !(follows && (hungry || r.now >= r.visitAt)) {
+			continue
+		}
+		if p.owedPulse = false; follows {
+			r.told, r.visitAt = r.log.Last().End, r.now+2*r.config.Heartbeat
+		}
+		r.SendTo(p.id, p.boot, &wire.Visit{
+			Self: r.config.Self, Reading: r.hard.Standing == wire.Proven && r.leader() != 0, Taken: r.log.Last(),
+			Follows: follows, Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
+		})
+	}
+}
+
+// Source is where this node gets the log from: a relay's source, or else the leader. It is 0 if there is none.
+func (n *Node) Source() wire.NodeID {
+	if r, isRelay := n.role.(*relay); isRelay {
+		return r.source
+	}
+	return n.Leader()
+}
+
+// leaderBoot is the run of the leader that this node knows of, or 0.
+func (n *Node) leaderBoot() wire.Boot {
+	switch role := n.role.(type) {
+	case *relay:
+		return role.beacon.LeaderBoot
+	case *leader:
+		return n.config.Boot
+	}
+	if at := slices.IndexFunc(n.peers, func(p *peer) bool { return p.id == n.Leader() }); at >= 0 {
+		return n.peers[at].boot
+	}
+	return 0
+}

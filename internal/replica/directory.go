@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// directory is who there is, as last told to the driver and to clients.
+type directory struct {
+	members, relays []wire.Member
+	briefRelays     []wire.Member // As a Welcome has them.
+	relaysAt        time.Duration // When next to look at the relays. Many start at once, and clients are told once.
+}
+
+// reviseDirectory returns everyone if anyone has changed. It then welcomes clients again: one that stays on this replica
+// while all the others are replaced would otherwise know no address that still works when this one goes too.
+func (r *Replica) reviseDirectory() (everyone []wire.Member) {
+	members, relays := r.node.Log().Membership().Members, r.relays
+	if r.now >= r.relaysAt {
+		relays, r.relaysAt = r.node.Relays(), r.now+r.config.Timing.ElectionTimeout
+	}
+	if slices.Equal(members, r.members) && slices.Equal(relays, r.relays) {
+		return nil
+	}
+	r.members, r.relays, r.briefRelays = members, relays, nil
+	for _, relay := range relays {
+		r.briefRelays = append(r.briefRelays, wire.Member{ID: relay.ID, Addr: relay.Addr})
+	}
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		r.updateWelcome(connection, r.sessions[connection])
+	}
+	return slices.Concat(members, relays)
+}
+
+// updateWelcome spares the leader from telling its thousands of producers about relays.
+func (r *Replica) updateWelcome(connection Connection, s *session) {
+	if !s.rejected && (!slices.Equal(s.told.Members, r.members) || s.reads && !slices.Equal(s.told.Relays, r.briefRelays)) {
+		r.welcome(connection)
+	}
+}
+
+func (r *Replica) noteReading(connection Connection, s *session) {
+	if !s.reads {
+		s.reads = true
+		r.updateWelcome(connection, s)
+	}
+}
+
+func (r *Replica) welcome(connection Connection) {
+	welcome := &wire.Welcome{
+		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(),
+		Members: r.node.Log().Membership().Members, Relays: r.briefRelays, Forebears: r.Forebears(),
+	}
+	r.sessions[connection].told = welcome
+	r.send(connection, welcome)
+}
+
+// Forebears lists the dead clusters that this replica's carries on from.
+func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
