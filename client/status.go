@@ -17,11 +17,13 @@ const statusPatience = time.Second
 type ReplicaStatus struct {
 	Cluster  string
 	ID       int
-	Role     string // "leader", "follower", "candidate" or "learner".
+	Role     string // "leader", "follower", "candidate", "learner" or "relay".
 	Standing string // How far its disk is trusted: "proven", "unproven" or "lost".
 	Term     uint64
 	Leader   int // Zero if it is not in touch with one.
 	Members  []Member
+	Relays   []Member // Those that have been heard of in the last few seconds.
+	Source   int      // What a relay copies from, or zero.
 
 	Entries uint64 // How many committed entries it knows of.
 	Streams uint64
@@ -48,30 +50,35 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed,
 	}
-	for _, m := range s.Members {
-		status.Members = append(status.Members, Member{
+	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
+	return status, nil
+}
+
+func membersOf(described []wire.Member) (members []Member) {
+	for _, m := range described {
+		members = append(members, Member{
 			ID: int(m.ID), Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP,
 			Learner: m.Learner, Replaces: int(m.Replaces),
 		})
 	}
-	return status, nil
+	return members
 }
 
 // Status is the whole cluster, as far as it could be reached.
 type Status struct {
 	Cluster string
 	Leader  int    // Zero if no replica that answered knows of one.
-	Nodes   []Node // In order of ID.
+	Nodes   []Node // The members in order of ID, and then the relays.
 }
 
-// Node is a member and what it said.
+// Node is a member or a relay, and what it said.
 type Node struct {
 	Member
 	Status *ReplicaStatus // Nil if it did not answer.
 	Err    error          // Why not.
 }
 
-// Status asks every replica about itself, and gives each a second to answer. It fails only if none does that
+// Status asks every replica and relay about itself, and gives each a second to answer. It fails only if none does that
 // knows the members.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	first, err := c.ReplicaStatus(ctx, 0)
@@ -82,14 +89,14 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	best, answers := first, map[int]Node{first.ID: {Status: first}}
 	for asked := (*ReplicaStatus)(nil); asked != best; {
 		asked = best
-		for _, node := range c.askMembers(ctx, asked.Members, answers) {
+		for _, node := range c.askMembers(ctx, slices.Concat(asked.Members, asked.Relays), answers) {
 			if answers[node.ID] = node; node.Status != nil && node.Status.knowsMoreThan(best) {
 				best = node.Status
 			}
 		}
 	}
 	status := Status{Cluster: best.Cluster, Leader: best.Leader}
-	for _, member := range best.Members {
+	for _, member := range slices.Concat(best.Members, best.Relays) {
 		node := answers[member.ID]
 		node.Member = member
 		status.Nodes = append(status.Nodes, node)

@@ -14,7 +14,8 @@ groups:
 
       - alert: TidelineOneFailureFromStopping
         expr: |
-          sum by (job) (tideline_standing{standing="proven"} * on (job, instance) tideline_has_leader)
+          sum by (job) (tideline_standing{standing="proven"} * on (job, instance) tideline_has_leader
+            unless on (job, instance) tideline_role{role="relay"} == 1)
             == floor(max by (job) (tideline_voters) / 2) + 1
             < max by (job) (tideline_voters)
         for: 1m

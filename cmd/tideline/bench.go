@@ -41,6 +41,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
 	b.credentials.addFlags(command)
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
+	flags.IntVar(&b.Relays, "relays", 0, "start this many relays too")
 	flags.BoolVar(&b.Kafka, "kafka", false, "use the Kafka protocol; --addr may then name any server that speaks it")
 	flags.Var(&b.Part, "part", "run this share of the clients; start each part with the same workload, --addr and --meet")
 	flags.StringVar(&b.Meet, "meet", "", "the host:port where part 1, which audits and reports, listens for the others")

@@ -48,6 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", "tideline-data", "where the cluster keeps everything")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first of the 100 loopback ports to use")
 	flags.IntVar(&options.Replicas, "replicas", 5, "how many replicas a new cluster has")
+	flags.IntVar(&options.Relays, "relays", 0, "how many relays to have, numbered from 1001")
 	flags.BoolVar(&withDemo, "demo", false, "append sample freight traffic")
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show the replicas' output here too")
 	return command
@@ -59,6 +60,9 @@ func openDevCluster(command *cobra.Command, options local.Options) (*local.Clust
 	}
 	if options.Replicas < 1 || options.Replicas > wire.MaxMembers {
 		return nil, exitError{exitUsage, fmt.Errorf("--replicas is from 1 to %d", wire.MaxMembers)}
+	}
+	if most := local.MaxNodes - options.Replicas; options.Relays < 0 || options.Relays > most {
+		return nil, usageErrorf("--relays is from 0 to %d", most)
 	}
 	cluster, err := local.Open(options)
 	if err != nil {
@@ -107,6 +111,9 @@ func describeDev(out io.Writer, cluster *local.Cluster, dir string, leader *loca
 	for _, node := range cluster.Nodes() {
 		fmt.Fprintf(out, "  replica %d  %s\n", node.ID(), node.Config.Addr)
 	}
+	for _, node := range cluster.Relays() {
+		fmt.Fprintf(out, "  relay %d %s\n", node.ID(), node.Config.Addr)
+	}
 	addrs := cluster.Addrs()
 	strings.NewReplacer(
 		"TIDELINE", ownName(),
@@ -143,8 +150,12 @@ func reportDeath(out io.Writer, dir string, id wire.NodeID, err error) {
 	if err != nil {
 		how = fmt.Sprintf("died (%v)", err)
 	}
-	fmt.Fprintf(out, "Replica %d has %s. To bring it back:\n  %s serve --config %s\n",
-		id, how, ownName(), filepath.Join(dir, fmt.Sprintf("node-%d.toml", id)))
+	kind := "Replica"
+	if id.IsRelay() {
+		kind = "Relay"
+	}
+	fmt.Fprintf(out, "%s %d has %s. To bring it back:\n  %s serve --config %s\n",
+		kind, id, how, ownName(), filepath.Join(dir, fmt.Sprintf("node-%d.toml", id)))
 }
 
 // ownName is what the user types to run this program.

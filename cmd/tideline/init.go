@@ -31,8 +31,9 @@ func (s *setup) addFlags(command *cobra.Command) {
 
 func newInitCommand() *cobra.Command {
 	var s setup
+	var relays []string
 	command := &cobra.Command{
-		Use:   "init HOST[:PORT]... [--dir D]",
+		Use:   "init HOST[:PORT]... [--relays HOST[:PORT],...] [--dir D]",
 		Short: "Write the configurations, certificates and first user of a new cluster",
 		Long: `Write the configurations, certificates and first user of a new cluster, and say what to do with them.
 It touches no host. Five hosts survive the loss of two.
@@ -42,21 +43,28 @@ which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP cli
 		Example: `  tideline init 10.0.0.1 10.0.0.2 10.0.0.3 10.0.0.4 10.0.0.5
   tideline init localhost:7100 localhost:7101 localhost:7102 --dir trial --data-dir .`,
 		Args: cobra.RangeArgs(1, wire.MaxMembers),
-		RunE: func(command *cobra.Command, hosts []string) error { return s.init(hosts, command.OutOrStdout()) },
+		RunE: func(command *cobra.Command, hosts []string) error {
+			return s.init(hosts, relays, command.OutOrStdout())
+		},
 	}
+	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
 	s.addFlags(command)
 	return command
 }
 
 func newAddHostCommand() *cobra.Command {
 	var s setup
+	var relay bool
 	command := &cobra.Command{
-		Use:     "add-host HOST[:PORT] [--dir D]",
-		Short:   "Write the configuration and certificate of one more replica, where init wrote the others",
-		Example: "  tideline add-host 10.0.0.6",
+		Use:     "add-host HOST[:PORT] [--relay] [--dir D]",
+		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
+		Example: "  tideline add-host 10.0.0.6\n  tideline add-host 10.0.1.1 --relay",
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, hosts []string) error { return s.addHost(hosts[0], command.OutOrStdout()) },
+		RunE: func(command *cobra.Command, hosts []string) error {
+			return s.addHost(hosts[0], relay, command.OutOrStdout())
+		},
 	}
+	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
 	s.addFlags(command)
 	return command
 }
@@ -104,21 +112,28 @@ func (s *setup) settle(common config.Config, member config.Member) config.Config
 	return common
 }
 
-func (s *setup) init(hosts []string, out io.Writer) error {
-	common := config.Default()
-	common.Cluster = config.NewClusterID()
-	for i, host := range hosts {
-		member, err := memberOn(host, wire.NodeID(i+1))
+func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
+	var everyone []config.Member
+	for i, host := range slices.Concat(hosts, relayHosts) {
+		id := wire.NodeID(i + 1)
+		if i >= len(hosts) {
+			id = wire.FirstRelay + wire.NodeID(i-len(hosts))
+		}
+		member, err := memberOn(host, id)
 		if err != nil {
 			return err
 		}
-		common.Members = append(common.Members, member)
+		everyone = append(everyone, member)
 	}
+	common := config.Default()
+	common.Cluster, common.Members = config.NewClusterID(), everyone[:len(hosts)]
 	// A mistake in the hosts must be found before there is an authority, which would stand in the way of a second try.
-	trial := s.settle(common, common.Members[0])
-	trial.Insecure = true
-	if err := trial.Check(); err != nil {
-		return exitError{exitUsage, err}
+	for _, member := range everyone {
+		trial := s.settle(common, member)
+		trial.Insecure = true
+		if err := trial.Check(); err != nil {
+			return exitError{exitUsage, err}
+		}
 	}
 	if files, _ := os.ReadDir(s.dir); len(files) > 0 {
 		return usageErrorf("%s is not empty: choose another --dir, or see 'tideline add-host'", s.dir)
@@ -126,16 +141,16 @@ func (s *setup) init(hosts []string, out io.Writer) error {
 	if err := security.Establish(s.dir); err != nil {
 		return err
 	}
-	for _, member := range common.Members {
+	for _, member := range everyone {
 		if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 			return err
 		}
 	}
-	return s.explainInit(common, out)
+	return s.explainInit(common, everyone, out)
 }
 
-func (s *setup) explainInit(common config.Config, out io.Writer) error {
-	placing, home := s.placement(common.Members...)
+func (s *setup) explainInit(common config.Config, everyone []config.Member, out io.Writer) error {
+	placing, home := s.placement(everyone...)
 	dir, err := filepath.Abs(s.dir)
 	if err != nil {
 		return err
@@ -148,6 +163,7 @@ and its admin.password has every right. Neither belongs on the hosts.
 2. On each host, with its own number for N, run the first of these once, and the second from then on:
      tideline found --config %[5]s/node-N.toml
      tideline serve --config %[5]s/node-N.toml
+   A relay, whose number is over 1000, needs only the second.
    For systemd, deploy/tideline@.service in the source has these steps and the unit.
 
 3. Look at the cluster from here:
@@ -176,22 +192,28 @@ func (s *setup) placement(members ...config.Member) (advice, home string) {
 }
 
 // addHost takes the next ID after all that the directory has seen, and the other settings from the newest replica.
-func (s *setup) addHost(host string, out io.Writer) error {
+func (s *setup) addHost(host string, relay bool, out io.Writer) error {
 	paths, _ := filepath.Glob(filepath.Join(s.dir, "node-*.toml"))
 	var known []config.Config
+	nextRelay := wire.FirstRelay
 	for _, path := range paths {
 		settings, err := config.LoadAsWritten(path)
 		if err != nil {
 			return err
 		}
-		known = append(known, settings)
+		if nextRelay = max(nextRelay, settings.ID+1); !settings.ID.IsRelay() {
+			known = append(known, settings)
+		}
 	}
 	if len(known) == 0 {
 		return usageErrorf("%s has no replica's configuration: give the --dir that 'tideline init' wrote", s.dir)
 	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
-	common := known[0]
-	member, err := memberOn(host, common.ID+1)
+	common, id := known[0], known[0].ID+1
+	if relay {
+		id = nextRelay
+	}
+	member, err := memberOn(host, id)
 	if err != nil {
 		return err
 	}
@@ -205,16 +227,24 @@ func (s *setup) addHost(host string, out io.Writer) error {
 	if err := security.Enrol(s.dir, nodeName(member.ID), s.settle(common, member)); err != nil {
 		return err
 	}
-	placing, home := s.placement(member)
-	_, err = fmt.Fprintf(out, `Wrote the files of replica %d.
+	return s.explainHost(member, common.Members[0].Addr, out)
+}
 
-1. %[2]s
+func (s *setup) explainHost(member config.Member, clusterAddr string, out io.Writer) error {
+	placing, home := s.placement(member)
+	kind, last := "replica", fmt.Sprintf(`As an admin, add it, or put it in the place of another with 'member replace ID':
+     tideline member add --addr %s --config %s/%s.toml`, clusterAddr, s.dir, nodeName(member.ID))
+	if member.ID.IsRelay() {
+		kind, last = "relay", "That is all. It finds a source, and readers find it."
+	}
+	_, err := fmt.Fprintf(out, `Wrote the files of %s %d.
+
+1. %s
 
 2. Start it there, without 'tideline found':
-     tideline serve --config %[6]s/%[3]s.toml
+     tideline serve --config %s/%s.toml
 
-3. As an admin, add it, or put it in the place of another with 'member replace ID':
-     tideline member add --addr %[4]s --config %[5]s/%[3]s.toml
-`, member.ID, placing, nodeName(member.ID), common.Members[0].Addr, s.dir, home)
+3. %s
+`, kind, member.ID, placing, home, nodeName(member.ID), last)
 	return err
 }

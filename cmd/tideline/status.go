@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/wire"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -19,7 +20,7 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --addr A,B",
 		Short: "Show who leads, and how each replica is doing",
-		Long: `Ask every replica about itself. One that does not answer within a second has the role "unreachable".
+		Long: `Ask every replica and relay about itself. One that does not answer within a second has the role "unreachable".
 The command fails only if no replica answers. With --json, "leader" is 0 while there is none.`,
 		Example: `  tideline status --addr 127.0.0.1:7100
   tideline status --addr 127.0.0.1:7100 --json | jq .leader`,
@@ -67,7 +68,12 @@ func printStatus(output io.Writer, status client.Status) error {
 
 func notesOn(node client.Node) string {
 	var notes []string
-	if node.Status.Leader == 0 {
+	if node.Status.Source != 0 {
+		notes = append(notes, fmt.Sprintf("follows %d", node.Status.Source))
+	}
+	if node.Status.Leader == 0 && isRelay(node) {
+		notes = append(notes, "not keeping up with a leader")
+	} else if node.Status.Leader == 0 {
 		notes = append(notes, "not in touch with a leader")
 	}
 	if node.Replaces != 0 {
@@ -84,6 +90,8 @@ func notesOn(node client.Node) string {
 	}
 	return strings.Join(notes, ", ")
 }
+
+func isRelay(node client.Node) bool { return wire.NodeID(node.ID).IsRelay() }
 
 func megabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
 
@@ -110,6 +118,7 @@ type reportJSON struct {
 	Standing     string `json:"standing"`
 	Term         uint64 `json:"term"`
 	Leader       int    `json:"leader"`
+	Source       int    `json:"source,omitempty"`
 	Entries      uint64 `json:"entries"`
 	Streams      uint64 `json:"streams"`
 	Clients      uint64 `json:"clients"`
@@ -125,13 +134,13 @@ func statusAsJSON(status client.Status) statusJSON {
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
-			Voter: !node.Learner,
+			Voter: !node.Learner && !isRelay(node),
 		}
 		if s := node.Status; s != nil {
 			row.Role, row.reportJSON = s.Role, &reportJSON{
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
-				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed,
+				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source,
 			}
 		} else {
 			row.Error = node.Err.Error()

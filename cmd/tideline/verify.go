@@ -83,9 +83,10 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	if err != nil {
 		return nil, err
 	}
-	copies := make([]verify.Copy, len(status.Members))
+	holders := slices.Concat(status.Members, status.Relays)
+	copies := make([]verify.Copy, len(holders))
 	var asking sync.WaitGroup
-	for i, member := range status.Members {
+	for i, member := range holders {
 		asking.Go(func() { copies[i] = copyOn(ctx, status.Cluster, member, settings) })
 	}
 	asking.Wait()

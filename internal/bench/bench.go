@@ -50,6 +50,8 @@ type Options struct {
 	Credentials socket.Credentials // For that cluster, if it has security.
 	// TLS gives the run's own replicas security, between each other and at their doors.
 	TLS bool
+	// Relays is how many relays the run starts beside its own replicas.
+	Relays int
 	// Kafka drives the load through the Kafka protocol. Addrs may then be those of any server that speaks it.
 	Kafka bool
 	// Part is this process's share of the clients. The parts meet at the address Meet, where the first listens.
@@ -73,6 +75,9 @@ type Options struct {
 func (o *Options) Check() error {
 	if o.TLS && len(o.Addrs) > 0 {
 		return errors.New("--tls is for replicas that the run starts: with --addr, give --ca, --user and a password")
+	}
+	if o.Relays > 0 && len(o.Addrs) > 0 {
+		return errors.New("--relays is for a cluster that the run starts: with --addr, it uses the relays that it finds")
 	}
 	if split := o.Part.count() > 1; split != (o.Meet != "") || split && len(o.Addrs) == 0 {
 		return errors.New("a split run needs --part, --meet and --addr")
@@ -184,7 +189,7 @@ func (r *run) dial(
 	if err != nil {
 		return nil, err
 	}
-	if r.system = system; viaKafka {
+	if r.system, r.relays = system, system.relays; viaKafka {
 		r.kafka = &kafka{System: system, credentials: credentials}
 		for _, node := range r.processes.Nodes() {
 			r.kafka.brokers = append(r.kafka.brokers, node.Config.Kafka)
@@ -197,7 +202,7 @@ func (r *run) dial(
 func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, options *Options) (*local.Cluster, error) {
 	r.say("starting five replicas")
 	cluster, err := local.Open(local.Options{
-		Dir: r.dir, Binary: options.Binary, Secure: options.TLS,
+		Dir: r.dir, Binary: options.Binary, Secure: options.TLS, Relays: options.Relays,
 		RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
 		Died: func(id wire.NodeID, err error) {
 			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))

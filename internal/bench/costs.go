@@ -44,7 +44,7 @@ func (r *run) usages() map[wire.NodeID]local.Usage {
 		generator: {CPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), PeakBytes: own.Maxrss},
 	}
 	if r.processes != nil {
-		for _, node := range r.processes.Nodes() {
+		for _, node := range r.processes.Everyone() {
 			usages[node.ID()] = node.Usage()
 		}
 	}

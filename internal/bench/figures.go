@@ -42,7 +42,7 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 	f.EntriesPerSecond, f.AppendP99, f.DeliveryP99 = f.Appends.PerSecond, f.Appends.P99, f.Deliveries.P99
 	r.addGroups(f)
 	r.addFaults(f)
-	for _, id := range r.system.Replicas() {
+	for _, id := range r.holders() {
 		f.Replicas = append(f.Replicas, r.replicaFigures(id))
 	}
 	step := time.Second

@@ -35,12 +35,12 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 	checker := audit.NewChecker(r.scope, histories...)
 	var copies []*audit.Read
 	var read atomic.Int64
-	total := max(int64(last-r.scope.From)*int64(len(r.system.Replicas())), 1)
+	total := max(int64(last-r.scope.From)*int64(len(r.holders())), 1)
 	r.setProgress(func() string {
 		return fmt.Sprintf("auditing %d entries on each replica: %d%%", last-r.scope.From, read.Load()*100/total)
 	})
 	group, ctx := errgroup.WithContext(ctx)
-	for i, id := range r.system.Replicas() {
+	for i, id := range r.holders() {
 		visit := checker.Next
 		if i > 0 {
 			own := audit.NewRead(fmt.Sprintf("replica %d", id), nil, r.scope.From)

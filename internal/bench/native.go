@@ -15,6 +15,7 @@ import (
 type native struct {
 	config   client.Config
 	replicas []wire.NodeID
+	relays   []wire.NodeID
 	admin    *client.Client
 }
 
@@ -32,6 +33,9 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (
 	}
 	for _, member := range status.Members {
 		n.replicas = append(n.replicas, wire.NodeID(member.ID))
+	}
+	for _, relay := range status.Relays {
+		n.relays = append(n.relays, wire.NodeID(relay.ID))
 	}
 	return n, nil
 }

@@ -18,6 +18,7 @@ import (
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
 	"tideline/internal/local"
+	"tideline/internal/wire"
 )
 
 const (
@@ -32,7 +33,8 @@ type run struct {
 	*console
 	workload  *workload.Workload
 	system    System
-	kafka     *kafka         // Not nil if that is the system.
+	kafka     *kafka // Not nil if that is the system.
+	relays    []wire.NodeID
 	processes *local.Cluster // Nil if the cluster is somebody else's.
 	dir       string
 	seed      uint64

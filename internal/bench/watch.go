@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,13 +55,16 @@ func (r *run) watchReplicas(ctx context.Context) {
 	}
 }
 
+// holders lists all that have a copy of the log: the replicas, and then the relays.
+func (r *run) holders() []wire.NodeID { return slices.Concat(r.system.Replicas(), r.relays) }
+
 func (r *run) survey(ctx context.Context) survey {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	taken := survey{at: r.now(), views: make(map[wire.NodeID]ReplicaView)}
 	var mutex sync.Mutex
 	var asking sync.WaitGroup
-	for _, id := range r.system.Replicas() {
+	for _, id := range r.holders() {
 		asking.Go(func() {
 			if view, err := r.system.Inspect(ctx, id); err == nil {
 				mutex.Lock()

@@ -7,6 +7,8 @@
 //	node-N.log    its output, over all of its runs
 //	archive/      the archive that the replicas share
 //
+// A relay has the same files, with N from 1001.
+//
 // Every method may be called from any goroutine. On Linux no replica outlives the process that started it.
 package local
 
@@ -35,6 +37,8 @@ type Options struct {
 	Binary string
 	// Replicas is how many found a new cluster. The default is five.
 	Replicas int
+	// Relays is the least number of relays to have. Those that are lacking are configured, even in an old cluster.
+	Relays int
 	// Port is the first of a new cluster's PortCount ports. The default is any free range.
 	Port int
 	// RetainMB is retain_mb for new replicas.
@@ -56,8 +60,9 @@ type Cluster struct {
 	options Options
 	ports   *Ports // Not nil if the cluster chose its own.
 
-	mutex sync.Mutex
-	nodes []*Node
+	mutex  sync.Mutex
+	nodes  []*Node
+	relays []*Node
 }
 
 // Open returns the cluster in the directory, founding one only if no replica is configured there. It starts nothing.
@@ -75,6 +80,9 @@ func Open(options Options) (*Cluster, error) {
 	if err = cluster.load(); err == nil && len(cluster.nodes) == 0 {
 		err = cluster.found()
 	}
+	for err == nil && len(cluster.relays) < options.Relays {
+		_, err = cluster.AddRelay()
+	}
 	if err != nil {
 		cluster.Close()
 		return nil, err
@@ -84,9 +92,11 @@ func Open(options Options) (*Cluster, error) {
 
 func configPaths(dir string) (paths []string) {
 	for id := wire.NodeID(1); id <= MaxNodes; id++ {
-		path := filepath.Join(dir, nodeName(id)+".toml")
-		if _, err := os.Stat(path); err == nil {
-			paths = append(paths, path)
+		for _, id := range []wire.NodeID{id, wire.FirstRelay + id - 1} {
+			path := filepath.Join(dir, nodeName(id)+".toml")
+			if _, err := os.Stat(path); err == nil {
+				paths = append(paths, path)
+			}
 		}
 	}
 	return paths
@@ -114,7 +124,11 @@ func (c *Cluster) adopt(path string) (*Node, error) {
 			return nil, err
 		}
 	}
-	c.nodes = append(c.nodes, node)
+	if node.ID().IsRelay() {
+		c.relays = append(c.relays, node)
+	} else {
+		c.nodes = append(c.nodes, node)
+	}
 	return node, nil
 }
 
@@ -193,19 +207,38 @@ func (c *Cluster) configure(cluster wire.ClusterID, port int, id wire.NodeID, se
 // AddNode configures a replica with the next ID and an empty directory. It is for the caller to start it, and to ask
 // the cluster to make it a member.
 func (c *Cluster) AddNode() (*Node, error) {
+	return c.add(func() wire.NodeID { return c.nodes[len(c.nodes)-1].ID() + 1 })
+}
+
+// AddRelay configures the next relay. It needs only to be started.
+func (c *Cluster) AddRelay() (*Node, error) {
+	return c.add(func() wire.NodeID { return wire.FirstRelay + wire.NodeID(len(c.relays)) })
+}
+
+func (c *Cluster) add(nextID func() wire.NodeID) (*Node, error) {
 	port := c.Port()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last := c.nodes[len(c.nodes)-1].Config
-	if last.ID >= MaxNodes {
-		return nil, fmt.Errorf("a local cluster has ports for only %d replicas", MaxNodes)
+	if int(last.ID)+len(c.relays) >= MaxNodes {
+		return nil, fmt.Errorf("a local cluster has ports for only %d replicas and relays", MaxNodes)
 	}
 	var seeds []config.Member
 	for _, node := range c.nodes[max(0, len(c.nodes)-wire.MaxMembers):] {
 		seeds = append(seeds, node.Config.Member)
 	}
-	return c.configure(last.Cluster, port, last.ID+1, seeds)
+	return c.configure(last.Cluster, port, nextID(), seeds)
 }
+
+// Relays lists the relays in the order of their IDs.
+func (c *Cluster) Relays() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.relays)
+}
+
+// Everyone lists the replicas and then the relays. Starting, stopping and settling concern them all.
+func (c *Cluster) Everyone() []*Node { return slices.Concat(c.Nodes(), c.Relays()) }
 
 // Nodes lists the replicas in the order of their IDs.
 func (c *Cluster) Nodes() []*Node {
@@ -214,9 +247,9 @@ func (c *Cluster) Nodes() []*Node {
 	return slices.Clone(c.nodes)
 }
 
-// Node is the replica with this ID, or nil.
+// Node is the replica or relay with this ID, or nil.
 func (c *Cluster) Node(id wire.NodeID) *Node {
-	for _, node := range c.Nodes() {
+	for _, node := range c.Everyone() {
 		if node.ID() == id {
 			return node
 		}
@@ -269,7 +302,7 @@ func (c *Cluster) Close() {
 
 // each acts on all replicas at the same time.
 func (c *Cluster) each(act func(*Node) error) error {
-	nodes := c.Nodes()
+	nodes := c.Everyone()
 	failures := make([]error, len(nodes))
 	var group sync.WaitGroup
 	for i, node := range nodes {

@@ -16,7 +16,7 @@ import (
 const (
 	// PortCount is the size of a cluster's range of ports.
 	PortCount = 100
-	// MaxNodes is the highest replica ID that the range has room for.
+	// MaxNodes is how many replicas and relays the range has room for. Relays take their ports from the top down.
 	MaxNodes = 19
 	// DefaultPort starts the range that puts replica 1's Kafka door where Kafka clients look first.
 	DefaultPort = 9092 - kafkaPorts
@@ -41,7 +41,12 @@ const (
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-func address(first, kind int, id wire.NodeID) string { return loopback(first + kind + int(id) - 1) }
+func address(first, kind int, id wire.NodeID) string {
+	if id.IsRelay() {
+		id = MaxNodes - (id - wire.FirstRelay)
+	}
+	return loopback(first + kind + int(id) - 1)
+}
 
 func memberAt(first int, id wire.NodeID) config.Member {
 	return config.Member{

@@ -77,7 +77,7 @@ func (c *Cluster) await(ctx context.Context, what string, good func(status, lead
 		statuses := c.Statuses(ctx)
 		leader := leaderAmong(statuses)
 		done := leader != nil
-		for _, node := range c.Nodes() {
+		for _, node := range c.Everyone() {
 			done = done && (!node.Reachable() || good(statuses[node.ID()], leader))
 		}
 		if done {

@@ -51,7 +51,7 @@ func oneIf(condition bool) uint64 {
 func (s sink) status(status *wire.Status) {
 	s.gauge("replica_info", "The replica's cluster and ID. Always 1.", 1,
 		prometheus.Labels{"cluster_id": status.Cluster.String(), "replica": fmt.Sprint(status.Node)})
-	for role := wire.Follower; role <= wire.Learner; role++ {
+	for role := wire.Follower; role <= wire.Relay; role++ {
 		s.gauge("role", "1 for what the replica is doing in the protocol.", oneIf(role == status.Role),
 			prometheus.Labels{"role": role.String()})
 	}
@@ -63,6 +63,8 @@ func (s sink) status(status *wire.Status) {
 	s.gauge("has_leader", "1 if the replica is in touch with a leader.", oneIf(status.Leader != 0), nil)
 	s.gauge("term", "The latest election term that the replica knows of.", uint64(status.Term), nil)
 	s.gauge("voters", "The number of votes in the cluster.", uint64(len(voters)), nil)
+	s.gauge("relays", "The relays that have lately been heard of.", uint64(len(status.Relays)), nil)
+	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
 	s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)
 	s.gauge("streams", "Streams in the log.", status.Streams, nil)
 	s.gauge("client_ids", "Client IDs that the log remembers.", status.Clients, nil)

@@ -12,11 +12,11 @@ import (
 type directory struct {
 	members, relays []wire.Member
 	briefRelays     []wire.Member // As a Welcome has them.
-	relaysAt        time.Duration // When next to look at the relays. Many start at once, and clients are told once.
+	relaysAt        time.Duration // When next to look at the relays. Many start at once.
 }
 
-// reviseDirectory returns everyone if anyone has changed. It then welcomes clients again: one that stays on this replica
-// while all the others are replaced would otherwise know no address that still works when this one goes too.
+// reviseDirectory returns everyone if anyone has changed. New members are news for clients too: one that stays on this
+// replica while all the others are replaced would otherwise know no address that still works when this one goes too.
 func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 	members, relays := r.node.Log().Membership().Members, r.relays
 	if r.now >= r.relaysAt {
@@ -30,23 +30,11 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 		r.briefRelays = append(r.briefRelays, wire.Member{ID: relay.ID, Addr: relay.Addr})
 	}
 	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		r.updateWelcome(connection, r.sessions[connection])
+		if s := r.sessions[connection]; !s.rejected && !slices.Equal(s.told.Members, members) {
+			r.welcome(connection)
+		}
 	}
 	return slices.Concat(members, relays)
-}
-
-// updateWelcome spares the leader from telling its thousands of producers about relays.
-func (r *Replica) updateWelcome(connection Connection, s *session) {
-	if !s.rejected && (!slices.Equal(s.told.Members, r.members) || s.reads && !slices.Equal(s.told.Relays, r.briefRelays)) {
-		r.welcome(connection)
-	}
-}
-
-func (r *Replica) noteReading(connection Connection, s *session) {
-	if !s.reads {
-		s.reads = true
-		r.updateWelcome(connection, s)
-	}
 }
 
 func (r *Replica) welcome(connection Connection) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"tideline/internal/feed"
 	"tideline/internal/wire"
@@ -13,8 +14,7 @@ type session struct {
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
 	// told is its latest Welcome.
-	told  *wire.Welcome
-	reads bool // It has asked for something that a relay could have answered.
+	told *wire.Welcome
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -32,18 +32,19 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case wire.Write:
 		r.enqueue(origin{connection: connection}, request)
 	case *wire.ReadRequest:
-		r.noteReading(connection, s)
 		r.feed.Open(s.reader, request)
 	case *wire.Credit:
 		r.feed.Credit(s.reader, request)
 	case *wire.Cancel:
 		r.feed.Cancel(s.reader, request.ID)
 	case *wire.EndRequest:
-		r.noteReading(connection, s)
 		r.feed.End(s.reader, request)
 	case *wire.CatalogRequest:
 		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
 	case *wire.Ping:
+		if !slices.Equal(s.told.Relays, r.briefRelays) {
+			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
+		}
 		leader := r.leader()
 		r.send(connection, &wire.Pong{
 			ID: request.ID, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr,

@@ -78,9 +78,9 @@ func (v *visit) liveCluster() error {
 	if err != nil {
 		return err
 	}
-	members := own.Status.Members
+	members := slices.Concat(own.Status.Members, own.Status.Relays)
 	if !slices.ContainsFunc(members, func(m member) bool { return m.ID == v.Node }) {
-		members = append(slices.Clone(members), member{ID: v.Node}) // An empty disk knows of no members yet.
+		members = append(members, member{ID: v.Node}) // An empty disk knows of no members yet.
 	}
 	ctx, cancel := context.WithTimeout(v.request.Context(), replicaPatience)
 	defer cancel()

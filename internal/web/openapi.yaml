@@ -364,10 +364,12 @@ components:
       properties:
         cluster: {type: string}
         id: {type: integer}
-        role: {type: string, enum: [leader, follower, candidate, learner]}
+        role: {type: string, enum: [leader, follower, candidate, learner, relay]}
         standing: {type: string, enum: [proven, unproven, lost], description: How far its disk is trusted.}
         term: {$ref: "#/components/schemas/Number"}
         leader: {type: integer, description: 0 if it is not in touch with one.}
+        source: {type: integer, description: "What a relay copies from, or 0."}
+        relays: {$ref: "#/components/schemas/Status/properties/members"}
         members:
           type: array
           items:

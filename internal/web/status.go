@@ -11,6 +11,8 @@ type statusReply struct {
 	Term     wire.Term      `json:"term"`
 	Leader   wire.NodeID    `json:"leader"`
 	Members  []member       `json:"members"`
+	Relays   []member       `json:"relays"`
+	Source   wire.NodeID    `json:"source"`
 
 	Entries      wire.Index   `json:"entries"`
 	Streams      uint64       `json:"streams"`
@@ -43,14 +45,19 @@ func (v *visit) status() error {
 }
 
 func statusOf(s *wire.Status) *statusReply {
-	reply := &statusReply{
+	return &statusReply{
 		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
-		Leader: s.Leader, Members: []member{}, Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
+		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source,
+		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
 		Unconfirmed: s.Unconfirmed,
 	}
-	for _, m := range s.Members {
-		reply.Members = append(reply.Members, member{m.ID, m.Addr, m.Kafka, m.HTTP, !m.Learner})
+}
+
+func membersOf(described []wire.Member) []member {
+	members := []member{}
+	for _, m := range described {
+		members = append(members, member{m.ID, m.Addr, m.Kafka, m.HTTP, !m.Learner && !m.ID.IsRelay()})
 	}
-	return reply
+	return members
 }

@@ -32,8 +32,8 @@ type Hello struct {
 	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
 }
 
-// Welcome accepts a Hello. It comes again, unasked, whenever the members change, and to a client that reads,
-// whenever the relays do.
+// Welcome accepts a Hello. It comes again, unasked, whenever the members change, and before a Pong if the
+// relays have.
 type Welcome struct {
 	Cluster ClusterID
 	Node    NodeID

@@ -247,3 +247,26 @@ func TestTransactionsAreRefusedAtOnce(t *testing.T) {
 		t.Errorf("advertised: %v", advertised)
 	}
 }
+
+func TestFetchesAreSteeredToRelays(t *testing.T) {
+	c := startCluster(t)
+	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
+	for range 4 {
+		localtest.Must(t, localtest.Get(c.AddRelay())(t).Start())
+	}
+	// Once all four are fit, the followers are spared.
+	toLeader := c.dial(c.leader())
+	c.eventually("eight fetches in a row are sent to the four relays", func() bool {
+		steered := map[wire.NodeID]bool{}
+		for range 8 {
+			steered[wire.NodeID(toLeader.fetch("s", 0).PreferredReadReplica)] = true
+		}
+		return len(steered) == 4 && steered[1001] && steered[1002] && steered[1003] && steered[1004]
+	})
+	// A real client that knows only a relay can do everything.
+	kafka := c.franz(kgo.SeedBrokers(c.Relays()[0].Config.Kafka), kgo.ConsumeTopics("new"))
+	localtest.Must(t, kafka.ProduceSync(c.ctx, &kgo.Record{Topic: "new", Value: []byte("v")}).FirstErr())
+	if records := kafka.PollFetches(c.ctx).Records(); len(records) != 1 || string(records[0].Value) != "v" {
+		t.Errorf("the consumer got %v", records)
+	}
+}

@@ -110,7 +110,7 @@ func Start(t testing.TB, options local.Options) *local.Cluster {
 // CheckLogs fails the test if a replica crashed or raced, and shows the end of each log if the test has failed.
 func CheckLogs(t testing.TB, cluster *local.Cluster) {
 	const shownBytes = 6 << 10
-	for _, node := range cluster.Nodes() {
+	for _, node := range cluster.Everyone() {
 		log := node.Log()
 		for _, sign := range []string{"panic: ", "fatal error: ", "WARNING: DATA RACE"} {
 			if at := strings.Index(log, sign); at >= 0 {
@@ -119,7 +119,7 @@ func CheckLogs(t testing.TB, cluster *local.Cluster) {
 		}
 	}
 	if t.Failed() {
-		for _, node := range cluster.Nodes() {
+		for _, node := range cluster.Everyone() {
 			log := node.Log()
 			t.Logf("the end of the log of %v:\n%s", node, log[max(0, len(log)-shownBytes):])
 		}

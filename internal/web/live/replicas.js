@@ -14,19 +14,23 @@ function stateOf(status, lag, rate) {
     return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"} ${size(status.missing_bytes)}`];
   }
   if (status.standing === "lost") return ["wary", "waiting to be rebuilt"];
+  if (status.role === "relay" && !status.leader) return ["wary", status.source ? "not keeping up" : "has no source"];
   if (!status.leader) return ["wary", "knows of no leader"];
   if (status.standing !== "proven") return ["wary", "catching up"];
   if (lag > Math.max(10, rate * slackSeconds)) return ["wary", `${whole(lag)} entries behind`];
   return ["good", status.role === "leader" ? `leads term ${status.term}` : "in step"];
 }
 
+const firstRelay = 1001;
+
 function card({ id, addr, status, lag, tone, state }) {
+  const isRelay = id >= firstRelay, basis = isRelay ? `follows ${status?.source || "nobody"}` : `disk ${status?.standing}`;
   const role = status?.role ?? "unreachable";
   const made = element("article", "replica",
-    element("h3", "", `Replica ${id}`, element("span", "role", role)),
+    element("h3", "", `${isRelay ? "Relay" : "Replica"} ${id}`, element("span", "role", role)),
     element("p", "faint", addr),
     element("p", "state", state),
-    element("p", "faint", status ? `disk ${status.standing} · lag ${whole(lag)}` : "\u00a0"));
+    element("p", "faint", status ? `${basis} · lag ${whole(lag)}` : "\u00a0"));
   Object.assign(made.dataset, { id, role, tone });
   const missing = status?.missing_bytes ?? 0, max = missing && Math.max(missing, mostMissing.get(id) ?? 0);
   mostMissing.set(id, max);

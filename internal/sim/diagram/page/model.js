@@ -1,6 +1,6 @@
 // The run as things to draw, and what caused what. Times are in milliseconds.
 
-const EAST = 14, WEST = 15; // As in package place.
+const EAST = 14, WEST = 15, FIRST_RELAY = 16, LIMIT = 20; // As in package place.
 
 const FAMILIES = {
   frames: { colour: "#58a6ff", labels: ["Replicate", "Fetch", "Fetched", "SnapshotChunk"] },
@@ -19,11 +19,12 @@ function familyOf(event) {
 }
 
 function nameOf(place) {
+  if (place >= FIRST_RELAY) return `relay ${1001 + place - FIRST_RELAY}`;
   return { [EAST]: "clients east", [WEST]: "clients west" }[place] ?? `replica ${place}`;
 }
 
 function placesIn(set) {
-  return Array.from({ length: WEST }, (_, i) => i + 1).filter(place => set >> place & 1);
+  return Array.from({ length: LIMIT - 1 }, (_, i) => i + 1).filter(place => set >> place & 1);
 }
 
 async function loadRun() {

@@ -1,0 +1,137 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
+)
+
+// addRelays starts relays and waits until they answer readers.
+func (c cluster) addRelays(count int) (relays []*local.Node) {
+	c.t.Helper()
+	for range count {
+		relays = append(relays, localtest.Get(c.AddRelay())(c.t))
+	}
+	c.start(relays...)
+	c.leader()
+	return relays
+}
+
+func (c cluster) relayHas(relay *local.Node, count int) {
+	c.t.Helper()
+	c.whole(relay)
+	got := c.command("", "read", "--stream", "s", "--node", idOf(relay), "--linearizable").done()
+	if got != lines(1, count) {
+		c.t.Fatalf("%v has %d lines, which are not the first %d", relay, strings.Count(got, "\n"), count)
+	}
+}
+
+func TestARelayOutlivesItsSourcesAndItsDisk(t *testing.T) {
+	c := startCluster(t, retainLittle)
+	c.appendLines(1, 60).done()
+	c.hasLines(60)
+	for _, node := range c.roles() { // Now no cache reaches back to the start, so the relay must join by snapshot.
+		must(t, node.Stop())
+		c.start(node)
+		c.leader()
+	}
+	relay, next := c.addRelays(1)[0], 61
+	c.relayHas(relay, 60)
+	for range 2 {
+		until(t, relay, "follows a follower", func(s *wire.Status) bool { return s.Leader != 0 && s.Source != 0 && s.Source != s.Leader })
+		c.Node(c.status(relay).Source).Kill()
+		c.appendLines(next, next+4).done()
+		next += 5
+		c.relayHas(relay, next-1)
+	}
+	must(t, relay.Wipe())
+	c.start(relay)
+	c.relayHas(relay, next-1)
+	if said := c.command("", "status").done(); !strings.Contains(said, "relay") || !strings.Contains(said, "follows") {
+		t.Errorf("status printed:\n%s", said)
+	}
+
+	c.roles()[1].Kill()
+	c.command("", "read", "--node", idOf(relay), "--linearizable", "--timeout", "3s").fails(3)
+	if got := c.command("", "read", "--stream", "s", "--node", idOf(relay)).done(); got != lines(1, next-1) {
+		t.Errorf("without a majority, a plain read of the relay gave %d lines", strings.Count(got, "\n"))
+	}
+}
+
+func TestReadersMoveToRelaysAndBack(t *testing.T) {
+	c := startCluster(t)
+	const count = 24
+	own := sessionsAt(t, c.Node(1)) // Those of its doors, and the one that asks.
+	var readers []*client.Reader
+	for range count {
+		readers = append(readers, localtest.Get(c.client(client.Config{}).Open(t.Context(), client.Query{Follow: true}))(t))
+	}
+	writer := c.client(client.Config{})
+	deliver := func(value string) {
+		t.Helper()
+		localtest.Get(writer.Append(patient(t), client.Record{Stream: "s", Value: []byte(value)}))(t)
+		for _, reader := range readers {
+			if entry := localtest.Get(reader.Next(patient(t)))(t); string(entry.Value) != value {
+				t.Fatalf("a reader got %q in place of %q", entry.Value, value)
+			}
+		}
+	}
+	deliver("from followers")
+	relays := c.addRelays(4)
+	eventually(t, "the readers are spread over the relays alone", func() bool {
+		atRelays, used := 0, 0
+		for _, relay := range relays {
+			sessions := sessionsAt(t, relay) - own
+			atRelays, used = atRelays+sessions, used+min(sessions, 1)
+		}
+		atReplicas := 0
+		for _, node := range c.Nodes() {
+			atReplicas += sessionsAt(t, node) - own
+		}
+		return atRelays >= count && used > 1 && atReplicas <= 1
+	})
+	deliver("from relays")
+	for _, relay := range relays {
+		relay.Kill()
+		deliver("without " + relay.String())
+	}
+}
+
+func sessionsAt(t *testing.T, node *local.Node) (sessions int) {
+	_, rest, _ := strings.Cut(fetch(t, patient(t), "GET", node, "/metrics", ""), "\ntideline_sessions ")
+	localtest.Get(fmt.Sscan(rest, &sessions))(t)
+	return sessions
+}
+
+func fetch(t *testing.T, ctx context.Context, method string, node *local.Node, path, body string) string {
+	t.Helper()
+	request := localtest.Get(http.NewRequestWithContext(ctx, method, "http://"+node.Config.HTTP+path, strings.NewReader(body)))(t)
+	response := localtest.Get(http.DefaultClient.Do(request))(t)
+	defer response.Body.Close()
+	text := string(localtest.Get(io.ReadAll(response.Body))(t))
+	if response.StatusCode != http.StatusOK {
+		t.Fatalf("%s at %v: %s: %s", path, node, response.Status, text)
+	}
+	return text
+}
+
+func TestARelaysHTTPDoorReadsAndPassesOnAppends(t *testing.T) {
+	c := startCluster(t)
+	relay := c.addRelays(1)[0]
+	fetch(t, patient(t), "POST", relay, "/v1/append/s", "through a relay")
+	if got := fetch(t, patient(t), "GET", relay, "/v1/read?stream=s&linearizable=true", ""); !strings.Contains(got, "through a relay") {
+		t.Errorf("the read gave %s", got)
+	}
+	if got := fetch(t, patient(t), "GET", c.leader(), "/live/data/cluster", ""); !strings.Contains(got, `"role":"relay"`) {
+		t.Errorf("the live page is given %s", got)
+	}
+	c.command("", "verify").done()
+}
