@@ -20,7 +20,7 @@ func (c *Caller) accepts(p *peer, welcome *wire.Welcome) bool {
 	if c.config.Cluster == 0 || !c.binding.final && slices.Contains(welcome.Forebears, c.config.Cluster) {
 		c.config.Cluster, c.binding.since = welcome.Cluster, c.now
 		for _, other := range c.peers {
-			if other != p && other.welcomed {
+			if other != p && other.welcome != nil {
 				c.lose(other, "its cluster is dead")
 			}
 		}

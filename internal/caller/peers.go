@@ -16,7 +16,7 @@ type peer struct {
 	node wire.NodeID // Zero until somebody says.
 
 	link      Link
-	welcomed  bool
+	welcome   *wire.Welcome // The latest on this link.
 	view      *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
 	asking    bool          // A ping is unanswered.
 	askedAt   time.Duration // When it was last pinged.
@@ -160,11 +160,15 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 	if !c.accepts(p, welcome) {
 		return
 	}
-	p.node, p.welcomed = welcome.Node, true
+	p.node, p.welcome = welcome.Node, welcome
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
-	c.learnRelays(welcome)
+	if c.source.peer == nil {
+		c.learnRelays(welcome)
+	} else {
+		c.addRelays(welcome)
+	}
 	if welcome.Leader == welcome.Node {
 		c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
 			return old.link == 0 && !c.isSeed(old) && !old.node.IsRelay() &&
@@ -223,7 +227,7 @@ func (c *Caller) hangUp(p *peer) {
 	if p.link != 0 {
 		c.effects.Closes = append(c.effects.Closes, p.link)
 	}
-	p.link, p.welcomed, p.view, p.asking = 0, false, nil, false
+	p.link, p.welcome, p.view, p.asking = 0, nil, nil, false
 	if c.route.peer == p {
 		c.loseRoute()
 	}

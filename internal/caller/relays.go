@@ -9,17 +9,21 @@ import (
 // learnRelays takes a Welcome's word for which relays there are. Each takes a random place in the order, so that when
 // one is added, its share of the readers find it before their present source.
 func (c *Caller) learnRelays(welcome *wire.Welcome) {
-	if len(welcome.Members) == 0 {
+	if c.source.heeded = welcome; len(welcome.Members) == 0 {
 		return // An empty directory knows of nobody.
 	}
 	c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
 		return old.node.IsRelay() && old.link == 0 && !c.isSeed(old) &&
 			!slices.ContainsFunc(welcome.Relays, func(relay wire.Member) bool { return relay.Addr == old.addr })
 	})
+	c.addRelays(welcome)
+	c.source.sparing = wire.SparesReplicas(len(welcome.Members), len(welcome.Relays))
+}
+
+func (c *Caller) addRelays(welcome *wire.Welcome) {
 	for _, relay := range welcome.Relays {
 		c.learn(relay.ID, relay.Addr)
 	}
-	c.source.sparing = wire.SparesReplicas(len(welcome.Members), len(welcome.Relays))
 }
 
 func (c *Caller) isSeed(p *peer) bool { return slices.Contains(c.config.Seeds, p.addr) }
@@ -33,6 +37,10 @@ func (c *Caller) spared(p *peer) bool { return c.source.sparing && !p.node.IsRel
 // preferRelay moves to the first fit relay in this client's order, unless its source comes before that and is as good.
 // It calls on one relay at a time, and reading goes on meanwhile.
 func (c *Caller) preferRelay() {
+	// Of all the lists of relays, only the source's is kept up to date, since only the source is pinged.
+	if s := &c.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
+		c.learnRelays(s.peer.welcome)
+	}
 	for _, p := range c.peers {
 		switch {
 		case p == c.source.peer && c.rank(p) == following && !c.spared(p):

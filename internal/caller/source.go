@@ -1,13 +1,18 @@
 package caller
 
-import "time"
+import (
+	"time"
+
+	"tideline/internal/wire"
+)
 
 // source is the replica or relay that answers this client's reads, unless they name one.
 type source struct {
 	peer    *peer
 	seeking bool
 	since   time.Duration
-	sparing bool // There are relays enough to leave the replicas alone.
+	heeded  *wire.Welcome // Where the list of relays came from.
+	sparing bool          // There are relays enough to leave the replicas alone.
 }
 
 // rank is how good a replica is to read from.

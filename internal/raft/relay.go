@@ -39,10 +39,10 @@ func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 		n.receiveVisit(envelope, visit)
 		return false
 	}
-	if envelope.ToBoot != n.config.Boot {
+	r, isRelay := n.role.(*relay)
+	if forThisRun := envelope.ToBoot == n.config.Boot; !forThisRun {
 		return false
 	}
-	r, isRelay := n.role.(*relay)
 	switch body := envelope.Body.(type) {
 	case *wire.ReadQuery:
 		n.receiveRelayQuery(envelope, body.Number)
