@@ -15,10 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 )
 
-const (
-	kafkaTimeout = 500 * time.Millisecond
-	shunFor      = 2 * time.Second
-)
+// kafkaTimeout is also how long a silent broker is shunned. Longer would keep a client from one that has come to lead.
+const kafkaTimeout = 500 * time.Millisecond
 
 // kafkaClient has the settings that docs/kafka.md gives for promise 5.
 func (a *actor) kafkaClient(options ...kgo.Opt) *kgo.Client {
@@ -48,7 +46,7 @@ type shunner struct {
 }
 
 func (s *shunner) dial(ctx context.Context, network, addr string) (connection net.Conn, err error) {
-	if last, found := s.silent.Load(addr); found && time.Since(last.(time.Time)) < shunFor {
+	if last, found := s.silent.Load(addr); found && time.Since(last.(time.Time)) < kafkaTimeout {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
 	}
 	dialer := &net.Dialer{Timeout: kafkaTimeout}
