@@ -32,6 +32,8 @@ type Config struct {
 	SegmentMB      int64 `toml:"segment_mb,omitempty"`
 	DirectIO       bool  `toml:"direct_io"`
 	CreateTopics   bool  `toml:"create_topics"`
+	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
+	TopicPartitions int `toml:"topic_partitions,omitempty"`
 
 	// Insecure allows a replica without Security to listen beyond loopback.
 	Insecure bool      `toml:"insecure,omitempty"`
@@ -173,6 +175,8 @@ func (c Config) Check() error {
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
 		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
+	case c.TopicPartitions < 0 || c.TopicPartitions > wire.MaxPartitions:
+		return fmt.Errorf("topic_partitions is from 1 to %d, not %d", wire.MaxPartitions, c.TopicPartitions)
 	case c.DeleteOld && c.RetainMB == 0:
 		return errors.New("delete_old needs retain_mb, to say what is old")
 	case c.RetainMB > 0 && !c.DeleteOld && c.Archive == Archive{}:

@@ -113,7 +113,7 @@ func connect(
 	go mesh.Serve(machine.peers)
 	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)
 	if machine.kafka != nil {
-		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics}
+		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics, TopicPartitions: settings.TopicPartitions}
 		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, brokers, log)
 	}
 	watcher := monitor.New()

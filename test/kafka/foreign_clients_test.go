@@ -103,7 +103,7 @@ func TestClientKafkasOwnTools(t *testing.T) {
 	const topics, groups = "TopicCommand", "consumer.group.ConsumerGroupCommand"
 	tool(topics, "", "--create --topic orders --partitions 2 --replication-factor 3", "Created topic orders")
 	tool(topics, "", "--alter --topic orders --partitions 3")
-	tool(topics, "", "--describe --topic orders", "PartitionCount: 3", `Partition: 2\s+Leader: \d\s+Replicas: 1,2,3,4,5`)
+	tool(topics, "", "--describe --topic orders", "PartitionCount: 3", `Partition: 2\s+Leader: \d\s+Replicas: (\d,){4}\d`)
 	tool("ConsoleProducer", "a\nb\nc\n", "--topic orders")
 	tool(
 		"consumer.ConsoleConsumer",

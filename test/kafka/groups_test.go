@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/config"
 	"tideline/internal/local/localtest"
 )
 
@@ -128,4 +130,50 @@ func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
 			}
 			return 0
 		})
+}
+
+func TestAStaticMemberRestartsWithoutARebalance(t *testing.T) {
+	c := startCluster(t)
+	join := func(topic string) *kmsg.JoinGroupResponse {
+		subscription := kmsg.ConsumerMemberMetadata{Topics: []string{topic}}
+		return askUntil(c, &kmsg.JoinGroupRequest{
+			Version: 5, Group: "g", InstanceID: new("only"), SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
+			Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range", Metadata: subscription.AppendTo(nil)}},
+		}, func(joined *kmsg.JoinGroupResponse) bool { return joined.ErrorCode == 0 })
+	}
+	sync := func(joined *kmsg.JoinGroupResponse, offered string) *kmsg.SyncGroupResponse {
+		return askUntil(c, &kmsg.SyncGroupRequest{
+			Version: 3, Group: "g", InstanceID: new("only"), MemberID: joined.MemberID, Generation: joined.Generation,
+			GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: joined.MemberID, MemberAssignment: []byte(offered)}},
+		}, func(synced *kmsg.SyncGroupResponse) bool { return !kerr.IsRetriable(kerr.ErrorForCode(synced.ErrorCode)) })
+	}
+	before := join("t")
+	sync(before, "first")
+	after := join("t")
+	c.leader().Kill()
+	if given := sync(after, "second"); after.Generation != before.Generation || string(given.MemberAssignment) != "first" {
+		t.Fatalf("it went from generation %d to %d, and was given %+v", before.Generation, after.Generation, given)
+	}
+	requireError(t, kerr.ErrorForCode(sync(before, "").ErrorCode), kerr.FencedInstanceID)
+	if join("other").Generation == before.Generation {
+		t.Fatal("a change of topics caused no rebalance")
+	}
+}
+
+func TestOffsetsOfMissingPartitionsAreRefusedAndGroupsAreFetchedTogether(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.CreateTopics, settings.TopicPartitions = false, 2 })
+	c.createTopic("t", -1)
+	admin, offsets := c.admin(), kadm.Offsets{}
+	offsets.AddOffset("t", 1, 7, -1)
+	offsets.AddOffset("t", 2, 8, -1)
+	offsets.AddOffset("missing", 0, 9, -1)
+	committed := localtest.Get(admin.CommitOffsets(c.ctx, "a", offsets))(t)
+	localtest.Must(t, committed["t"][1].Err)
+	requireError(t, committed["t"][2].Err, kerr.UnknownTopicOrPartition)
+	requireError(t, committed["missing"][0].Err, kerr.UnknownTopicOrPartition)
+	fetched := admin.FetchManyOffsets(c.ctx, "a", "b")
+	localtest.Must(t, fetched.Error())
+	if a, b := fetched["a"].Fetched.Sorted(), fetched["b"].Fetched; len(a) != 1 || a[0].At != 7 || len(b) != 0 {
+		t.Fatalf("the groups have %v and %v", a, b)
+	}
 }

@@ -188,10 +188,17 @@ func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
 	c := startCluster(t)
 	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
 	leader, steered := c.leader(), map[int32]bool{}
-	for toLeader := c.dial(leader); len(steered) < 4 && c.ctx.Err() == nil; {
-		if part := toLeader.fetch("s", 0); part.PreferredReadReplica > 0 && len(part.RecordBatches) == 0 {
+	toLeader, served := c.dial(leader), 0
+	c.eventually("every follower is named", func() bool {
+		if part := toLeader.fetch("s", 0); len(part.RecordBatches) > 0 {
+			served++
+		} else if part.PreferredReadReplica > 0 {
 			steered[part.PreferredReadReplica] = true
 		}
+		return len(steered) == 4
+	})
+	if served == 0 {
+		t.Error("a client that ignores redirections was never served")
 	}
 	for id := range steered {
 		follower := c.dial(c.Node(wire.NodeID(id)))

@@ -109,7 +109,8 @@ func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
 		t.Errorf("she sees topics %v", seen)
 	}
 	remove := func(kafka *kgo.Client) error {
-		response := direct[*kmsg.DeleteTopicsResponse](c, kafka, &kmsg.DeleteTopicsRequest{TopicNames: []string{"a.1"}})
+		request := &kmsg.DeleteTopicsRequest{Topics: []kmsg.DeleteTopicsRequestTopic{{Topic: new("a.1")}}}
+		response := direct[*kmsg.DeleteTopicsResponse](c, kafka, request)
 		return kerr.ErrorForCode(response.Topics[0].ErrorCode)
 	}
 	c.expect("her deleting a topic", remove(alice), kerr.TopicAuthorizationFailed)
@@ -129,6 +130,7 @@ func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 	bob, hers := c.franzAs("bob"), []string{name}
 	commit := &kmsg.OffsetCommitRequest{Group: name, MemberID: id, Generation: generation,
 		Topics: []kmsg.OffsetCommitRequestTopic{{Topic: "a.1", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 99}}}}}
+	fetch := &kmsg.OffsetFetchRequest{Groups: []kmsg.OffsetFetchRequestGroup{{Group: name}}}
 	leave := &kmsg.LeaveGroupRequest{Group: name, Members: []kmsg.LeaveGroupRequestMember{{MemberID: id}}}
 	for what, code := range map[string]int16{
 		"join":           direct[*kmsg.JoinGroupResponse](c, bob, &kmsg.JoinGroupRequest{Group: name}).ErrorCode,
@@ -136,7 +138,7 @@ func TestKafkaGroupsNeedTheirRight(t *testing.T) {
 		"heartbeat":      direct[*kmsg.HeartbeatResponse](c, bob, &kmsg.HeartbeatRequest{Group: name}).ErrorCode,
 		"leave":          direct[*kmsg.LeaveGroupResponse](c, bob, leave).ErrorCode,
 		"commit":         direct[*kmsg.OffsetCommitResponse](c, bob, commit).Topics[0].Partitions[0].ErrorCode,
-		"fetch offsets":  direct[*kmsg.OffsetFetchResponse](c, bob, &kmsg.OffsetFetchRequest{Group: name}).ErrorCode,
+		"fetch offsets":  direct[*kmsg.OffsetFetchResponse](c, bob, fetch).Groups[0].ErrorCode,
 		"delete offsets": direct[*kmsg.OffsetDeleteResponse](c, bob, &kmsg.OffsetDeleteRequest{Group: name}).ErrorCode,
 		"describe":       direct[*kmsg.DescribeGroupsResponse](c, bob, &kmsg.DescribeGroupsRequest{Groups: hers}).Groups[0].ErrorCode,
 		"delete":         direct[*kmsg.DeleteGroupsResponse](c, bob, &kmsg.DeleteGroupsRequest{Groups: hers}).Groups[0].ErrorCode,

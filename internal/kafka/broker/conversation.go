@@ -33,6 +33,8 @@ type Config struct {
 	Node wire.NodeID
 	// CreateTopics creates a topic when a client first asks about it, if the client allows that.
 	CreateTopics bool
+	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
+	TopicPartitions int
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
@@ -84,6 +86,7 @@ type question struct {
 
 // New begins a conversation.
 func New(config Config) *Conversation {
+	config.TopicPartitions = max(1, config.TopicPartitions)
 	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
 	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
@@ -126,6 +129,8 @@ func (c *Conversation) begin(x *exchange) {
 		x.response = protocol.Versions(request)
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)
+	case *kmsg.DescribeClusterRequest:
+		c.describeCluster(x, request)
 	case *kmsg.FindCoordinatorRequest:
 		c.findCoordinator(x, request)
 	case *kmsg.InitProducerIDRequest:
@@ -136,6 +141,8 @@ func (c *Conversation) begin(x *exchange) {
 		c.epochEnds(x, request)
 	case *kmsg.OffsetFetchRequest:
 		c.bookmarks(x, request)
+	case *kmsg.OffsetCommitRequest:
+		c.commit(x, request)
 	case *kmsg.CreateTopicsRequest:
 		c.createTopics(x, request)
 	case *kmsg.CreatePartitionsRequest:
@@ -240,8 +247,6 @@ func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then f
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
 			then(catalog)
-		} else if asked, ok := x.Body.(*kmsg.OffsetFetchRequest); ok && reply.(*wire.Result).Code == wire.Denied {
-			refuseBookmarks(asked, x.response.(*kmsg.OffsetFetchResponse))
 		} else {
 			c.hangUp(errors.New(reply.(*wire.Result).Detail))
 		}

@@ -24,7 +24,11 @@ const (
 	leaderlessLimit = 1500 * time.Millisecond
 	// openingWait is the least that a fetch waits for the replica's first word on a new read. It must be short: a client
 	// that times out loses its reads, and would never see the end of a slow one from the archive.
-	openingWait  = 50 * time.Millisecond
+	openingWait = 50 * time.Millisecond
+	// openingBytes is a new read's credit. It is enough for a tool that fetches once, and expects all of a small topic.
+	openingBytes = 16 << 10
+	// steerEvery is how long a connection is served before each redirection, since some clients ignore those.
+	steerEvery   = time.Second
 	maxFetchWait = 20 * time.Second
 )
 
@@ -37,6 +41,7 @@ type fetcher struct {
 	topics    map[string]*wire.TopicView // The catalog's.
 	catalogAt time.Duration
 	adriftAt  time.Duration // When a catalog first showed no leader, or Never.
+	steerAt   time.Duration // When a fetch may next be sent elsewhere, or Never before the first.
 
 	cursors      []*cursor
 	byPartition  map[partition]*cursor
@@ -61,7 +66,7 @@ type polled struct {
 
 func newFetcher(c *Conversation) fetcher {
 	return fetcher{
-		Conversation: c, adriftAt: Never,
+		Conversation: c, adriftAt: Never, steerAt: Never,
 		byPartition: make(map[partition]*cursor), byRead: make(map[wire.RequestID]*cursor),
 	}
 }
@@ -117,7 +122,12 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	x.awaited++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
 	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
-	readFrom := f.steer(request)
+	readFrom := int32(-1)
+	if f.steerAt == Never {
+		f.steerAt = f.now + steerEvery
+	} else if f.now >= f.steerAt {
+		readFrom, f.steerAt = f.steer(request), f.now+steerEvery
+	}
 	for i, topic := range request.Topics {
 		view, parts := f.topics[topic.Topic], make([]protocol.FetchedPartition, len(topic.Partitions))
 		response.Topics[i] = protocol.FetchedTopic{Name: topic.Topic, Partitions: parts}
@@ -167,12 +177,13 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	r := f.byPartition[at]
 	if r == nil || r.next != offset {
 		f.close(r)
-		r = &cursor{partition: at, read: f.nextID(), next: offset, window: 1}
+		window := max(1, min(openingBytes, allowed, shareBytes-f.credit))
+		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window}
 		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
 		f.credit += r.window
 		read := &wire.ReadRequest{
 			ID: r.read, Streams: at.streams(), Origin: wire.FromOffset, From: uint64(offset),
-			Until: wire.Forever, Credit: 1,
+			Until: wire.Forever, Credit: uint32(window),
 		}
 		if at.isWholeLog() {
 			read.Origin = wire.FromIndex
@@ -228,7 +239,7 @@ func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 }
 
 // advance answers the waiting fetch if it is time, and otherwise says when it will be. A fetch that holds up another
-// request does not wait for entries.
+// request waits only long enough for entries that are already on their way.
 func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	p := f.poll
 	if p == nil {
@@ -236,7 +247,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	}
 	ready, until, bytes := p.urgent, p.until, 0
 	if holdingUp {
-		until = min(until, f.now)
+		until = min(until, p.began+openingWait)
 	}
 	for _, part := range p.parts {
 		r := part.cursor

@@ -28,7 +28,8 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 				continue
 			}
 			creating++
-			c.forward(x, &wire.TopicRequest{Name: topic.Name, Partitions: 1}, func(result *wire.Result) {
+			create := &wire.TopicRequest{Name: topic.Name, Partitions: uint32(c.config.TopicPartitions)}
+			c.forward(x, create, func(result *wire.Result) {
 				if result.Code == wire.Denied {
 					ifMissing = protocol.UnknownTopicOrPartition
 				}
@@ -76,6 +77,10 @@ func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 			each.ErrorCode, each.Leader = protocol.None, broker.NodeID
 		}
 	}
+	// Kafka prefers a partition's first replica for its leader, and tools take any other leader for a fault.
+	if at := slices.Index(each.Replicas, each.Leader); at > 0 {
+		each.Replicas[0], each.Replicas[at] = each.Replicas[at], each.Replicas[0]
+	}
 	response.ControllerID = each.Leader
 	for _, view := range catalog.Topics {
 		topic := kmsg.NewMetadataResponseTopic()
@@ -86,6 +91,8 @@ func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 		}
 		switch {
 		case view.Partitions > 0:
+		case view.Name == "" && response.Version >= 10: // It was asked for by ID, and topics have none.
+			topic.ErrorCode = protocol.UnknownTopicID
 		case view.Denied:
 			topic.ErrorCode = protocol.TopicAuthorizationFailed
 		case wire.IsTopicName(view.Name):
@@ -113,20 +120,46 @@ func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBro
 	}, err == nil
 }
 
+func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeClusterRequest) {
+	const brokerEndpoints = 1
+	response := x.response.(*kmsg.DescribeClusterResponse)
+	if request.Version > 0 && request.EndpointType != brokerEndpoints {
+		response.ErrorCode = protocol.UnsupportedEndpointType
+		return
+	}
+	c.consult(x, current(nil), func(catalog *wire.Catalog) {
+		response.ClusterID, response.ControllerID = catalog.Cluster.String(), int32(catalog.Leader)
+		for _, member := range catalog.Members {
+			if broker, found := findBroker(catalog, member.ID); found {
+				response.Brokers = append(response.Brokers,
+					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port})
+			}
+		}
+	})
+}
+
 // findCoordinator names the leader, which coordinates every group.
 func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
 	response := x.response.(*kmsg.FindCoordinatorResponse)
-	response.NodeID = -1
+	answer := func(found kmsg.FindCoordinatorResponseCoordinator) {
+		response.NodeID, response.Host, response.Port = found.NodeID, found.Host, found.Port
+		response.ErrorCode, response.ErrorMessage = found.ErrorCode, found.ErrorMessage
+		for _, found.Key = range request.CoordinatorKeys { // From version 4, these replace the fields above.
+			response.Coordinators = append(response.Coordinators, found)
+		}
+	}
 	if request.CoordinatorType != 0 {
 		// This is the one refusal that makes every client stop at once instead of retrying.
-		response.ErrorCode, response.ErrorMessage = protocol.TransactionalIDAuthorizationFailed, new(noTransactions)
+		answer(kmsg.FindCoordinatorResponseCoordinator{
+			NodeID: -1, ErrorCode: protocol.TransactionalIDAuthorizationFailed, ErrorMessage: new(noTransactions),
+		})
 		return
 	}
 	c.consult(x, current(nil), func(catalog *wire.Catalog) {
 		if leader, found := findBroker(catalog, catalog.Leader); found {
-			response.NodeID, response.Host, response.Port = leader.NodeID, leader.Host, leader.Port
+			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: leader.NodeID, Host: leader.Host, Port: leader.Port})
 		} else {
-			response.ErrorCode = protocol.CoordinatorNotAvailable
+			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: -1, ErrorCode: protocol.CoordinatorNotAvailable})
 		}
 	})
 }

@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"slices"
-
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
@@ -96,44 +94,6 @@ func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpoch
 				answer.Partitions = append(answer.Partitions, part)
 			}
 			response.Topics = append(response.Topics, answer)
-		}
-	})
-}
-
-// bookmarks reads a group's committed offsets. They are in the log, so it needs no coordinator.
-func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) {
-	response := x.response.(*kmsg.OffsetFetchResponse)
-	add := func(bookmark wire.Bookmark) {
-		if last := len(response.Topics) - 1; last < 0 || response.Topics[last].Topic != bookmark.Topic {
-			response.Topics = append(response.Topics, kmsg.OffsetFetchResponseTopic{Topic: bookmark.Topic})
-		}
-		topic := &response.Topics[len(response.Topics)-1]
-		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
-			Partition: int32(bookmark.Partition), Offset: bookmark.Offset,
-			LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note,
-		})
-	}
-	c.consult(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, func(catalog *wire.Catalog) {
-		var saved []wire.Bookmark
-		for _, group := range catalog.Groups {
-			saved = group.Bookmarks
-		}
-		if request.Topics == nil {
-			for _, bookmark := range saved {
-				add(bookmark)
-			}
-		}
-		given := make([]bool, len(saved)) // Or a small request could ask for one long note without end.
-		for _, topic := range request.Topics {
-			for _, number := range topic.Partitions {
-				bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: -1, Epoch: -1}
-				if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); !found {
-					add(bookmark)
-				} else if !given[at] {
-					given[at] = true
-					add(saved[at])
-				}
-			}
 		}
 	})
 }

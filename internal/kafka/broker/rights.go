@@ -21,9 +21,14 @@ func absent(view *wire.TopicView) protocol.Code {
 // coordinate passes on a request about groups, or as much of it as the user has a right to. These are the only
 // requests that do not reach the replica through the user's session, so the session is asked about them.
 func (c *Conversation) coordinate(x *exchange) {
-	if c.config.MayUseGroup == nil || c.screen(x, func(group string) bool { return !c.config.MayUseGroup(group) }) {
-		x.awaited, x.deadline, c.effects.ToCoordinator = 1, Never, &x.Request
+	if c.screen(x, c.barred) {
+		x.awaited++
+		x.deadline, c.effects.ToCoordinator = Never, &x.Request
 	}
+}
+
+func (c *Conversation) barred(group string) bool {
+	return c.config.MayUseGroup != nil && !c.config.MayUseGroup(group)
 }
 
 // screen reports whether anything is left for the coordinator. If not, it has made the response a refusal.
@@ -45,12 +50,7 @@ func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool 
 	case *kmsg.OffsetDeleteRequest:
 		x.response.(*kmsg.OffsetDeleteResponse).ErrorCode = refusal
 		return !barred(request.Group)
-	case *kmsg.OffsetCommitRequest:
-		if !barred(request.Group) {
-			return true
-		}
-		refuseCommit(request, x.response.(*kmsg.OffsetCommitResponse))
-		return false
+	case *kmsg.OffsetCommitRequest: // Its partitions have been screened.
 	case *kmsg.ListGroupsRequest:
 		x.amend = func() {
 			groups := &x.response.(*kmsg.ListGroupsResponse).Groups
@@ -84,34 +84,5 @@ func withhold(groups *[]string, barred func(string) bool, refuse func(name strin
 				refuse(name)
 			}
 		}
-	}
-}
-
-func refuseCommit(request *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse) {
-	for _, topic := range request.Topics {
-		answer := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
-		for _, part := range topic.Partitions {
-			answer.Partitions = append(
-				answer.Partitions,
-				kmsg.OffsetCommitResponseTopicPartition{
-					Partition: part.Partition,
-					ErrorCode: protocol.GroupAuthorizationFailed,
-				},
-			)
-		}
-		response.Topics = append(response.Topics, answer)
-	}
-}
-
-// refuseBookmarks says it twice, since the oldest version has no code for the whole response.
-func refuseBookmarks(request *kmsg.OffsetFetchRequest, response *kmsg.OffsetFetchResponse) {
-	response.ErrorCode = protocol.GroupAuthorizationFailed
-	for _, topic := range request.Topics {
-		answer := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
-		for _, number := range topic.Partitions {
-			answer.Partitions = append(answer.Partitions,
-				kmsg.OffsetFetchResponseTopicPartition{Partition: number, Offset: -1, ErrorCode: response.ErrorCode})
-		}
-		response.Topics = append(response.Topics, answer)
 	}
 }

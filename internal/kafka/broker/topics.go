@@ -1,9 +1,7 @@
 package broker
 
 import (
-	"fmt"
-	"slices"
-	"strconv"
+	"cmp"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
@@ -24,31 +22,34 @@ func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then
 
 // createTopics ignores the replication factor and the placement: every replica holds every topic.
 func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
-	response := x.response.(*kmsg.CreateTopicsResponse)
+	response, mentions := x.response.(*kmsg.CreateTopicsResponse), make(map[string]int)
 	response.Topics = make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
+	for _, topic := range request.Topics {
+		mentions[topic.Topic]++
+	}
+	configs := mapped(topicSettings, func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
+		return kmsg.CreateTopicsResponseTopicConfig{
+			Name: fixed.name, Value: &fixed.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig),
+		}
+	})
 	for i, topic := range request.Topics {
 		answer := &response.Topics[i]
 		answer.Default()
-		answer.Topic, answer.NumPartitions = topic.Topic, topic.NumPartitions
-		answer.Configs = mapped(settings, func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
-			return kmsg.CreateTopicsResponseTopicConfig{
-				Name: fixed.name, Value: &fixed.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig),
-			}
-		})
+		answer.Topic, answer.NumPartitions, answer.Configs = topic.Topic, topic.NumPartitions, configs
 		if topic.NumPartitions == -1 {
-			answer.NumPartitions = int32(max(1, len(topic.ReplicaAssignment)))
+			answer.NumPartitions = int32(cmp.Or(len(topic.ReplicaAssignment), c.config.TopicPartitions))
 		}
-		if err := checkSettings(topic.Configs); err != nil {
+		switch err := checkSettings(topic.Configs); {
+		case mentions[topic.Topic] > 1:
+			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("the request names this topic twice")
+		case err != nil:
 			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidConfig, new(err.Error())
-			continue
-		}
-		c.changeTopic(
-			x,
-			&wire.TopicRequest{Name: topic.Topic, Partitions: uint32(answer.NumPartitions), DryRun: request.ValidateOnly},
-			func(code protocol.Code, detail *string, _ wire.Offset) {
+		default:
+			change := &wire.TopicRequest{Name: topic.Topic, Partitions: uint32(answer.NumPartitions), DryRun: request.ValidateOnly}
+			c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
 				answer.ErrorCode, answer.ErrorMessage = code, detail
-			},
-		)
+			})
+		}
 	}
 }
 
@@ -70,15 +71,20 @@ func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsReq
 
 func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
 	response := x.response.(*kmsg.DeleteTopicsResponse)
-	response.Topics = make([]kmsg.DeleteTopicsResponseTopic, len(request.TopicNames))
-	for i, name := range request.TopicNames {
-		c.changeTopic(
-			x,
-			&wire.TopicRequest{Action: wire.DeleteTopic, Name: name},
-			func(code protocol.Code, detail *string, _ wire.Offset) {
-				response.Topics[i] = kmsg.DeleteTopicsResponseTopic{Topic: &name, ErrorCode: code, ErrorMessage: detail}
-			},
-		)
+	topics := append(request.Topics, mapped(request.TopicNames, func(name string) kmsg.DeleteTopicsRequestTopic {
+		return kmsg.DeleteTopicsRequestTopic{Topic: &name} // Before version 6.
+	})...)
+	response.Topics = make([]kmsg.DeleteTopicsResponseTopic, len(topics))
+	for i, topic := range topics {
+		answer := &response.Topics[i]
+		if answer.Topic, answer.TopicID = topic.Topic, topic.TopicID; topic.Topic == nil {
+			answer.ErrorCode = protocol.UnknownTopicID
+			continue
+		}
+		change := &wire.TopicRequest{Action: wire.DeleteTopic, Name: *topic.Topic}
+		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
+			answer.ErrorCode, answer.ErrorMessage = code, detail
+		})
 	}
 }
 
@@ -101,63 +107,4 @@ func (c *Conversation) trimTopics(x *exchange, request *kmsg.DeleteRecordsReques
 			})
 		}
 	}
-}
-
-// setting is true of every topic. To ask for another value of a binding one is refused, because a client that relies
-// on it would go wrong. Any other setting is ignored.
-type setting struct {
-	name, value string
-	binding     bool
-}
-
-var settings = []setting{
-	{"cleanup.policy", "delete", true},
-	{"message.timestamp.type", "CreateTime", true},
-	{"compression.type", "producer", false},
-	{"max.message.bytes", strconv.Itoa(wire.MaxAppendBytes), false},
-	{"retention.bytes", "-1", false},
-	{"retention.ms", "-1", false},
-	{"unclean.leader.election.enable", "false", false},
-}
-
-func checkSettings(configs []kmsg.CreateTopicsRequestTopicConfig) error {
-	for _, config := range configs {
-		for _, fixed := range settings {
-			if fixed.binding && config.Name == fixed.name && config.Value != nil && *config.Value != fixed.value {
-				return fmt.Errorf("in Tideline %s is always %s", fixed.name, fixed.value)
-			}
-		}
-	}
-	return nil
-}
-
-// describeConfigs gives every topic the same settings, and anything else none.
-func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
-	response := x.response.(*kmsg.DescribeConfigsResponse)
-	names := mapped(
-		request.Resources,
-		func(resource kmsg.DescribeConfigsRequestResource) string { return resource.ResourceName },
-	)
-	c.consult(x, current(names), func(catalog *wire.Catalog) {
-		for i, resource := range request.Resources {
-			answer := kmsg.DescribeConfigsResponseResource{
-				ResourceType: resource.ResourceType,
-				ResourceName: resource.ResourceName,
-			}
-			switch {
-			case resource.ResourceType != kmsg.ConfigResourceTypeTopic:
-			case catalog.Topics[i].Partitions == 0:
-				answer.ErrorCode = absent(&catalog.Topics[i])
-			default:
-				for _, fixed := range settings {
-					if len(resource.ConfigNames) == 0 || slices.Contains(resource.ConfigNames, fixed.name) {
-						answer.Configs = append(answer.Configs, kmsg.DescribeConfigsResponseResourceConfig{
-							Name: fixed.name, Value: &fixed.value, ReadOnly: true, IsDefault: true, Source: kmsg.ConfigSourceDefaultConfig,
-						})
-					}
-				}
-			}
-			response.Resources = append(response.Resources, answer)
-		}
-	})
 }

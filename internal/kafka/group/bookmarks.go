@@ -75,9 +75,8 @@ func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteReque
 // subscribesTo assumes the worst of a subscription that it cannot read.
 func (g *group) subscribesTo(topic string) bool {
 	return slices.ContainsFunc(g.members, func(m *member) bool {
-		var subscription kmsg.ConsumerMemberMetadata
-		metadata, _ := m.subscription(g.strategy)
-		return subscription.ReadFrom(metadata) != nil || slices.Contains(subscription.Topics, topic)
+		topics, known := m.topics(g.strategy)
+		return !known || slices.Contains(topics, topic)
 	})
 }
 

@@ -48,6 +48,7 @@ type Coordinator struct {
 	leader  wire.NodeID
 	term    wire.Term
 	groups  map[string]*group // Nil unless the replica leads and they have been loaded.
+	held    []*group          // Those in their first gathering, oldest first.
 	loading bool
 	pinging bool
 	members uint64 // How many member IDs have been handed out.
@@ -83,6 +84,10 @@ func (c *Coordinator) Tick(now time.Duration) {
 			c.pinging = false
 			c.follow(reply.(*wire.Pong))
 		})
+	}
+	for ; len(c.held) > 0 && now >= c.held[0].heldUntil; c.held = c.held[1:] {
+		c.held[0].heldUntil = 0
+		c.held[0].rebalance()
 	}
 	if now >= c.sweepAt {
 		c.sweepAt = now + 4*TickEvery
@@ -137,7 +142,7 @@ func (c *Coordinator) follow(pong *wire.Pong) {
 		for _, g := range c.sorted() {
 			g.turnAway(protocol.NotCoordinator)
 		}
-		c.groups = nil
+		c.groups, c.held = nil, nil
 	}
 	c.term, c.leader = pong.Term, pong.Leader
 	if c.leader != c.node || c.groups != nil || c.loading {

@@ -31,6 +31,7 @@ type group struct {
 	roster
 	phase        phase
 	deadline     time.Duration // When the phase has lasted too long.
+	heldUntil    time.Duration // If not 0, when its first gathering may end.
 	saving       bool          // This generation's assignments are on their way to the log.
 	invited      []invitation
 	hasBookmarks bool
@@ -109,6 +110,14 @@ func (m *member) subscription(strategy string) (metadata []byte, offered bool) {
 		}
 	}
 	return nil, false
+}
+
+// topics is what the member subscribes to under a strategy, in order, if it speaks as consumers do.
+func (m *member) topics(strategy string) (names []string, known bool) {
+	var subscription kmsg.ConsumerMemberMetadata
+	metadata, _ := m.subscription(strategy)
+	err := subscription.ReadFrom(metadata)
+	return slices.Sorted(slices.Values(subscription.Topics)), err == nil
 }
 
 // identify finds a member by its instance, if it has one, and otherwise by its ID.

@@ -16,6 +16,9 @@ const (
 	maxSession = 30 * time.Minute
 	// maxMembers bounds a group's members and invitations together.
 	maxMembers = 4096
+	// firstGathering is how long an empty group waits for more members, so that those who start together need only one
+	// generation. Applications written for Kafka, which waits 3 s, can hang without it.
+	firstGathering = 50 * time.Millisecond
 )
 
 func (c *Coordinator) join(call Call, request *kmsg.JoinGroupRequest) {
@@ -66,23 +69,53 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	if known == nil {
 		g.members = append(g.members, joiner)
 		g.rebalance()
-		return protocol.None
+	} else {
+		g.readmit(known, joiner)
 	}
+	return protocol.None
+}
+
+// readmit puts a joiner in the place of the member that it was.
+func (g *group) readmit(known, joiner *member) {
 	// A member that only missed its answer gets it again. The one that assigns rejoins when it wants to assign anew.
 	repeated := known.id == joiner.id && slices.EqualFunc(known.strategies, joiner.strategies, sameOffer) &&
 		(g.phase == assigning || g.phase == stable && known != g.members[0])
+	restarted := known.id != joiner.id && g.phase == stable && g.wantSameTopics(known, joiner)
 	if known.id == joiner.id {
 		g.release(known, protocol.RebalanceInProgress)
 	} else {
 		g.release(known, protocol.FencedInstanceID)
 	}
 	joiner.assignment = known.assignment
-	if *known = *joiner; repeated {
+	switch *known = *joiner; {
+	case repeated:
 		g.answerJoin(known)
-	} else {
+	case restarted:
+		g.succeed(known)
+	default:
 		g.rebalance()
 	}
-	return protocol.None
+}
+
+func (g *group) wantSameTopics(a, b *member) bool {
+	before, knownBefore := a.topics(g.strategy)
+	after, knownAfter := b.topics(g.strategy)
+	return knownBefore && knownAfter && slices.Equal(before, after)
+}
+
+// succeed gives an instance that has restarted its old assignment, and disturbs nobody else. It hears of its new ID
+// only once the log has that, and with it every offset that it committed under the old one.
+func (g *group) succeed(m *member) {
+	call := m.joining
+	g.saveRoster(func(code protocol.Code) {
+		switch {
+		case m.joining != call || g.phase != stable:
+		case code == protocol.None:
+			g.answerJoin(m)
+		default:
+			g.release(m, code)
+		}
+	})
 }
 
 func sameOffer(a, b kmsg.JoinGroupRequestProtocol) bool {
@@ -104,6 +137,9 @@ func (g *group) commonStrategy(chooser, but *member) string {
 
 // rebalance has every member join again, and begins the next generation once all have.
 func (g *group) rebalance() {
+	if c := g.coordinator; g.phase == empty {
+		g.heldUntil, c.held = c.now+firstGathering, append(c.held, g)
+	}
 	if g.phase != gathering {
 		g.enter(gathering)
 		for _, m := range g.members {
@@ -112,7 +148,7 @@ func (g *group) rebalance() {
 			}
 		}
 	}
-	if slices.ContainsFunc(g.members, func(m *member) bool { return m.joining == nil }) {
+	if g.heldUntil > 0 || slices.ContainsFunc(g.members, func(m *member) bool { return m.joining == nil }) {
 		return
 	}
 	g.generation++

@@ -53,6 +53,8 @@ const (
 	FencedInstanceID                   Code = 82
 	GroupSubscribedToTopic             Code = 86
 	InvalidRecord                      Code = 87
+	UnknownTopicID                     Code = 100
+	UnsupportedEndpointType            Code = 115
 )
 
 // ProduceCode answers a batch. Three things must hold:

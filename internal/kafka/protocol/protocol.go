@@ -27,21 +27,22 @@ const (
 // the connection must be closed.
 var ErrRefused = errors.New("request refused")
 
-// served stops short of the versions that name topics by ID. It goes lower than today's clients need, because
-// librdkafka switches features on by looking for old versions.
+// served stops short of the versions that name topics only by ID. It otherwise goes as high as it can, because some
+// clients are told the broker's version and never ask. It goes lower than today's clients need, because librdkafka
+// switches features on by looking for old versions.
 func served() []kmsg.ApiVersionsResponseApiKey {
 	api := func(key kmsg.Key, oldest, newest int16) kmsg.ApiVersionsResponseApiKey {
 		return kmsg.ApiVersionsResponseApiKey{ApiKey: key.Int16(), MinVersion: oldest, MaxVersion: newest}
 	}
 	return []kmsg.ApiVersionsResponseApiKey{
-		api(kmsg.Produce, 0, 10), api(kmsg.Fetch, 4, 12), api(kmsg.ListOffsets, 1, 6), api(kmsg.Metadata, 0, 9),
-		api(kmsg.OffsetCommit, 1, 8), api(kmsg.OffsetFetch, 1, 7), api(kmsg.FindCoordinator, 0, 3),
+		api(kmsg.Produce, 0, 12), api(kmsg.Fetch, 4, 12), api(kmsg.ListOffsets, 1, 6), api(kmsg.Metadata, 0, 13),
+		api(kmsg.OffsetCommit, 1, 9), api(kmsg.OffsetFetch, 1, 9), api(kmsg.FindCoordinator, 0, 6),
 		api(kmsg.JoinGroup, 0, 9), api(kmsg.Heartbeat, 0, 4), api(kmsg.LeaveGroup, 0, 5), api(kmsg.SyncGroup, 0, 5),
 		api(kmsg.DescribeGroups, 0, 5), api(kmsg.ListGroups, 0, 5), api(kmsg.ApiVersions, 0, 4),
-		api(kmsg.CreateTopics, 0, 6), api(kmsg.DeleteTopics, 0, 5), api(kmsg.DeleteRecords, 0, 2),
-		api(kmsg.InitProducerID, 0, 4), api(kmsg.OffsetForLeaderEpoch, 0, 4), api(kmsg.DescribeConfigs, 0, 4),
+		api(kmsg.CreateTopics, 0, 7), api(kmsg.DeleteTopics, 0, 6), api(kmsg.DeleteRecords, 0, 2),
+		api(kmsg.InitProducerID, 0, 5), api(kmsg.OffsetForLeaderEpoch, 0, 4), api(kmsg.DescribeConfigs, 0, 4),
 		api(kmsg.CreatePartitions, 0, 3), api(kmsg.DeleteGroups, 0, 2), api(kmsg.OffsetDelete, 0, 0),
-		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2),
+		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2), api(kmsg.DescribeCluster, 0, 2),
 	}
 }
 

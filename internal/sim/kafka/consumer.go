@@ -19,7 +19,8 @@ const session = 1500 * time.Millisecond
 type consumer struct {
 	*client
 	id          string
-	joining     bool // It has yet to be given its partitions.
+	instance    *string // Not nil if it is a static member, which now and then restarts.
+	joining     bool    // It has yet to be given its partitions.
 	generation  int32
 	owned       []byte // Partitions.
 	positions   [partitions]int64
@@ -49,7 +50,7 @@ func coordinate[Response kmsg.Response](
 			case protocol.NotCoordinator, protocol.CoordinatorNotAvailable, protocol.CoordinatorLoadInProgress:
 				c.leader = 0
 				c.later(again)
-			case protocol.UnknownMemberID:
+			case protocol.UnknownMemberID, protocol.FencedInstanceID: // A join that it gave up on can fence it.
 				c.id = ""
 				c.later(c.join)
 			case protocol.RebalanceInProgress, protocol.IllegalGeneration, protocol.MemberIDRequired:
@@ -64,7 +65,8 @@ func coordinate[Response kmsg.Response](
 func (c *consumer) join() {
 	c.joining = true
 	request := &kmsg.JoinGroupRequest{
-		Version: 5, Group: groupName, MemberID: c.id, ProtocolType: "consumer", Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "deal"}},
+		Version: 5, Group: groupName, MemberID: c.id, InstanceID: c.instance, ProtocolType: "consumer",
+		Protocols:            []kmsg.JoinGroupRequestProtocol{{Name: "deal", Metadata: new(kmsg.ConsumerMemberMetadata).AppendTo(nil)}},
 		SessionTimeoutMillis: int32(session.Milliseconds()), RebalanceTimeoutMillis: int32(session.Milliseconds()),
 	}
 	// One that misses the answer may carry on with its old generation for a while, as a client's other threads do.
@@ -78,7 +80,7 @@ func (c *consumer) join() {
 }
 
 func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
-	c.generation = joined.Generation
+	c.id, c.generation = joined.MemberID, joined.Generation
 	request := &kmsg.SyncGroupRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
 	for _, member := range joined.Members {
 		request.GroupAssignment = append(
@@ -137,6 +139,9 @@ func (c *consumer) step() {
 	}
 	switch {
 	case c.joining && c.random.OneIn(4):
+		c.join()
+	case c.instance != nil && c.random.OneIn(50) && !c.Paused():
+		c.id, c.owned = "", nil
 		c.join()
 	case c.random.OneIn(100) && !c.Paused():
 		c.Timeline.After(2*session, c.step)

@@ -49,6 +49,9 @@ func Start(world *traffic.Traffic, count int) *Clients {
 	for number := range count {
 		p := &producer{client: k.newClient("kafka-producer", number), idempotent: number%3 != 1}
 		c := &consumer{client: k.newClient("kafka-consumer", number)}
+		if number%3 == 1 {
+			c.instance = &c.name
+		}
 		k.producers, k.consumers = append(k.producers, p), append(k.consumers, c)
 		p.create()
 		c.join()
