@@ -118,8 +118,10 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		cursor: cursor{streams: streams, origin: request.Origin, from: request.From, until: request.Until},
 	}
 	reader.reads = append(reader.reads, r)
-	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it.
-	f.whenCurrent(request.Linearizable || f.beyondEnd(r), func(refusal *wire.Result) {
+	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
+	// time, and a read that began at the end of a stale copy would be given entries from long before it.
+	unreached := r.origin == wire.FromTime && f.state.Stream(streams[0]).End.Time < int64(r.from)
+	f.whenCurrent(request.Linearizable || f.beyondEnd(r) || unreached, func(refusal *wire.Result) {
 		switch {
 		case r.closed:
 		case refusal != nil:

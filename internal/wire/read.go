@@ -11,7 +11,8 @@ const (
 	// FromOffset starts at an offset. The read must name exactly one stream.
 	FromOffset
 	// FromTime starts at the first batch by which an entry's time had reached From, in milliseconds since 1970.
-	// The read must name one stream, or none.
+	// If none has, it starts at the end, which the replica first confirms as for a linearizable read. The read must name
+	// one stream, or none.
 	FromTime
 	// FromOldest starts at the oldest entry that has not been deleted. From is ignored.
 	FromOldest

@@ -90,8 +90,9 @@ func (r *read) start(first *wire.Entries) {
 	case wire.FromTime:
 		onTime := r.firstBatch(0, int64(request.From))
 		if right = right && first.From <= r.firstBatch(max(onTime, r.Ledger.Oldest()), 0); first.From < onTime {
-			sight(first.From) // The replica had no entry that late, so this must be where its log ended.
-			right = right && (request.Until != 0 || first.From >= first.Until)
+			// No entry was that late yet, so this must be where the log ended, with all that had been acknowledged.
+			sight(first.From)
+			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)
 		}
 	case wire.FromOldest:
 		right = right && first.From <= r.firstBatch(r.Ledger.Oldest(), 0)
