@@ -90,9 +90,6 @@ terms, so that the two histories do not share a term and the one that clients ar
   in which two deaths stop the cluster; going through six has a like moment. For one replacement, a majority of both the
   old five and the new five is the same as three of five *seats*, one of which needs both its holders. That took about
   forty lines.
-- Repair of a sector that cannot be read at all, between the checkpoint and the end of the log. The replica refuses to
-  start, and the operator empties its directory. Calling it Lost would let one passing fault on shared storage end a
-  cluster.
 - Repair before start-up. Damage between the checkpoint and the end of the log makes a replica Lost, though the rest of
   its disk is good. Three replicas damaged in that stretch at once stop the cluster. Frequent checkpoints keep the
   stretch short; damage anywhere else is repaired in place and costs no vote.

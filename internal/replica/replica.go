@@ -104,6 +104,9 @@ func (r *Replica) Flush(now Now) *Effects {
 	if r.halt == nil {
 		r.setTime(now)
 		r.reportConditions(now.Wall)
+		if r.node.Leader() != 0 {
+			r.store.AcceptVerdict()
+		}
 		r.node.Advance()
 		r.apply()
 		r.advanceWrites()
@@ -186,7 +189,7 @@ func (r *Replica) advanceLeaving() {
 	switch l := r.leaving; {
 	case l == nil:
 	case l.saving:
-		if r.store.Saved().Generation == r.store.Manifest().Generation {
+		if r.store.Saved().Generation == r.store.Manifest().Generation || r.store.Provisional() {
 			r.halt = ErrShutDown
 		}
 	case r.now >= l.deadline || len(r.node.InTouch()) == 0 && r.writes.idle() || r.node.Role() != wire.Leader && r.writes.idle():

@@ -41,6 +41,7 @@ type SegmentReport struct {
 
 // Inspect reads all of a directory and changes nothing. It calls visit, in order, for each frame of the log that is
 // whole, and stops at visit's first error. Damage is no error: the report lists it, and the frames after it are read.
+// But damage to the checkpoint, or after it, ends the reading: nothing then tells the log's frames from leftovers.
 func Inspect(disk store.Disk, visit func(frame wire.Frame, committed bool) error) (*Report, error) {
 	survey, err := store.TakeSurvey(disk)
 	if err != nil {
@@ -66,7 +67,8 @@ func Inspect(disk store.Disk, visit func(frame wire.Frame, committed bool) error
 		}
 	}
 	if survey.Damage != nil {
-		r.Damage = append(r.Damage, survey.Damage.Error())
+		r.Damage = append(r.Damage, fmt.Sprintf("%v; nothing from %v on was read, though it may be whole",
+			survey.Damage, r.Last.End))
 	}
 	return r, nil
 }

@@ -48,7 +48,11 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.FillDisk:
 		do, undo = func(n *node) { n.FillDisk(true) }, func(n *node) { n.FillDisk(false) }
 	case plan.BackUp:
-		do = func(n *node) { n.backup, n.backupAlone = new(n.Disk.Image()), w.ledger.IsAlone(n.Place) }
+		do = func(n *node) {
+			if !n.hasScatteredDamage() { // It would come back after it had been struck off as repaired.
+				n.backup, n.backupAlone = new(n.Disk.Image()), w.ledger.IsAlone(n.Place)
+			}
+		}
 	default:
 		return false
 	}

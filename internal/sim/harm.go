@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/chance"
@@ -22,6 +23,7 @@ type harms struct {
 	backupAlone bool     // By that image it is the only voter.
 	foreign     bool     // It holds another replica's directory.
 	damage      []damage // Not yet written over.
+	scattered   []damage // The same, of frames that no other disk has lost in this way. It does not impair the disk.
 
 	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
 	batch, syncedBatch wire.Position
@@ -36,7 +38,9 @@ type block struct {
 
 type damage struct {
 	block
-	content blob.Blob
+	content    blob.Blob
+	unreadable bool // So it cannot go unnoticed.
+	passing    bool
 }
 
 func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offset, wire.BlockBytes) }
@@ -46,8 +50,10 @@ func (w *world) harmDisks(a action) (done bool) {
 	switch a.Verb {
 	case plan.Wipe, plan.CopyBack, plan.RollBack, plan.SwapDisk, plan.AlienDisk:
 		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
-	case plan.FlipBit, plan.Stale, plan.Misdirect:
+	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
 		harm = func(n *node) bool { return w.damageBlock(n, a) }
+	case plan.Scatter:
+		harm = func(n *node) bool { return w.damageOldFrame(n, a) }
 	default:
 		return false
 	}
@@ -110,12 +116,57 @@ func (w *world) damageBlock(n *node, a action) bool {
 		case plan.Misdirect:
 			source := chance.Pick(random, slices.Concat(blocks, n.blocksOf("log"))...)
 			n.Disk.Misdirect(victim.name, victim.offset, source.name, source.offset)
+		case plan.Spoil:
+			w.spoil(n, victim, a.For)
 		}
 	})
 	n.scarred, n.rolledBackTo = true, nil
-	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim))})
+	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim)), a.Verb == plan.Spoil, a.For != 0})
 	return true
 }
+
+func (w *world) spoil(n *node, victim block, length time.Duration) {
+	mend := n.Disk.Spoil(victim.name, victim.offset)
+	if length == 0 { // So that the ledger sees the copy gone. Every block of a slot has some of the frame at one of these.
+		n.Disk.FlipBit(victim.name, victim.offset, 0)
+		n.Disk.FlipBit(victim.name, victim.offset+wire.StampBytes, 0)
+		return
+	}
+	w.lasts(length, func() {
+		mend()
+		n.damage = slices.DeleteFunc(n.damage, func(d damage) bool { return d.passing && d.block == victim })
+	})
+}
+
+// damageOldFrame picks a frame that a restart will not need, and whose other copies have been spared.
+func (w *world) damageOldFrame(n *node, a action) bool {
+	m, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n)
+	if err != nil || w.ledger.Impaired.Has(n.Place) {
+		return false
+	}
+	random := chance.New(w.plan.Seed, "scatter", a.N*int(place.Limit)+int(n.Place))
+	slots := w.ledger.HeldBy(n.Place, m.Checkpoint.Mark.End)
+	slots = slices.DeleteFunc(slots, func(slot wire.Position) bool {
+		return w.those(w.machines, func(other *node) bool {
+			return slices.ContainsFunc(other.scattered, func(d damage) bool { return d.block == blockAt(slot) })
+		}) != 0
+	})
+	if len(slots) == 0 {
+		return false
+	}
+	victim := blockAt(chance.Pick(random, slots[max(0, len(slots)-chance.Pick(random, 8, len(slots))):]...))
+	w.ledger.Harm(n.Place, func() {
+		if n.Disk.FlipBit(victim.name, victim.offset+wire.StampBytes+int64(random.Below(wire.FrameHeaderBytes)), 0); random.OneIn(2) {
+			n.Disk.Spoil(victim.name, victim.offset)
+		}
+	})
+	w.ledger.Impaired &^= place.SetOf(n.Place)
+	n.scarred, n.rolledBackTo = true, nil
+	n.scattered = append(n.scattered, damage{block: victim, content: n.Disk.Pool.Pack(n.contentOf(victim))})
+	return true
+}
+
+func blockAt(at wire.Position) block { return block{store.SegmentName(at.Segment()), at.Within()} }
 
 // blocksOf lists the written blocks of a part of the directory: log, tail, manifest or checkpoint.
 func (n *node) blocksOf(part string) (blocks []block) {
@@ -135,10 +186,16 @@ func (n *node) blocksOf(part string) (blocks []block) {
 }
 
 func (n *node) forgetRepairs() {
-	n.damage = slices.DeleteFunc(n.damage, func(d damage) bool {
+	repaired := func(d damage) bool {
 		remains, _ := n.Disk.Holds(d.name, d.offset, wire.BlockBytes, d.content)
 		return !remains
-	})
+	}
+	n.damage, n.scattered = slices.DeleteFunc(n.damage, repaired), slices.DeleteFunc(n.scattered, repaired)
+}
+
+func (n *node) hasScatteredDamage() bool {
+	n.forgetRepairs()
+	return len(n.scattered) > 0
 }
 
 // followDamage keeps track of the last synced batch, and sees whether a replica starts with damage in it.
@@ -146,7 +203,8 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 	if job == "open" && len(n.damage) > 0 {
 		n.forgetRepairs()
 		for _, d := range n.damage {
-			if segment, ok := ledger.SegmentOf(d.name); ok && segment.Start()+wire.Position(d.offset) >= n.syncedBatch {
+			segment, isSegment := ledger.SegmentOf(d.name)
+			if isSegment && !d.unreadable && segment.Start()+wire.Position(d.offset) >= n.syncedBatch {
 				w.ledger.RolledBack |= place.SetOf(n.Place)
 			}
 		}

@@ -24,10 +24,14 @@ func (w *world) mayBeRemoved(where place.Place) bool {
 	return w.ledger.Removed().Has(where) || w.ledger.Forked() && w.dismissed.Has(where)
 }
 
-// survives reports whether a majority of disks stays intact, however the changes under way turn out.
+// survives reports whether each frame stays intact on a majority of disks, however the changes under way turn out.
 func (w *world) survives(impaired, leaving place.Set) bool {
-	worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)
-	return (worst &^ impaired).Count() >= worst.Majority()
+	intact := func(impaired place.Set) bool {
+		worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)
+		return (worst &^ impaired).Count() >= worst.Majority()
+	}
+	fatal := func(n *node) bool { return n.hasScatteredDamage() && !intact(impaired|place.SetOf(n.Place)) }
+	return intact(impaired) && w.those(w.machines, fatal) == 0
 }
 
 // operate does what an operator or a client's machine does.

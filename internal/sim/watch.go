@@ -165,6 +165,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 	case errors.Is(reason, replica.ErrShutDown):
 		n.bequeathed = n.parting
 	case deviceFailed:
+	case errors.Is(reason, store.ErrUnreadable) && w.ledger.Impaired.Has(m.Place):
 	case errors.Is(reason, store.ErrNoSpace) && (w.ledger.Impaired | w.newborn).Has(m.Place):
 	default:
 		failure.Raise(failure.StaysUp, "replica %v exited: %v", m.Place, reason)

@@ -47,7 +47,7 @@ func (k Checkpoint) Read(disk Disk) ([]byte, error) {
 	if k.Length == 0 {
 		return nil, nil
 	}
-	data, err := disk.Read(k.name(), 0, int(k.Length))
+	data, err := readUpToFault(disk, k.name(), 0, int(k.Length))
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return nil, err
 	}

@@ -109,7 +109,7 @@ func (m *Manifest) IsCopy(disk Disk) (bool, error) {
 
 // readManifest returns the newest whole generation, or nil if there is none.
 func readManifest(disk Disk) (*Manifest, error) {
-	data, err := disk.Read(manifestName, 0, manifestBlocks*wire.BlockBytes)
+	data, err := readManifestBlocks(disk)
 	if errors.Is(err, ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -126,6 +126,23 @@ func readManifest(disk Disk) (*Manifest, error) {
 		}
 	}
 	return newest, nil
+}
+
+// readManifestBlocks leaves out a block that cannot be read, so long as the other copy of its generation can.
+func readManifestBlocks(disk Disk) ([]byte, error) {
+	data, err := disk.Read(manifestName, 0, manifestBlocks*wire.BlockBytes)
+	if !errors.Is(err, ErrUnreadable) {
+		return data, err
+	}
+	var spent [2]bool
+	for at := range int64(manifestBlocks) {
+		block, err := disk.Read(manifestName, at*wire.BlockBytes, wire.BlockBytes)
+		if err != nil && (spent[at%2] || !errors.Is(err, ErrUnreadable)) {
+			return nil, err
+		}
+		data, spent[at%2] = append(data, block...), err != nil
+	}
+	return data, nil
 }
 
 func parseManifest(block []byte) (*Manifest, error) {

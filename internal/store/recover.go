@@ -21,6 +21,9 @@ type Recovered struct {
 	Manifest Manifest
 	State    []byte
 	Frames   []wire.Frame
+	// Unreadable is the block for which the disk is Lost, if one is. Then Manifest is not yet durable, and Saved is.
+	Unreadable error
+	Saved      Manifest
 }
 
 // Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
@@ -29,6 +32,7 @@ type Recovered struct {
 //	the directory                       standing           the log
 //	whole, or with a torn tail          Unproven           as far as its frames are whole
 //	synced frames are damaged           Lost               up to the damage
+//	a block that it needs is unreadable Lost, unsaved      up to that block
 //	a copy, made file by file           Lost               kept, but all of it is verified again
 //	the checkpoint is damaged           Lost               empty
 //	empty, or no readable manifest      Lost               empty
@@ -67,6 +71,11 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		board.Warn(notice.DiskCopied, "the data directory is a copy and may be old; this replica will not vote or answer "+
 			"readers until it is rebuilt")
 		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.Mark.End})
+	case errors.Is(survey.Damage, ErrUnreadable):
+		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
+			"begins once the others have a leader", survey.Damage)
+		m.Hard.Standing, m.Salt = wire.Lost, salt
+		return &Recovered{m, survey.State, survey.Frames, survey.Damage, survey.saved}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
 	default:
@@ -74,12 +83,12 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 			board.Info(notice.TornTailCut, "cut off an unsynced tail after %v", survey.Last)
 		}
 		err = m.write(disk)
-		return &Recovered{m, survey.State, survey.Frames}, err
+		return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames}, err
 	}
 	// Stamps of generations that this manifest has yet to reach may lie ahead. A new salt makes them void.
 	m.Hard.Standing, m.Salt = wire.Lost, salt
 	err = m.create(disk)
-	return &Recovered{m, survey.State, survey.Frames}, err
+	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames}, err
 }
 
 // checkStrayFrames keeps a directory that has lost its manifest from being overwritten by the wrong cluster.

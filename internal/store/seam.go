@@ -6,6 +6,8 @@ import "errors"
 var (
 	ErrNotFound = errors.New("no such file")
 	ErrNoSpace  = errors.New("no space left on the disk")
+	// ErrUnreadable is a Read's, when the device could not give some block of it. Writing that block may cure it.
+	ErrUnreadable = errors.New("the device cannot read it")
 )
 
 // Disk is one flat directory: the store's whole seam to the machine. Jobs call it concurrently.

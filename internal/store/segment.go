@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -96,13 +97,14 @@ func slotParts(frames []wire.Frame, sign func(slot []byte, frame wire.Frame)) []
 
 func unsigned([]byte, wire.Frame) {}
 
-// Medium reads bytes of the log from a disk or an archive. It is short at the end of the segment.
+// Medium reads bytes of the log from a disk or an archive. It is short at the end of the segment, and with an
+// error it may still return what came before the trouble.
 type Medium func(at wire.Position, length int) ([]byte, error)
 
 // OnDisk is the medium of a replica's own segments.
 func OnDisk(disk Disk) Medium {
 	return func(at wire.Position, length int) ([]byte, error) {
-		return orEmpty(disk.Read(SegmentName(at.Segment()), at.Within(), length))
+		return orEmpty(readUpToFault(disk, SegmentName(at.Segment()), at.Within(), length))
 	}
 }
 
@@ -122,13 +124,13 @@ func (read Medium) Scan(within Range, maxBytes int, accept func(frame wire.Frame
 	if within.To.Segment() == at.Segment() {
 		length = min(length, int(within.To-at))
 	}
-	data, err := read(at, length)
-	if claimed := slotBytes(data); err == nil && claimed > length && len(data) == length {
+	data, trouble := read(at, length)
+	if claimed := slotBytes(data); trouble == nil && claimed > length && len(data) == length {
 		length = claimed
-		data, err = read(at, length)
+		data, trouble = read(at, length)
 	}
-	if err != nil {
-		return at, err
+	if trouble != nil && !errors.Is(trouble, ErrUnreadable) {
+		return at, trouble
 	}
 	for complete := len(data) < length; at < within.To && at.Segment() == within.From.Segment(); {
 		size := slotBytes(data)
@@ -137,7 +139,7 @@ func (read Medium) Scan(within Range, maxBytes int, accept func(frame wire.Frame
 		}
 		frame, err := wire.ParseFrame(data[min(len(data), wire.StampBytes):])
 		if err != nil || frame.Start() != at || !accept(frame, data) {
-			return at, fmt.Errorf("%w at %v", ErrDamaged, at)
+			return at, cmp.Or(trouble, fmt.Errorf("%w at %v", ErrDamaged, at))
 		}
 		at, data = frame.End(), data[min(len(data), size):]
 	}

@@ -46,6 +46,7 @@ type Store struct {
 	failure error
 
 	space
+	provisional
 	reuse reuse
 }
 
@@ -58,11 +59,16 @@ type operation struct {
 // New makes the queue for a recovered directory.
 func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *Store {
 	m := recovered.Manifest
-	return &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
+	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
+	if s.doubt = recovered.Unreadable; s.Provisional() {
+		s.saved, s.queue = recovered.Saved, []operation{{manifest: &m}}
+	}
+	return s
 }
 
 // SaveState queues the hard state.
 func (s *Store) SaveState(hard raft.HardState) {
+	s.AcceptVerdict()
 	s.manifest.Hard = hard
 	s.awaited = s.queueManifest(false)
 }
@@ -177,6 +183,10 @@ func (s *Store) Advance(now time.Duration) {
 	if s.failure != nil {
 		return
 	}
+	if s.Provisional() {
+		s.awaitVerdict(now)
+		return
+	}
 	if s.Idle() {
 		s.flushingSince = now
 	}
@@ -189,7 +199,7 @@ func (s *Store) Advance(now time.Duration) {
 
 func (s *Store) startFlush(now time.Duration) {
 	f := flush{
-		operations: s.queue, salt: s.saved.Salt, key: s.saved.Key, stamp: stamp{s.saved.Generation, s.durable},
+		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, stamp: stamp{s.saved.Generation, s.durable},
 		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes,
 	}
 	if s.retryAt == 0 {

@@ -21,6 +21,8 @@ type Survey struct {
 	Torn bool
 	// Damage says what was synced and can no longer be read. The other fields then describe what is left.
 	Damage error
+
+	saved Manifest // As it was read.
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -33,7 +35,7 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	if m == nil {
 		return nil, err
 	}
-	s := &Survey{Manifest: *m, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
+	s := &Survey{Manifest: *m, saved: *m, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
 	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.
 		s.Manifest.Checkpoint, s.Manifest.First = Checkpoint{}, 0
@@ -43,15 +45,19 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 		return nil, err
 	}
 	reachedFloor, err := s.readFrames(disk)
-	if err != nil {
-		return nil, err
-	}
-	if !reachedFloor {
+	switch {
+	case err != nil:
+	case reachedFloor:
+		s.Commit = max(s.Commit, m.Commit)
+		err = s.examineTail(disk)
+	default:
 		s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, m.Floor.End)
-		return s, nil
 	}
-	s.Commit = max(s.Commit, m.Commit)
-	return s, s.examineTail(disk)
+	// What cannot be read is never taken for a torn write, since it may be a synced one.
+	if errors.Is(err, ErrUnreadable) {
+		s.Damage, err = err, nil
+	}
+	return s, err
 }
 
 // SyncIfPresent syncs a file, unless it is missing.
@@ -89,7 +95,7 @@ func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
 		}
 		_, err = OnDisk(disk).Scan(Range{s.Last.End, ^wire.Position(0)}, surveyBytes, accept)
 	}
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnreadable) {
 		err = nil
 	}
 	return reachedFloor, err

@@ -91,7 +91,9 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) (data []byte, err error) {
 	err = d.files.use(name, 0, func(f *file) error {
-		data, err = f.read(offset, length)
+		if data, err = f.read(offset, length); errors.Is(err, syscall.EIO) {
+			return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
+		}
 		return err
 	})
 	return data, err

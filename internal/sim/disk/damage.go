@@ -43,9 +43,26 @@ func (d *Disk) Misdirect(name string, offset int64, sourceName string, sourceOff
 func (d *Disk) damage(name string, offset int64, data []byte) {
 	f, damaged := d.files[name], extentOf(d.Pool, blockAt(offset), data)
 	f.durable.set(damaged)
-	if !slices.ContainsFunc(f.unsynced, func(waiting write) bool { return waiting.from <= offset && offset < waiting.to }) {
+	if !f.rewriting(offset) {
 		f.visible.set(damaged)
 	}
+}
+
+func (f *file) rewriting(offset int64) bool {
+	return slices.ContainsFunc(f.unsynced, func(waiting write) bool { return waiting.covers(offset) })
+}
+
+func (e extent) covers(offset int64) bool { return e.from <= offset && offset < e.to }
+
+// Spoil makes every read of a block fail, until it is written again or the result is called.
+func (d *Disk) Spoil(name string, offset int64) (mend func()) {
+	f, block := d.files[name], blockAt(offset)
+	f.unreadable = append(f.unreadable, block)
+	return func() { f.unreadable = slices.DeleteFunc(f.unreadable, func(at int64) bool { return at == block }) }
+}
+
+func (f *file) faultIn(from, to int64) bool {
+	return slices.ContainsFunc(f.unreadable, func(at int64) bool { return from < at+blockBytes && at < to && !f.rewriting(at) })
 }
 
 // Image is a disk's durable contents at one moment.

@@ -36,13 +36,14 @@ type link struct {
 }
 
 type file struct {
-	identity uint64
-	visible  content
-	durable  content
-	earlier  content // What each durable block held before it was last written.
-	unsynced []write
-	failed   bool // A sync has failed in this process.
-	ghosts   bool // The cache shows writes that a failed sync gave up on.
+	identity   uint64
+	visible    content
+	durable    content
+	earlier    content // What each durable block held before it was last written.
+	unsynced   []write
+	unreadable []int64 // Blocks, until they are written again.
+	failed     bool    // A sync has failed in this process.
+	ghosts     bool    // The cache shows writes that a failed sync gave up on.
 }
 
 // write is one that is not yet durable.
@@ -148,6 +149,9 @@ func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.faultIn(offset, offset+int64(length)) {
+		return nil, fmt.Errorf("read %s: %w", name, store.ErrUnreadable)
+	}
 	data := d.memory(f.visible.readable(offset, length))
 	f.visible.fill(data, offset)
 	return data, nil
@@ -185,6 +189,7 @@ func (d *Disk) Sync(name string) error {
 func (f *file) save(written extent) {
 	f.earlier.set(f.durable.cut(written.from, written.to))
 	f.durable.set(written)
+	f.unreadable = slices.DeleteFunc(f.unreadable, written.covers)
 }
 
 // dropCache leaves visible only what is durable or still on its way.
@@ -218,7 +223,7 @@ func (d *Disk) Reuse(old, name string) error {
 	defer d.after(operation)
 	if f := d.files[old]; f != nil && d.files[name] == nil {
 		delete(d.files, old)
-		d.files[name] = f
+		d.files[name], f.unreadable = f, nil // Faults are followed by name, so none is handed on.
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old})
 	}
 	return nil

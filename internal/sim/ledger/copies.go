@@ -173,6 +173,16 @@ func (l *Ledger) Harm(where place.Place, fault func()) {
 	}
 }
 
+// HeldBy lists where the committed frames before a position start, of those that a disk holds and should.
+func (l *Ledger) HeldBy(where place.Place, before wire.Position) (slots []wire.Position) {
+	for _, frame := range l.committed[l.find(l.kept()):] {
+		if frame.End() <= before && l.holds(where, frame) {
+			slots = append(slots, frame.Start())
+		}
+	}
+	return slots
+}
+
 // Lacks samples the committed frames in a range, evenly, and returns one that a disk has not synced.
 func (l *Ledger) Lacks(d *disk.Disk, from, to wire.Position) (frame wire.Mark, found bool) {
 	const samples = 32

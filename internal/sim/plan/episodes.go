@@ -30,7 +30,7 @@ func (d *drawing) episodes() []func() {
 		d.partition, d.mute, d.degrade, d.filter, d.stallClients,
 		d.upsetDisk, d.fillDisks, d.upsetArchive, d.damage, d.replaceDirectory,
 		d.handOver, d.changeMembers, d.churnLeaders, d.strandLeader, d.lagThenReturn, d.crashInRecovery, d.forget,
-		d.inheritTail, d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet,
+		d.inheritTail, d.rivals, d.linger, d.oversleep, d.hideLeader, d.quiet, d.scatter,
 		d.changeMembers, d.changeMembers, d.damage, d.upsetDisk, // These have many forms, so each would be rare.
 	}
 }
@@ -227,10 +227,14 @@ func (d *drawing) upsetArchive() {
 }
 
 func (d *drawing) damage() {
-	d.add(Step{
-		Verb: chance.Pick(d.random, FlipBit, FlipBit, Stale, Misdirect), Who: d.victim, N: d.random.Below(1000),
+	step := Step{
+		Verb: chance.Pick(d.random, FlipBit, FlipBit, Stale, Misdirect, Spoil, Spoil), Who: d.victim, N: d.random.Below(1000),
 		What: pickWord(d.random, "log log tail tail manifest checkpoint"),
-	})
+	}
+	if step.Verb == Spoil && d.random.OneIn(3) {
+		step.For = 2 * d.length()
+	}
+	d.add(step)
 	for range chance.Pick(d.random, 0, 0, 0, 10) {
 		d.add(Step{Verb: FlipBit, Who: d.victim, What: "log", N: d.random.Below(1000)})
 	}
@@ -238,6 +242,8 @@ func (d *drawing) damage() {
 		d.stopOne()
 	}
 }
+
+func (d *drawing) scatter() { d.add(Step{Verb: Scatter, Who: All, N: d.random.Below(1000)}) }
 
 func (d *drawing) replaceDirectory() {
 	if d.random.OneIn(2) {

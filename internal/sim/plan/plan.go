@@ -130,6 +130,10 @@ const (
 	FlipBit   Verb = "flip a bit in the WHAT of WHO at N"
 	Stale     Verb = "make a block stale in the WHAT of WHO at N"
 	Misdirect Verb = "misdirect a block into the WHAT of WHO at N"
+	// Spoil makes reads of a block fail. Given a length the fault passes, and otherwise what the block held is gone.
+	Spoil Verb = "spoil a block in the WHAT of WHO at N"
+	// Scatter damages a different frame, from before the checkpoint, on each disk. It may be done to a majority.
+	Scatter Verb = "scatter damage over WHO at N"
 )
 
 // What an operator does.
@@ -181,7 +185,7 @@ func Verbs() []Verb {
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet,
 		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
-		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect,
+		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, Scatter,
 		HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce,
