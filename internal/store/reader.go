@@ -18,6 +18,7 @@ type Reader struct {
 	History  wire.History
 	First    wire.Segment // The disk has dropped the segments before this.
 	Archived wire.Segment
+	Missing  Ranges
 	// Unsynced is the committed frames that the disk may not have yet.
 	Unsynced []wire.Frame
 
@@ -75,12 +76,16 @@ func (r *Reader) fetchSpan(span []index.Pointer, check index.Check) (pieces [][]
 		}
 		r.Damaged = append(r.Damaged, segment)
 	}
-	if segment >= r.Archived || r.Devices.Archive == nil {
+	// What the disk had when the job began, it may since have archived and dropped.
+	archived := segment < r.Archived
+	if r.Devices.Archive == nil || !archived && r.Missing.Overlaps(WholeSegment(segment)) {
 		return nil, fmt.Errorf("segment %d on this replica: %w", segment, cmp.Or(err, ErrDamaged))
 	}
 	r.UsedArchive = true
 	if pieces, err = readSpan(InArchive(r.Devices.Archive, r.History), span, check); pieces != nil {
 		return pieces, nil
+	} else if !archived && err == nil {
+		return nil, fmt.Errorf("segment %d on this replica: %w", segment, ErrDamaged)
 	} else if err == nil {
 		r.ArchiveDamaged = append(r.ArchiveDamaged, segment)
 	}

@@ -139,7 +139,9 @@ func (u *Upkeep) evict() {
 
 // NewReader makes a reader of the committed log as it now stands, for one job.
 func (u *Upkeep) NewReader() *store.Reader {
-	reader := &store.Reader{History: u.State.History, First: u.Store.Manifest().First, Archived: u.State.Archived}
+	reader := &store.Reader{
+		History: u.State.History, First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.missing(),
+	}
 	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
 		frame := u.Node.Log().FrameAt(at)
 		reader.Unsynced, at = append(reader.Unsynced, frame), frame.End()
