@@ -26,8 +26,8 @@ type harms struct {
 	scattered   []damage // The same, of frames that no other disk has lost in this way. It does not impair the disk.
 
 	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
-	batch, syncedBatch wire.Position
-	writing            bool
+	batch, batchEnd, syncedBatch wire.Position
+	writing                      bool
 }
 
 // block is a place on a disk.
@@ -172,9 +172,13 @@ func blockAt(at wire.Position) block { return block{store.SegmentName(at.Segment
 func (n *node) blocksOf(part string) (blocks []block) {
 	const tailBlocks = 3
 	for _, name := range n.Disk.Names() {
-		_, isSegment := ledger.SegmentOf(name)
-		if isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part) {
-			for _, offset := range n.Disk.Written(name) {
+		segment, isSegment := ledger.SegmentOf(name)
+		wanted := isSegment && (part == "log" || part == "tail") || strings.HasPrefix(name, part)
+		if !wanted || n.contentOf(block{name: name}) == nil { // Damage is followed by name, so that must be durable.
+			continue
+		}
+		for _, offset := range n.Disk.Written(name) {
+			if part != "tail" || segment.Start()+wire.Position(offset) < n.batchEnd { // A reused file has leftovers.
 				blocks = append(blocks, block{name, offset})
 			}
 		}
@@ -204,7 +208,7 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 		n.forgetRepairs()
 		for _, d := range n.damage {
 			segment, isSegment := ledger.SegmentOf(d.name)
-			if isSegment && !d.unreadable && segment.Start()+wire.Position(d.offset) >= n.syncedBatch {
+			if at := segment.Start() + wire.Position(d.offset); isSegment && !d.unreadable && n.syncedBatch <= at && at < n.batchEnd {
 				w.ledger.RolledBack |= place.SetOf(n.Place)
 			}
 		}
@@ -217,6 +221,7 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 	case !isSegment:
 	case operation.Verb == disk.Write && !n.writing:
 		n.batch, n.writing = segment.Start()+wire.Position(operation.Offset), true
+		n.batchEnd = n.batch + wire.Position(operation.Length)
 	case operation.Verb == disk.Sync && n.writing && !n.DeviceFailed():
 		n.syncedBatch, n.writing = n.batch, false
 	}
