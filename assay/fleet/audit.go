@@ -13,8 +13,8 @@ import (
 // Record gives each cluster every kind of client, at every door, but at a pace that a tenth of a core can serve.
 func Record(writing context.Context, clusters []Cluster, dir string) error {
 	return forEach(clusters, func(cluster Cluster) error {
-		load := record.Load{Dir: filepath.Join(dir, cluster.String()), Seed: uint64(cluster.Number), Rate: 12, Writers: 4,
-			Followers: 2, Reread: 1 << 62, DoorRate: 10, Rest: 2 * time.Second}
+		load := record.Load{Dir: filepath.Join(dir, cluster.String()), Seed: uint64(cluster.Number), Rate: 8, Writers: 4,
+			Followers: 2, Reread: 1 << 62, DoorRate: 3, Rest: time.Second}
 		for _, replica := range cluster.replicas {
 			load.Addrs = append(load.Addrs, replica.addr(nativePort))
 		}

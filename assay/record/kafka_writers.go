@@ -31,7 +31,7 @@ func (a *actor) produce(ctx context.Context) {
 		kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
 			a.fail(fmt.Errorf("producer %d was told at %v that %s had lost its place", a.number, history.Now(), topic))
 		}))
-	for serial := range a.paced(ctx, time.Second*producers/time.Duration(a.DoorRate)) {
+	for serial := range a.paced(ctx, time.Second*time.Duration(a.fewer(producers))/time.Duration(a.DoorRate)) {
 		call := a.begin(serial, history.Steady, 1)
 		record := compose(nil, call.Name, stream, 0)
 		sent := &kgo.Record{Topic: record.Stream, Key: record.Key, Value: record.Value}

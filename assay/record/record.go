@@ -29,7 +29,8 @@ type Load struct {
 	Reread    uint64 // How many of the last entries to read again from every replica at the end.
 	// DoorRate, unless it is zero, adds clients of the HTTP and Kafka doors. It is the Kafka producers' appends a second.
 	DoorRate int
-	// Rest slows the clients that would otherwise call again at once, for replicas that have little processor time.
+	// Rest, unless it is zero, is for replicas that have little processor time. There is then only one client of each
+	// kind beside the pipelining writers, and those that would call again at once wait this long.
 	Rest time.Duration
 
 	TLS            *tls.Config
@@ -123,13 +124,13 @@ func Run(writing context.Context, load Load) error {
 	common := []role{writers(retriers, (*actor).retry), writers(fencers, (*actor).fence), writers(1, (*actor).trespass),
 		readers(1, (*actor).askForEnds), readers(probers, (*actor).probe), readers(1, (*actor).browse)}
 	r.start(writing, &busy, history.Native, writers(load.Writers, (*actor).pipeline))
-	r.start(writing, &busy, history.Native, common...)
+	r.start(writing, &busy, history.Native, r.thinned(common)...)
 	r.start(writing, &busy, history.Native, readers(load.Followers, (*actor).followStream))
 	r.start(reading, &following, history.Native, readers(1, (*actor).followEverything))
 	busy.Go(func() { r.watchMembers(writing) })
 	if load.DoorRate > 0 && r.awaitMembers(writing) {
-		r.start(writing, &busy, history.HTTP, append(common, webRoles...)...)
-		r.start(writing, &busy, history.Kafka, kafkaRoles...)
+		r.start(writing, &busy, history.HTTP, r.thinned(append(common, webRoles...))...)
+		r.start(writing, &busy, history.Kafka, r.thinned(kafkaRoles)...)
 	}
 	busy.Wait()
 
@@ -143,6 +144,21 @@ func Run(writing context.Context, load Load) error {
 	}
 	following.Wait()
 	return r.err
+}
+
+func (r *recorder) thinned(roles []role) (thin []role) {
+	for _, role := range roles {
+		role.count = r.fewer(role.count)
+		thin = append(thin, role)
+	}
+	return thin
+}
+
+func (r *recorder) fewer(count int) int {
+	if r.Rest > 0 {
+		return 1
+	}
+	return count
 }
 
 func (r *recorder) start(ctx context.Context, group *sync.WaitGroup, door history.Door, roles ...role) {
