@@ -181,7 +181,7 @@ func (r *run) dial(
 	ctx context.Context, addrs []string, credentials socket.Credentials, viaKafka bool,
 ) (disconnect func(), err error) {
 	if viaKafka && r.processes == nil {
-		r.kafka = &kafka{System: strangers{}, brokers: addrs, credentials: credentials}
+		r.kafka = r.newKafka(strangers{}, addrs, credentials)
 		r.system = r.kafka
 		return func() {}, nil
 	}
@@ -190,10 +190,11 @@ func (r *run) dial(
 		return nil, err
 	}
 	if r.system, r.relays = system, system.relays; viaKafka {
-		r.kafka = &kafka{System: system, credentials: credentials}
+		var brokers []string
 		for _, node := range r.processes.Nodes() {
-			r.kafka.brokers = append(r.kafka.brokers, node.Config.Kafka)
+			brokers = append(brokers, node.Config.Kafka)
 		}
+		r.kafka = r.newKafka(system, brokers, credentials)
 		r.system = r.kafka
 	}
 	return system.close, nil

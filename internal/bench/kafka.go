@@ -1,31 +1,22 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"strconv"
 	"sync"
-	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
-	"github.com/twmb/franz-go/pkg/kgo"
-	"github.com/twmb/franz-go/pkg/sasl/scram"
-
-	"tideline/internal/assert"
 	"tideline/internal/audit"
+	"tideline/internal/bench/kafkaclient"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 
-// kafka is any server of the Kafka protocol, seen through franz-go. Each stream is a topic with one partition. There
-// are no indexes, so every one that it reports is 0, and reads are by offset.
+// kafka is any server of the Kafka protocol. Each stream is a topic with one partition. There are no indexes, so every
+// one that it reports is 0, and reads are by offset.
 type kafka struct {
-	System      // The native view of the run's own replicas, or strangers.
-	credentials socket.Credentials
-	brokers     []string
-	topics      []string
+	System  // The native view of the run's own replicas, or strangers.
+	cluster kafkaclient.Cluster
+	topics  []string
+	numbers map[string]int
 }
 
 // strangers is a cluster of which nothing is known but its Kafka addresses.
@@ -33,154 +24,73 @@ type strangers struct{ System }
 
 func (strangers) Replicas() []wire.NodeID { return nil }
 
-func (k *kafka) newClient(options ...kgo.Opt) (*kgo.Client, error) {
-	if k.credentials.TLS != nil {
-		options = append(options, kgo.DialTLSConfig(k.credentials.TLS))
-	}
-	if k.credentials.User != "" {
-		options = append(
-			options,
-			kgo.SASL(scram.Auth{User: k.credentials.User, Pass: k.credentials.Password}.AsSha256Mechanism()),
-		)
-	}
-	return kgo.NewClient(append(options, kgo.SeedBrokers(k.brokers...))...)
+func (r *run) newKafka(view System, brokers []string, credentials socket.Credentials) *kafka {
+	var first sync.Once
+	return &kafka{System: view, cluster: kafkaclient.Cluster{Seeds: brokers, Credentials: credentials, Complain: func(err error) {
+		first.Do(func() { r.say("a client was refused, and will go on trying: %v", err) })
+	}}}
 }
+
+func (k *kafka) createTopics(ctx context.Context, topics []string) error {
+	return k.cluster.CreateTopics(ctx, topics)
+}
+
+func (k *kafka) useTopics(topics []string) { k.topics, k.numbers = topics, kafkaclient.Number(topics) }
 
 func (k *kafka) Connect(readAheadBytes int) Client {
-	options := []kgo.Opt{
-		kgo.DisableClientMetrics(),
-		// Producers bound their own unanswered bytes, and the values do not compress.
-		kgo.MaxBufferedRecords(1 << 30), kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerLinger(0),
-		kgo.ProducerBatchMaxBytes(
-			wire.MaxAppendBytes,
-		), kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.UnknownTopicRetries(-1),
-		// As docs/kafka.md advises, but for timeouts that a client can meet when it is one of thousands.
-		kgo.DialTimeout(
-			2 * time.Second,
-		), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(3 * time.Second),
-		kgo.MetadataMinAge(
-			100 * time.Millisecond,
-		), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
-		// A client opens four connections on its way to the one that it keeps using, and there may be 5,000 clients.
-		kgo.FetchMaxWait(time.Second), kgo.ConnIdleTimeout(2 * time.Second),
-	}
-	if readAheadBytes > 0 {
-		options = append(options, kgo.FetchMaxBytes(int32(readAheadBytes)))
-	}
-	client, err := k.newClient(options...)
-	assert.That(err == nil, "the client's options are valid, and the addresses have been dialled")
-	return &kafkaClient{client: client, topics: k.topics}
-}
-
-// createTopics asks for five copies of which three must have each record, or as near to that as there are brokers.
-func (k *kafka) createTopics(ctx context.Context, topics []string) error {
-	client, err := k.newClient()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	admin := kadm.NewClient(client)
-	brokers, err := admin.ListBrokers(ctx)
-	if err != nil {
-		return fmt.Errorf("reaching the cluster: %w", err)
-	}
-	copies := min(len(brokers), 5)
-	created, err := admin.CreateTopics(ctx, 1, int16(copies), map[string]*string{
-		"min.insync.replicas": new(
-			strconv.Itoa(copies/2 + 1),
-		), "max.message.bytes": new(strconv.Itoa(wire.MaxEncodedAppendBytes)),
-	}, topics...)
-	return errors.Join(err, created.Error())
+	life, stop := context.WithCancel(context.Background())
+	return &kafkaClient{kafka: k, life: life, stop: stop, readAheadBytes: readAheadBytes, surveyor: k.cluster.NewSurveyor(life)}
 }
 
 type kafkaClient struct {
-	client  *kgo.Client
-	topics  []string
-	appends sync.WaitGroup
+	*kafka
+	life           context.Context
+	stop           context.CancelFunc
+	readAheadBytes int
+	surveyor       *kafkaclient.Surveyor
+	producer       *kafkaclient.Producer // Nil until it is needed.
 }
 
-// Greet also has the client learn of every topic, as one that has long been running has. Producing is the only way to
-// tell it of one, so it produces to a partition that is not there, which fails before anything is sent.
+func (c *kafkaClient) producing() *kafkaclient.Producer {
+	if c.producer == nil {
+		c.producer = c.cluster.NewProducer(c.topics)
+	}
+	return c.producer
+}
+
 func (c *kafkaClient) Greet(ctx context.Context) error {
-	for _, topic := range c.topics {
-		c.client.Produce(ctx, &kgo.Record{Topic: topic, Partition: 1}, nil)
+	select {
+	case <-c.producing().Ready():
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	_, _, err := c.client.ProducerID(ctx)
-	return errors.Join(err, c.client.Flush(ctx))
 }
 
-// Append never says refused, because a client that retries by itself reports only its last error.
 func (c *kafkaClient) Append(stream string, records []wire.Record, done func(audit.Answer)) {
-	c.appends.Add(1)
-	sent, left, answer := make([]kgo.Record, len(records)), len(records), audit.Answer{Outcome: audit.Saved}
-	answered := func(record *kgo.Record, err error) { // The client makes these calls one at a time.
-		if err != nil {
-			answer.Outcome = audit.Unknown
-		} else if record == &sent[0] {
-			if answer.Offset = wire.Offset(record.Offset); record.Offset < 0 {
-				answer.Outcome = min(answer.Outcome, audit.SavedWithoutIndex)
-			}
-		}
-		if left--; left == 0 {
-			done(answer)
-			c.appends.Done()
-		}
-	}
-	for i := range records {
-		sent[i] = kgo.Record{Topic: stream, Key: bytes.Clone(records[i].Key), Value: bytes.Clone(records[i].Value)}
-		c.client.Produce(context.Background(), &sent[i], answered)
-	}
+	c.producing().Append(c.numbers[stream], records, done)
 }
 
 func (c *kafkaClient) End(ctx context.Context, streams []string) (wire.Index, []wire.Offset, error) {
 	if len(streams) == 0 {
 		return 0, nil, nil
 	}
-	listed, err := kadm.NewClient(c.client).ListEndOffsets(ctx, streams...)
-	offsets := make([]wire.Offset, len(streams))
-	for i, stream := range streams {
-		end, found := listed.Lookup(stream, 0)
-		if offsets[i] = wire.Offset(end.Offset); err == nil && !found {
-			err = fmt.Errorf("topic %s is not listed", stream)
-		}
-	}
-	return 0, offsets, errors.Join(err, listed.Error())
+	offsets, err := c.surveyor.Ends(ctx, streams)
+	return 0, offsets, err
 }
 
-// Open follows the query's streams from its offsets. A client has only one read.
-func (c *kafkaClient) Open(_ context.Context, query Query) (Reader, error) {
-	starts := make(map[string]map[int32]kgo.Offset)
-	for i, stream := range query.Streams {
-		starts[stream] = map[int32]kgo.Offset{0: kgo.NewOffset().At(int64(query.Offsets[i]))}
+// Open follows the query's streams from its offsets.
+func (c *kafkaClient) Open(ctx context.Context, query Query) (Reader, error) {
+	consumer, err := c.cluster.NewConsumer(ctx, query.Streams, query.Offsets, c.readAheadBytes)
+	if err != nil {
+		return nil, err
 	}
-	c.client.AddConsumePartitions(starts)
-	return &kafkaReader{client: c.client}, nil
+	context.AfterFunc(c.life, consumer.Close)
+	return consumer, nil
 }
 
 func (c *kafkaClient) Close() {
-	c.client.Close()
-	c.appends.Wait()
-}
-
-type kafkaReader struct {
-	client  *kgo.Client
-	records []*kgo.Record
-}
-
-func (r *kafkaReader) Buffered() bool     { return len(r.records) > 0 }
-func (*kafkaReader) Position() wire.Index { return 0 }
-func (*kafkaReader) Close()               {}
-
-func (r *kafkaReader) Next(ctx context.Context, entry *audit.Entry) error {
-	for len(r.records) == 0 {
-		fetches := r.client.PollFetches(ctx)
-		if r.records = fetches.Records(); len(r.records) == 0 && fetches.Err() != nil {
-			return fetches.Err()
-		}
+	if c.stop(); c.producer != nil {
+		c.producer.Close()
 	}
-	got := r.records[0]
-	r.records[0], r.records = nil, r.records[1:]
-	*entry = audit.Entry{Stream: got.Topic, Offset: wire.Offset(got.Offset)}
-	entry.Record = wire.Record{Time: got.Timestamp.UnixMilli(), Key: got.Key, Value: got.Value}
-	return nil
 }

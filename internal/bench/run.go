@@ -123,7 +123,7 @@ func (r *run) prepare(ctx context.Context) error {
 		r.scope.Foreign = func(stream string) bool { return !strings.HasPrefix(stream, agreed.Prefix) }
 	}
 	if r.kafka != nil {
-		r.kafka.topics = r.streams
+		r.kafka.useTopics(r.streams)
 	}
 	r.traffic = workload.ZipfWeights(len(r.streams), r.workload.Streams.Zipf)
 	for i := range r.workload.Producers {

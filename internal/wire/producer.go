@@ -16,6 +16,14 @@ func (b Batch) Producer() (producer Producer, marked bool) {
 	return Producer{id, binary.BigEndian.Uint16(b[batchEpochAt:]), binary.BigEndian.Uint32(b[batchSequenceAt:])}, int64(id) >= 0
 }
 
+// Mark gives the batch a producer's mark, as that producer does.
+func (b Batch) Mark(producer Producer) {
+	binary.BigEndian.PutUint64(b[batchProducerAt:], producer.ID)
+	binary.BigEndian.PutUint16(b[batchEpochAt:], producer.Epoch)
+	binary.BigEndian.PutUint32(b[batchSequenceAt:], producer.Sequence)
+	binary.BigEndian.PutUint32(b[batchChecksumAt:], Checksum(b[batchAttributesAt:]))
+}
+
 // ForgetProducer is the command that ends the log's memory of what one producer sent to one stream.
 type ForgetProducer struct {
 	ID     uint64

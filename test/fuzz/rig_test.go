@@ -95,7 +95,6 @@ func someBatch() wire.Batch {
 // markedBatch is the first of producer 1.
 func markedBatch() wire.Batch {
 	batch := someBatch()
-	copy(batch[43:57], []byte{7: 1, 13: 0})
-	mend(batch)
+	batch.Mark(wire.Producer{ID: 1})
 	return batch
 }

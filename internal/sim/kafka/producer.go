@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -166,14 +165,9 @@ func (p *producer) findLeader() {
 }
 
 func (p *producer) encode(q *queue, b *batch) []byte {
-	const checksumAt, attributesAt = 17, 21
-	encoded := []byte(wire.NewBatch(b.records...))
+	encoded := wire.NewBatch(b.records...)
 	if p.idempotent {
-		var marked kmsg.RecordBatch
-		marked.ReadFrom(encoded)
-		marked.ProducerID, marked.ProducerEpoch, marked.FirstSequence = p.id, q.epoch, b.sequence
-		encoded = marked.AppendTo(nil)
-		binary.BigEndian.PutUint32(encoded[checksumAt:], wire.Checksum(encoded[attributesAt:]))
+		encoded.Mark(wire.Producer{ID: uint64(p.id), Epoch: uint16(q.epoch), Sequence: uint32(b.sequence)})
 	}
 	return encoded
 }
