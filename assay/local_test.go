@@ -85,8 +85,8 @@ func TestPromisesHoldOnOneMachine(t *testing.T) {
 	audit(t, local.Options{RetainMB: 16}, mishaps(filepath.Join(t.TempDir(), "backup")))
 }
 
-func TestPromisesHoldWithSecurity(t *testing.T) {
-	audit(t, local.Options{RetainMB: 16, Secure: true}, mishaps("")[1:4])
+func TestPromisesHoldWithSecurityAndARelay(t *testing.T) {
+	audit(t, local.Options{RetainMB: 16, Secure: true, Relays: 1}, mishaps("")[1:4])
 }
 
 func audit(t *testing.T, options local.Options, mishaps []mishap) {
@@ -121,6 +121,11 @@ func audit(t *testing.T, options local.Options, mishaps []mishap) {
 	if min(report.Refused, report.Unknown, report.MultiStream, report.Conditional, report.Repeated,
 		report.Linearizable, report.AfterRestart, report.Bookmarks) == 0 {
 		t.Error("some kind of call never happened, so its rules were not tried")
+	}
+	for _, node := range cluster.Everyone() {
+		if report.ByReplica[uint32(node.ID())] == 0 {
+			t.Errorf("nothing was read from %v", node)
+		}
 	}
 	for door, traffic := range report.Doors {
 		if min(traffic.Saved, traffic.Refused, traffic.Unknown, traffic.EntriesRead, traffic.Linearizable) == 0 {

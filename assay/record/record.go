@@ -200,7 +200,7 @@ func (r *recorder) fail(err error) {
 	r.err = errors.Join(r.err, err)
 }
 
-// watchMembers keeps the list of replicas to read from true while members come and go.
+// watchMembers keeps the list of replicas and relays to read from true while they come and go.
 func (r *recorder) watchMembers(ctx context.Context) {
 	log := r.newClient("")
 	defer log.Close()
