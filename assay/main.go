@@ -53,7 +53,7 @@ func recordCommand() *cobra.Command {
 	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
 	flags.IntVar(&load.DoorRate, "door-rate", 0, "use the HTTP and Kafka doors too, with so many Kafka appends a second")
 	flags.StringVar(&authority, "ca", "", "the authority's certificate, for a cluster that has security")
-	flags.StringVar(&load.User, "user", "admin", "with --ca, a user with every right, whose password is TIDELINE_PASSWORD")
+	flags.StringVar(&load.User, "user", "", "with --ca, a user with every right, whose password is TIDELINE_PASSWORD")
 	flags.StringVar(&load.Dir, "dir", "history", "where to write the history")
 	flags.Uint32Var(&load.Machine, "machine", 0, "a small number that no other recorder of this history has")
 	flags.Uint64Var(&load.Seed, "seed", 1, "the seed of the workload's choices")
