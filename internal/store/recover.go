@@ -21,9 +21,10 @@ type Recovered struct {
 	Manifest Manifest
 	State    []byte
 	Frames   []wire.Frame
-	// Unreadable is the block for which the disk is Lost, if one is. Then Manifest is not yet durable, and Saved is.
+	// Unreadable is the block for which the disk is Lost, if one is. Then Manifest is not yet durable, and the one that is
+	// still points to Former.
 	Unreadable error
-	Saved      Manifest
+	Former     Checkpoint
 }
 
 // Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
@@ -75,7 +76,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
 			"begins once the others have a leader", survey.Damage)
 		m.Hard.Standing, m.Salt = wire.Lost, salt
-		return &Recovered{m, survey.State, survey.Frames, survey.Damage, survey.saved}, nil
+		return &Recovered{m, survey.State, survey.Frames, survey.Damage, survey.checkpoint}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
 	default:

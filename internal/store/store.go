@@ -61,7 +61,7 @@ func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *
 	m := recovered.Manifest
 	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
 	if s.doubt = recovered.Unreadable; s.Provisional() {
-		s.saved, s.queue = recovered.Saved, []operation{{manifest: &m}}
+		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
 	}
 	return s
 }

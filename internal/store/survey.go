@@ -22,7 +22,7 @@ type Survey struct {
 	// Damage says what was synced and can no longer be read. The other fields then describe what is left.
 	Damage error
 
-	saved Manifest // As it was read.
+	checkpoint Checkpoint // The manifest's, even if it is damaged.
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -35,7 +35,7 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	if m == nil {
 		return nil, err
 	}
-	s := &Survey{Manifest: *m, saved: *m, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
+	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
 	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.
 		s.Manifest.Checkpoint, s.Manifest.First = Checkpoint{}, 0
