@@ -44,7 +44,7 @@ func (s *Snapshot) Encode() []byte {
 	return data
 }
 
-// Decode reads what Encode wrote.
+// Decode reads what Encode wrote. The state refers to the data, which must not change, until all its rows have been used.
 func Decode(data []byte) (*State, error) {
 	if len(data) < headerBytes || binary.LittleEndian.Uint32(data) != wire.Checksum(data[4:]) {
 		return nil, fmt.Errorf("%w: the state's checksum does not match", wire.ErrMalformed)
@@ -55,14 +55,6 @@ func Decode(data []byte) (*State, error) {
 	s := new(State)
 	if err := wire.Unmarshal(data[headerBytes:], (*decoded)(s)); err != nil {
 		return nil, fmt.Errorf("%w: the state does not parse", err)
-	}
-	for slot := range s.streams.used {
-		s.loosePointers += s.streams.at(slot).value.Loose()
-	}
-	for slot := range s.clients.used {
-		if wire.IsIssued(s.clients.at(slot).name) {
-			s.liveIssued++
-		}
 	}
 	for slot := range s.groups.used {
 		group := &s.groups.at(slot).value
@@ -85,11 +77,15 @@ type decoded State
 
 func (s *decoded) Fields(c *wire.Codec) {
 	s.code(c)
-	s.streams.decode(c, (*index.Tree).Fields)
-	s.clients.decode(c, (*client).Fields)
-	s.topics.decode(c, (*wire.Topic).Fields)
-	s.producers.decode(c, (*producer).Fields)
-	s.groups.decode(c, (*wire.Group).Fields)
+	s.streams.decode(c, (*index.Tree).Fields, func(_ []byte, tree *index.Tree) { s.loosePointers += tree.Loose() })
+	s.clients.decode(c, (*client).Fields, func(id []byte, _ *client) {
+		if bytes.HasPrefix(id, []byte(wire.IssuedPrefix)) {
+			s.liveIssued++
+		}
+	})
+	s.topics.decode(c, (*wire.Topic).Fields, func([]byte, *wire.Topic) {})
+	s.producers.decode(c, (*producer).Fields, func([]byte, *producer) {})
+	s.groups.decode(c, (*wire.Group).Fields, func([]byte, *wire.Group) {})
 }
 
 func (s *Summary) code(c *wire.Codec) {

@@ -13,11 +13,12 @@ const pageRows = 64
 // freeze each page is copied the first time that it is changed, so a checkpoint of a million rows causes no pause.
 // A value may hold slices, so long as their elements are never overwritten.
 type table[T any] struct {
-	slots map[string]int
-	pages []*page[T]
-	owned []bool // Whether each page is safe to change.
-	used  int    // Slots ever given out.
-	free  []int
+	slots  map[string]int
+	pages  []*page[T] // Nil while a page is packed.
+	owned  []bool     // Whether each page is safe to change.
+	used   int        // Slots ever given out.
+	free   []int
+	packed packed[T]
 }
 
 type page[T any] [pageRows]row[T]
@@ -27,13 +28,34 @@ type row[T any] struct {
 	value T
 }
 
-func (t *table[T]) count() int { return len(t.slots) }
+func (t *table[T]) count() int { return len(t.slots) + t.packed.rows }
 
-func (t *table[T]) at(slot int) *row[T] { return &t.pages[slot/pageRows][slot%pageRows] }
+func (t *table[T]) at(slot int) *row[T] {
+	if t.pages[slot/pageRows] == nil {
+		t.unpack(slot / pageRows)
+	}
+	return &t.pages[slot/pageRows][slot%pageRows]
+}
+
+func (t *table[T]) find(name string) (slot int, found bool) {
+	if slot, found = t.slots[name]; found || t.packed.rows == 0 {
+		return slot, found
+	}
+	t.packed.finder.search(hashOf(t.packed.finder.seed, name), t.unpack)
+	slot, found = t.slots[name]
+	return slot, found
+}
+
+func (t *table[T]) index(name string, slot int) {
+	if t.slots == nil {
+		t.slots = make(map[string]int)
+	}
+	t.slots[name] = slot
+}
 
 // get returns the value for reading, or nil.
 func (t *table[T]) get(name string) *T {
-	if slot, found := t.slots[name]; found {
+	if slot, found := t.find(name); found {
 		return &t.at(slot).value
 	}
 	return nil
@@ -41,7 +63,7 @@ func (t *table[T]) get(name string) *T {
 
 // edit returns the value for changing, adding a zero one if need be. The pointer is good until the next freeze.
 func (t *table[T]) edit(name string) *T {
-	if slot, found := t.slots[name]; found {
+	if slot, found := t.find(name); found {
 		return &t.own(slot).value
 	}
 	assert.That(name != "", "a row has a name")
@@ -51,10 +73,7 @@ func (t *table[T]) edit(name string) *T {
 	} else {
 		slot = t.extend()
 	}
-	if t.slots == nil {
-		t.slots = make(map[string]int)
-	}
-	t.slots[name] = slot
+	t.index(name, slot)
 	added := t.own(slot)
 	added.name = name
 	return &added.value
@@ -65,12 +84,13 @@ func (t *table[T]) extend() (slot int) {
 	if t.used%pageRows == 0 {
 		t.pages, t.owned = append(t.pages, new(page[T])), append(t.owned, true)
 	}
+	t.unpack(t.used / pageRows) // While it is still known how many rows were packed.
 	t.used++
 	return t.used - 1
 }
 
 func (t *table[T]) remove(name string) {
-	slot, found := t.slots[name]
+	slot, found := t.find(name)
 	assert.That(found, "only a row that exists is removed")
 	*t.own(slot) = row[T]{}
 	delete(t.slots, name)
@@ -78,7 +98,8 @@ func (t *table[T]) remove(name string) {
 }
 
 func (t *table[T]) own(slot int) *row[T] {
-	if number := slot / pageRows; !t.owned[number] {
+	number := slot / pageRows
+	if t.unpack(number); !t.owned[number] {
 		fresh := *t.pages[number]
 		t.pages[number], t.owned[number] = &fresh, true
 	}
@@ -87,41 +108,23 @@ func (t *table[T]) own(slot int) *row[T] {
 
 // frozen is a table as it once was. Any thread may read it.
 type frozen[T any] struct {
-	pages []*page[T]
-	count int
+	pages  []*page[T]
+	packed [][]byte
+	count  int
 }
 
 func (t *table[T]) freeze() frozen[T] {
 	clear(t.owned)
-	return frozen[T]{slices.Clone(t.pages), t.count()}
+	return frozen[T]{slices.Clone(t.pages), t.packed.pages, t.count()}
 }
 
 func (f frozen[T]) encode(c *wire.Codec, fields func(*T, *wire.Codec)) {
 	c.Count(f.count)
-	for _, page := range f.pages {
-		for i := range page {
-			if page[i].name != "" {
-				c.Text(&page[i].name)
-				fields(&page[i].value, c)
-			}
+	for number, page := range f.pages {
+		if page == nil {
+			c.Verbatim(f.packed[number])
+		} else {
+			rowList[T]{page[:], fields}.Fields(c)
 		}
 	}
-}
-
-// decode fills an empty table. A replica waits for it when it starts and when it joins. The map is made last, at its
-// full size, because growing it row by row took most of that time.
-func (t *table[T]) decode(c *wire.Codec, fields func(*T, *wire.Codec)) {
-	for range c.Count(0) {
-		added := t.at(t.extend())
-		if c.Text(&added.name); added.name == "" {
-			c.Require(false)
-			return
-		}
-		fields(&added.value, c)
-	}
-	t.slots = make(map[string]int, t.used)
-	for slot := range t.used {
-		t.slots[t.at(slot).name] = slot
-	}
-	c.Require(len(t.slots) == t.used)
 }

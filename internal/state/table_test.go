@@ -6,18 +6,51 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"tideline/internal/wire"
 )
+
+// coded is a table of numbers on its way to or from bytes.
+type coded struct {
+	from frozen[int]
+	to   table[int]
+}
+
+func (t *coded) Fields(c *wire.Codec) {
+	number := func(value *int, c *wire.Codec) { wire.Int(c, value) }
+	if c.Decoding() {
+		t.to.decode(c, number, func([]byte, *int) {})
+	} else {
+		t.from.encode(c, number)
+	}
+}
+
+func recode(f frozen[int]) (table[int], error) {
+	t := &coded{from: f}
+	err := wire.Unmarshal(wire.Marshal(nil, t), t)
+	return t.to, err
+}
 
 func contents(f frozen[int]) map[string]int {
 	found := map[string]int{}
-	for _, page := range f.pages {
-		for _, r := range page {
-			if r.name != "" {
-				found[r.name] = r.value
-			}
-		}
+	t, _ := recode(f)
+	for slot := range t.used {
+		found[t.at(slot).name] = t.at(slot).value
 	}
 	return found
+}
+
+func TestATableThatNamesARowTwiceIsRefused(t *testing.T) {
+	for _, twin := range []int{1, 3 * pageRows} {
+		var live table[int]
+		for i := range 4 * pageRows {
+			live.edit(strconv.Itoa(i))
+		}
+		live.at(twin).name = "0"
+		if _, err := recode(live.freeze()); err == nil {
+			t.Errorf("rows 0 and %d may share a name", twin)
+		}
+	}
 }
 
 func TestATableIsAMapWhoseFrozenCopiesNeverChange(t *testing.T) {
@@ -44,6 +77,12 @@ func TestATableIsAMapWhoseFrozenCopiesNeverChange(t *testing.T) {
 						live.remove(name)
 						delete(model, name)
 					}
+				}
+			},
+			"recode": func(t *rapid.T) {
+				var err error
+				if live, err = recode(live.freeze()); err != nil {
+					t.Fatal(err)
 				}
 			},
 			"freeze": func(*rapid.T) { copies, models = append(copies, live.freeze()), append(models, maps.Clone(model)) },

@@ -62,6 +62,15 @@ func (c *Codec) Require(condition bool) {
 	}
 }
 
+// Failed reports whether decoding has met an error.
+func (c *Codec) Failed() bool { return c.failed }
+
+// Rest is what has yet to be decoded.
+func (c *Codec) Rest() []byte { return c.data[c.at:] }
+
+// Verbatim encodes fields that are encoded already.
+func (c *Codec) Verbatim(encoded []byte) { c.data = append(c.data, encoded...) }
+
 func (c *Codec) remaining() int { return len(c.data) - c.at }
 
 func (c *Codec) take(length int) []byte {

@@ -129,6 +129,9 @@ func (f *file) read(offset int64, length int) ([]byte, error) {
 			return nil, err
 		}
 		if count > skip {
+			if data == nil && count == len(blocks) {
+				data = make([]byte, 0, length) // A checkpoint takes many reads, and growing would copy it several times.
+			}
 			data = append(data, blocks[skip:skip+min(count-skip, length-len(data))]...)
 		}
 		if count == 0 || count%wire.BlockBytes != 0 {
