@@ -42,7 +42,7 @@ func (u *Upkeep) sendSnapshots() {
 	switch {
 	case s != nil && s.data == nil:
 	case len(stragglers) == 0:
-		if s != nil && u.now-s.usedAt > u.config.Retry { // A receiver may only have been quiet for a moment.
+		if s != nil && u.now-s.usedAt > u.config.Retry+u.CatchUpTime() { // Taking it in may keep a receiver quiet.
 			u.sending = nil
 		}
 	case s == nil || s.term != u.Node.Term() || s.mark.End < u.Node.Log().CacheStart():
