@@ -117,6 +117,11 @@ func (f *file) read(offset int64, length int) ([]byte, error) {
 	buffer := borrow(skip + min(length, largeBytes))
 	defer buffer.giveBack()
 	var data []byte
+	if length > largeBytes { // It takes many reads, and growing would copy it several times.
+		if info, err := f.handle.Stat(); err == nil {
+			data = make([]byte, 0, min(int64(length), max(0, info.Size()-offset)))
+		}
+	}
 	for len(data) < length {
 		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), largeBytes)))]
 		var count int
@@ -129,9 +134,6 @@ func (f *file) read(offset int64, length int) ([]byte, error) {
 			return nil, err
 		}
 		if count > skip {
-			if data == nil && count == len(blocks) {
-				data = make([]byte, 0, length) // A checkpoint takes many reads, and growing would copy it several times.
-			}
 			data = append(data, blocks[skip:skip+min(count-skip, length-len(data))]...)
 		}
 		if count == 0 || count%wire.BlockBytes != 0 {
