@@ -36,8 +36,8 @@ func sum(offsets []wire.Offset) (total uint64) {
 // catchUp is a linearizable read as Kafka's clients make one: ask for the end, and wait until the reader is there.
 func (c *consumer) catchUp(ctx context.Context) error {
 	_, matching, err := c.sightEnd(ctx)
-	for err == nil && c.group.Live() && c.taken.Load() < matching-c.skipped {
-		time.Sleep(timerSlop)
+	for began := time.Now(); err == nil && c.group.Live() && c.taken.Load() < matching-c.skipped; {
+		time.Sleep(max(timerSlop, time.Since(began)/32)) // Or the reads of a reader that is behind would fill the machine.
 		err = ctx.Err()
 	}
 	return err

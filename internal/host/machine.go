@@ -75,7 +75,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		return err
 	}
 	if settings.Kafka != "" {
-		if m.kafka, err = m.guard(m.network, settings.Listening(settings.Kafka), door); err != nil {
+		if m.kafka, err = m.guard(m.crowds, settings.Listening(settings.Kafka), door); err != nil {
 			return err
 		}
 	}

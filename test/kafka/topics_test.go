@@ -263,12 +263,12 @@ func TestFetchesAreSteeredToRelays(t *testing.T) {
 	}
 	// Once all four are fit, the followers are spared.
 	toLeader := c.dial(c.leader())
-	c.eventually("eight fetches in a row are sent to the four relays", func() bool {
-		steered := map[wire.NodeID]bool{}
-		for range 8 {
-			steered[wire.NodeID(toLeader.fetch("s", 0).PreferredReadReplica)] = true
+	var latest []int32
+	c.eventually("four redirections in a row name the four relays", func() bool {
+		if to := toLeader.fetch("s", 0).PreferredReadReplica; to > 0 {
+			latest = append(latest[max(0, len(latest)-3):], to)
 		}
-		return len(steered) == 4 && steered[1001] && steered[1002] && steered[1003] && steered[1004]
+		return slices.Equal(slices.Sorted(slices.Values(latest)), []int32{1001, 1002, 1003, 1004})
 	})
 	// A real client that knows only a relay can do everything.
 	kafka := c.franz(kgo.SeedBrokers(c.Relays()[0].Config.Kafka), kgo.ConsumeTopics("new"))

@@ -9,6 +9,7 @@ package broker
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -93,8 +94,35 @@ func New(config Config) *Conversation {
 	return c
 }
 
-// Full reports that the connection should not be read for now.
-func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 1 }
+// Full reports that the connection should not be read for now. So a produce that is read begins at once.
+func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
+
+// Laborious reports whether a request, however small, may take far longer to serve than to read: it has batches
+// expanded or encoded anew, or makes each fetch a walk over many partitions.
+func Laborious(request protocol.Request) bool {
+	const manyPartitions = 32
+	switch request := request.Body.(type) {
+	case *kmsg.ProduceRequest:
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.ProduceRequestTopic) bool {
+			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ProduceRequestTopicPartition) bool {
+				return wire.Batch(part.Records).Compressed()
+			})
+		})
+	case *kmsg.FetchRequest:
+		partitions := 0
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.FetchRequestTopic) bool {
+			partitions += len(topic.Partitions)
+			return topic.Topic == wire.WholeLogTopic || partitions > manyPartitions
+		})
+	case *kmsg.ListOffsetsRequest:
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) bool {
+			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ListOffsetsRequestTopicPartition) bool {
+				return part.Timestamp != latest
+			})
+		})
+	}
+	return false
+}
 
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
