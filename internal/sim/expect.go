@@ -160,7 +160,6 @@ func (w *world) awaitKafka(lookEvery time.Duration) {
 		}
 		if waiting == "" {
 			if d := w.now() - began; d > 20*time.Second {
-				println("DBG", w.plan.Seed, d.String())
 			}
 			return
 		} else if waiting != last {
