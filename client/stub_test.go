@@ -76,8 +76,9 @@ func endlessLog() stub {
 	batch := wire.NewBatch(records...)
 	send := func(id wire.RequestID) wire.Message {
 		next += 16
-		data := wire.Delivery{Stream: "stream", Index: next - 16, Batch: batch}.AppendTo(nil)
-		return &wire.Entries{ID: id, From: next - 16, Next: next, Until: wire.Forever, Data: data}
+		entries := &wire.Entries{ID: id, From: next - 16, Next: next, Until: wire.Forever}
+		entries.Lend([]wire.Delivery{{Stream: "stream", Index: next - 16, Batch: batch}})
+		return entries
 	}
 	return func(request wire.Message) wire.Message {
 		switch request := request.(type) {

@@ -228,7 +228,9 @@ func TestOutageHoldsBoundedMemory(t *testing.T) {
 func TestUnpackDropsEntriesOutsideTheRange(t *testing.T) {
 	batch := wire.NewBatch(wire.Record{}, wire.Record{Value: []byte("wanted")}, wire.Record{})
 	batch.Place(40, 1)
-	entries := &wire.Entries{From: 8, Next: 9, Data: wire.Delivery{Stream: "s", Index: 7, Batch: batch}.AppendTo(nil)}
+	entries := &wire.Entries{From: 8, Next: 9}
+	entries.Lend([]wire.Delivery{{Stream: "s", Index: 7, Batch: batch}})
+	entries.Settle()
 	var got string
 	err := Unpack(entries, func(e Entry) { got += fmt.Sprintf("%d %s %d %s;", e.Index, e.Stream, e.Offset, e.Value) })
 	if err != nil || got != "8 s 41 wanted;" {

@@ -11,8 +11,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// maxColdJobs bounds the jobs of each lane.
-const maxColdJobs = 8
+// A lane takes on no read while it has maxColdJobs. While it has few, a read may ask for aheadChunks at once.
+const maxColdJobs, aheadChunks = 8, 4
 
 // lane is the reads that need a job. The disk and the archive have one each, so that an archive which hangs holds up
 // only the reads that need it.
@@ -60,35 +60,94 @@ func (f *Feed) serveCold() {
 	}
 }
 
+// errand is one turn of a read in a lane. A first job looks in the index. If that finds more than one message's worth,
+// each message gets a job of its own, so that the device works on them together. All are within the read's credit, so
+// none is ever left waiting for its reader.
+type errand struct {
+	*read
+	lane    *lane
+	began   time.Duration
+	results []*result // Of the messages that are yet to be sent, in order. Nil while the job runs.
+}
+
+type result struct {
+	entries wire.Entries
+	err     error
+}
+
 func (f *Feed) startCold(r *read, l *lane) {
-	l.jobs++
-	pull, reader, began, useArchive := f.plan(r), f.archives.NewReader(), f.now, l == &f.archive
-	source := &tracker{Source: reader, old: r.trail}
+	e, chunks := &errand{read: r, lane: l, began: f.now}, 1
+	if l.jobs < aheadChunks {
+		chunks = aheadChunks
+	}
+	pull, chunkBytes, source := f.plan(r, chunks), f.config.ChunkBytes, &tracker{old: r.trail}
+	var parcels []parcel
+	f.startJob(e, func(reader *store.Reader) (entries wire.Entries, err error) {
+		source.Source = reader
+		whole, err := pull.look(source)
+		if parcels = pull.split(whole, chunkBytes); err == nil && len(parcels) == 1 {
+			return pull.fetch(source, whole)
+		}
+		return entries, err
+	}, func(done *result) {
+		if done.err == nil {
+			r.trail = source.fresh
+		}
+		if done.err != nil || len(parcels) == 1 || r.closed {
+			f.endErrand(e, done)
+			return
+		}
+		e.results = make([]*result, len(parcels))
+		for i, one := range parcels {
+			f.startParcel(e, *pull, one, &e.results[i])
+		}
+	})
+}
+
+func (f *Feed) startParcel(e *errand, own pull, one parcel, slot **result) {
+	own.workspace = workspace{}
+	f.startJob(e, func(reader *store.Reader) (wire.Entries, error) { return own.fetch(reader, one) }, func(done *result) {
+		for *slot = done; len(e.results) > 0 && e.results[0] != nil; {
+			first := e.results[0]
+			if e.results = e.results[1:]; len(e.results) > 0 && first.err == nil && !e.closed {
+				f.send(e.read, first.entries)
+				continue
+			}
+			e.results = nil
+			f.endErrand(e, first)
+		}
+	})
+}
+
+func (f *Feed) startJob(e *errand, run func(*store.Reader) (wire.Entries, error), then func(*result)) {
+	e.lane.jobs++
+	reader, useArchive := f.archives.NewReader(), e.lane == &f.archive
 	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (wire.Entries, error) {
 		if reader.Devices = devices; devices.Archive != nil && !useArchive {
 			reader.Devices.Archive = withheld{}
 		}
-		return pull.run(source)
+		return run(reader)
 	}, func(entries wire.Entries, err error) {
-		l.jobs--
+		e.lane.jobs--
 		f.board.Trace(notice.ReadFromDisk)
 		f.archives.Review(reader)
-		if err == nil {
-			r.trail = source.fresh
+		if v := &f.vigil; useArchive && err == nil {
+			v.heardAt, v.patience = f.now, max(4*(f.now-e.began), v.patience/2)
 		}
-		v := &f.vigil
-		if useArchive {
-			v.watched = slices.DeleteFunc(v.watched, func(w watchedRead) bool { return w.read == r })
-		}
-		if useArchive && err == nil {
-			v.heardAt, v.patience = f.now, max(4*(f.now-began), v.patience/2)
-		}
-		switch {
-		case r.closed:
-		case errors.Is(err, errNeedsArchive):
-			f.archive.waiting, v.watched = append(f.archive.waiting, r), append(v.watched, watchedRead{r, f.now})
-		default:
-			f.deliver(r, entries, err)
-		}
+		then(&result{entries, err})
 	})
+}
+
+func (f *Feed) endErrand(e *errand, last *result) {
+	r, v := e.read, &f.vigil
+	if e.lane == &f.archive {
+		v.watched = slices.DeleteFunc(v.watched, func(w watchedRead) bool { return w.read == r })
+	}
+	switch {
+	case r.closed:
+	case errors.Is(last.err, errNeedsArchive):
+		f.archive.waiting, v.watched = append(f.archive.waiting, r), append(v.watched, watchedRead{r, f.now})
+	default:
+		f.deliver(r, last.entries, last.err)
+	}
 }

@@ -20,15 +20,18 @@ import (
 )
 
 const (
-	// turnChunks bounds the copying done in one Advance, so that readers cannot hold up the log.
-	turnChunks = 4
+	// One Advance sends only so many messages and chunks, so that readers cannot hold up the log.
+	turnMessages, turnChunks = 64, 4
+	// Reads that are keeping up take turns. This many fit in the longest pause, and that bounds the rate of messages until
+	// there are more, while a few readers hardly wait at all.
+	turnsPerPause, leastTurns = 256, 16
 )
 
 // Config is the feed's sizes and times.
 type Config struct {
 	ChunkBytes int
-	// Pause is the least time between messages to a read that is keeping up. It trades a little delay for far fewer
-	// messages when the log is busy, and costs nothing when it is not.
+	// Pause is the longest rest between messages to a read that is keeping up. It trades a little delay for far fewer
+	// messages when the log and the readers are busy, and costs nothing when they are not.
 	Pause time.Duration
 	// Patience is how long a linearizable read waits for a leader, and the least that any waits for the archive.
 	Patience time.Duration
@@ -58,6 +61,8 @@ type Feed struct {
 
 	ready   []*read // Have credit, and may have something to send.
 	resting []*read // In the order that their pauses end.
+
+	workspace workspace
 
 	disk, archive lane
 	vigil         vigil
@@ -107,11 +112,12 @@ func (f *Feed) Advance() {
 	for ; len(f.resting) > 0 && f.resting[0].restUntil <= f.now; f.resting = f.resting[1:] {
 		f.release(f.resting[0])
 	}
-	for budget := turnChunks * f.config.ChunkBytes; budget > 0 && len(f.ready) > 0; {
+	for budget, sent := turnChunks*f.config.ChunkBytes, 0; budget > 0 && sent < turnMessages && len(f.ready) > 0; sent++ {
 		r := f.ready[0]
 		f.ready = f.ready[1:]
 		budget -= f.serveFromCache(r)
 	}
+	f.workspace.contents.trim(f.node.Log().CacheStart())
 	f.serveCold()
 }
 
@@ -121,7 +127,7 @@ func (f *Feed) WakeAt(limit time.Duration) time.Duration {
 	case len(f.ready) > 0:
 		return f.now
 	case len(f.resting) > 0:
-		return min(limit, f.resting[0].restUntil+f.config.Pause/8) // A little late, so that one waking serves many.
+		return min(limit, f.resting[0].restUntil+f.config.Pause/32) // A little late, so that one waking serves many.
 	}
 	return limit
 }
@@ -144,21 +150,24 @@ func (f *Feed) serveFromCache(r *read) (bytes int) {
 	if r.closed {
 		return 0
 	}
-	entries, err := f.plan(r).run(cache{f.node.Log()})
+	pull := f.plan(r, 1)
+	pull.workspace = f.workspace
+	entries, err := pull.run(cache{f.node.Log()})
+	f.workspace = pull.workspace
 	if errors.Is(err, errNotCached) {
 		f.disk.waiting = append(f.disk.waiting, r)
 		return 0
 	}
 	r.trail = nil
 	f.deliver(r, entries, err)
-	return len(entries.Data)
+	return entries.Size()
 }
 
-func (f *Feed) plan(r *read) *pull {
+func (f *Feed) plan(r *read, chunks int) *pull {
 	r.behind = false
 	p := &pull{
 		cursor: r.cursor, end: f.state.Entries(), floor: f.state.Deleted.Start(),
-		budget: int(min(r.credit, int64(f.config.ChunkBytes))), trees: make([]index.Tree, len(r.streams)),
+		budget: int(min(r.credit, int64(chunks*f.config.ChunkBytes))), trees: make([]index.Tree, len(r.streams)),
 	}
 	for i, stream := range r.streams {
 		p.trees[i] = f.state.Stream(stream)
@@ -177,24 +186,36 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		return
 	}
 	caughtUp := entries.Next >= r.plannedEnd
-	if entries.ID = r.id; len(entries.Data) > 0 || !r.started || entries.Done() {
-		if r.started {
-			entries.From = r.told
-		}
-		r.reader.send(&entries)
-		r.started, r.told, r.credit = true, entries.Next, r.credit-int64(len(entries.Data))
-	}
-	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
+	f.send(r, entries)
 	switch {
 	case entries.Done():
 		f.close(r)
-	case caughtUp && len(entries.Data) > 0:
-		r.restUntil = f.now + f.config.Pause
-		f.resting = append(f.resting, r)
+	case caughtUp && entries.Size() > 0:
+		f.rest(r)
 	default:
 		r.behind = r.behind || !caughtUp
 		f.release(r)
 	}
+}
+
+// send moves a read on, and tells its reader if there is anything to tell.
+func (f *Feed) send(r *read, entries wire.Entries) {
+	if entries.ID = r.id; entries.Size() > 0 || !r.started || entries.Done() {
+		if r.started {
+			entries.From = r.told
+		}
+		r.started, r.told, r.credit = true, entries.Next, r.credit-int64(entries.Size())
+		r.reader.send(&entries)
+	}
+	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
+}
+
+func (f *Feed) rest(r *read) {
+	turn := f.config.Pause / turnsPerPause
+	if r.restUntil = f.now + leastTurns*turn; len(f.resting) > 0 {
+		r.restUntil = min(max(r.restUntil, f.resting[len(f.resting)-1].restUntil+turn), f.now+f.config.Pause)
+	}
+	f.resting = append(f.resting, r)
 }
 
 func (f *Feed) listen(r *read) {
@@ -235,23 +256,4 @@ func (f *Feed) close(r *read) {
 			}
 		}
 	}
-}
-
-var errNotCached = errors.New("not in the cache")
-
-// cache is the index.Source of the frames that are still in memory. They were verified on their way in.
-type cache struct{ log *raft.Log }
-
-func (c cache) Fetch(pointers []index.Pointer, _ index.Check) ([][]byte, error) {
-	pieces := make([][]byte, len(pointers))
-	var frame wire.Frame
-	for i, p := range pointers {
-		if frame == nil || p.At >= frame.End() {
-			if frame = c.log.FrameAt(p.At); frame == nil {
-				return nil, errNotCached
-			}
-		}
-		pieces[i] = p.In(frame)
-	}
-	return pieces, nil
 }

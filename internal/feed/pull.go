@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 
 	"tideline/internal/index"
 	"tideline/internal/wire"
@@ -22,13 +23,21 @@ type cursor struct {
 	until   wire.Index
 }
 
-// pull is the making of one message. It holds only snapshots, so any thread can run it.
+// pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.
 type pull struct {
 	cursor
 	trees  []index.Tree
 	end    wire.Index
 	floor  wire.Position
 	budget int
+	workspace
+}
+
+// workspace is what pulls on the replica's own thread keep from one to the next. A job starts with none.
+type workspace struct {
+	matches  []found
+	pointers []index.Pointer
+	contents contents
 }
 
 // found is a pointer, and which of the read's streams it belongs to.
@@ -37,17 +46,45 @@ type found struct {
 	stream int
 }
 
+// parcel is what one message is to hold: all of the read's entries in [from, next).
+type parcel struct {
+	matches    []found
+	from, next wire.Index
+}
+
 func (p *pull) run(source index.Source) (wire.Entries, error) {
-	from, err := p.locate(source)
+	whole, err := p.look(source)
 	if err != nil {
 		return wire.Entries{}, err
 	}
-	matches, next, err := p.gather(source, from)
-	if err != nil {
-		return wire.Entries{}, err
+	return p.fetch(source, whole)
+}
+
+// look reads only the index.
+func (p *pull) look(source index.Source) (whole parcel, err error) {
+	if whole.from, err = p.locate(source); err == nil {
+		whole.matches, whole.next, err = p.gather(source, whole.from)
 	}
-	data, err := p.assemble(source, matches, from, next)
-	return wire.Entries{From: from, Next: next, Until: p.until, Data: data}, err
+	return whole, err
+}
+
+func (p *pull) fetch(source index.Source, one parcel) (wire.Entries, error) {
+	deliveries, err := p.assemble(source, one.matches, one.from, one.next)
+	entries := wire.Entries{From: one.from, Next: one.next, Until: p.until}
+	entries.Lend(deliveries)
+	return entries, err
+}
+
+// split makes parcels that each end with the match that reaches a size.
+func (p *pull) split(rest parcel, bytes int) (parcels []parcel) {
+	for size, i := 0, 0; i < len(rest.matches)-1; i++ {
+		if size += p.cost(rest.matches[i]); size >= bytes {
+			boundary := rest.matches[i].End.Index
+			parcels = append(parcels, parcel{rest.matches[:i+1], rest.from, boundary})
+			rest, size, i = parcel{rest.matches[i+1:], boundary, rest.next}, 0, -1
+		}
+	}
+	return append(parcels, rest)
 }
 
 // locate turns the cursor's origin into an index.
@@ -112,6 +149,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	if from >= next {
 		return nil, from, nil
 	}
+	matches = p.matches[:0]
 	for i := range p.trees {
 		size := 0
 		err := p.trees[i].Walk(index.Walk{
@@ -132,7 +170,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 			return nil, 0, err
 		}
 	}
-	if len(p.trees) > 1 {
+	if p.matches = matches; len(p.trees) > 1 {
 		slices.SortFunc(matches, func(a, b found) int { return cmp.Compare(a.End.Index, b.End.Index) })
 	}
 	size := 0
@@ -149,9 +187,8 @@ func (p *pull) cost(match found) int {
 	return int(match.Length) + len(p.streams[match.stream]) + deliveryFraming
 }
 
-// assemble fetches what the pointers lead to and encodes it. It copies, so that a message waiting on a slow socket
-// does not keep whole frames in memory.
-func (p *pull) assemble(source index.Source, matches []found, from, next wire.Index) ([]byte, error) {
+// assemble fetches what the pointers lead to. From the cache it touches none of the entries' own bytes.
+func (p *pull) assemble(source index.Source, matches []found, from, next wire.Index) ([]wire.Delivery, error) {
 	if len(matches) == 0 {
 		return nil, nil
 	}
@@ -159,26 +196,36 @@ func (p *pull) assemble(source index.Source, matches []found, from, next wire.In
 	if wholeLog {
 		check = index.IsFrame
 	}
-	pointers, size := make([]index.Pointer, len(matches)), 0
-	for i, match := range matches {
-		pointers[i], size = match.Pointer, size+p.cost(match)
+	p.pointers = p.pointers[:0]
+	for _, match := range matches {
+		p.pointers = append(p.pointers, match.Pointer)
 	}
-	pieces, err := source.Fetch(pointers, check)
+	pieces, err := source.Fetch(p.pointers, check)
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, 0, size)
-	add := func(delivery wire.Delivery) {
-		if delivery.Index < next && delivery.Index+wire.Index(delivery.Batch.Count()) > from {
-			data = delivery.AppendTo(data)
-		}
+	if wholeLog {
+		return p.unframe(pieces, from, next)
 	}
-	for i, piece := range pieces {
-		if !wholeLog {
-			add(wire.Delivery{Stream: p.streams[matches[i].stream], Index: matches[i].First(), Batch: piece})
-		} else if err := wire.Frame(piece).Batches(add); err != nil {
+	deliveries := make([]wire.Delivery, len(matches))
+	for i, match := range matches {
+		deliveries[i] = wire.Delivery{Stream: p.streams[match.stream], Index: match.First(), Batch: pieces[i]}
+	}
+	return deliveries, nil
+}
+
+// unframe lists the batches of some frames that have entries in a range.
+func (p *pull) unframe(frames [][]byte, from, next wire.Index) ([]wire.Delivery, error) {
+	lists := make([][]wire.Delivery, len(frames))
+	for i, frame := range frames {
+		var err error
+		if lists[i], err = p.contents.of(frame); err != nil {
 			return nil, err
 		}
 	}
-	return data, nil
+	deliveries := slices.Concat(lists...)
+	startingFrom := func(index wire.Index) int {
+		return sort.Search(len(deliveries), func(i int) bool { return deliveries[i].Index >= index })
+	}
+	return deliveries[startingFrom(from+1)-1 : startingFrom(next)], nil
 }

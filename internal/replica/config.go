@@ -59,7 +59,7 @@ type Timing struct {
 	ElectionTimeout time.Duration // Silence before a replica is out of touch, and about how long an election may take.
 	Patience        time.Duration // How long a leader may fail to serve before its followers replace it.
 	Grace           time.Duration // How long a better log is waited for before resuming unconfirmed.
-	DeliveryPause   time.Duration // Least time between messages to a reader that is keeping up.
+	DeliveryPause   time.Duration // Longest rest between messages to a reader that is keeping up.
 	Checkpoint      time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause      time.Duration // Between chunks that the scrub checks.
 	ClientIdle      time.Duration // An issued client ID expires after this long unused.
@@ -90,7 +90,7 @@ func DefaultTiming() Timing {
 		ElectionTimeout: 300 * time.Millisecond,
 		Patience:        650 * time.Millisecond,
 		Grace:           1200 * time.Millisecond,
-		DeliveryPause:   20 * time.Millisecond,
+		DeliveryPause:   30 * time.Millisecond,
 		Checkpoint:      10 * time.Second,
 		ScrubPause:      100 * time.Millisecond,
 		ClientIdle:      24 * time.Hour,

@@ -71,7 +71,8 @@ type Effects struct {
 	Halt error
 }
 
-// ToClient is a message for a connection. It is dropped if the connection has gone.
+// ToClient is a message for a connection. It is dropped if the connection has gone. A wire.Entries is only lent: the
+// driver must encode it or settle it soon.
 type ToClient struct {
 	Connection Connection
 	Message    wire.Message

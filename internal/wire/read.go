@@ -1,5 +1,7 @@
 package wire
 
+import "math/bits"
+
 // Origin says what a ReadRequest's From means.
 type Origin uint8
 
@@ -56,6 +58,42 @@ type Entries struct {
 	Next  Index
 	Until Index
 	Data  []byte // Deliveries, one after another.
+
+	// lent takes the place of Data in a message that a replica has just made. It points into the log, so that the
+	// replica's thread copies nothing, and it is encoded as Data would be.
+	lent      []Delivery
+	lentBytes int
+}
+
+// Lend gives the message its deliveries without copying them. Their memory must never change, and stays in use, whole
+// frames of it, until the message is dropped or settled.
+func (e *Entries) Lend(deliveries []Delivery) {
+	e.lent, e.lentBytes = deliveries, 0
+	for i := range deliveries {
+		d := &deliveries[i]
+		e.lentBytes += uintBytes(uint64(len(d.Stream))) + len(d.Stream) + uintBytes(uint64(d.Index)) +
+			uintBytes(uint64(len(d.Batch))) + len(d.Batch)
+	}
+}
+
+func uintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
+
+// Size is the length of Data, or what that will be once the message is settled.
+func (e *Entries) Size() int { return len(e.Data) + e.lentBytes }
+
+// Settle copies what was lent into Data.
+func (e *Entries) Settle() {
+	if e.lentBytes > 0 {
+		c := Codec{data: make([]byte, 0, e.lentBytes)}
+		e.codeLent(&c)
+		e.Data, e.lent, e.lentBytes = c.data, nil, 0
+	}
+}
+
+func (e *Entries) codeLent(c *Codec) {
+	for i := range e.lent {
+		e.lent[i].code(c)
+	}
 }
 
 // Done reports whether this is the read's last message.
@@ -66,13 +104,6 @@ type Delivery struct {
 	Stream string
 	Index  Index // Of the batch's first entry.
 	Batch  Batch
-}
-
-// AppendTo adds the delivery to the Data of an Entries.
-func (d Delivery) AppendTo(data []byte) []byte {
-	c := Codec{data: data}
-	d.code(&c)
-	return c.data
 }
 
 // Deliveries calls visit for each delivery, having checked its batch's checksum.
@@ -130,7 +161,12 @@ func (e *Entries) Fields(c *Codec) {
 	Uint(c, &e.From)
 	Uint(c, &e.Next)
 	Uint(c, &e.Until)
-	c.Bytes(&e.Data)
+	if e.lentBytes == 0 {
+		c.Bytes(&e.Data)
+		return
+	}
+	c.Count(e.lentBytes)
+	e.codeLent(c)
 }
 
 func (r *EndRequest) Fields(c *Codec) {

@@ -60,10 +60,11 @@ func sendReplies(connection net.Conn, client *session.Session) {
 	var replies []wire.Message
 	duty.Run(connection, func() (open bool) {
 		for open = true; open && !duty.Backlogged(); {
-			if replies, open = client.Collect(replies); len(replies) == 0 {
+			if replies, open = client.Borrow(replies); len(replies) == 0 {
 				break
 			}
 			open = socket.Write(connection, replies...) == nil
+			clear(replies)
 		}
 		return open
 	})

@@ -142,6 +142,7 @@ func (c *Cluster) Read(m *Member, streams ...string) (batches []wire.Delivery, e
 		for _, reply := range m.replies {
 			switch reply := reply.(type) {
 			case *wire.Entries:
+				reply.Settle()
 				failure, done = reply.Deliveries(func(d wire.Delivery) { batches = append(batches, d) }), reply.Done()
 			case *wire.Result:
 				failure = fmt.Errorf("%v: %s", reply.Code, reply.Detail)

@@ -112,6 +112,9 @@ func (p *process) carryOut(effects *replica.Effects) {
 	}
 	for _, out := range effects.ToClients {
 		at, open := p.find(out.Connection)
+		if entries, lent := out.Message.(*wire.Entries); lent && (!open || m.site.Network.ByReference) {
+			entries.Settle()
+		}
 		if !open {
 			p.deliverWithin(out)
 			continue

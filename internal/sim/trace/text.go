@@ -80,7 +80,7 @@ func describeFields(value any) string {
 		return fmt.Sprintf("{%+v Client:%s Sequence:%d Batches:%d Conditions:%v}", v.Route, v.Client, v.Sequence,
 			len(v.Batches), v.Conditions)
 	case *wire.Entries:
-		return fmt.Sprintf("{ID:%d From:%d Next:%d Until:%d Bytes:%d}", v.ID, v.From, v.Next, v.Until, len(v.Data))
+		return fmt.Sprintf("{ID:%d From:%d Next:%d Until:%d Bytes:%d}", v.ID, v.From, v.Next, v.Until, v.Size())
 	}
 	return strings.TrimPrefix(fmt.Sprintf("%+v", value), "&")
 }

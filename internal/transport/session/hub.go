@@ -8,6 +8,7 @@ package session
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -40,11 +41,13 @@ type Hub struct {
 
 	unanswered, unsent atomic.Int64
 
-	mutex    sync.Mutex
-	sessions map[replica.Connection]*Session
-	last     replica.Connection
-	tally    Tally
-	relief   chan struct{} // Not nil while sessions wait for unanswered to fall.
+	mutex     sync.Mutex
+	sessions  map[replica.Connection]*Session
+	last      replica.Connection
+	tally     Tally
+	borrowers []*Session // Those that were lent entries since the last recall.
+	recallAt  time.Duration
+	relief    chan struct{} // Not nil while sessions wait for unanswered to fall.
 }
 
 // NewHub makes a hub that puts its sessions' events in the inbox.
@@ -71,7 +74,11 @@ func (h *Hub) Open(user *security.User, onEnd func()) *Session {
 func (h *Hub) Deliver(messages []replica.ToClient) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for now := clock(); len(messages) > 0; {
+	now := clock()
+	if now >= h.recallAt {
+		h.recall(now)
+	}
+	for len(messages) > 0 {
 		run := 1
 		for run < len(messages) && messages[run].Connection == messages[0].Connection {
 			run++
@@ -82,6 +89,20 @@ func (h *Hub) Deliver(messages []replica.ToClient) {
 		messages = messages[run:]
 	}
 	h.relieve()
+}
+
+// recall copies the entries that doors have left waiting. A few bytes lent to a stalled socket would otherwise keep a
+// whole frame in memory.
+func (h *Hub) recall(now time.Duration) {
+	const recallEvery = 100 * time.Millisecond
+	for _, s := range h.borrowers {
+		s.mutex.Lock()
+		settle(s.replies)
+		s.mutex.Unlock()
+		s.borrows = false
+	}
+	clear(h.borrowers)
+	h.borrowers, h.recallAt = h.borrowers[:0], now+recallEvery
 }
 
 func (h *Hub) remove(session *Session) {

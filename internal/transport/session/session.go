@@ -26,6 +26,8 @@ type Session struct {
 	events         []replica.Event // Submit's scratch space,
 	allowed        []wire.Message  // and more of it.
 
+	borrows bool // It is among the hub's borrowers, whose lock guards this.
+
 	mutex      sync.Mutex
 	writes     map[wire.RequestID]pending
 	unanswered int
@@ -131,6 +133,9 @@ func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 			s.hub.tally.count(write, result.Code, now)
 			delete(s.writes, result.ID)
 		}
+		if _, lent := outgoing.Message.(*wire.Entries); lent && !s.borrows {
+			s.borrows, s.hub.borrowers = true, append(s.hub.borrowers, s)
+		}
 		s.enqueue(outgoing.Message)
 		if outgoing.Close {
 			s.end()
@@ -172,6 +177,21 @@ func (s *Session) Receive(spent []wire.Message) []wire.Message {
 
 // Collect is Receive without the wait. Open is false once there is nothing more to collect, ever.
 func (s *Session) Collect(spent []wire.Message) (replies []wire.Message, open bool) {
+	replies, open = s.Borrow(spent)
+	settle(replies)
+	return replies, open
+}
+
+func settle(replies []wire.Message) {
+	for _, reply := range replies {
+		if entries, ok := reply.(*wire.Entries); ok {
+			entries.Settle()
+		}
+	}
+}
+
+// Borrow is Collect for a door that only encodes the replies, and then drops them. It spares the entries a copy.
+func (s *Session) Borrow(spent []wire.Message) (replies []wire.Message, open bool) {
 	clear(spent)
 	s.mutex.Lock()
 	if s.unsent > s.hub.limits.Backlog {
@@ -247,7 +267,7 @@ func sizeOf(message wire.Message) int {
 	case *wire.Catalog:
 		return overheadBytes + 64*(len(message.Topics)+len(message.Groups))
 	case *wire.Entries:
-		return overheadBytes + len(message.Data)
+		return overheadBytes + message.Size()
 	case *wire.End:
 		return overheadBytes + 8*len(message.Offsets)
 	}

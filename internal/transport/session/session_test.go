@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 
@@ -123,4 +124,18 @@ func TestReplicaHearsOfTheEndLast(t *testing.T) {
 	events := hub.inbox.Take(nil)
 	expect(t, len(events) == 3 && events[2] == replica.ClientGone{Connection: s.connection}, "the end comes last")
 	expect(t, ends == 1 && hub.unanswered.Load() == 0 && hub.unsent.Load() == 0, "nothing is left behind")
+}
+
+func TestEntriesLeftWaitingAreCopiedOutOfTheLog(t *testing.T) {
+	hub, log := newHub(), wire.NewBatch(wire.Record{Value: []byte("v")})
+	stalled, other := open(hub), open(hub)
+	lent := new(wire.Entries)
+	lent.Lend([]wire.Delivery{{Stream: "s", Index: 300, Batch: log}})
+	encoded, size := wire.Encode(nil, lent), lent.Size()
+	reply(stalled, lent)
+	expect(t, len(lent.Data) == 0, "nothing is copied at first")
+	hub.recallAt = 0
+	reply(other, new(wire.Pong))
+	clear(log)
+	expect(t, len(lent.Data) == size && bytes.Equal(wire.Encode(nil, lent), encoded), "a recall copies the same bytes")
 }
