@@ -104,7 +104,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	if r.halt == nil {
 		r.setTime(now)
 		r.reportConditions(now.Wall)
-		if r.node.Leader() != 0 {
+		if r.node.Source() != 0 {
 			r.store.AcceptVerdict()
 		}
 		r.node.Advance()
