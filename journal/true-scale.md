@@ -44,6 +44,3 @@ So `catchup` alone gives up those two things. Every disk is still compared with 
   showed it.
 - That one setting of the garbage collector suits all runs. At 800 percent a seed of `pipelining` took 7 GB, and spent
   48 of its 66 seconds in the kernel, on fresh pages.
-- That the first winner of an election goes on leading. In one of 140 seeds of a lighter `handover`, a rival deposed it
-  within a millisecond, so the old leader's frames arrived while nobody led and were not counted as late. The replicas
-  did nothing wrong. A message is now late once a later term has been won, and the plan is unchanged.

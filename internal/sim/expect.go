@@ -76,22 +76,12 @@ func (w *world) probe(deadline time.Duration) (saved bool) {
 
 // expectResumption checks promise 5.
 func (w *world) expectResumption() {
-	const lastMoment = 500 * time.Millisecond
-	deadline, saved := w.rescuedAt+audit.ResumeWithin, false
-	// A majority that rests on a restarted replica is meant to wait.
-	waits := func() bool {
-		return w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String())
-	}
-	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
-	w.runUntil(deadline-lastMoment, func() bool { return saved })
-	waitedToTheLast := waits()
-	switch resumed := w.runUntil(deadline, func() bool { return saved }); {
+	switch resumed := w.probe(w.rescuedAt + audit.ResumeWithin); {
 	case w.ledger.Forked():
 	case resumed:
 		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
-	case waits():
-	case waitedToTheLast && w.probe(deadline+lastMoment):
-		// Its wait ended just before the deadline, and an append then followed at once.
+	case w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String()):
+		// A majority that rests on a restarted replica is meant to wait.
 	default:
 		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", w.rescued, w.rescuedAt,
 			w.describe())

@@ -52,23 +52,20 @@ func (w *world) measure(a action) (quantity func() int) {
 	return nil
 }
 
-// expectLate waits for a former leader's message to arrive after a later one was elected. That one need not
-// still lead, since a rival may depose the winner of a split election at once.
+// expectLate waits for a former leader's message to arrive while a later one leads.
 func (w *world) expectLate(a action) {
 	arrived := 0
 	w.recorder.Tripwire = func(event trace.Event) {
-		if event.Kind != trace.Delivered || !(a.who & w.machines).Has(event.Peer) || trace.KindOf(event.Message) != a.What {
+		if event.Kind != trace.Delivered || !a.who.Has(event.Peer) || trace.KindOf(event.Message) != a.What {
 			return
 		}
-		term := w.nodes[event.Peer].led
-		if envelope, fromPeer := event.Message.(*wire.Envelope); fromPeer {
-			term = envelope.Term
-		} else if result, isResult := event.Message.(*wire.Result); !isResult || !result.Code.Saved() {
-			return
-		}
-		if w.those(w.machines&^a.who, func(successor *node) bool { return successor.led > term }) != 0 {
-			arrived++
-		}
+		w.each(w.leader()&^a.who, func(successor *node) {
+			envelope, fromPeer := event.Message.(*wire.Envelope)
+			result, isResult := event.Message.(*wire.Result)
+			if fromPeer && envelope.Term < successor.Status.Term || isResult && result.Code.Saved() {
+				arrived++
+			}
+		})
 	}
 	w.expectAtLeast(a, func() int { return arrived })
 	w.recorder.Tripwire = nil

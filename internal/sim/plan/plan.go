@@ -174,7 +174,7 @@ const (
 	ExpectUnsynced       Verb = "expect WHO to have N bytes unsynced within TIME"
 	ExpectBehind         Verb = "expect WHO to lack N entries within TIME" // Committed ones, on its disk.
 	ExpectConflict       Verb = "expect WHO to hold N conflicting entries within TIME"
-	// ExpectLate counts envelopes, or results that say "saved", that arrive once another has won a later term.
+	// ExpectLate counts messages of an earlier term, or results that say "saved", that arrive while another leads.
 	ExpectLate Verb = "expect WHO to deliver N late WHAT within TIME"
 )
 
