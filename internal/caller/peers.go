@@ -104,7 +104,7 @@ func (c *Caller) visit(p *peer) {
 		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.insistsOn()})
 	}
 	p.asking, p.askedAt = true, c.now
-	c.send(p, &wire.Ping{ID: c.newRequestID()})
+	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.route.busy})
 }
 
 func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.redialAfter) }

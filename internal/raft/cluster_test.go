@@ -129,8 +129,8 @@ func (c *cluster) turn(m *machine) (busy bool) {
 		m.Receive(envelope)
 	}
 	busy, m.inbox = len(m.inbox) > 0, nil
-	if f, following := m.role.(*follower); following && c.intercept == nil {
-		f.deadline = math.MaxInt64
+	if _, following := m.role.(*follower); following && m.trial == nil && c.intercept == nil {
+		m.standAt = math.MaxInt64
 	}
 	m.Advance()
 	for _, envelope := range m.Emit() {

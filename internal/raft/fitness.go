@@ -13,6 +13,7 @@ type fitness struct {
 	// watched is a position that was committed at watchedSince. The leader's own disk should reach it soon after.
 	watched      wire.Position
 	watchedSince time.Duration
+	lookedAt     time.Duration
 	nextOfferAt  time.Duration
 }
 
@@ -48,9 +49,11 @@ func (l *leader) keptWaiting(p *progress) bool {
 
 func (l *leader) offerIfHandicapped() {
 	f := &l.fitness
-	if l.storage.Durable() >= f.watched {
+	// A pause of the whole process says nothing about its disk.
+	if paused := l.now-f.lookedAt > 2*l.config.Heartbeat; paused || l.storage.Durable() >= f.watched {
 		f.watched, f.watchedSince = l.log.Commit().End, l.now
 	}
+	f.lookedAt = l.now
 	if l.handover != nil || l.now < f.nextOfferAt {
 		return
 	}

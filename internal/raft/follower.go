@@ -11,10 +11,10 @@ import (
 // follower copies one leader's log, or waits for a leader.
 type follower struct {
 	*Node
-	leader   wire.NodeID // 0 until one is heard in this term.
-	heardAt  time.Duration
-	deadline time.Duration // When to stand, unless it is loyal.
+	leader  wire.NodeID // 0 until one is heard in this term.
+	heardAt time.Duration
 	loyalty
+	neglect
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -23,26 +23,17 @@ type follower struct {
 }
 
 func (n *Node) becomeFollower() {
-	f := &follower{Node: n}
-	f.postpone()
-	n.role = f
+	n.role, n.trial = &follower{Node: n}, nil
+	n.postpone()
 }
 
 // becomeFollowerKeepingDeadline is for a new term that brings no leader. A candidate that cannot win must not keep
 // putting off those that can.
 func (n *Node) becomeFollowerKeepingDeadline() {
-	switch old := n.role.(type) {
-	case *follower:
-		n.role = &follower{Node: n, deadline: old.deadline}
-	case *candidate:
-		n.role = &follower{Node: n, deadline: old.deadline}
-	default:
-		n.becomeFollower()
+	standAt, led := n.standAt, n.Role() == wire.Leader
+	if n.becomeFollower(); !led {
+		n.standAt = standAt
 	}
-}
-
-func (f *follower) postpone() {
-	f.deadline = f.after(f.config.ElectionTimeout, f.config.ElectionTimeout*2/3)
 }
 
 func (f *follower) receive(from *peer, envelope *wire.Envelope) {
@@ -67,8 +58,8 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id, loyalty: newLoyalty(f.now)}
-		f.deadline = f.soon()
+		*f = follower{Node: f.Node, leader: leader.id, loyalty: loyalty{servedAt: f.now, judgedAt: f.now}}
+		f.trial, f.standAt = nil, f.soon()
 		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
@@ -81,10 +72,10 @@ func (f *follower) hear(leader *peer) {
 
 func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
-	if f.heartbeatAt, f.backlog = f.now, heartbeat.Backlog; heartbeat.Open {
-		f.noteDebt(heartbeat.Last)
-	}
 	f.learnCommit(heartbeat.Commit)
+	if f.noteService(heartbeat); f.loyal() && !f.neglected() {
+		f.trial = nil
+	}
 	if heartbeat.Admit {
 		f.admit()
 	}
@@ -133,31 +124,34 @@ func (f *follower) take(frame wire.Frame) bool {
 	}
 	f.log.append(frame)
 	f.storage.Append(frame)
-	f.noteTaken(frame)
-	f.noteDebt(frame.End())
+	f.noteTaken(len(frame))
 	return true
 }
 
 func (f *follower) learnCommit(commit wire.Position) {
 	f.leaderCommit = max(f.leaderCommit, commit)
 	f.log.commitTo(min(f.leaderCommit, f.matched))
-	f.settleDebts()
 }
 
 func (f *follower) advance() {
-	f.excuseOwnDisk()
-	f.weighAnswer()
+	if f.leader != 0 {
+		f.judge()
+		f.weighAnswer()
+	}
 	loyal := f.loyal()
 	if loyal {
-		f.giveTurn(f.leader, 0)
+		f.vacantAt = f.now
+	}
+	if f.Leader() != 0 {
+		f.giveTurn(f.leader, false)
 	}
 	switch {
 	case loyal && !f.neglected():
 		f.reported = false
-		f.deadline = f.soon()
-	case !f.storage.StateSaved() && f.hard.Vote != 0 && f.leader == 0:
-		f.postpone() // The ballot has not even left yet.
-	case f.now < f.deadline || !f.mayStand():
+		f.standAt = f.soon()
+	case f.ballotUnsent():
+		f.postpone()
+	case f.now < f.standAt || !f.mayStand():
 	case loyal:
 		f.challenge(true, "neglects the writes that are passed on for clients that cannot reach it")
 	default:
@@ -190,7 +184,7 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 			n.board.Trace(notice.SnapshotOverConflict)
 		}
 		*n.log, replaced = *NewLog(base, nil, 0), true
-		if n.Role() == wire.Candidate {
+		if _, standing := n.role.(*candidate); standing {
 			n.becomeFollower()
 		}
 	}

@@ -29,7 +29,7 @@ type leader struct {
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
-	n.role = l
+	n.role, n.trial = l, nil
 	n.reads.askAgain()
 	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
 	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
@@ -187,7 +187,7 @@ func (l *leader) emit() {
 		l.progressOf(l.config.ID).round = round
 		l.answerQueries() // A lone voter confirms itself.
 	}
-	open := l.Accepting() && !l.OutOfRoom()
+	open, confirmed := l.Accepting() && !l.OutOfRoom(), l.confirmedRound()
 	for _, p := range l.members {
 		if p.id == l.config.ID || p.boot == 0 {
 			continue
@@ -197,8 +197,8 @@ func (l *leader) emit() {
 		if round != 0 || admit != p.toldAdmit || p.toldCommit < min(l.log.Commit().End, p.next.End) {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
-				Commit: p.toldCommit, Last: l.log.Last().End, Round: round, Open: open, Backlog: l.Conditions.Backlog,
-				Admit: admit, Reached: l.sightingOf(p.id),
+				Commit: p.toldCommit, Last: l.log.Last().End, Round: round, Confirmed: confirmed,
+				Open: open, Backlog: l.Conditions.Backlog, Admit: admit, Reached: l.sightingOf(p.id),
 			})
 		}
 	}

@@ -35,6 +35,7 @@ type Config struct {
 type Conditions struct {
 	Wall     int64 // Dates frames.
 	DiskFull bool
+	DiskSlow bool
 	DiskHung bool
 	HasGap   bool // Some older log is missing or not yet verified.
 	Leaving  bool // The replica is shutting down, so it should not lead.
@@ -64,6 +65,8 @@ type Node struct {
 	roster
 	turns
 	supply
+	excuses
+	ambition
 	reads reads
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
@@ -150,14 +153,17 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 }
 
 func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
-	// A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
-	if ballot, ok := envelope.Body.(*wire.Ballot); ok && ballot.Trial && ballot.Granted {
-		n.role.receive(from, envelope)
-		return
+	if ballot, ok := envelope.Body.(*wire.Ballot); ok && ballot.Trial {
+		if n.trial != nil {
+			n.trial.count(envelope, ballot)
+		}
+		if ballot.Granted {
+			return // A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
+		}
 	}
 	if envelope.Term > n.hard.Term {
 		n.enterTerm(envelope.Term, 0)
-		n.becomeFollower()
+		n.becomeFollowerKeepingDeadline()
 	}
 	if envelope.Term == n.hard.Term {
 		n.role.receive(from, envelope)
@@ -169,7 +175,9 @@ func (n *Node) Advance() {
 	if n.stillLost && n.storage.StateSaved() {
 		n.stillLost, n.pulseAt = false, n.now
 	}
+	n.advanceExcuses()
 	n.role.advance()
+	n.advanceTrial()
 	if !n.majorityInTouch() {
 		n.quorateSince, n.stalledSince = n.now, n.now
 	}
@@ -195,7 +203,7 @@ func (n *Node) Emit() []*wire.Envelope {
 func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
 	assert.That(term > n.hard.Term, "terms only rise")
 	n.hard.Term, n.hard.Vote = term, vote
-	n.held = nil // They speak of a term that is over.
+	n.held, n.trial = nil, nil // They speak of a term that is over.
 	n.storage.SaveState(n.hard)
 }
 
@@ -266,6 +274,9 @@ func (n *Node) Role() wire.Role {
 		return wire.Candidate
 	case *relay:
 		return wire.Relay
+	}
+	if n.trial != nil && n.Leader() == 0 {
+		return wire.Candidate
 	}
 	if !n.log.Membership().IsVoter(n.config.ID) {
 		return wire.Learner

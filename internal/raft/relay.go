@@ -93,7 +93,7 @@ func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.
 		return
 	}
 	if r.beacon = *beacon; r.chased.end <= r.log.Commit().End {
-		r.chased = debt{beacon.Commit, r.now}
+		r.chased = debt{end: beacon.Commit, at: r.now}
 	}
 }
 

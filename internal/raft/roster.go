@@ -15,7 +15,9 @@ type roster struct {
 	peers     []*peer
 	sightings []wire.Sighting
 	pulseAt   time.Duration
-	toldWhole wire.Position
+	// pulsedLast is where the log ended at the last two pulses, the older first.
+	pulsedLast [2]wire.Mark
+	toldWhole  wire.Position
 }
 
 // peer describes the latest known run of another replica.
@@ -26,11 +28,17 @@ type peer struct {
 	heardAt  time.Duration
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
-	pulse      wire.Pulse // Its latest.
-	pulsed     bool
-	pulsedAt   time.Duration
-	missedAt   time.Duration // When a pulse last showed that one had been lost or late, either way.
-	owedPulse  bool
+	// countsUntil is the same for any of its runs that was not Lost.
+	countsUntil time.Duration
+	pulse       wire.Pulse // Its latest.
+	pulsed      bool
+	pulsedAt    time.Duration
+	// timely says that its latest pulse showed none to have been lost or late, either way. After a lapse, the link is in
+	// doubt for a while. The first pulses between two runs cannot be timely, and are no lapse.
+	timely       bool
+	wasTimely    bool
+	doubtedUntil time.Duration
+	owedPulse    bool
 	// awaitedAt is when its log was first found better than a candidate's, or it first led, in any run.
 	awaitedAt time.Duration
 }
@@ -66,8 +74,12 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 	}
 	p := n.enrol(envelope.From)
 	if p.boot != envelope.FromBoot {
-		// Boot numbers have no order, so a late envelope can bring back an ended run. That only costs time.
-		*p = peer{id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true, awaitedAt: p.awaitedAt}
+		// Boot numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
+		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
+		*p = peer{
+			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true,
+			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil,
+		}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
 	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
@@ -78,16 +90,22 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 }
 
 func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
-	if !n.pulsedLately(from) || !knowsThisRun || n.now-time.Duration(pulse.Echo) > 5*n.config.Heartbeat {
-		from.missedAt = n.now
+	for _, sighting := range pulse.Sightings {
+		n.recordSighting(sighting)
+	}
+	if pulse.SentAt < from.pulse.SentAt {
+		return // It was overtaken, and its news is old.
+	}
+	from.timely = n.pulsedLately(from) && knowsThisRun && n.now-time.Duration(pulse.Echo) <= 5*n.config.Heartbeat
+	if from.wasTimely = from.wasTimely || from.timely; from.wasTimely && !from.timely {
+		from.doubtedUntil = n.now + n.config.Patience*3/4
 	}
 	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
 	if knowsThisRun && pulse.HearsYou {
 		from.owedPulse = from.owedPulse || !n.inTouch(from)
-		from.touchUntil = n.now + n.config.ElectionTimeout
-	}
-	for _, sighting := range pulse.Sightings {
-		n.recordSighting(sighting)
+		if from.touchUntil = n.now + n.config.ElectionTimeout; from.standing != wire.Lost {
+			from.countsUntil = from.touchUntil
+		}
 	}
 }
 
@@ -96,6 +114,7 @@ func (n *Node) pulse() {
 	due := n.now >= n.pulseAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
 	if due {
 		n.pulseAt, n.toldWhole = n.now+2*n.config.Heartbeat, n.whole()
+		n.pulsedLast = [2]wire.Mark{n.pulsedLast[1], n.log.Last()}
 		n.reviseRoster()
 	}
 	for _, p := range n.peers {
@@ -132,7 +151,7 @@ func (n *Node) reviseRoster() {
 // PeerGone takes the hint that a replica's process has died.
 func (n *Node) PeerGone(id wire.NodeID) {
 	if p := n.find(id); p != nil {
-		p.touchUntil = 0
+		p.touchUntil, p.countsUntil = 0, 0
 	}
 	n.leaderGone(id)
 }
@@ -154,7 +173,7 @@ func (n *Node) pulsedLately(p *peer) bool { return n.now-p.pulsedAt < 7*n.config
 
 // sound reports whether a peer has room on disk, and the last several pulses have all passed both ways in good time.
 func (n *Node) sound(p *peer) bool {
-	return !p.pulse.DiskFull && n.pulsedLately(p) && n.now-p.missedAt >= n.config.Patience*3/4
+	return !p.pulse.DiskFull && n.pulsedLately(p) && p.timely && n.now >= p.doubtedUntil
 }
 
 func (n *Node) heardWithin(p *peer, period time.Duration) bool {
@@ -166,7 +185,7 @@ func (n *Node) heardWithin(p *peer, period time.Duration) bool {
 func (n *Node) majorityAmong(test func(*peer) bool) bool {
 	count, seats := 1, len(n.log.seats)
 	for _, p := range n.peers {
-		if n.inTouch(p) && p.standing != wire.Lost && test(p) {
+		if n.now < p.countsUntil && test(p) {
 			if count++; p.pulse.Last.Compare(n.log.Last()) > 0 {
 				seats = min(seats, int(p.pulse.Seats))
 			}

@@ -12,7 +12,7 @@ import (
 // only ever a delay, since the one at the back may hold the only log that can win.
 type turns struct {
 	recent   []turn        // In the order in which they ended.
-	vacantAt time.Duration // When the latest turn ended, or will have.
+	vacantAt time.Duration // When this replica last stood by a leader, or will have given a candidate time enough.
 }
 
 type turn struct {
@@ -24,8 +24,8 @@ type turn struct {
 // turnMemory is how many times Patience a turn is remembered for. It outlasts the five seconds of promise 5.
 const turnMemory = 10
 
-// giveTurn notes that this replica supports another, and expects to go on doing so for a while.
-func (n *Node) giveTurn(id wire.NodeID, lasting time.Duration) {
+// giveTurn notes that another replica leads, or has had this one's vote.
+func (n *Node) giveTurn(id wire.NodeID, voted bool) {
 	kept, latest := n.recent[:0], turn{id: id, until: n.now}
 	for _, earlier := range n.recent {
 		switch {
@@ -36,24 +36,25 @@ func (n *Node) giveTurn(id wire.NodeID, lasting time.Duration) {
 			kept = append(kept, earlier)
 		}
 	}
-	if lasting > 0 {
+	if voted {
 		latest.votes++
 	}
-	n.recent, n.vacantAt = append(kept, latest), n.now+lasting
+	n.recent = append(kept, latest)
 }
 
 func (n *Node) remembers(t turn) bool { return n.now-t.until < turnMemory*n.config.Patience }
 
 // hasTurn reports whether all who are ahead of a candidate have had time for a trial.
 func (n *Node) hasTurn(candidate wire.NodeID) bool {
-	ahead := 0
+	ahead, since := 0, n.vacantAt
 	if at := slices.IndexFunc(n.recent, func(t turn) bool { return t.id == candidate }); at >= 0 && n.remembers(n.recent[at]) {
 		// Each further vote costs a place, since other voters may have another order.
 		ahead = max(1, n.recent[at].votes) + at - slices.IndexFunc(n.recent, n.remembers)
+		since = max(since, n.recent[at].until) // It may have gone on leading long after it lost this replica's loyalty.
 	}
 	if p := n.find(candidate); p != nil && !n.sound(p) && n.majorityAmong(n.sound) {
 		ahead = max(ahead+1, 3)
 	}
 	ahead = min(ahead, 4) // Any longer, and it could miss the grace period that a better log is given.
-	return ahead == 0 || n.now >= n.vacantAt+time.Duration(ahead)*n.config.ElectionTimeout*2/3
+	return ahead == 0 || n.now >= since+time.Duration(ahead)*n.config.ElectionTimeout*2/3
 }

@@ -12,12 +12,12 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		return
 	}
 	ballot.Waited = n.hasWaited(from.id, request.Last)
+	if !n.accepts(request.Last) && n.now >= n.vacantAt {
+		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
+	}
 	if request.Trial {
-		ballot.Granted = request.Term > n.hard.Term && n.accepts(request.Last) && (request.Transfer || n.hasTurn(from.id))
+		ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(from, request)
 		n.send(from, ballot)
-		if request.Transfer && !n.accepts(request.Last) && n.sound(from) {
-			n.takeUpChallenge()
-		}
 		return
 	}
 
@@ -30,10 +30,30 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Granted = true
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
-		n.giveTurn(from.id, n.config.ElectionTimeout)
+		n.giveTurn(from.id, true)
+		n.vacantAt = n.now + n.config.ElectionTimeout
 		n.becomeFollower()
 	}
 	n.sendOnceSaved(from, ballot)
+}
+
+// wouldSupport answers a trial. While a leader lives the logs grow, and a request is out of date when it arrives, so it
+// need only be as good as this log was a moment ago. A neglected follower's need not even be that. The election stops
+// the logs growing, and if it fails, the best of them wins the next.
+func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
+	switch {
+	case n.ballotUnsent():
+		return false
+	case request.Transfer:
+		return n.sound(candidate)
+	}
+	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
+	return (keptUp || n.accepts(request.Last)) && n.hasTurn(candidate.id)
+}
+
+// ballotUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
+func (n *Node) ballotUnsent() bool {
+	return n.hard.Vote != 0 && n.Leader() == 0 && !n.storage.StateSaved()
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the

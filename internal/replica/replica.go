@@ -44,6 +44,7 @@ type Replica struct {
 	now     time.Duration
 
 	sessions  map[Connection]*session
+	announced wire.Term // The latest whose leader the sessions have been told of.
 	writes    writes
 	forwards  forwards
 	handovers []pendingHandover
@@ -111,6 +112,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.apply()
 		r.advanceWrites()
 		r.advanceHandovers()
+		r.announceLeader()
 		r.feed.Advance()
 		r.upkeep.Advance()
 		r.advanceLeaving()
@@ -147,10 +149,12 @@ func (r *Replica) setTime(now Now) {
 }
 
 func (r *Replica) reportConditions(wall int64) {
+	waited, timeout := r.store.Waited(r.now), r.config.Timing.ElectionTimeout
 	r.node.Conditions = raft.Conditions{
-		Wall: wall, DiskFull: r.store.Full(), DiskHung: r.store.Waited(r.now) > 4*r.config.Timing.ElectionTimeout,
+		Wall: wall, DiskFull: r.store.Full(),
+		DiskSlow: waited > timeout/3, DiskHung: waited > 4*timeout,
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
-		Backlog: r.now-r.writes.emptyAt > r.config.Timing.ElectionTimeout,
+		Backlog: r.now-r.writes.emptyAt > timeout,
 	}
 }
 

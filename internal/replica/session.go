@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"tideline/internal/feed"
@@ -15,6 +16,8 @@ type session struct {
 	rejected bool
 	// told is its latest Welcome.
 	told *wire.Welcome
+	// watching is set while it is owed the news of the next leader.
+	watching bool
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -45,11 +48,8 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		if !slices.Equal(s.told.Relays, r.briefRelays) {
 			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
 		}
-		leader := r.leader()
-		r.send(connection, &wire.Pong{
-			ID: request.ID, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr,
-			Reading: r.node.Standing() == wire.Proven,
-		})
+		s.watching = request.Watch && r.node.Role() != wire.Leader
+		r.pong(connection, request.ID)
 	case *wire.StatusRequest:
 		status := r.Status()
 		status.ID = request.ID
@@ -71,6 +71,27 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
 		r.welcome(connection)
+	}
+}
+
+func (r *Replica) pong(connection Connection, id wire.RequestID) {
+	leader := r.leader()
+	r.send(connection, &wire.Pong{
+		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, Reading: r.node.Standing() == wire.Proven,
+	})
+}
+
+// announceLeader spares the clients that are searching the wait for their next ping.
+func (r *Replica) announceLeader() {
+	if r.node.Leader() == 0 || r.node.Term() == r.announced {
+		return
+	}
+	r.announced = r.node.Term()
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[connection]; s.watching && !s.rejected {
+			s.watching = false
+			r.pong(connection, 0)
+		}
 	}
 }
 

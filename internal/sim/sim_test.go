@@ -42,6 +42,9 @@ func TestScenarios(t *testing.T) {
 				t.Fatal(err)
 			}
 			options := sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1}
+			if name == "leader-that-crawls" && !testing.Short() {
+				options.Last = 99 // It rests on which packets are lost, and once failed in one seed of eight.
+			}
 			if written.Traffic.Load.Producers == 0 {
 				t.Parallel()
 			} else { // These take turns, since a seed needs up to 3 GB.

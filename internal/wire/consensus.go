@@ -58,13 +58,14 @@ type Reject struct {
 
 // Heartbeat keeps followers loyal and tells them what is committed.
 type Heartbeat struct {
-	Commit  Position
-	Last    Position // The end of the leader's log.
-	Round   uint64   // If not 0, the follower replies. Replies confirm leadership for reads.
-	Open    bool     // The leader is taking writes.
-	Backlog bool     // Writes have long been waiting for room in the log.
-	Admit   bool     // The receiver has caught up enough to become Proven.
-	Reached Mark     // The leader's sighting of the receiver.
+	Commit    Position
+	Last      Position // The end of the leader's log.
+	Round     uint64   // If not 0, the follower replies. Replies confirm leadership for reads.
+	Confirmed uint64   // The latest round that a majority has replied to.
+	Open      bool     // The leader is taking writes.
+	Backlog   bool     // Writes have long been waiting for room in the log.
+	Admit     bool     // The receiver has caught up enough to become Proven.
+	Reached   Mark     // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -141,6 +142,7 @@ func (r *Reject) Fields(c *Codec) {
 func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Commit)
 	Uint(c, &h.Round)
+	Uint(c, &h.Confirmed)
 	Uint(c, &h.Last)
 	c.Bool(&h.Open)
 	c.Bool(&h.Backlog)

@@ -55,7 +55,11 @@ type PeerHello struct {
 }
 
 // Ping asks whether a quiet replica is still there.
-type Ping struct{ ID RequestID }
+type Ping struct {
+	ID RequestID
+	// Watch asks a replica that does not lead for one more Pong, with an ID of 0, when it next learns of a new leader.
+	Watch bool
+}
 
 // Pong answers a Ping at once, ahead of any request that is waiting.
 type Pong struct {
@@ -94,7 +98,10 @@ func (h *PeerHello) Fields(c *Codec) {
 	Uint(c, &h.Lane)
 }
 
-func (p *Ping) Fields(c *Codec) { Uint(c, &p.ID) }
+func (p *Ping) Fields(c *Codec) {
+	Uint(c, &p.ID)
+	c.Bool(&p.Watch)
+}
 
 func (p *Pong) Fields(c *Codec) {
 	Uint(c, &p.ID)

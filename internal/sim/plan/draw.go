@@ -68,6 +68,7 @@ func (d *drawing) drawSwarm() {
 func DrawRescues(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "rescues", 0)}
 	d.Replicas, d.Rehearse = chance.Pick(d.random, 5, 5, 5, 5, 5, 3), false
+	d.Replica.StrictRecovery = false // It may rightly wait for an outsider, and would hide the near misses among its own.
 	d.swarm = append(d.episodes(), d.stopOne, d.stopOne, d.stopMany, d.stopMany, d.stopMany)
 	d.pace, d.aimPercent = chance.Scale(d.random, 30*time.Millisecond, 300*time.Millisecond), 30
 
