@@ -51,7 +51,7 @@ func (c *Cluster) CreateTopics(ctx context.Context, topics []string) error {
 	if err != nil {
 		return err
 	}
-	copies := min(len(s.brokers), 5)
+	copies := min(max(len(s.brokers), len(c.Seeds)), 5) // A seed that is not up yet must not lower the number.
 	request := &kmsg.CreateTopicsRequest{Version: 3, TimeoutMillis: int32(creationTimeout.Milliseconds())}
 	for _, topic := range topics {
 		request.Topics = append(request.Topics, kmsg.CreateTopicsRequestTopic{
