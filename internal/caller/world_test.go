@@ -102,7 +102,11 @@ func (w *world) take(send Send) (reply wire.Message) {
 			welcome.Forebears = []wire.ClusterID{7}
 		}
 		for _, member := range slices.Sorted(maps.Keys(w.replicas)) {
-			welcome.Members = append(welcome.Members, wire.Member{ID: member, Addr: addrOf(member)})
+			if found := (wire.Member{ID: member, Addr: addrOf(member)}); member.IsRelay() {
+				welcome.Relays = append(welcome.Relays, found)
+			} else {
+				welcome.Members = append(welcome.Members, found)
+			}
 		}
 		reply = welcome
 	case *wire.Ping:

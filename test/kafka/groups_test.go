@@ -145,7 +145,9 @@ func TestAStaticMemberRestartsWithoutARebalance(t *testing.T) {
 		return askUntil(c, &kmsg.SyncGroupRequest{
 			Version: 3, Group: "g", InstanceID: new("only"), MemberID: joined.MemberID, Generation: joined.Generation,
 			GroupAssignment: []kmsg.SyncGroupRequestGroupAssignment{{MemberID: joined.MemberID, MemberAssignment: []byte(offered)}},
-		}, func(synced *kmsg.SyncGroupResponse) bool { return !kerr.IsRetriable(kerr.ErrorForCode(synced.ErrorCode)) })
+		}, func(synced *kmsg.SyncGroupResponse) bool {
+			return !kerr.IsRetriable(kerr.ErrorForCode(synced.ErrorCode))
+		})
 	}
 	before := join("t")
 	sync(before, "first")

@@ -102,7 +102,10 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 		text := fmt.Appendf(nil, "pid_file = 'node-%d.pid'\n%s", id, localtest.Get(os.ReadFile(path(id)))(t))
 		localtest.Must(t, os.WriteFile(path(id), text, 0o600))
 	}
-	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--dir", dir, "--data-dir", ".")
+	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--relays", host(5), "--dir", dir, "--data-dir", ".")
+	succeed(t, nil, "add-host", host(6), "--relay", "--dir", dir, "--data-dir", ".")
+	addPIDFile(1001)
+	addPIDFile(1002)
 	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".")
 	if code, _, _ := run(t, nil, "", "init", host(1), "--dir", dir); code != 2 {
 		t.Errorf("a second init in the same directory exits with %d", code)
@@ -126,7 +129,9 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 			t.Errorf("appending to %s exits with %d: %s", stream, code, complaint)
 		}
 	}
-	if values := succeed(t, admin, "read", "--addr", host(1), "--node", "4", "--linearizable", "--timeout", "2m"); values != "v" {
-		t.Errorf("the new replica has %q", values)
+	for _, node := range []string{"4", "1001", "1002"} {
+		if values := succeed(t, admin, "read", "--addr", host(1), "--node", node, "--linearizable", "--timeout", "2m"); values != "v" {
+			t.Errorf("node %s has %q", node, values)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/client"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
 	"tideline/internal/transport/socket"
@@ -81,5 +82,22 @@ func TestAReplicaOfADeadClusterIsToldSo(t *testing.T) {
 	code, _, said := run(t, nil, "", "serve", "--config", leftover.ConfigPath)
 	if code != 1 || !strings.Contains(said, replica.ErrSuperseded.Error()) {
 		t.Errorf("the leftover ended with %d:\n%s", code, said)
+	}
+}
+
+func TestARelayServesUsersAndCannotPassForAReplica(t *testing.T) {
+	c := startCluster(t)
+	relay := localtest.Get(c.AddRelay())(t)
+	localtest.Must(t, relay.Start())
+	alice := c.as("alice", "")
+	localtest.Get(alice.Append(c.ctx, client.Record{Stream: "a.x"}))(t)
+	query := client.Query{Streams: []string{"a.x"}, Linearizable: true, Node: int(relay.ID())}
+	localtest.Get(localtest.Get(alice.Open(c.ctx, query))(t).Next(c.ctx))(t)
+	c.expect("another user's read at the relay", errorOf(c.as("bob", "").Open(c.ctx, query)), client.ErrDenied)
+
+	claim := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 2, To: 1}
+	result := c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: c.presenting(relay.Config)}, claim).result()
+	if result.Code != wire.Unauthenticated {
+		t.Errorf("a relay that claims to be replica 2 got %+v", result)
 	}
 }

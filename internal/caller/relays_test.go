@@ -1,0 +1,70 @@
+package caller
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// reading starts a client with one open read, among so many relays. It returns a way to ask who has the read.
+func reading(seed uint64, relays wire.NodeID) (w *world, source func() wire.NodeID) {
+	w = newWorld(Config{Seeds: []string{addrOf(1)}}, seed)
+	for i := range relays {
+		w.replicas[wire.FirstRelay+i] = &pretendReplica{"up", 7, wire.Pong{Term: 1, Leader: 1, Reading: true}}
+	}
+	var latest Send
+	w.delivered = func(Delivery) {}
+	w.sent = func(send Send) {
+		if _, isRead := send.Message.(*wire.ReadRequest); isRead {
+			latest = send
+		}
+	}
+	w.caller.Submit(0, &Call{Request: &wire.ReadRequest{Until: wire.Forever}})
+	return w, func() wire.NodeID {
+		for range 10 {
+			w.settle()
+			if latest.Message != nil {
+				w.caller.Received(w.now, latest.Link, &wire.Entries{ID: latest.Message.(*wire.ReadRequest).ID, Until: wire.Forever})
+			}
+			w.wait(time.Second)
+		}
+		return w.links[latest.Link]
+	}
+}
+
+func TestReadersSpreadOverFollowersAndRelays(t *testing.T) {
+	for relays, sources := range map[wire.NodeID]int{2: 4 + 2, 8: 8} {
+		const each = 100
+		counts := map[wire.NodeID]int{}
+		for seed := range uint64(each * sources) {
+			_, source := reading(seed, relays)
+			counts[source()]++
+		}
+		for node, count := range counts {
+			if len(counts) != sources || node <= 1 || count < each*6/10 || count > each*14/10 {
+				t.Fatalf("with %d relays the readers went to %v", relays, counts)
+			}
+		}
+	}
+}
+
+func TestAReaderLeavesALaggingRelayAndReturns(t *testing.T) {
+	w, source := reading(1, 4)
+	first := source()
+	w.replicas[first].view.Leader = 0
+	if second := source(); second == first || !second.IsRelay() {
+		t.Fatalf("it went from relay %d to %d", first, second)
+	}
+	for i := range wire.NodeID(4) {
+		w.replicas[wire.FirstRelay+i].state = "down"
+		w.cut(wire.FirstRelay + i)
+	}
+	if third := source(); third <= 1 || third.IsRelay() {
+		t.Fatalf("with every relay down it reads from %d", third)
+	}
+	w.replicas[first].state, w.replicas[first].view.Leader = "up", 1
+	if last := source(); last != first {
+		t.Fatalf("relay %d is back, and it reads from %d", first, last)
+	}
+}
