@@ -62,7 +62,7 @@ func (p *Planner) Expiries(now int64) (commands []wire.Command) {
 	idleBefore := now - p.limits.ClientIdleMillis
 	sweep(&p.state.clients, &p.clientCursor, p.state.liveIssued-p.limits.IssuedClients, idleBefore,
 		func(c *row[client]) (int64, bool) {
-			_, active := p.clients[c.name]
+			active := p.retiring[c.name] || p.sequences.find(c.name).planned > c.value.last
 			return c.value.usedAt, !active && wire.IsIssued(c.name)
 		}, func(id string) {
 			p.board.Trace(notice.ClientExpired)

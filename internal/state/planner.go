@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"tideline/internal/index"
 	"tideline/internal/notice"
 	"tideline/internal/wire"
 )
@@ -17,10 +18,11 @@ type Planner struct {
 	board  *notice.Board
 
 	// What is planned and not yet applied.
-	entries wire.Index
-	issued  uint64
-	offsets map[string]wire.Offset
-	clients map[string]plannedClient
+	entries   wire.Index
+	issued    uint64
+	offsets   ahead[index.Tree, wire.Offset]
+	sequences ahead[client, wire.Sequence]
+	retiring  map[string]bool
 
 	topics     map[string]*wire.SetTopic
 	producers  map[string]producer
@@ -41,6 +43,7 @@ type PlanLimits struct {
 type plannedClient struct {
 	last    wire.Sequence
 	retired bool
+	at      spot[client, wire.Sequence]
 }
 
 // Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
@@ -57,8 +60,9 @@ type Decision struct {
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
 	return &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
-		offsets: make(map[string]wire.Offset), clients: make(map[string]plannedClient),
-		topics: make(map[string]*wire.SetTopic), producers: make(map[string]producer), forgotten: state.Forgotten,
+		offsets: newAhead[index.Tree, wire.Offset](&state.streams), sequences: newAhead[client, wire.Sequence](&state.clients),
+		retiring: make(map[string]bool),
+		topics:   make(map[string]*wire.SetTopic), producers: make(map[string]producer), forgotten: state.Forgotten,
 		partitions: state.countPartitions(),
 		chores:     chores{packing: make(map[string]bool)},
 	}
@@ -73,8 +77,9 @@ func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 }
 
 func (p *Planner) append(request *wire.AppendRequest, hasRoom bool) Decision {
+	var c plannedClient
 	if request.Client != "" {
-		switch c := p.client(request.Client); {
+		switch c = p.client(request.Client); {
 		case c.retired:
 			return refuseRetired(request.Client)
 		case request.Sequence <= c.last:
@@ -97,17 +102,25 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool) Decision {
 
 	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
 	for _, part := range request.Batches {
-		next := p.nextOffset(part.Stream)
-		part.Batch.Place(next, p.term)
-		p.offsets[part.Stream] = next + wire.Offset(part.Batch.Count())
+		p.place(part)
 		decision.Entries += part.Batch.Count()
 	}
 	decision.Result.Offset = request.Batches[0].Batch.Offset()
 	p.entries += wire.Index(decision.Entries)
 	if request.Client != "" {
-		p.clients[request.Client] = plannedClient{last: request.Sequence}
+		p.sequences.set(c.at, request.Sequence)
 	}
 	return decision
+}
+
+func (p *Planner) place(part wire.StreamBatch) {
+	stream := p.offsets.find(part.Stream)
+	next := offsetAt(stream)
+	part.Batch.Place(next, p.term)
+	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
+	if stream.row != nil {
+		p.notePointers(part.Stream, stream.row.Loose())
+	}
 }
 
 // Client decides a request about a client ID.
@@ -145,19 +158,16 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 func (p *Planner) Settle(command wire.Command) {
 	switch command := command.(type) {
 	case *wire.Append:
-		if p.clients[command.Client] == (plannedClient{last: command.Sequence}) {
-			delete(p.clients, command.Client)
+		if len(p.sequences.newcomers)+len(p.offsets.newcomers)+len(p.producers) == 0 {
+			return // As is usual. Even to look at the command would cost a miss in the processor's cache.
 		}
+		p.sequences.settle(command.Client)
 		for _, part := range command.Batches {
-			tree := p.state.streams.get(part.Stream)
-			if p.offsets[part.Stream] == tree.End.Offset {
-				delete(p.offsets, part.Stream)
-			}
-			p.notePointers(part.Stream, tree.Loose())
+			p.offsets.settle(part.Stream)
 			p.settleProducer(part, command.Owner)
 		}
 	case *wire.RetireClient:
-		delete(p.clients, command.Client)
+		delete(p.retiring, command.Client)
 	case *wire.SetTopic:
 		if p.topics[command.Name] == command {
 			delete(p.topics, command.Name)
@@ -166,32 +176,34 @@ func (p *Planner) Settle(command wire.Command) {
 		p.settleForgetting(command)
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)
+		tree := p.state.Stream(command.Stream)
+		p.notePointers(command.Stream, tree.Loose())
 	}
 }
 
 func (p *Planner) client(id string) plannedClient {
-	if planned, found := p.clients[id]; found {
-		return planned
+	at := p.sequences.find(id)
+	c := plannedClient{last: at.planned, retired: wire.IsIssued(id), at: at}
+	if at.row != nil {
+		c.last, c.retired = max(c.last, at.row.last), at.row.retired
 	}
-	if c := p.state.clients.get(id); c != nil {
-		return plannedClient{last: c.last, retired: c.retired}
-	}
-	return plannedClient{retired: wire.IsIssued(id)}
+	c.retired = c.retired || p.retiring[id]
+	return c
 }
 
 func (p *Planner) retire(id string) wire.Command {
-	p.clients[id] = plannedClient{retired: true}
+	p.retiring[id] = true
+	p.sequences.forget(id)
 	return &wire.RetireClient{Client: id}
 }
 
-func (p *Planner) nextOffset(stream string) wire.Offset {
-	if next, found := p.offsets[stream]; found {
-		return next
+func (p *Planner) nextOffset(stream string) wire.Offset { return offsetAt(p.offsets.find(stream)) }
+
+func offsetAt(stream spot[index.Tree, wire.Offset]) wire.Offset {
+	if stream.row == nil {
+		return stream.planned
 	}
-	if tree := p.state.streams.get(stream); tree != nil {
-		return tree.End.Offset
-	}
-	return 0
+	return max(stream.planned, stream.row.End.Offset)
 }
 
 func (p *Planner) traceRetry(request *wire.AppendRequest) {

@@ -136,8 +136,8 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 		for len(p.inFlight) > 0 {
 			p.commit()
 		}
-		if len(p.planner.offsets)+len(p.planner.clients) != 0 {
-			t.Fatalf("with nothing in flight the planner still holds %v and %v", p.planner.offsets, p.planner.clients)
+		if held := len(p.planner.offsets.newcomers) + len(p.planner.sequences.newcomers) + len(p.planner.retiring); held != 0 {
+			t.Fatalf("with nothing in flight the planner still holds %d names", held)
 		}
 		joined, err := Decode(encoded)
 		if err != nil || !bytes.Equal(snapshot.Encode(), encoded) {
