@@ -14,7 +14,7 @@ import (
 // layers is the architecture, from the bottom up. A package may import only from earlier rows, and from its own
 // entry. It belongs to the longest entry that names it or a folder above it.
 var layers = [][]string{
-	{"assert", "notice", "compression"},
+	{"assert", "notice", "compression", "prefetch"},
 	{"wire"},
 	{"index", "access", "caller"},
 	{"raft", "state"},

@@ -21,9 +21,9 @@ var pureImports = []string{
 	"github.com/twmb/franz-go/pkg/kbin", "github.com/twmb/franz-go/pkg/kmsg", // Kafka's messages, and nothing else.
 }
 
-// pureFromOutside is the one package that pure code calls and that is not checked. It is one function of its
-// arguments, around libraries that pool their buffers.
-const pureFromOutside = "tideline/internal/compression"
+// pureFromOutside are the packages that pure code calls and that are not checked. One is a function of its arguments,
+// around libraries that pool their buffers. The other has no effect that a program can see.
+var pureFromOutside = []string{"tideline/internal/compression", "tideline/internal/prefetch"}
 
 // impureUse says why a name from an allowed package is not allowed, or returns "".
 func impureUse(object types.Object) string {
@@ -209,7 +209,7 @@ func (p *purity) isPackageVariable(expression ast.Expr) bool {
 func TestCoreIsPure(t *testing.T) {
 	var pure []string
 	for _, path := range goFiles(t) {
-		if name := packageOf(path); isPure(name) && name != pureFromOutside && !slices.Contains(pure, name) {
+		if name := packageOf(path); isPure(name) && !slices.Contains(slices.Concat(pure, pureFromOutside), name) {
 			pure = append(pure, name)
 		}
 	}

@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+
+	"tideline/internal/prefetch"
 )
 
 // Frame is one entry of the Raft log: a run of commands, sealed by the leader and never changed again. The same
@@ -187,8 +189,10 @@ func (f Frame) Commands(visit func(Command)) error {
 	for c.remaining() > 0 {
 		var command Command = &reused
 		if f[c.at] == tagAppend {
+			from := c.at
 			c.at++
 			reused.Fields(&c)
+			f.foresee(c.at, c.at-from)
 		} else {
 			codeCommand(&c, &command)
 		}
@@ -198,6 +202,13 @@ func (f Frame) Commands(visit func(Command)) error {
 		visit(command)
 	}
 	return nil
+}
+
+// foresee prefetches the start of the next command, and of a later one on the guess that their sizes are alike.
+func (f Frame) foresee(next, size int) {
+	const guessAhead, headBytes = 4, 96
+	prefetch.Bytes(f[next:], headBytes)
+	prefetch.Bytes(f[min(len(f), next+guessAhead*size-headBytes/3):], headBytes+headBytes/3)
 }
 
 // Batches calls visit for each batch of entries in the frame, in the log's order.
