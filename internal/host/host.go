@@ -128,7 +128,7 @@ func connect(
 		inbox:   inbox,
 		devices: machine.devices,
 		mesh:    mesh,
-		hub:     hub,
+		courier: startCourier(ctx, hub),
 		notices: startNoticeLog(log, watcher),
 		began:   time.Now(),
 	}

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"tideline/internal/host/peer"
+	"tideline/internal/prefetch"
 	"tideline/internal/replica"
 	"tideline/internal/store"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/queue"
-	"tideline/internal/transport/session"
+	"tideline/internal/wire"
 )
 
 // clientEventsPerTurn bounds how long clients can keep the replica from its peers and its disk.
@@ -48,7 +49,7 @@ type loop struct {
 	inbox   inbox
 	devices store.Devices
 	mesh    *peer.Mesh
-	hub     *session.Hub
+	courier *courier
 	notices *noticeLog
 	began   time.Time
 
@@ -100,11 +101,31 @@ func (l *loop) stepEvents() int {
 
 	now := l.now()
 	for _, events := range [...][]replica.Event{l.urgent, l.data, clients} {
-		for _, event := range events {
+		for at, event := range events {
+			foresee(events[at:])
 			l.replica.Step(now, event)
 		}
 	}
 	return len(clients)
+}
+
+// foresee prefetches what the replica will look at in appends that are a little further on.
+func foresee(events []replica.Event) {
+	const foresight = 4
+	if request := appendAt(events, 2*foresight); request != nil {
+		prefetch.Value(request)
+	}
+	if request := appendAt(events, foresight); request != nil && len(request.Batches) > 0 {
+		prefetch.Value(&request.Batches[0])
+	}
+}
+
+func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
+	if at < len(events) {
+		fromClient, _ := events[at].(replica.FromClient)
+		request, _ = fromClient.Message.(*wire.AppendRequest)
+	}
+	return request
 }
 
 // carryOut starts with what appends are waiting for: the disk and the peers.
@@ -122,7 +143,7 @@ func (l *loop) carryOut(effects *replica.Effects) {
 		l.mesh.Send(envelope)
 	}
 	if len(effects.ToClients) > 0 {
-		l.hub.Deliver(effects.ToClients)
+		l.courier.send(effects.ToClients)
 	}
 	for _, posted := range effects.Notices {
 		l.notices.post(posted)
