@@ -126,6 +126,7 @@ func (s *setup) init(hosts, relayHosts []string, out io.Writer) error {
 		everyone = append(everyone, member)
 	}
 	common := config.Default()
+	common.Prewarm = true
 	common.Cluster, common.Members = config.NewClusterID(), everyone[:len(hosts)]
 	// A mistake in the hosts must be found before there is an authority, which would stand in the way of a second try.
 	for _, member := range everyone {

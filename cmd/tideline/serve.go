@@ -18,7 +18,7 @@ func newServeCommand() *cobra.Command {
 			"To make a new cluster, see 'tideline found'.",
 		Example: "  tideline serve --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) error {
-		tuneRuntime()
+		tuneRuntime(settings.Prewarm)
 		return host.Serve(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	})
 }

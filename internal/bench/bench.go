@@ -204,7 +204,7 @@ func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, o
 	r.say("starting five replicas")
 	cluster, err := local.Open(local.Options{
 		Dir: r.dir, Binary: options.Binary, Secure: options.TLS, Relays: options.Relays,
-		RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
+		Prewarm: true, RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
 		Died: func(id wire.NodeID, err error) {
 			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))
 		},

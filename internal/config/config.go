@@ -31,6 +31,7 @@ type Config struct {
 	DeleteOld      bool  `toml:"delete_old"`
 	SegmentMB      int64 `toml:"segment_mb,omitempty"`
 	DirectIO       bool  `toml:"direct_io"`
+	Prewarm        bool  `toml:"prewarm"`
 	CreateTopics   bool  `toml:"create_topics"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
@@ -141,6 +142,7 @@ func (c Config) Replica() replica.Config {
 		StrictRecovery: c.StrictRecovery,
 		HasArchive:     c.Archive != Archive{},
 		RetainBytes:    c.RetainMB * mebibyte,
+		Format:         c.Prewarm,
 		DeleteOld:      c.DeleteOld,
 		Limits:         replica.DefaultLimits(),
 		Timing:         replica.DefaultTiming(),

@@ -43,6 +43,8 @@ type Options struct {
 	Port int
 	// RetainMB is retain_mb for new replicas.
 	RetainMB int64
+	// Prewarm is prewarm for new replicas.
+	Prewarm bool
 	// Faults gives new replicas the hooks that Isolate, SlowDisk, FailSync and FillDisk need.
 	Faults bool
 	// Secure gives a new cluster an authority, certificates and the user security.Admin.
@@ -186,7 +188,7 @@ func (c *Cluster) configure(cluster wire.ClusterID, port int, id wire.NodeID, se
 	settings := config.Default()
 	settings.Cluster, settings.Member, settings.Members = cluster, memberAt(port, id), slices.Clone(seeds)
 	settings.DataDir, settings.PIDFile = nodeName(id), nodeName(id)+".pid"
-	settings.Archive.Dir, settings.RetainMB = "archive", c.options.RetainMB
+	settings.Archive.Dir, settings.RetainMB, settings.Prewarm = "archive", c.options.RetainMB, c.options.Prewarm
 	if c.options.Faults {
 		settings.Testing.FaultAddr = address(port, faultPorts, id)
 	}

@@ -23,15 +23,17 @@ type Config struct {
 	// dropped once they are archived, or with DeleteOld, given up for good.
 	RetainBytes int64
 	DeleteOld   bool
+	// Format has a new replica write out the room for what it will retain, while it is idle.
+	Format bool
 
 	Limits Limits
 	Timing Timing
 }
 
-// keptSegments is about how many segment files the replica will settle at, or 0 if it drops none.
+// keptSegments is about how many segment files the replica will settle at, or 0 if it is to format none.
 func (c Config) keptSegments() int {
 	const beyondRetention = 6 // The one being written, the spare ones, and those that wait for the archive.
-	if c.RetainBytes == 0 || !c.HasArchive && !c.DeleteOld {
+	if !c.Format || c.RetainBytes == 0 || !c.HasArchive && !c.DeleteOld {
 		return 0
 	}
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
@@ -70,7 +72,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		SegmentBytes:     64 << 20,
 		FrameBytes:       1 << 20,
-		FramesInFlight:   3,
+		FramesInFlight:   12,
 		UncommittedBytes: 32 << 20,
 		WindowBytes:      16 << 20,
 		CacheBytes:       64 << 20,

@@ -18,7 +18,7 @@ const retryPause = 100 * time.Millisecond
 type Limits struct {
 	SegmentBytes  int // What a segment's file is allocated at.
 	UnsyncedBytes int
-	KeptSegments  int // About how many files there will be once old ones are dropped, or 0 if none ever is.
+	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
 }
 
 // Store is the ordered queue in front of a replica's disk. It implements raft.Storage.

@@ -126,6 +126,7 @@ func drawSettings(seed uint64) Settings {
 	timing.ClientIdle = chance.Pick(r, timing.ClientIdle, timing.ClientIdle, chance.Scale(r, time.Second, 4*time.Second))
 	if r.Percent(60) {
 		config.RetainBytes = int64(chance.Scale(r, config.Limits.SegmentBytes/2, 8*config.Limits.SegmentBytes))
+		config.Format = r.OneIn(2)
 		config.DeleteOld = r.OneIn(4)
 		config.HasArchive = !config.DeleteOld && !r.OneIn(10)
 	}

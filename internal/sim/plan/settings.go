@@ -81,7 +81,7 @@ func (s *Settings) list() []setting {
 		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
-		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld},
+		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
