@@ -10,7 +10,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tideline/internal/caller"
@@ -98,15 +97,11 @@ type Client struct {
 	sockets sync.WaitGroup // The goroutines of all links.
 	turn    chan struct{}  // Held by the append that is next to get room.
 
-	reads  atomic.Bool // It has been used for reading.
-	closed sync.Once
-
-	mu       sync.Mutex
-	caller   *caller.Caller
-	links    map[caller.Link]*link
-	timer    *time.Timer
-	wakeAt   time.Duration
-	calledAt time.Duration // When the latest call was started.
+	mu     sync.Mutex
+	caller *caller.Caller
+	links  map[caller.Link]*link
+	timer  *time.Timer
+	wakeAt time.Duration
 
 	waiting int                 // Appends that want room.
 	blocked *wire.AppendRequest // The one whose turn it is.
@@ -145,17 +140,15 @@ func New(config Config) (*Client, error) {
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {
-		c.dial = c.dialTCP
+		c.dial = dialTCP
 	}
 	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password}.Over(c.dial)
-	openClients.Add(1)
 	return c, nil
 }
 
 // Close ends every call at once, as refused or unknown, and returns when the last callback has. To let submitted
 // appends finish, call Flush first. The error is always nil.
 func (c *Client) Close() error {
-	c.closed.Do(func() { openClients.Add(-1) })
 	c.step(c.caller.Shutdown)
 	c.sockets.Wait()
 	return c.Flush(context.Background())
@@ -177,23 +170,13 @@ type waiter interface{ finish(*caller.Call) }
 
 // carryOut needs the lock, and never blocks.
 func (c *Client) carryOut(now time.Duration) {
-	if l := c.prepare(now); l != nil {
-		l.duty.Ring()
-	}
-}
-
-// prepare is carryOut, but may return one link whose duty has yet to be rung.
-func (c *Client) prepare(now time.Duration) (unrung *link) {
 	effects := c.caller.Flush(now)
 	for _, dial := range effects.Dials {
 		c.links[dial.Link] = c.openLink(dial)
 	}
 	for _, send := range effects.Sends {
-		if link := c.links[send.Link]; link != nil && link.enqueue(send.Message) {
-			if unrung != nil {
-				unrung.duty.Ring()
-			}
-			unrung = link
+		if link := c.links[send.Link]; link != nil {
+			link.enqueue(send.Message)
 		}
 	}
 	for _, id := range effects.Closes {
@@ -213,7 +196,6 @@ func (c *Client) prepare(now time.Duration) (unrung *link) {
 	if c.setAlarm(now, effects.WakeAt); creditDue {
 		c.carryOut(now)
 	}
-	return unrung
 }
 
 // setAlarm leaves a timer that is too early alone until it is about to go off. It then neither moves for every append,
@@ -268,24 +250,15 @@ func (c *Client) start(ctx context.Context, call *caller.Call) error {
 	}
 	call.Timeout = c.timeLeft(ctx)
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if request, ok := call.Request.(*wire.AppendRequest); ok && (c.waiting > 0 || !c.caller.HasRoom(request)) {
 		if err := c.awaitRoom(ctx, call, request); err != nil {
-			c.mu.Unlock()
 			return err
 		}
 	}
 	now := c.now()
 	c.caller.Submit(now, call)
-	unrung, streak := c.prepare(now), now-c.calledAt < streakGap
-	c.calledAt = now
-	c.mu.Unlock()
-	switch {
-	case unrung == nil:
-	case streak:
-		unrung.duty.Ring()
-	default:
-		unrung.duty.Attempt()
-	}
+	c.carryOut(now)
 	return nil
 }
 

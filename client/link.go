@@ -21,27 +21,18 @@ const signOfLifeBytes = 64 << 10
 // goroutine for each message. An ordinary program never starts one.
 const crowd = 64
 
-// Clients that read have pollers of their own, so that the answer to an append never waits behind their megabytes.
 var (
-	openClients    atomic.Int64
-	appendPollers  = poll.NewGroup(3)
-	readingPollers = poll.NewGroup(6)
+	openLinks atomic.Int64
+	pollers   = poll.NewGroup(8)
 )
 
-func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := socket.DialTCP(ctx, addr)
-	switch {
-	case err != nil || openClients.Load() <= crowd:
-		return conn, err
-	case c.reads.Load():
-		return readingPollers.Adopt(conn), nil
+	if err == nil && openLinks.Load() > crowd {
+		conn = pollers.Adopt(conn)
 	}
-	return appendPollers.Adopt(conn), nil
+	return conn, err
 }
-
-// streakGap is how soon after one append another must come to be part of a streak. The first of a streak is written by
-// whoever made it, and the rest gather to be written together.
-const streakGap = 200 * time.Microsecond
 
 // link is one connection: a goroutine that dials and then reads, and one that writes.
 type link struct {
@@ -86,15 +77,16 @@ func plainly(err error) string {
 	return err.Error()
 }
 
-// enqueue reports whether the message is the first to wait, in which case the link's duty must be rung.
-func (l *link) enqueue(message wire.Message) (first bool) {
+func (l *link) enqueue(message wire.Message) {
 	first, size := l.outbox == nil, 256
 	if request, ok := message.(*wire.AppendRequest); ok {
 		size += wire.EstimateSize(&request.Append)
 	}
 	l.outbox = l.outbox.Grow(size)
 	l.outbox.Bytes = l.coder.Encode(l.outbox.Bytes, message)
-	return first
+	if first {
+		l.duty.Ring()
+	}
 }
 
 func nudge(ready chan struct{}) {
@@ -105,6 +97,8 @@ func nudge(ready chan struct{}) {
 }
 
 func (l *link) run(ctx context.Context, addr string) error {
+	openLinks.Add(1)
+	defer openLinks.Add(-1)
 	conn, err := l.client.dial(ctx, addr)
 	if err != nil {
 		return err

@@ -100,7 +100,6 @@ type Reader struct {
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
-	c.reads.Store(true)
 	r := &Reader{client: c, ready: make(chan struct{}, 1)}
 	r.call = caller.Call{Request: query.encode(), Node: wire.NodeID(query.Node), Tag: r}
 	if !query.Follow {
@@ -257,7 +256,6 @@ type End struct {
 
 // End asks where the log and the given streams end. The answer is linearizable.
 func (c *Client) End(ctx context.Context, streams ...string) (End, error) {
-	c.reads.Store(true)
 	call := &caller.Call{Request: &wire.EndRequest{Streams: slices.Clone(streams), Linearizable: true}}
 	if err := c.do(ctx, call); err != nil {
 		return End{}, err

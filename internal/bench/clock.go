@@ -23,7 +23,3 @@ func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
-
-// timerSlop is how late one of Go's timers may be in a quiet process, where the runtime sleeps in whole milliseconds.
-// That is as long as the waits being measured, so schedulers spend the last of each sleep in poll.Nap.
-const timerSlop = 1500 * time.Microsecond

@@ -3,13 +3,16 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"tideline/internal/audit"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 
@@ -38,7 +41,7 @@ type consumer struct {
 	taken    atomic.Uint64 // How many entries it has had.
 	fetched  atomic.Uint64 // Where its latest linearizable read ended.
 
-	deliveries score.Batch
+	deliveries *score.Batch  // Shared with those on the same poller.
 	served     time.Duration // When it last took an entry.
 	allowedAt  time.Duration // When max_mb_s lets it take the next.
 }
@@ -46,6 +49,23 @@ type consumer struct {
 // A reader that stops taking entries stops granting credit, which is how this protocol stops reading a socket.
 // With a small window the replica feels that at once, and not megabytes later.
 const slowReaderWindowBytes = 256 << 10
+
+// What one poller can read while staying well under a core.
+const deskReaders, deskBytesPerSecond = 600, 250e6
+
+// deskCount is how many pollers a group of readers needs on this machine.
+func (r *run) deskCount(spec *workload.Consumers) int {
+	var bytes float64
+	for _, g := range r.workload.Producers {
+		bytes += g.PeakRate() * (g.MeanEntryBytes() + 2*entryOverheadBytes)
+	}
+	if !spec.PicksBusy() && !spec.Replays() && spec.StreamCount() > 0 {
+		bytes *= float64(spec.StreamCount()) / float64(len(r.streams))
+	}
+	readers := math.Ceil(float64(spec.Count) / float64(r.part.count()))
+	wanted := math.Ceil(max(readers/deskReaders, readers*bytes/deskBytesPerSecond))
+	return int(min(wanted, readers, max(float64(runtime.GOMAXPROCS(0)*3/4), 1)))
+}
 
 func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGroup {
 	g := &consumerGroup{Consumers: spec, name: fmt.Sprintf("consumers %d", number)}
@@ -56,10 +76,14 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 	if spec.Dawdles() {
 		window = slowReaderWindowBytes
 	}
+	desks := make([]*poll.Group, r.deskCount(spec))
+	batches := make([]score.Batch, len(desks))
+	for i := range desks {
+		desks[i], batches[i].Series = pollersFor(spec.Count), &g.deliveries
+	}
 	for i := range spec.Count {
 		c := &consumer{
 			run: r, group: g, name: fmt.Sprintf("consumer %d.%d", number, i+1), random: r.newRandom(),
-			deliveries: score.Batch{Series: &g.deliveries},
 		}
 		for _, stream := range weights.DrawDistinct(c.random, spec.StreamCount()) {
 			c.streams = append(c.streams, r.streams[stream])
@@ -71,7 +95,8 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 			c.phase = time.Duration(c.random.Float64() * float64(spec.Stall.Every.Duration()))
 		}
 		if r.deal() {
-			c.client = r.system.Connect(window)
+			desk := len(g.consumers) % len(desks)
+			c.client, c.deliveries = r.system.Connect(Placement{window, desks[desk]}), &batches[desk]
 			g.consumers = append(g.consumers, c)
 		}
 	}
@@ -181,7 +206,7 @@ func (c *consumer) holdBack(ctx context.Context, bytes int) time.Duration {
 	until := now
 	if limit := c.group.MaxMBPerS; limit > 0 {
 		// It may make up for a late timer, but not for time in which it had nothing to read.
-		c.allowedAt = max(c.allowedAt, now-4*timerSlop) + time.Duration(float64(bytes)*1e3/limit)
+		c.allowedAt = max(c.allowedAt, now-4*poll.TimerSlop) + time.Duration(float64(bytes)*1e3/limit)
 		until = max(until, c.allowedAt)
 	}
 	if c.group.Stall != nil {

@@ -26,7 +26,7 @@ type fake struct {
 	appends int
 }
 
-func (f *fake) Connect(int) Client                          { return f }
+func (f *fake) Connect(Placement) Client                    { return f }
 func (f *fake) Greet(context.Context) error                 { return nil }
 func (f *fake) Close()                                      {}
 func (f *fake) Replicas() []wire.NodeID                     { return []wire.NodeID{1, 2, 3} }

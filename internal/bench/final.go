@@ -59,7 +59,7 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 func (r *run) findEnd(ctx context.Context) (wire.Index, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	client := r.system.Connect(0)
+	client := r.system.Connect(Placement{})
 	defer client.Close()
 	sighting, err := r.sightEnd(ctx, client, "the auditor", nil)
 	if err != nil {
@@ -71,7 +71,7 @@ func (r *run) findEnd(ctx context.Context) (wire.Index, error) {
 // readCopy visits one replica's entries up to an index, and goes on from where it was if the replica is not ready.
 func (r *run) readCopy(ctx context.Context, id wire.NodeID, until wire.Index, read *atomic.Int64,
 	visit func(*audit.Entry)) error {
-	client := r.system.Connect(0)
+	client := r.system.Connect(Placement{})
 	defer client.Close()
 	for next, advanced := r.scope.From, r.now(); next < until; {
 		reached, err := readSome(ctx, client, Query{From: next, Until: until, Replica: id}, read, visit)

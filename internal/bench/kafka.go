@@ -37,9 +37,9 @@ func (k *kafka) createTopics(ctx context.Context, topics []string) error {
 
 func (k *kafka) useTopics(topics []string) { k.topics, k.numbers = topics, kafkaclient.Number(topics) }
 
-func (k *kafka) Connect(readAheadBytes int) Client {
+func (k *kafka) Connect(place Placement) Client {
 	life, stop := context.WithCancel(context.Background())
-	return &kafkaClient{kafka: k, life: life, stop: stop, readAheadBytes: readAheadBytes, surveyor: k.cluster.NewSurveyor(life)}
+	return &kafkaClient{kafka: k, life: life, stop: stop, readAheadBytes: place.ReadAheadBytes, surveyor: k.cluster.NewSurveyor(life)}
 }
 
 type kafkaClient struct {

@@ -21,7 +21,7 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 	r := c.run
 	arrivals := workload.Arrivals{PerSecond: c.group.Linearizable, Random: c.random}
 	for due := arrivals.After(r.now()); due < r.measured.Until; due = arrivals.After(due) {
-		if !r.sleepUntil(ctx, due-timerSlop) {
+		if !r.sleepUntil(ctx, due-poll.TimerSlop) {
 			return
 		}
 		poll.Nap(due - r.now())

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"net"
 
 	"tideline/client"
 	"tideline/internal/assert"
@@ -60,11 +61,18 @@ func (n *native) Handover(ctx context.Context, to wire.NodeID) error {
 	return err
 }
 
-func (n *native) Connect(readAheadBytes int) Client {
+func (n *native) Connect(place Placement) Client {
 	// Producers bound their own unanswered bytes, because a full buffer would block the others in their shard.
 	config := n.config
-	config.BufferBytes, config.ReadAheadBytes = 1<<30, readAheadBytes
+	config.BufferBytes, config.ReadAheadBytes = 1<<30, place.ReadAheadBytes
 	config.QuickCallbacks = true
+	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := socket.DialTCP(ctx, addr)
+		if err == nil && place.Pollers != nil {
+			conn = place.Pollers.Adopt(conn)
+		}
+		return conn, err
+	}
 	log, err := client.New(config)
 	assert.That(err == nil, "addresses that suited one client suit the next")
 	return &nativeClient{log: log}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/audit"
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func sum(offsets []wire.Offset) (total uint64) {
 func (c *consumer) catchUp(ctx context.Context) error {
 	_, matching, err := c.sightEnd(ctx)
 	for began := time.Now(); err == nil && c.group.Live() && c.taken.Load() < matching-c.skipped; {
-		time.Sleep(max(timerSlop, time.Since(began)/32)) // Or the reads of a reader that is behind would fill the machine.
+		time.Sleep(max(poll.TimerSlop, time.Since(began)/32)) // Or the reads of a reader that is behind would fill the machine.
 		err = ctx.Err()
 	}
 	return err
@@ -45,7 +46,7 @@ func (c *consumer) catchUp(ctx context.Context) error {
 
 // auditByOffset reads every stream once, from whichever broker the cluster chooses.
 func (r *run) auditByOffset(ctx context.Context, histories []*audit.History) (audit.Verdict, error) {
-	client := r.system.Connect(0)
+	client := r.system.Connect(Placement{})
 	defer client.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

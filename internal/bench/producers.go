@@ -10,6 +10,7 @@ import (
 	"tideline/internal/audit"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/transport/poll"
 )
 
 // producerGroup is one [[producers]] table at work.
@@ -67,6 +68,8 @@ func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGr
 		if s.quota = r.dealPrefill(spec.Share() * s.weights.Total()); !r.deal() {
 			continue
 		}
+		s.pollers = pollersFor(spec.Count)
+		s.chore = poll.NewChore(s.pollers)
 		for rank := first; rank < spec.Count; rank += count {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
 			p.bufferBytes = bufferBytes(spec, workload.Zipf(spec.Zipf, rank)/total)
@@ -89,7 +92,7 @@ func bufferBytes(spec *workload.Producers, share float64) int {
 }
 
 func (s *shard) connect(p *producer) {
-	p.current = &connection{producer: p, client: s.run.system.Connect(0)}
+	p.current = &connection{producer: p, client: s.run.system.Connect(Placement{Pollers: s.pollers})}
 	s.open[p.current] = true
 	s.run.record(func(history *audit.History) {
 		p.current.writer = history.Writer(fmt.Sprintf("%s (client %d)", p.name, len(history.Writers)))

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -15,12 +14,14 @@ import (
 	"tideline/internal/wire"
 )
 
-// shard is one goroutine that schedules, sends and records for some of a group's producers. A timer and a goroutine
-// for each of thousands of clients would cost more than the appends themselves.
+// shard is one thread that schedules, sends, receives and records for some of a group's producers. A timer and a
+// goroutine for each of thousands of clients would cost more than the appends themselves.
 type shard struct {
-	run    *run
-	group  *producerGroup
-	random *rand.Rand
+	run     *run
+	group   *producerGroup
+	random  *rand.Rand
+	pollers *poll.Group
+	chore   *poll.Chore
 
 	producers []*producer
 	weights   workload.Weights // The producers' shares of the whole group's rate.
@@ -35,13 +36,11 @@ type shard struct {
 	records         []wire.Record
 	values          []byte
 	waits, lateness score.Batch
-	timer           *time.Timer
 	spare           []*reply
 
 	// Clients only note the time of an answer and leave it here, so nothing else needs a lock.
 	mutex          sync.Mutex
 	inbox, handled []*reply
-	wake           chan struct{}
 }
 
 // reply is an append's place to be answered. They are reused, so that a run makes no garbage.
@@ -55,8 +54,8 @@ type reply struct {
 }
 
 const (
-	// shardPeriod is how late a busy shard may make an append, to spare itself a sleep for each. That counts as wait.
-	shardPeriod        = 300 * time.Microsecond
+	// mostInARound keeps a shard that has fallen behind reading its answers.
+	mostInARound       = 1024
 	prefillWindowBytes = 4 << 20
 	// entryOverheadBytes is about what a client holds for an entry besides its value.
 	entryOverheadBytes = 64
@@ -67,22 +66,20 @@ func newShard(r *run, g *producerGroup) *shard {
 		run: r, group: g, random: r.newRandom(), open: make(map[*connection]bool),
 		records: make([]wire.Record, g.EntriesPerAppend),
 		waits:   score.Batch{Series: &g.waits}, lateness: score.Batch{Series: &r.lateness},
-		timer: time.NewTimer(0), wake: make(chan struct{}, 1),
 	}
 }
 
 // prefill appends the shard's quota as fast as the log takes it.
 func (s *shard) prefill(ctx context.Context) error {
 	entries := s.quota
-	for (entries > 0 || s.bytes > 0) && s.failures == 0 && ctx.Err() == nil {
-		for entries > 0 && s.bytes < prefillWindowBytes {
+	s.repeat(ctx, func() (int, time.Duration, bool) {
+		for s.collect(); entries > 0 && s.bytes < prefillWindowBytes; {
 			count := min(entries, int64(s.group.EntriesPerAppend))
 			s.send(s.producers[s.weights.Draw(s.random)], s.run.now(), int(count))
 			entries -= count
 		}
-		s.wait(ctx, math.MaxInt64)
-		s.collect()
-	}
+		return 0, patience, s.bytes > 0 && s.failures == 0
+	})
 	if s.waits.Flush(); s.failures > 0 {
 		return errors.New("the log did not save all of prefill_entries")
 	}
@@ -101,26 +98,36 @@ func (s *shard) produce(ctx context.Context) {
 	if s.group.Rate > 0 {
 		due = r.measured.From + arrivals.After(r.started-r.measured.From)
 	}
-	for range s.group.InFlight {
-		for _, p := range s.producers {
-			s.offer(p, r.now())
+	deadline, unopened := r.measured.Until+patience, s.group.InFlight
+	s.repeat(ctx, func() (offered int, next time.Duration, more bool) {
+		for ; unopened > 0; unopened-- {
+			for _, p := range s.producers {
+				s.offer(p, r.now())
+			}
 		}
-	}
-	pacer := poll.Pacer{Period: shardPeriod}
-	for now := r.now(); min(due, now) < r.measured.Until && ctx.Err() == nil; now = r.now() {
-		next, offered := s.renew(min(now, r.measured.Until)), 0
-		for ; due <= now && due < r.measured.Until && ctx.Err() == nil; offered++ {
+		s.collect()
+		now := r.now()
+		if min(due, now) >= r.measured.Until {
+			return 0, deadline - now, s.bytes > 0 && now < deadline
+		}
+		renewal := s.renew(min(now, r.measured.Until))
+		for ; due <= now && due < r.measured.Until && offered < mostInARound; offered++ {
 			s.offer(s.producers[s.weights.Draw(s.random)], due)
 			due = r.measured.From + arrivals.After(due-r.measured.From)
 		}
-		s.collect()
-		pacer.Rest(offered)
-		s.wait(ctx, min(due, next, r.measured.Until))
-	}
-	deadline := r.measured.Until + patience
-	for s.collect(); s.bytes > 0 && r.now() < deadline && ctx.Err() == nil; s.collect() {
-		s.wait(ctx, deadline)
-	}
+		return offered, min(due, renewal, r.measured.Until) - r.now(), true
+	})
+}
+
+// repeat does a step on the shard's thread, when the step asks and whenever there are answers to collect.
+func (s *shard) repeat(ctx context.Context, step poll.Step) {
+	defer context.AfterFunc(ctx, s.chore.Ring)()
+	s.chore.Run(func() (int, time.Duration, bool) {
+		if ctx.Err() != nil {
+			return 0, 0, false
+		}
+		return step()
+	})
 }
 
 // stop gives up whatever is still unanswered or unsent.
@@ -141,22 +148,6 @@ func (s *shard) stop() {
 	s.collect()
 	s.waits.Flush()
 	s.lateness.Flush()
-}
-
-// wait returns at the given time, or sooner if there is an answer and time to spare. Only the first answer since a
-// collect wakes it, so there must be a collect between any two waits.
-func (s *shard) wait(ctx context.Context, until time.Duration) {
-	left := until - s.run.now()
-	if left <= timerSlop {
-		poll.Nap(left)
-		return
-	}
-	s.timer.Reset(left - timerSlop)
-	select {
-	case <-s.timer.C:
-	case <-s.wake:
-	case <-ctx.Done():
-	}
 }
 
 func (s *shard) offer(p *producer, due time.Duration) {
@@ -215,14 +206,8 @@ func (s *shard) newReply() (fresh *reply) {
 func (s *shard) post(answered *reply) {
 	s.mutex.Lock()
 	s.inbox = append(s.inbox, answered)
-	first := len(s.inbox) == 1
 	s.mutex.Unlock()
-	if first {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
-	}
+	s.chore.Ring()
 }
 
 // collect records the answers that have come. With in_flight, each makes another due while the clock runs.

@@ -4,20 +4,37 @@ import (
 	"context"
 
 	"tideline/internal/audit"
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 
 // System is the log under test, as seen through one of its doors.
 type System interface {
 	// Connect makes a client with a new ID and no knowledge of the leader. It does not wait for the network.
-	// readAheadBytes, unless it is zero, bounds what a read fetches before it is asked for.
-	Connect(readAheadBytes int) Client
+	Connect(Placement) Client
 	// Replicas lists the cluster's members.
 	Replicas() []wire.NodeID
 	// Inspect asks one replica about itself.
 	Inspect(ctx context.Context, replica wire.NodeID) (ReplicaView, error)
 	// Handover moves leadership to a replica, or with 0 to any other.
 	Handover(ctx context.Context, to wire.NodeID) error
+}
+
+// Placement is how a client fits into the generator.
+type Placement struct {
+	// ReadAheadBytes, unless it is zero, bounds what a read fetches before it is asked for.
+	ReadAheadBytes int
+	// Pollers, if set, should adopt the client's connections. A producer's are then served by the thread that feeds them.
+	Pollers *poll.Group
+}
+
+// pollersFor makes a poller for some of a group's clients, unless the group is so small that a real program would have
+// a goroutine for each.
+func pollersFor(groupCount int) *poll.Group {
+	if groupCount <= 8 {
+		return nil
+	}
+	return poll.NewGroup(1)
 }
 
 // Client is one client ID and connection. It retries through failures by itself.

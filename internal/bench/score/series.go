@@ -85,19 +85,22 @@ func (s *Series) add(samples []Sample) {
 	}
 }
 
-// Batch gathers one goroutine's samples for a series.
+// Batch gathers samples for a series. Any goroutine may use it, but it is cheap only if one thread mostly does.
 type Batch struct {
 	Series  *Series
+	mutex   sync.Mutex
 	samples []Sample
 }
 
 const (
-	batchSamples = 64
+	batchSamples = 512
 	batchAge     = 200 * time.Millisecond
 )
 
 // Add adds a sample. The entries of one append that arrive together become one sample.
 func (b *Batch) Add(sample Sample) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if len(b.samples) > 0 {
 		last := &b.samples[len(b.samples)-1]
 		if last.Due == sample.Due && last.Done == sample.Done && last.Failed == sample.Failed &&
@@ -117,6 +120,8 @@ func (b *Batch) Add(sample Sample) {
 
 // Flush hands over what has been gathered.
 func (b *Batch) Flush() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.Series.Add(b.samples...)
 	b.samples = b.samples[:0]
 }

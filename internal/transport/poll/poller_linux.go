@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -12,7 +13,6 @@ import (
 )
 
 const (
-	roundPeriod = 400 * time.Microsecond
 	roundEvents = 256
 	watched     = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
 	ending      = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -22,6 +22,8 @@ const (
 type poller struct {
 	epoll, alarm int
 	behind       bool // This round has cut a connection short, so the next must not wait.
+	chore        atomic.Pointer[Chore]
+	spent        []*side // The memory of an earlier round's list.
 
 	mutex  sync.Mutex
 	conns  map[int32]*Conn
@@ -84,6 +86,7 @@ func (p *poller) release(descriptor int) error {
 	return os.NewSyscallError("close", unix.Close(descriptor))
 }
 
+// schedule has a side served, or with nil only makes sure that the chore is done again.
 func (p *poller) schedule(s *side) {
 	p.mutex.Lock()
 	p.due = append(p.due, s)
@@ -97,40 +100,59 @@ func (p *poller) schedule(s *side) {
 
 func (p *poller) run() {
 	var (
-		events [roundEvents]unix.EpollEvent
-		conns  [roundEvents]*Conn
-		due    []*side
-		pacer  = Pacer{Period: roundPeriod}
+		events  [roundEvents]unix.EpollEvent
+		conns   [roundEvents]*Conn
+		choreAt time.Time
+		pacer   = Pacer{Period: roundPeriod}
 	)
 	for {
-		count := p.await(events[:], conns[:])
+		count := p.await(events[:], conns[:], choreAt)
 		for i, c := range conns[:count] {
 			if conns[i] = nil; c != nil {
 				c.notice(events[i].Events)
 			}
 		}
-		p.mutex.Lock()
-		due, p.due = p.due, due[:0]
-		p.mutex.Unlock()
-		for i, s := range due {
-			due[i] = nil
-			s.serve()
+		served := p.serveDue()
+		if chore := p.chore.Load(); chore != nil {
+			choreAt = chore.serve()
+			served += p.serveDue()
 		}
 		if count < roundEvents && !p.behind {
-			pacer.Rest(len(due))
+			pacer.Rest(served)
 		}
 		p.behind = false
 	}
 }
 
-// await sleeps unless something is due. An event can be for an earlier holder of a descriptor, which does no harm.
-func (p *poller) await(events []unix.EpollEvent, conns []*Conn) int {
+func (p *poller) serveDue() int {
+	p.mutex.Lock()
+	p.spent, p.due = p.due, p.spent[:0]
+	p.mutex.Unlock()
+	for i, s := range p.spent {
+		if p.spent[i] = nil; s != nil {
+			s.serve()
+		}
+	}
+	return len(p.spent)
+}
+
+// await sleeps unless something is due, at most until a time that is not zero. An event can be for an earlier holder of
+// a descriptor, which does no harm.
+func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time) int {
 	p.mutex.Lock()
 	timeout := 0
-	if p.asleep = len(p.due) == 0; p.asleep {
+	chore := p.chore.Load()
+	if p.asleep = len(p.due) == 0 && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
 		timeout = -1
 	}
 	p.mutex.Unlock()
+	if timeout != 0 && chore != nil {
+		// Epoll's own timeout is in whole milliseconds.
+		if left := time.Until(until); left > 0 {
+			_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}, new(unix.NsecToTimespec(int64(left))), nil)
+		}
+		timeout = 0
+	}
 	count, _ := unix.EpollWait(p.epoll, events, timeout) // It fails only when a signal interrupts it.
 	count = max(count, 0)
 	p.mutex.Lock()

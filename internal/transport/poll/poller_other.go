@@ -5,11 +5,15 @@ package poll
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
 // poller never starts on this system, so every connection stays with Go's runtime.
-type poller struct{ behind bool }
+type poller struct {
+	behind bool
+	chore  atomic.Pointer[Chore]
+}
 
 func startPoller() *poller                             { return nil }
 func (*poller) adopt(connection *net.TCPConn) net.Conn { return connection }
