@@ -44,6 +44,11 @@ type link struct {
 	// These are under the client's lock.
 	outbox *socket.Buffer // Encoded messages, or nil. The caller's own limits bound it.
 	coder  wire.Coder
+
+	// These are the reading side's.
+	conn       net.Conn
+	inflow     socket.Inflow
+	unreported int // Bytes that have come since the caller last heard of any.
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
@@ -133,14 +138,9 @@ func (l *link) write(ctx context.Context, conn net.Conn) {
 
 // read hands the caller all the messages that came together under one lock.
 func (l *link) read(conn net.Conn) (err error) {
-	source := &trickle{link: l, conn: conn}
-	inflow := socket.NewInflow(source)
+	l.conn = conn
 	readAll := func() (more bool) {
-		for err = nil; err == nil; {
-			var messages []wire.Message
-			messages, err = inflow.Next()
-			l.receive(messages, source)
-		}
+		err = l.inflow.Drain(l, l.receive)
 		return errors.Is(err, poll.ErrWouldBlock)
 	}
 	if poll.LendReads(conn, readAll); err == nil {
@@ -149,31 +149,25 @@ func (l *link) read(conn net.Conn) (err error) {
 	return err
 }
 
-func (l *link) receive(messages []wire.Message, source *trickle) {
-	if len(messages) == 0 {
-		return
-	}
+func (l *link) receive(messages []wire.Message) {
+	l.unreported = 0
 	l.client.stepAndReport(func(now time.Duration) {
 		for _, message := range messages {
+			if result, lent := message.(*wire.Result); lent && result.Code != wire.OK {
+				message = new(*result)
+			}
 			l.client.caller.Received(now, l.id, message)
 		}
 	})
-	source.unreported = 0
 }
 
-// trickle tells the caller that a long message is still arriving.
-type trickle struct {
-	link       *link
-	conn       net.Conn
-	unreported int
-}
-
-func (t *trickle) Read(buffer []byte) (int, error) {
-	if t.unreported >= signOfLifeBytes {
-		t.unreported = 0
-		t.link.client.step(func(now time.Duration) { t.link.client.caller.Receiving(now, t.link.id) })
+// Read reads the connection, and tells the caller when a long message is still arriving.
+func (l *link) Read(buffer []byte) (int, error) {
+	if l.unreported >= signOfLifeBytes {
+		l.unreported = 0
+		l.client.step(func(now time.Duration) { l.client.caller.Receiving(now, l.id) })
 	}
-	count, err := t.conn.Read(buffer)
-	t.unreported += count
+	count, err := l.conn.Read(buffer)
+	l.unreported += count
 	return count, err
 }

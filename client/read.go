@@ -121,14 +121,15 @@ func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
 	return r, nil
 }
 
-// deliver takes a message whose bytes are only lent, and reports whether the caller now has credit to grant.
+// deliver takes a message that is only lent, and reports whether the caller now has credit to grant.
 func (r *Reader) deliver(message *wire.Entries) (creditDue bool) {
 	if r.visitor != nil {
 		r.show(message)
 		return r.client.caller.Consumed(&r.call, len(message.Data))
 	}
-	message.Data = bytes.Clone(message.Data)
-	r.inbox = append(r.inbox, message)
+	kept := *message
+	kept.Data = bytes.Clone(message.Data)
+	r.inbox = append(r.inbox, &kept)
 	nudge(r.ready)
 	return false
 }

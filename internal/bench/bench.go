@@ -8,8 +8,8 @@
 // from then. That time travels inside the entry, which is how a reader times a delivery without looking anything up.
 //
 //	system.go native.go          the log under test, behind an interface
-//	producers.go shard.go        a few goroutines that schedule all appends
-//	consumers.go linearizable.go a goroutine for each reader
+//	producers.go shard.go        a few threads that schedule all appends and read their answers
+//	consumers.go linearizable.go the readers, which check each entry where it lands
 //	faults.go connected.go       what is done to the replicas, and when a majority was left
 //	watch.go costs.go            what the replicas say of themselves, and what they use
 //	part.go meeting.go           a run split over several machines
@@ -142,7 +142,7 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		return fmt.Errorf("measuring the machine: %w", err)
 	}
 	r.warnOfFewSockets()
-	tuneRuntime()
+	r.setMemoryAside(ctx)
 	addrs, credentials := options.Addrs, options.Credentials
 	if len(addrs) == 0 {
 		if r.processes, err = r.startCluster(ctx, abort, options); err != nil {
@@ -226,14 +226,7 @@ func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, o
 
 // warnOfFewSockets matters in a failover, when every client may hold a connection to each of five replicas.
 func (r *run) warnOfFewSockets() {
-	clients := 0
-	for _, g := range r.workload.Producers {
-		clients += g.Count
-	}
-	for _, g := range r.workload.Consumers {
-		clients += g.Count
-	}
-	clients /= r.part.count()
+	clients := r.workload.Clients() / r.part.count()
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && limit.Cur < uint64(5*clients) {
 		r.say("warning: %d clients may need %d sockets while they look for a leader, and `ulimit -n` allows %d",

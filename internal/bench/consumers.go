@@ -40,6 +40,7 @@ type consumer struct {
 	position atomic.Uint64 // Of read.
 	taken    atomic.Uint64 // How many entries it has had.
 	fetched  atomic.Uint64 // Where its latest linearizable read ended.
+	fetching atomic.Int32  // How many have yet to.
 
 	deliveries *score.Batch  // Shared with those on the same poller.
 	served     time.Duration // When it last took an entry.

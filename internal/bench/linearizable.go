@@ -14,6 +14,8 @@ import (
 	"tideline/internal/wire"
 )
 
+const mostFetching = 4
+
 // readLinearizably makes the reader's linearizable reads. They arrive at random, whatever the replies do.
 func (c *consumer) readLinearizably(ctx context.Context) {
 	var reads sync.WaitGroup
@@ -33,7 +35,8 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 }
 
 // readToEnd fetches what a live reader has not yet been given, by its subscription or an earlier such read. Any other
-// reader may be gigabytes behind, so its read starts at the end.
+// reader may be gigabytes behind, so its read starts at the end. So does one that several others are still ahead of, or
+// a reader that had fallen behind would fetch the same backlog many times a second, and never catch up.
 func (c *consumer) readToEnd(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -41,7 +44,8 @@ func (c *consumer) readToEnd(ctx context.Context) error {
 		return c.catchUp(ctx)
 	}
 	from, began := audit.Anywhere, c.run.now()
-	if c.group.Live() {
+	defer c.fetching.Add(-1)
+	if c.fetching.Add(1) <= mostFetching && c.group.Live() {
 		from = wire.Index(max(c.position.Load(), c.fetched.Load()))
 	}
 	reader, err := c.client.Open(ctx, Query{Streams: c.streams, From: from, Linearizable: true})

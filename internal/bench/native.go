@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 
 	"tideline/client"
 	"tideline/internal/assert"
@@ -94,18 +95,35 @@ func (c *nativeClient) Append(stream string, records []wire.Record, done func(au
 	for i := range records {
 		c.records = append(c.records, client.Record{Stream: stream, Key: records[i].Key, Value: records[i].Value})
 	}
-	c.log.Submit(context.Background(), client.Batch{Records: c.records}, func(receipt client.Receipt, err error) {
-		switch {
-		case errors.Is(err, client.ErrRefused):
-			done(audit.Answer{Outcome: audit.Refused})
-		case err != nil:
-			done(audit.Answer{Outcome: audit.Unknown})
-		case receipt.Forgotten:
-			done(audit.Answer{Outcome: audit.SavedWithoutIndex})
-		default:
-			done(audit.Answer{Outcome: audit.Saved, Index: wire.Index(receipt.Index), Offset: wire.Offset(receipt.Offset)})
-		}
-	})
+	t, _ := spareTranslators.Get().(*translator)
+	if t == nil {
+		t = new(translator)
+		t.callback = t.translate
+	}
+	t.done = done
+	c.log.Submit(context.Background(), client.Batch{Records: c.records}, t.callback)
+}
+
+// translator turns the client's answer into the audit's. It is a closure that can be reused.
+type translator struct {
+	done     func(audit.Answer)
+	callback func(client.Receipt, error)
+}
+
+var spareTranslators sync.Pool
+
+func (t *translator) translate(receipt client.Receipt, err error) {
+	defer spareTranslators.Put(t)
+	switch {
+	case errors.Is(err, client.ErrRefused):
+		t.done(audit.Answer{Outcome: audit.Refused})
+	case err != nil:
+		t.done(audit.Answer{Outcome: audit.Unknown})
+	case receipt.Forgotten:
+		t.done(audit.Answer{Outcome: audit.SavedWithoutIndex})
+	default:
+		t.done(audit.Answer{Outcome: audit.Saved, Index: wire.Index(receipt.Index), Offset: wire.Offset(receipt.Offset)})
+	}
 }
 
 func (c *nativeClient) End(ctx context.Context, streams []string) (wire.Index, []wire.Offset, error) {

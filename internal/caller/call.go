@@ -24,6 +24,7 @@ type Call struct {
 
 	deadline time.Duration
 	obstacle *wire.Result // The latest answer that led to a retry.
+	result   wire.Result  // The memory of Outcome.Result.
 	write    writeState
 	query    *queryState
 }
@@ -87,6 +88,9 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 	}
 	if call.write.sequence != 0 && (outcome.Verdict != Refused || c.appends.numbering == byUser) {
 		outcome.Client, outcome.Sequence = c.appends.client, call.write.sequence
+	}
+	if outcome.Result != nil {
+		call.result, outcome.Result = *outcome.Result, &call.result
 	}
 	call.Outcome = outcome
 	c.effects.Done = append(c.effects.Done, call)

@@ -145,7 +145,8 @@ func (c *Caller) Shutdown(now time.Duration) {
 	}
 }
 
-// Received takes in a message from a replica.
+// Received takes in a message from a replica. The caller may keep it, except that it has finished with an Entries, or a
+// Result that is OK, once the next effects have been carried out.
 func (c *Caller) Received(now time.Duration, link Link, message wire.Message) {
 	c.Receiving(now, link)
 	p := c.peerOn(link)

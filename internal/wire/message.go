@@ -177,7 +177,9 @@ func MessageLength(header []byte) (int, error) {
 func Decode(data []byte) (Message, error) { return new(Coder).Decode(data) }
 
 // Decode is the function of that name.
-func (c *Coder) Decode(data []byte) (Message, error) {
+func (c *Coder) Decode(data []byte) (Message, error) { return c.decode(data, freshMessage) }
+
+func (c *Coder) decode(data []byte, fresh func(tag uint8) Message) (Message, error) {
 	length, err := MessageLength(data)
 	if err != nil {
 		return nil, err
@@ -187,7 +189,7 @@ func (c *Coder) Decode(data []byte) (Message, error) {
 		return nil, fmt.Errorf("%w: the message's checksum does not match", ErrMalformed)
 	}
 	c.codec = Codec{data: encoded, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
-	codeMessage(&c.codec, &c.message)
+	tagged(&c.codec, &c.message, Message.messageTag, fresh)
 	message, err := c.message, c.codec.finish()
 	if *c = (Coder{}); err != nil {
 		return nil, fmt.Errorf("%w: the message's fields do not parse", err)

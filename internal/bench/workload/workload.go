@@ -144,6 +144,17 @@ func Parse(text []byte) (*Workload, error) {
 	return w, w.check()
 }
 
+// Clients is how many producers and readers there are at once.
+func (w *Workload) Clients() (count int) {
+	for _, g := range w.Producers {
+		count += g.Count
+	}
+	for _, g := range w.Consumers {
+		count += g.Count
+	}
+	return count
+}
+
 // MeanEntryBytes is the average size of the group's entries.
 func (p *Producers) MeanEntryBytes() float64 {
 	var total, weights float64

@@ -22,6 +22,7 @@ type Conn struct {
 	use        sync.RWMutex // Held for each system call, so that none can meet a descriptor that has been reused.
 	descriptor int
 	closed     chan struct{}
+	shut       atomic.Bool // Says the same, without a visit to the channel's memory.
 
 	reading  sync.Mutex
 	readable atomic.Bool
@@ -90,10 +91,8 @@ func (s *side) serve() {
 }
 
 func (c *Conn) trouble(s *side) error {
-	select {
-	case <-c.closed:
+	if c.shut.Load() {
 		return net.ErrClosed
-	default:
 	}
 	if s.expired.Load() {
 		return os.ErrDeadlineExceeded
@@ -229,6 +228,7 @@ func (c *Conn) Close() error {
 	if descriptor < 0 {
 		return net.ErrClosed
 	}
+	c.shut.Store(true)
 	close(c.closed)
 	c.wake(&c.in)
 	c.wake(&c.out)

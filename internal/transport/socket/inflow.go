@@ -2,6 +2,7 @@ package socket
 
 import (
 	"io"
+	"sync"
 
 	"tideline/internal/wire"
 )
@@ -10,43 +11,46 @@ import (
 // holds little memory and a busy one seldom needs two reads for a message.
 const leastReadBytes, mostReadBytes = 4 << 10, 256 << 10
 
-// Inflow decodes the messages of a trusted source where they land. Unlike a Reader's, their bytes are only lent.
+// Inflow decodes the messages of a trusted source where they land. Unlike a Reader's, they are only lent.
 type Inflow struct {
-	source   io.Reader
 	buffer   *Buffer // Nil after a read that failed with no message begun, which is how a poller leaves it.
 	decoded  int     // How much of it has been.
 	lastRead int
-	coder    wire.Coder
-	messages []wire.Message
 }
 
-// NewInflow reads from a source.
-func NewInflow(source io.Reader) *Inflow { return &Inflow{source: source} }
+var spareSlates = sync.Pool{New: func() any { return new(wire.Slate) }}
 
-// Next returns the messages that have wholly arrived, reading until there is one. They are good until the next call.
-// With an error it returns those that came before the error. After poll.ErrWouldBlock it can be called again.
-func (in *Inflow) Next() ([]wire.Message, error) {
-	clear(in.messages)
-	in.messages = in.messages[:0]
+// Drain shows all the messages that came together to handle, again and again, until there is an error. A Result or an
+// Entries is good only during that call. After poll.ErrWouldBlock, Drain can be called again.
+func (in *Inflow) Drain(source io.Reader, handle func([]wire.Message)) error {
 	for {
-		unread, length := in.unread(), wire.MessageHeaderBytes
-		var err error
-		if len(unread) >= length {
-			length, err = wire.MessageLength(unread)
+		slate := spareSlates.Get().(*wire.Slate)
+		length, err := in.decode(slate)
+		if len(slate.Messages) > 0 {
+			handle(slate.Messages)
 		}
-		switch {
-		case err != nil:
-		case length <= len(unread):
-			err = in.decode(unread[:length])
-		case len(in.messages) > 0:
-			return in.messages, nil
-		default:
-			err = in.read(length)
+		slate.Wipe()
+		if spareSlates.Put(slate); err == nil {
+			err = in.read(source, length)
 		}
 		if err != nil {
-			return in.messages, err
+			return err
 		}
 	}
+}
+
+// decode takes the messages that have wholly arrived, and returns how much of the next must.
+func (in *Inflow) decode(slate *wire.Slate) (length int, err error) {
+	for unread := in.unread(); len(unread) >= wire.MessageHeaderBytes; unread = in.unread() {
+		if length, err = wire.MessageLength(unread); err != nil || length > len(unread) {
+			return length, err
+		}
+		if err := slate.Add(unread[:length]); err != nil {
+			return 0, err
+		}
+		in.decoded += length
+	}
+	return wire.MessageHeaderBytes, nil
 }
 
 func (in *Inflow) unread() []byte {
@@ -56,16 +60,8 @@ func (in *Inflow) unread() []byte {
 	return in.buffer.Bytes[in.decoded:]
 }
 
-func (in *Inflow) decode(data []byte) error {
-	message, err := in.coder.Decode(data)
-	if err == nil {
-		in.messages, in.decoded = append(in.messages, message), in.decoded+len(data)
-	}
-	return err
-}
-
 // read reads once, into a buffer with room for the whole of the next message.
-func (in *Inflow) read(length int) error {
+func (in *Inflow) read(source io.Reader, length int) error {
 	if in.buffer == nil || in.decoded > 0 || cap(in.buffer.Bytes) < length {
 		fresh := Borrow(max(length, leastReadBytes, min(4*in.lastRead, mostReadBytes)))
 		fresh.Bytes = append(fresh.Bytes, in.unread()...)
@@ -73,7 +69,7 @@ func (in *Inflow) read(length int) error {
 		in.buffer, in.decoded = fresh, 0
 	}
 	held := in.buffer.Bytes
-	count, err := in.source.Read(held[len(held):cap(held)])
+	count, err := source.Read(held[len(held):cap(held)])
 	if count > 0 {
 		in.buffer.Bytes, in.lastRead = held[:len(held)+count], len(held)+count
 		return nil // A source repeats its error.

@@ -39,13 +39,14 @@ func TestAnInflowGivesEveryMessageHoweverItIsCut(t *testing.T) {
 		for i, size := range rapid.SliceOfN(rapid.IntRange(0, 400_000), 0, 10).Draw(t, "sizes") {
 			sent = wire.Encode(sent, &wire.Entries{Data: bytes.Repeat([]byte{byte(i)}, size)})
 		}
-		inflow := socket.NewInflow(&fitful{t: t, data: sent})
-		for err := error(nil); err == nil || errors.Is(err, poll.ErrWouldBlock); {
-			var messages []wire.Message
-			messages, err = inflow.Next()
-			for _, message := range messages {
-				got = wire.Encode(got, message)
-			}
+		var inflow socket.Inflow
+		source := &fitful{t: t, data: sent}
+		for err := poll.ErrWouldBlock; errors.Is(err, poll.ErrWouldBlock); {
+			err = inflow.Drain(source, func(messages []wire.Message) {
+				for _, message := range messages {
+					got = wire.Encode(got, message)
+				}
+			})
 		}
 		if !bytes.Equal(got, sent) {
 			t.Fatalf("%d bytes were sent, and %d came or they differ", len(sent), len(got))
