@@ -47,7 +47,9 @@ func (w *world) expect(a action) {
 	case plan.ExpectUncommitted, plan.ExpectUnacknowledged, plan.ExpectUnsynced, plan.ExpectBehind, plan.ExpectConflict:
 		w.expectAtLeast(a, w.measure(a))
 	case plan.ExpectRestore, plan.ExpectForce:
-		if err := w.rehearseDisaster(a.who); err != nil {
+		if w.ledger.Forked() || a.Verb == plan.ExpectRestore && w.ledger.Archived() == 0 {
+			w.skip(a, "nothing is owed")
+		} else if err := w.rehearseDisaster(a.who); err != nil {
 			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, w.describe())
 		}
 	}
@@ -94,9 +96,11 @@ func (w *world) expectConvergence(servers place.Set) {
 	w.traffic.Pause(true)
 	defer w.traffic.Pause(false)
 	w.awaitKafka(lookEvery)
+	w.awaitWriters(lookEvery)
 	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency +
 		w.plan.Speeds.Backlog/4
-	deadline := w.now() + 4*patience + scrubRounds*time.Duration(w.ledger.Frames())*perFrame
+	scrubTime := scrubRounds * time.Duration(w.ledger.Frames()) * perFrame
+	deadline := w.now() + 4*patience + scrubTime
 
 	var whole [place.Limit]wire.Position
 	level := func(n *node) bool {
@@ -112,6 +116,10 @@ func (w *world) expectConvergence(servers place.Set) {
 			failure.Raise(failure.Converges, "not by %v\n%s", deadline, w.describe())
 		}
 	}
+
+	const archiveScrubPauses = 10 // For each of the disk's.
+	w.expectUpkeep(w.now()+4*patience+archiveScrubPauses*scrubTime, lookEvery)
+	deadline = max(deadline, w.now()+scrubTime)
 
 	var served place.Set
 	voters := (w.ledger.Voters() | w.relays) & servers
@@ -134,6 +142,17 @@ func (w *world) expectDelivery() {
 			} else if w.now() > deadline {
 				failure.Raise(failure.Delivered, "%s is stuck at index %d\n%s", name, reached, w.describe())
 			}
+		}
+	}
+}
+
+// awaitWriters gives every writer the time of promise 5.
+func (w *world) awaitWriters(lookEvery time.Duration) {
+	for deadline := w.now() + patience; !w.ledger.Forked(); w.runFor(lookEvery) {
+		if name := w.traffic.Unserved(w.rescuedAt); name == "" {
+			return
+		} else if w.now() > deadline {
+			failure.Raise(failure.Converges, "%s has saved nothing since %v\n%s", name, w.rescuedAt, w.describe())
 		}
 	}
 }

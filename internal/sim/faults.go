@@ -8,6 +8,7 @@ import (
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
+	"tideline/internal/wire"
 )
 
 // inject begins a fault. Each family reports whether the step was one of its own, and made sense.
@@ -143,7 +144,8 @@ func (w *world) upsetArchive(a action) bool {
 }
 
 // damageArchive flips a bit in a verified segment. That may be the only copy, so the fault's end flips it back, as an
-// operator would from the archive's own backup, unless a replica has replaced the object by then.
+// operator would from the archive's own backup, unless a replica has replaced the object by then. Replicas that keep
+// everything are left to mend it themselves.
 func (w *world) damageArchive(a action) bool {
 	const headBytes = 100 // Every segment's first frame covers this much.
 	archive, random := w.site.Archive, chance.New(w.plan.Seed, "damage", a.N)
@@ -158,8 +160,13 @@ func (w *world) damageArchive(a action) bool {
 	original := slices.Clone(archive.Stored(name, offset, 1))
 	archive.FlipBit(name, offset, bit)
 	w.damagedObjects = append(w.damagedObjects, name)
+	mended := func() bool { return slices.Equal(archive.Stored(name, offset, 1), original) }
+	if w.plan.Replica.RetainBytes == 0 && offset >= wire.StampBytes { // No reader looks at an archived stamp.
+		w.unmended = append(w.unmended, mended)
+		return true
+	}
 	w.lasts(a.For, func() {
-		if !slices.Equal(archive.Stored(name, offset, 1), original) {
+		if !mended() {
 			archive.FlipBit(name, offset, bit)
 		}
 	})

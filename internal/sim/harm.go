@@ -140,12 +140,12 @@ func (w *world) spoil(n *node, victim block, length time.Duration) {
 
 // damageOldFrame picks a frame that a restart will not need, and whose other copies have been spared.
 func (w *world) damageOldFrame(n *node, a action) bool {
-	m, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n)
+	found, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n)
 	if err != nil || w.ledger.Impaired.Has(n.Place) {
 		return false
 	}
 	random := chance.New(w.plan.Seed, "scatter", a.N*int(place.Limit)+int(n.Place))
-	slots := w.ledger.HeldBy(n.Place, m.Checkpoint.Mark.End)
+	slots := w.ledger.HeldBy(n.Place, found.Manifest.Checkpoint.Mark.End)
 	slots = slices.DeleteFunc(slots, func(slot wire.Position) bool {
 		return w.those(w.machines, func(other *node) bool {
 			return slices.ContainsFunc(other.scattered, func(d damage) bool { return d.block == blockAt(slot) })

@@ -45,6 +45,8 @@ func (w *world) operate(a action) bool {
 	case plan.Quiet:
 		w.traffic.Pause(true)
 		w.lasts(a.For, func() { w.traffic.Pause(false) })
+	case plan.Replay:
+		w.each(subject, func(n *node) { w.traffic.Replay(n.Place) })
 	case plan.HandOver:
 		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
 	case plan.Add, plan.Remove, plan.Replace:

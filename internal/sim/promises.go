@@ -19,6 +19,8 @@ type promises struct {
 	// The sightings in its latest pulse, those as it was last asked to shut down, and those once it had done so.
 	told, parting, bequeathed []wire.Sighting
 
+	judged store.Checkpoint // The latest that a rehearsal has read.
+
 	scarred      bool       // A block has been damaged, so a rehearsal could be right to find fault.
 	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
 	admitted     bool       // In this run.
@@ -35,7 +37,7 @@ func (w *world) replaced(n *node, how plan.Verb) {
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
 	if how == plan.RollBack && !n.scarred {
 		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
-			n.rolledBackTo = &recovered.Hard.Reached
+			n.rolledBackTo = new(recovered.Manifest.Hard.Reached)
 		}
 	}
 }

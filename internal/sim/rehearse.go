@@ -10,6 +10,7 @@ import (
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -19,13 +20,15 @@ import (
 
 // rehearseSometimes favours the rare operations over the stream of appends.
 func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation) {
-	const rareOneIn, appendOneIn = 48, 600
+	const rareOneIn, appendOneIn, recoveryOneIn = 48, 600, 8
 	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
 		return
 	}
 	oneIn := rareOneIn
 	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
 		oneIn = appendOneIn
+	} else if job == "open" && operation.Verb == disk.Write {
+		oneIn = recoveryOneIn
 	}
 	if w.rehearsals.OneIn(oneIn) {
 		w.rehearse(n)
@@ -45,29 +48,26 @@ func (w *world) rehearseDamage(n *node) {
 	if w.rehearsals.OneIn(3) || n.syncedBatch < back {
 		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
 	} else {
-		victim = block{store.SegmentName(n.syncedBatch.Segment()), n.syncedBatch.Within() - int64(back)}
+		victim = blockAt(w.ledger.SlotHolding(n.syncedBatch - back))
 	}
-	if victim.offset < 0 || victim.offset >= copied.Size(victim.name) {
+	if victim.offset >= copied.Size(victim.name) {
 		return
 	}
 	copied.FlipBit(victim.name, victim.offset+int64(chance.Scale(w.rehearsals, 1, wire.BlockBytes-1)), w.rehearsals.Below(8))
-	m, err := w.recoverFrom(copied, n)
-	if err == nil && m.Hard.Standing != wire.Lost {
-		err = n.keptBy(m)
+	found, err := w.recoverFrom(copied, n)
+	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
+		err = n.keptBy(&found.Manifest)
 	}
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
 	}
 }
 
-func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Manifest, error) {
-	w.scratch.Reset() // Only the manifest is kept, and it points to none of this.
+// recoverFrom returns a state and frames that last only until the next call.
+func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error) {
+	w.scratch.Reset()
 	copied.Scratch = func() *disk.Scratch { return &w.scratch }
-	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
-	if err != nil {
-		return nil, err
-	}
-	return &found.Manifest, nil
+	return store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
 }
 
 func (w *world) mayRehearse(n *node) bool {
@@ -80,14 +80,27 @@ func (w *world) rehearse(n *node) *store.Manifest {
 		return nil
 	}
 	copied := n.Disk.AfterPowerLoss(w.rehearsals.Uint64())
-	m, err := w.recoverFrom(copied, n)
+	found, err := w.recoverFrom(copied, n)
 	if err == nil {
-		err = cmp.Or(w.judgeRecovery(n, m, copied), n.keptBy(m))
+		err = cmp.Or(w.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest), w.judgeCheckpoint(n, found))
 	}
 	if err != nil {
 		failure.Raise(failure.Recoverable, "replica %v: %v", n.Place, err)
 	}
-	return m
+	return &found.Manifest
+}
+
+// judgeCheckpoint reads each checkpoint that it meets once.
+func (w *world) judgeCheckpoint(n *node, found *store.Recovered) error {
+	if found.State == nil || found.Manifest.Checkpoint == n.judged {
+		return nil
+	}
+	n.judged = found.Manifest.Checkpoint
+	saved, err := state.Decode(found.State)
+	if err != nil {
+		return err
+	}
+	return w.ledger.Implies(saved)
 }
 
 // judgeRecovery requires a disk to hold what its manifest claims.

@@ -22,6 +22,7 @@ type script struct {
 	rescues   int // How many there have been, heals included.
 
 	damagedObjects []string
+	unmended       []func() bool // Each reports whether the replicas have mended some damage to the archive.
 
 	rescuedAt time.Duration
 	rescued   place.Set
@@ -144,11 +145,7 @@ func meets(event trace.Event, step plan.Step) bool {
 	case step.Verb == plan.AwaitMessage && event.Kind == trace.Sent:
 		return trace.KindOf(event.Message) == step.What
 	case step.Verb == plan.AwaitDisk && event.Kind == trace.DiskBegan:
-		job, verb, both := strings.Cut(step.What, "/")
-		if both {
-			return event.Text == job && event.Operation.Verb.String() == verb
-		}
-		return event.Text == step.What || event.Operation.Verb.String() == step.What
+		return event.Operation.Is(event.Text, step.What)
 	}
 	return false
 }

@@ -32,20 +32,27 @@ type request struct {
 
 // question is what is remembered of a request until it is answered.
 type question struct {
-	at      conduct.Moment
-	appends bool
-	content ledger.Content
+	at       conduct.Moment
+	appends  bool
+	content  ledger.Content
+	client   string
+	sequence wire.Sequence
+	digest   uint32
+	retires  bool
 }
 
 // Asked implements machine.Watcher.
 func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
 	asked, q := w.nodes[m.Place].asked, question{at: w.conduct.Now()}
+	w.nodes[m.Place].credits.note(connection, message)
 	switch message := message.(type) {
 	case *wire.AppendRequest:
 		q.appends, q.content = true, ledger.ContentOf(&message.Append)
+		q.client, q.sequence, q.digest = message.Client, message.Sequence, message.Digest()
 		asked[request{connection, message.ID}] = q
 	case *wire.ClientRequest:
-		if asked[request{connection, message.ID}] = q; message.Action == wire.RetireID {
+		q.client, q.retires = message.Client, message.Action == wire.RetireID
+		if asked[request{connection, message.ID}] = q; q.retires {
 			w.ledger.Retiring = append(w.ledger.Retiring, message.Client)
 		}
 	case *wire.ReadRequest:
@@ -100,6 +107,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
+	w.checkRetained(n, before)
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)
 	}
@@ -107,11 +115,14 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {
+	n.credits.note(out.Connection, out.Message)
 	key, current := request{connection: out.Connection}, true
 	switch message := out.Message.(type) {
 	case *wire.Result:
 		key.id, current = message.ID, slices.Contains(restOnTheLog, message.Code)
-		if q := n.asked[key]; q.appends && message.Code.Saved() {
+		w.checkClientRecord(n, n.asked[key], message)
+		// Another digest tells the client that its number was taken, by an earlier process under the same ID.
+		if q := n.asked[key]; q.appends && message.Code.Saved() && (message.Digest == 0 || message.Digest == q.digest) {
 			w.ledger.Acknowledged(n.Place, q.content, message)
 		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk] == 0 {
 			failure.Raise(failure.RightAnswer, "replica %v says that disks are full, and none has been", n.Place)
@@ -127,6 +138,16 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 		w.conduct.Confirmed(n.Place, q.at, out.Message)
 	}
 	delete(n.asked, key)
+}
+
+// checkClientRecord holds a result against what the log says of the request's client ID.
+func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
+	if q.appends && result.Code == wire.Duplicate && w.ledger.Remembers(q.client, q.sequence) {
+		failure.Raise(failure.RightAnswer, "replica %v has forgotten the index of number %d of %q", n.Place, q.sequence, q.client)
+	}
+	if _, ended := w.ledger.Client(q.client); q.retires && result.Code == wire.OK && !ended && !w.ledger.Forked() {
+		failure.Raise(failure.RightAnswer, "replica %v says that %q is retired, and the log does not", n.Place, q.client)
+	}
 }
 
 // restOnTheLog are the results that only a leader which knows that it still leads may give.

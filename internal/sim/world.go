@@ -54,11 +54,12 @@ type world struct {
 // node is a machine and what the world remembers about it.
 type node struct {
 	*machine.Machine
-	wanted bool   // Its supervisor restarts it if it exits.
-	fate   string // Why it has stopped for good, if it has.
-	led    wire.Term
-	owed   wire.Position        // Where the log ended when a relay's process started.
-	asked  map[request]question // What it has not yet answered.
+	wanted  bool   // Its supervisor restarts it if it exits.
+	fate    string // Why it has stopped for good, if it has.
+	led     wire.Term
+	owed    wire.Position        // Where the log ended when a relay's process started.
+	asked   map[request]question // What it has not yet answered.
+	credits credits
 	harms
 	promises
 }
@@ -75,13 +76,14 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
 	rules.RetainSegments = wire.Segment(p.Replica.RetainBytes / int64(p.Replica.Limits.SegmentBytes))
+	rules.ClientIdle, rules.IssuedClients = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients
 	if p.Replica.HasArchive {
 		w.site.AddArchive()
 		rules.Archive = w.site.Archive.Archive
 	}
 	w.ledger = ledger.New(rules, w.recorder)
 	w.ledger.OnFork = w.endHistory
-	w.conduct = conduct.New(w.ledger, p.Replica.Timing.Grace)
+	w.conduct = conduct.New(w.ledger, p.Replica.Timing.Grace, p.Replica.Timing.ElectionTimeout)
 	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
 
 	everyMachine := p.Replicas
@@ -138,7 +140,7 @@ func (w *world) addMachine(where place.Place) *node {
 	if config.Self = memberAt(where); where > place.FirstRelay && where < place.FirstRelay+3 {
 		config.Follow = config.Node - 1
 	}
-	n := &node{Machine: w.site.New(config), asked: map[request]question{}}
+	n := &node{Machine: w.site.New(config), asked: map[request]question{}, credits: credits{}}
 	w.ledger.Watch(where, n.Disk)
 	w.kafka.Host(n.Machine)
 	w.nodes[where] = n

@@ -16,8 +16,8 @@ import (
 
 // Monitor watches one cluster.
 type Monitor struct {
-	ledger *ledger.Ledger
-	grace  time.Duration
+	ledger         *ledger.Ledger
+	grace, hearing time.Duration
 
 	runs   [place.Limit]*run // The latest of each replica.
 	byBoot map[wire.Boot]*run
@@ -70,10 +70,11 @@ type Round struct {
 	Heard, Sent   []*wire.Envelope
 }
 
-// New returns a monitor. The grace period is the replicas'.
-func New(ledger *ledger.Ledger, grace time.Duration) *Monitor {
+// New returns a monitor. The grace period is the replicas', and so is the time for which one that has restarted listens
+// for its witnesses.
+func New(ledger *ledger.Ledger, grace, hearing time.Duration) *Monitor {
 	return &Monitor{
-		ledger: ledger, grace: grace, byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
+		ledger: ledger, grace: grace, hearing: hearing, byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
 		acks: map[wire.Sighting]bool{}, answers: map[forwarded]bool{},
 	}
 }
@@ -136,7 +137,9 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	case *wire.VoteRequest:
 		m.stand(r, envelope, body)
 	case *wire.Ballot:
-		r.checkAddressed(envelope)
+		if r.checkAddressed(envelope); body.Granted {
+			m.checkHeardWitnesses(r, round)
+		}
 		if body.Granted && !body.Trial {
 			m.ballot(r, envelope, body.Term)
 		} else if body.Granted && body.Waited {

@@ -32,6 +32,20 @@ func (m *Monitor) checkAdmission(r *run, round Round) {
 	}
 }
 
+// checkHeardWitnesses sees that a restarted replica gives its peers a chance to accuse it before it votes.
+func (m *Monitor) checkHeardWitnesses(r *run, round Round) {
+	if round.After.Standing != wire.Unproven || round.Clock-r.startedAt >= m.hearing {
+		return
+	}
+	voters, _ := ledger.SplitMembers(round.After.Members)
+	for witness := range (voters & m.ledger.Steady() &^ place.SetOf(r.place)).All() {
+		if r.peers[witness].pulsedAt == 0 {
+			failure.Raise(failure.LossNoticed, "replica %v votes %v after it started, and has not heard from %v",
+				r.place, round.Clock-r.startedAt, witness)
+		}
+	}
+}
+
 // witness notes a Proven replica's acknowledgement to this run, if it is news to the leader of its term.
 func (r *run) witness(from *peer, envelope *wire.Envelope, round Round) {
 	ack, isAck := envelope.Body.(*wire.Ack)

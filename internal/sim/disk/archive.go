@@ -13,7 +13,7 @@ import (
 type Archive struct {
 	Hooks
 	// WrongPercent is how often a Get returns, without an error, bytes that are flipped, short or from elsewhere.
-	// Half as often, a Put of a new object succeeds and stores nothing.
+	// As often, a Put of a new object succeeds and stores nothing, or only its start.
 	WrongPercent int
 
 	random  *rand.Rand
@@ -30,7 +30,10 @@ func (a *Archive) Put(name string, data []byte) error {
 	operation := Operation{Verb: Put, Name: name, Length: len(data)}
 	failure := a.before(operation)
 	defer a.after(operation)
-	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(200) < a.WrongPercent {
+	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(100) < a.WrongPercent {
+		if a.random.IntN(2) == 0 {
+			a.objects[name] = slices.Clone(data[:a.random.IntN(len(data))])
+		}
 		return failure
 	}
 	if failure == nil || a.random.IntN(2) == 0 {

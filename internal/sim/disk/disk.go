@@ -16,6 +16,8 @@ type Disk struct {
 	Hooks
 	// Capacity is how many bytes the files may take in all; 0 is no limit.
 	Capacity int64
+	// Grudging has a full disk refuse to allocate even what a file has already, as XFS does.
+	Grudging bool
 	// Pool holds what is written. Disks that are given the same one share their memory.
 	Pool *blob.Pool
 
@@ -106,7 +108,11 @@ func (d *Disk) Allocate(name string, size int64) error {
 		d.files[name] = f
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f})
 	}
-	if err := d.makeRoom(name, f, size); err != nil {
+	needed := size
+	if d.Grudging {
+		needed += f.visible.size
+	}
+	if err := d.makeRoom(name, f, needed); err != nil {
 		return err
 	}
 	f.visible.size = max(f.visible.size, size)

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // ErrDevice is what a broken device returns.
@@ -47,6 +48,14 @@ func (o Operation) String() string {
 		return fmt.Sprintf("%v %s", o.Verb, o.Name)
 	}
 	return fmt.Sprintf("%v %s %d+%d", o.Verb, o.Name, o.Offset, o.Length)
+}
+
+// Is reports whether the operation, made by a kind of job, fits a pattern: the job's kind, the verb, or "job/verb".
+func (o Operation) Is(job, pattern string) bool {
+	if wanted, verb, both := strings.Cut(pattern, "/"); both {
+		return job == wanted && o.Verb.String() == verb
+	}
+	return job == pattern || o.Verb.String() == pattern
 }
 
 // Hooks watch a device's operations. Any may be nil.

@@ -47,6 +47,8 @@ const (
 	KeepsAcked       Check = "within a term, a replica keeps what it has acknowledged"
 	KeepsNumber      Check = "an append in doubt keeps its number"
 	Delivered        Check = "a reader that follows the log gets all of it"
+	WithinCredit     Check = "a reader is sent only what it has asked for"
+	Retained         Check = "old segments are archived, deleted and dropped as the operator asked"
 	Expected         Check = "the plan's expectations hold"
 )
 

@@ -12,16 +12,12 @@ import (
 // implied is what the committed frames add up to.
 type implied struct {
 	batches  []batch
-	clients  map[string]wire.Sequence
 	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
 	archived wire.Segment
 	deleted  wire.Segment
 }
-
-// retired stands in for the last sequence number of a retired client.
-const retired = ^wire.Sequence(0)
 
 // Content identifies an append by its first batch's records, which no replica changes.
 type Content uint32
@@ -76,21 +72,24 @@ func (l *Ledger) Acknowledged(by place.Place, content Content, result *wire.Resu
 }
 
 func (l *Ledger) apply(frame *sealed) {
+	if l.living > l.rules.IssuedClients {
+		l.crowdedUntil = frame.End()
+	}
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
 		switch command := command.(type) {
 		case *wire.Append:
-			l.number(command)
+			l.number(command, index, frame)
 			for _, part := range command.Batches {
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
 		case *wire.ForgetProducer:
 			l.expiries[*command]++
+		case *wire.OpenClient:
+			l.open(command.Owner, frame)
 		case *wire.RetireClient:
-			if l.clients[command.Client] = retired; !wire.IsIssued(command.Client) && !slices.Contains(l.Retiring, command.Client) {
-				l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), command.Client)
-			}
+			l.retire(command.Client, frame)
 		case *wire.Membership:
 			l.removed, l.learners = place.SetOf(command.Removed...), frame.learners|frame.voters&^frame.sides[0]
 		case *wire.Archived:
@@ -102,19 +101,6 @@ func (l *Ledger) apply(frame *sealed) {
 			}
 		}
 	})
-}
-
-func (l *Ledger) number(saved *wire.Append) {
-	if saved.Client == "" {
-		return
-	}
-	switch last := l.clients[saved.Client]; {
-	case last == retired:
-		l.fail(failure.Numbered, "number %d of client %q follows its retirement", saved.Sequence, saved.Client)
-	case saved.Sequence != last+1:
-		l.fail(failure.Numbered, "number %d of client %q follows number %d", saved.Sequence, saved.Client, last)
-	}
-	l.clients[saved.Client] = saved.Sequence
 }
 
 func (l *Ledger) checkArchive(before wire.Segment) {
@@ -142,13 +128,11 @@ func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start(
 // Expiries is how many times the committed log has forgotten what a Kafka producer sent to a stream.
 func (l *Ledger) Expiries(of wire.ForgetProducer) int { return l.expiries[of] }
 
+// Deleted is the segment before which the retention rule has given everything up.
+func (l *Ledger) Deleted() wire.Segment { return l.deleted }
+
 // Archived is the segment before which the archive should hold everything.
 func (l *Ledger) Archived() wire.Segment { return l.archived }
-
-// Client is a client ID's last committed number, and whether it has been retired.
-func (l *Ledger) Client(id string) (last wire.Sequence, ended bool) {
-	return l.clients[id], l.clients[id] == retired
-}
 
 // Learners are the members without a vote of their own in the committed membership.
 func (l *Ledger) Learners() place.Set { return l.learners }

@@ -11,6 +11,7 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/disk"
@@ -27,6 +28,9 @@ type Rules struct {
 	DeleteOld      bool
 	RetainSegments wire.Segment  // The least that DeleteOld leaves before the newest.
 	Archive        *disk.Archive // Nil if there is none.
+	// An issued client ID may expire once it has been idle this long, or while there are more than this many.
+	ClientIdle    time.Duration
+	IssuedClients int
 }
 
 // Ledger watches one cluster.
@@ -56,6 +60,7 @@ type Ledger struct {
 
 	committed []*sealed
 	implied
+	clients
 	excuses
 }
 
@@ -88,8 +93,8 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
 		rules: rules, recorder: recorder,
-		implied: implied{clients: map[string]wire.Sequence{}, expiries: map[wire.ForgetProducer]int{}},
-		byMark:  map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		implied: implied{expiries: map[wire.ForgetProducer]int{}}, clients: clients{byID: map[string]*client{}},
+		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }

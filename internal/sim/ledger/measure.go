@@ -21,6 +21,15 @@ func (l *Ledger) Proposed() wire.Index {
 	return l.sealed[len(l.sealed)-1].EndIndex()
 }
 
+// SlotHolding is the position itself, unless it lies in the void after a committed segment's last frame. It is then
+// the start of that frame.
+func (l *Ledger) SlotHolding(position wire.Position) wire.Position {
+	if at := l.find(position); at < len(l.committed) && position >= l.committed[at].Address()+wire.Position(l.committed[at].length) {
+		return l.committed[at].Start()
+	}
+	return position
+}
+
 // Missing counts the committed entries that are not synced on a disk.
 func (l *Ledger) Missing(where place.Place) (entries int) {
 	for _, frame := range l.committed {

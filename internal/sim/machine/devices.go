@@ -12,7 +12,7 @@ import (
 type diskTrouble struct {
 	slowness time.Duration
 	hung     bool
-	failing  string // The verb whose next use fails.
+	failing  string // The operation that is to fail: a verb, or "job/verb".
 }
 
 // SlowDisk adds up to this much to each operation.
@@ -25,13 +25,13 @@ func (m *Machine) HangDisk(hung bool) {
 	}
 }
 
-// FailNext makes the next operation with this verb fail.
-func (m *Machine) FailNext(verb string) { m.trouble.failing = verb }
+// FailNext makes the next operation of a kind fail, which is a verb, or "job/verb".
+func (m *Machine) FailNext(kind string) { m.trouble.failing = kind }
 
 // FillDisk leaves no room beyond what the files take now, or gives all the room they want.
 func (m *Machine) FillDisk(full bool) {
 	if m.Disk.Capacity = 0; full {
-		m.Disk.Capacity = max(m.Disk.Used(), 1)
+		m.Disk.Capacity, m.Disk.Grudging = max(m.Disk.Used(), 1), m.diskRandom.OneIn(2)
 	}
 }
 
@@ -61,7 +61,7 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	if err := t.await(operation, takes); err != nil {
 		return err
 	}
-	if m.trouble.failing == operation.Verb.String() {
+	if m.trouble.failing != "" && operation.Is(t.kind, m.trouble.failing) {
 		m.trouble.failing, t.process.deviceFailed = "", true
 		return disk.ErrDevice
 	}

@@ -43,6 +43,9 @@ func Draw(seed uint64) *Plan {
 	d.add(Step{Verb: ExpectResumption})
 	d.wait(300 * time.Millisecond)
 	d.add(Step{Verb: ExpectConvergence})
+	if d.Replica.HasArchive && d.random.OneIn(8) {
+		d.add(chance.Pick(d.random, Step{Verb: ExpectRestore}, Step{Verb: ExpectForce, Who: Leader}))
+	}
 	return d.Plan
 }
 
@@ -108,7 +111,7 @@ func drawSettings(seed uint64) Settings {
 			Writers: chance.Between(r, 2, 6), Readers: chance.Between(r, 1, 4), Streams: chance.Scale(r, 1, 40),
 			Pause: chance.Scale(r, 15*time.Millisecond, 120*time.Millisecond), Burst: chance.Scale(r, 1, 8),
 			ValueBytes: chance.Scale(r, 8, 600), ConditionalPercent: chance.Pick(r, 0, 2, 10, 40),
-			ReadWindowBytes: chance.Scale(r, 256, 64<<10), Followers: chance.Pick(r, 0, 0, 1, 3),
+			ReadWindowBytes: chance.Scale(r, 256, 64<<10), Followers: chance.Pick(r, 0, 0, 1, 3), Alike: r.OneIn(4),
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
@@ -129,6 +132,8 @@ func drawSettings(seed uint64) Settings {
 		config.Format = r.OneIn(2)
 		config.DeleteOld = r.OneIn(4)
 		config.HasArchive = !config.DeleteOld && !r.OneIn(10)
+	} else {
+		config.HasArchive = r.OneIn(6)
 	}
 	return s
 }

@@ -131,6 +131,14 @@ func (d *drawing) upsetClock() {
 }
 
 func (d *drawing) crashClient() {
+	if d.random.OneIn(3) { // What it had sent arrives just after its next life has asked where to go on.
+		const held = 100 * time.Millisecond
+		d.add(Step{Verb: Stall, Who: Clients, Whom: Leader, For: held}, Step{Verb: Wait, Time: held - time.Millisecond})
+		for writer := range d.Traffic.Writers {
+			d.add(Step{Verb: CrashClient, N: writer})
+		}
+		return
+	}
 	d.add(chance.Pick(d.random,
 		Step{Verb: CrashClient, N: d.random.Below(d.Traffic.Writers + d.Traffic.Readers)},
 		Step{Verb: BreakConnections, Who: d.someOrAll()},
@@ -211,6 +219,9 @@ func (d *drawing) upsetDisk() {
 		},
 		Step{Verb: HangDisk, Who: d.victim, For: d.length()},
 		Step{Verb: FailDisk, Who: d.victim, What: pickWord(d.random, "sync sync write read allocate sync-directory remove")},
+		// The stream of appends would nearly always get to a failure before the rare jobs did.
+		Step{Verb: FailDisk, Who: d.someOrAll(), What: pickWord(d.random, "checkpoint snapshot fill prepare open") + "/" +
+			pickWord(d.random, "sync sync write allocate sync-directory")},
 	))
 }
 
@@ -223,7 +234,7 @@ func (d *drawing) upsetArchive() {
 		Step{Verb: DamageArchive, N: d.random.Below(1000)},
 	)
 	step.For = 2 * d.length()
-	d.add(step)
+	d.add(step, Step{Verb: Replay, Who: d.victim})
 }
 
 func (d *drawing) damage() {
@@ -235,11 +246,14 @@ func (d *drawing) damage() {
 		step.For = 2 * d.length()
 	}
 	d.add(step)
+	verb := chance.Pick(d.random, FlipBit, Misdirect)
 	for range chance.Pick(d.random, 0, 0, 0, 10) {
-		d.add(Step{Verb: FlipBit, Who: d.victim, What: "log", N: d.random.Below(1000)})
+		d.add(Step{Verb: verb, Who: d.victim, What: "log", N: d.random.Below(1000)})
 	}
 	if d.random.OneIn(2) {
 		d.stopOne()
+	} else if d.random.OneIn(2) { // Otherwise the scrub nearly always gets there before any reader.
+		d.add(Step{Verb: Replay, Who: d.victim})
 	}
 }
 

@@ -110,7 +110,7 @@ const (
 const (
 	SlowDisk      Verb = "slow the disk of WHO by TIME"
 	HangDisk      Verb = "hang the disk of WHO"
-	FailDisk      Verb = "fail the next WHAT of WHO" // WHAT is a verb of package disk.
+	FailDisk      Verb = "fail the next WHAT of WHO" // WHAT is as for an await.
 	FillDisk      Verb = "fill the disk of WHO"
 	FailArchive   Verb = "fail N percent of the archive"
 	SlowArchive   Verb = "slow the archive by TIME"
@@ -138,6 +138,7 @@ const (
 
 // What an operator does.
 const (
+	Replay   Verb = "replay the log of WHO" // From its start, in the background.
 	HandOver Verb = "hand over to WHO"
 	Add      Verb = "add a replica"
 	Remove   Verb = "remove WHO"
@@ -186,7 +187,7 @@ func Verbs() []Verb {
 		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, Scatter,
-		HandOver, Add, Remove, Replace, Heal, Rescue,
+		Replay, HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,

@@ -22,7 +22,7 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 	seen := map[plan.Verb]bool{
 		plan.SwapDisk: true, plan.AlienDisk: true, plan.ExpectAppends: true, plan.ExpectNoAppend: true,
 		plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
-		plan.ExpectRestore: true, plan.ExpectForce: true, plan.ExpectConvergenceAt: true, plan.ExpectRate: true,
+		plan.ExpectConvergenceAt: true, plan.ExpectRate: true,
 		plan.ExpectUncommitted: true, plan.ExpectUnacknowledged: true, plan.ExpectUnsynced: true, plan.ExpectBehind: true,
 		plan.ExpectConflict: true, plan.ExpectLate: true,
 	}

@@ -101,7 +101,7 @@ func (s *Settings) list() []setting {
 		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
-		{"kafka-clients", &s.KafkaClients},
+		{"alike", &mix.Alike}, {"kafka-clients", &s.KafkaClients},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

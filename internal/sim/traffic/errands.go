@@ -42,6 +42,16 @@ func (t *Traffic) ReadCopy(replica place.Place, then func(whole bool)) {
 	})
 }
 
+// Replay reads the oldest of a replica's copy, of the whole log or of its busiest stream.
+func (t *Traffic) Replay(replica place.Place) {
+	const allowanceBytes = 256 << 10
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Streams: t.streams[:t.operator.random.Below(2)]}
+	if !t.paused {
+		call := &caller.Call{Request: request, Node: replica.Node(), Timeout: time.Second}
+		t.operator.read(call, 0, func(*caller.Outcome) {}).allowance = allowanceBytes
+	}
+}
+
 // inquire asks about a client ID from any time in the run. Writers alone would never try one that is long retired.
 func (c *client) inquire() {
 	const pausesBetween = 8

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"tideline/internal/caller"
+	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
 	"tideline/internal/wire"
 )
@@ -15,11 +16,20 @@ const longReadWindowBytes = 32 << 10
 type follower struct {
 	*client
 	replica place.Set // The one that it keeps to, if any.
-	current *read
+	// stepwise has it read to one index after another, instead of for ever.
+	stepwise bool
+	current  *read
 }
 
 func (f *follower) begin() {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Forever}
+	if f.stepwise { // Its end is mostly yet to be written, and may be reached by other streams' entries.
+		request.Until = f.end + wire.Index(chance.Scale(f.random, 1, 100))
+		if last := f.current; last != nil && last.record != nil && last.record.Next == last.until {
+			request.Origin, request.From = wire.FromIndex, uint64(last.until)
+			request.Until = max(request.Until, last.until+1)
+		}
+	}
 	for range f.random.Below(3) {
 		request.Streams = append(request.Streams, f.stream(f.random))
 	}
@@ -37,7 +47,7 @@ func (t *Traffic) Behind() (name string, reached wire.Index) {
 			continue
 		} else if r.record == nil {
 			return f.name, 0
-		} else if r.firstBatch(max(r.record.Next, t.Ledger.Oldest()), 0) != wire.Forever {
+		} else if r.until <= t.Ledger.Count() || r.firstBatch(max(r.record.Next, t.Ledger.Oldest()), 0) != wire.Forever {
 			return f.name, r.record.Next
 		}
 	}

@@ -57,6 +57,9 @@ func (r *read) deliver(entries *wire.Entries) {
 		r.start(entries)
 	}
 	err := caller.Unpack(entries, func(entry caller.Entry) {
+		if entry.Index >= r.until {
+			r.wrong("read %+v and was given index %d, past its end at %d", r.request, entry.Index, r.until)
+		}
 		r.judge(r.record.Deliver((*audit.Entry)(&entry)))
 	})
 	if err != nil {

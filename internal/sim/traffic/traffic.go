@@ -26,7 +26,9 @@ type Mix struct {
 	ConditionalPercent int
 	ReadWindowBytes    int
 	LongestReadBytes   int // A reader gives up a read that has brought it this much, unless this is 0.
-	Load               Load
+	// Alike gives every append one size, so that a stale or misplaced block has a whole batch where another should be.
+	Alike bool
+	Load  Load
 }
 
 // Setting is the world that clients live in.
@@ -59,6 +61,7 @@ type Traffic struct {
 	stopped   bool
 	crashers  []func()
 	ids       []string // The client IDs that appends have been saved under.
+	writers   []*writer
 	followers []*follower
 	probe     *writer
 	operator  *client
@@ -80,7 +83,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 	for number := range mix.Writers {
 		c := t.newClient("writer", number)
 		w := t.newWriter(c, identity((number+int(setting.Seed%3))%3))
-		t.crashers = append(t.crashers, w.crash)
+		t.writers, t.crashers = append(t.writers, w), append(t.crashers, w.crash)
 		w.rest()
 	}
 	t.startProducers()
@@ -95,7 +98,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 		if f.random.OneIn(2) {
 			f.replica = t.Servers().Nth(f.random.Below(t.Servers().Count()))
 		}
-		f.window = max(f.window, longReadWindowBytes)
+		f.window, f.stepwise = max(f.window, longReadWindowBytes), f.random.OneIn(3)
 		f.restart("")
 		f.begin()
 	}

@@ -30,7 +30,8 @@ type writer struct {
 	id       string // Its client ID, as far as it knows.
 	noted    string // The latest ID that it has added to Traffic.ids.
 	record   *audit.Writer
-	open     int // Calls that have not ended.
+	open     int           // Calls that have not ended.
+	savedAt  time.Duration // When it was last told that an append is saved.
 
 	// A numbered writer keeps these through a crash.
 	journal []*attempt // By sequence number, from 1.
@@ -54,18 +55,26 @@ func (t *Traffic) newWriter(c *client, identity identity) *writer {
 
 // beginLife starts afresh, under a new client ID.
 func (w *writer) beginLife() {
-	w.lives++
-	name := w.name + "." + strconv.Itoa(w.lives)
-	if w.id = name; w.identity == issued {
-		w.id = ""
+	if w.identity == issued {
+		w.resumeAs("")
+	} else {
+		w.resumeAs(w.name + "." + strconv.Itoa(w.lives+1))
 	}
-	w.record, w.open, w.journal, w.unsaved = w.History.Writer(name), 0, nil, 0
+}
+
+// resumeAs starts a process that knows nothing but its client ID.
+func (w *writer) resumeAs(id string) {
+	w.id, w.lives = id, w.lives+1
+	w.record, w.open, w.journal, w.unsaved = w.History.Writer(w.name+"."+strconv.Itoa(w.lives)), 0, nil, 0
 	w.restart(w.id)
 }
 
 // crash leaves the open calls open in the history, where they count as unknown.
 func (w *writer) crash() {
-	if w.identity != numbered {
+	if w.identity == named && w.random.OneIn(2) { // Its last appends may yet land, under numbers that it will use again.
+		w.resumeAs(w.id)
+		return
+	} else if w.identity != numbered {
 		w.beginLife()
 		return
 	}
@@ -77,10 +86,29 @@ func (w *writer) crash() {
 func (w *writer) rest() { w.Timeline.After(w.random.Latency(w.mix.Pause), w.burst) }
 
 func (w *writer) burst() {
+	if !w.paused {
+		w.act()
+	}
+	w.rest()
+}
+
+// Unserved names a writer that has had nothing saved since a moment, if there is one, and has all such try again. The
+// probe alone would not show a client that the faults have left stuck.
+func (t *Traffic) Unserved(since time.Duration) (name string) {
+	for _, w := range t.writers {
+		if w.savedAt < since {
+			if name = w.name; w.open == 0 {
+				w.act()
+			}
+		}
+	}
+	return name
+}
+
+func (w *writer) act() {
 	const retireOneIn, repeatOneIn = 300, 25
-	defer w.rest()
 	switch {
-	case w.paused || w.open > 4*w.mix.Burst:
+	case w.open > 4*w.mix.Burst:
 	case w.id != "" && w.random.OneIn(retireOneIn):
 		w.retire()
 	case slices.ContainsFunc(w.journal[w.unsaved:], func(a *attempt) bool { return !a.open && !a.saved }):
@@ -111,9 +139,9 @@ func (w *writer) retry(again *attempt) {
 
 func (w *writer) compose() *attempt {
 	fresh := &attempt{id: w.record.Begin(w.now()), request: new(wire.AppendRequest), began: w.now()}
-	for range chance.Pick(w.random, 1, 1, 1, 1, 2, 4) {
+	for range w.vary(1, 1, 1, 1, 2, 4) {
 		stream := w.stream(w.random)
-		records := make([]wire.Record, chance.Pick(w.random, 1, 1, 1, 2, 5))
+		records := make([]wire.Record, w.vary(1, 1, 1, 2, 5))
 		for i := range records {
 			records[i] = w.drawRecord()
 			w.record.Add(stream, &records[i], w.now())
@@ -126,25 +154,41 @@ func (w *writer) compose() *attempt {
 		fresh.request.Sequence = wire.Sequence(len(w.journal))
 		w.record.Number(fresh.id, fresh.request.Sequence)
 	} else if w != w.probe && w.random.Percent(w.mix.ConditionalPercent) {
-		stream := chance.Pick(w.random, fresh.request.Batches[0].Stream, w.stream(w.random))
-		condition := wire.Condition{Stream: stream, NextOffset: w.offsets[stream] + chance.Pick[wire.Offset](w.random, 0, 0, 1)}
-		fresh.request.Conditions = []wire.Condition{condition}
-		w.record.Require(fresh.id, condition)
+		w.require(fresh, chance.Pick(w.random, fresh.request.Batches[0].Stream, w.stream(w.random)))
+		if other := w.stream(w.random); w.random.OneIn(3) && other != fresh.request.Conditions[0].Stream {
+			w.require(fresh, other)
+		}
 	}
 	return fresh
+}
+
+func (w *writer) require(fresh *attempt, stream string) {
+	condition := wire.Condition{Stream: stream, NextOffset: w.offsets[stream] + chance.Pick[wire.Offset](w.random, 0, 0, 1)}
+	fresh.request.Conditions = append(fresh.request.Conditions, condition)
+	w.record.Require(fresh.id, condition)
+}
+
+// vary picks the first choice if all appends are to be alike.
+func (w *writer) vary(choices ...int) int {
+	if w.mix.Alike {
+		return choices[0]
+	}
+	return chance.Pick(w.random, choices...)
 }
 
 func (w *writer) drawRecord() wire.Record {
 	const largeOneIn, largeBytes, clockErrorMilliseconds = 200, 3 * wire.BlockBytes, 50
 	size := w.random.Below(2*w.mix.ValueBytes + 1)
-	if w.random.OneIn(largeOneIn) {
+	if w.mix.Alike {
+		size = max(w.mix.ValueBytes, audit.StampBytes)
+	} else if w.random.OneIn(largeOneIn) {
 		size = w.random.Below(largeBytes)
 	}
 	record := wire.Record{
 		Time:  machine.Epoch + w.now().Milliseconds() - int64(w.random.Below(clockErrorMilliseconds)),
 		Value: make([]byte, size),
 	}
-	if w.random.OneIn(8) {
+	if !w.mix.Alike && w.random.OneIn(8) {
 		record.Key, record.Headers = []byte("key"), []wire.Header{{Name: "header"}}
 	}
 	return record
@@ -182,7 +226,7 @@ func answerOf(outcome *caller.Outcome) audit.Answer {
 func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 	switch result := outcome.Result; {
 	case outcome.Verdict == caller.Succeeded:
-		w.Saved, w.LatestSaved = w.Saved+1, max(w.LatestSaved, sent.began)
+		w.Saved, w.LatestSaved, w.savedAt = w.Saved+1, max(w.LatestSaved, sent.began), w.now()
 		if !sent.saved {
 			for _, part := range sent.request.Batches {
 				w.SavedEntries += part.Batch.Count()
@@ -201,7 +245,8 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 		}
 	case result.Code == wire.ConditionFailed:
 		// A writer expects the offset that it knows a stream to have reached, or the one after.
-		if asked := sent.request.Conditions[0].NextOffset; result.Offset == asked || result.Offset+1 < asked {
+		failed := slices.IndexFunc(sent.request.Conditions, func(c wire.Condition) bool { return c.Stream == result.Stream })
+		if asked := sent.request.Conditions[failed].NextOffset; result.Offset == asked || result.Offset+1 < asked {
 			w.wrong("required offset %d of %q, and was refused for its being %d", asked, result.Stream, result.Offset)
 		}
 		w.offsets[result.Stream] = max(w.offsets[result.Stream], result.Offset)

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
+
+// clients is what the committed log says of client IDs.
+type clients struct {
+	byID  map[string]*client
+	known []*client // In the order that the log first named them.
+
+	issued, living int // Issued IDs in all, and those that have not ended.
+	// crowdedUntil is the end of the last frame to follow a log in which more issued IDs were living than may.
+	crowdedUntil wire.Position
+}
+
+type client struct {
+	id             string
+	saved          []wire.Index  // By sequence number, from 1.
+	forgettable    wire.Sequence // The results up to this one need no longer be remembered.
+	usedAt         int64
+	named, retired wire.Position // The ends of the frames that did so, or 0.
+}
+
+func (l *Ledger) use(id string, frame *sealed) *client {
+	c := l.byID[id]
+	if c == nil {
+		c = &client{id: id, named: frame.End()}
+		l.byID[id], l.known = c, append(l.known, c)
+	}
+	c.usedAt = frame.Time()
+	return c
+}
+
+func (l *Ledger) open(owner string, frame *sealed) {
+	l.issued, l.living = l.issued+1, l.living+1
+	l.use(wire.WithOwner(wire.IssuedPrefix+strconv.Itoa(l.issued), owner), frame)
+}
+
+func (l *Ledger) number(saving *wire.Append, index wire.Index, frame *sealed) {
+	if saving.Client == "" {
+		return
+	}
+	c := l.use(saving.Client, frame)
+	if c.retired != 0 {
+		l.fail(failure.Numbered, "number %d of client %q follows its retirement", saving.Sequence, c.id)
+	} else if int(saving.Sequence) != len(c.saved)+1 {
+		l.fail(failure.Numbered, "number %d of client %q follows number %d", saving.Sequence, c.id, len(c.saved))
+	}
+	keep := wire.Sequence(min(max(saving.Keep, wire.MinKeep), wire.MaxKeep))
+	c.saved, c.forgettable = append(c.saved, index), max(c.forgettable+keep, saving.Sequence)-keep
+}
+
+// retire allows an ID to end if its user asked. An issued one may also be idle, or one too many as far as the leader knew.
+func (l *Ledger) retire(id string, frame *sealed) {
+	mayExpire := false
+	if c := l.byID[id]; c != nil && wire.IsIssued(id) {
+		l.living--
+		mayExpire = frame.Time()-c.usedAt > l.rules.ClientIdle.Milliseconds() || frame.Commit() < l.crowdedUntil
+	}
+	if l.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(l.Retiring, id) {
+		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), id)
+	}
+}
+
+// Client is a client ID's last committed number, and whether it has been retired.
+func (l *Ledger) Client(id string) (last wire.Sequence, ended bool) {
+	if c := l.byID[id]; c != nil {
+		return wire.Sequence(len(c.saved)), c.retired != 0
+	}
+	return 0, false
+}
+
+// Remembers reports whether a retry of an append is still owed its index.
+func (l *Ledger) Remembers(id string, sequence wire.Sequence) bool {
+	c := l.byID[id]
+	return c != nil && c.retired == 0 && sequence > c.forgettable && !l.forked
+}
+
+// Implies compares a checkpoint's record of clients with the log as of its mark. Otherwise a mistake in it would show
+// only if its replica restarted, came to lead, and met the right retry.
+func (l *Ledger) Implies(saved *state.State) error {
+	end, rows := saved.Mark.End, 0
+	for _, c := range l.known {
+		ended := c.retired != 0 && c.retired <= end
+		if c.named > end || ended && wire.IsIssued(c.id) {
+			continue
+		}
+		rows++
+		last, _ := slices.BinarySearch(c.saved, saved.Entries())
+		for number := max(last-wire.MinKeep, 0) + 1; number <= last+1 && !ended; number++ {
+			got := saved.Recall(c.id, wire.Sequence(number))
+			if recalled := got.Code == wire.OK; recalled != (number <= last) || recalled && got.Index != c.saved[number-1] {
+				return fmt.Errorf("its checkpoint at %v, where client %q had saved %d appends, says of number %d: %v at index %d",
+					saved.Mark, c.id, last, number, got.Code, got.Index)
+			}
+		}
+	}
+	if _, count := saved.Counts(); count != rows {
+		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.Mark, count, rows)
+	}
+	return nil
+}
