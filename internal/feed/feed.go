@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// One Advance sends only so many messages and chunks, so that readers cannot hold up the log.
-	turnMessages, turnChunks = 64, 4
+	// One Advance sends only so many messages, and about one chunk, so that readers cannot hold up the log.
+	turnMessages = 64
 	// Reads that are keeping up take turns. This many fit in the longest pause, and that bounds the rate of messages until
 	// there are more, while a few readers hardly wait at all.
 	turnsPerPause, leastTurns = 256, 16
@@ -112,7 +112,7 @@ func (f *Feed) Advance() {
 	for ; len(f.resting) > 0 && f.resting[0].restUntil <= f.now; f.resting = f.resting[1:] {
 		f.release(f.resting[0])
 	}
-	for budget, sent := turnChunks*f.config.ChunkBytes, 0; budget > 0 && sent < turnMessages && len(f.ready) > 0; sent++ {
+	for budget, sent := f.config.ChunkBytes, 0; budget > 0 && sent < turnMessages && len(f.ready) > 0; sent++ {
 		r := f.ready[0]
 		f.ready = f.ready[1:]
 		budget -= f.serveFromCache(r)
