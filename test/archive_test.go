@@ -31,9 +31,10 @@ type bucket struct {
 	url              string
 	honest           http.Handler
 	slow, down, lies atomic.Bool
+	roundTrip        atomic.Int64 // A time.Duration.
 }
 
-func startBucket(t *testing.T) *bucket {
+func startBucket(t testing.TB) *bucket {
 	backend := s3mem.New()
 	must(t, backend.CreateBucket("log"))
 	b := &bucket{honest: gofakes3.New(backend).Server()}
@@ -52,6 +53,7 @@ func (b *bucket) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 		http.Error(response, "down", http.StatusServiceUnavailable)
 		return
 	}
+	time.Sleep(time.Duration(b.roundTrip.Load()))
 	answer := httptest.NewRecorder()
 	b.honest.ServeHTTP(answer, request)
 	for b.slow.Load() && request.Context().Err() == nil {

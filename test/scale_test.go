@@ -164,6 +164,41 @@ func BenchmarkRareStream(b *testing.B) {
 	}
 }
 
+// BenchmarkReplayFromS3 reads the start of a log that only a distant archive has.
+func BenchmarkReplayFromS3(b *testing.B) {
+	const logged, archived, roundTrip = 260_000, 180_000, 20 * time.Millisecond
+	l, bucket := newLone(b), startBucket(b)
+	l.build(replica.DefaultLimits(), logged/1000, 1000, func(number int) wire.Write {
+		if number%400 == 0 {
+			return lockstep.Append("", 0, "rare", make([]byte, 1000))
+		}
+		return lockstep.Append("", 0, fmt.Sprint("stream-", number%40), make([]byte, 1000))
+	})
+	bucket.configure(&l.node.Config)
+	l.node.Config.RetainMB = 1
+	must(b, l.node.Config.Save(l.node.ConfigPath))
+	must(b, l.node.Start())
+	until(b, l.node, "drops three segments", func(s *wire.Status) bool { return s.FirstLocal >= 3 })
+	bucket.roundTrip.Store(int64(roundTrip))
+	log, err := client.New(client.Config{Addrs: l.cluster.Addrs()})
+	must(b, err)
+	defer log.Close()
+	for _, streams := range [][]string{nil, {"stream-1"}, {"rare"}} {
+		b.Run(fmt.Sprint(streams), func(b *testing.B) {
+			entries := 0
+			for b.Loop() {
+				for entry, err := range log.Read(b.Context(), client.Query{Streams: streams}) {
+					if must(b, err); entry.Index >= archived {
+						break
+					}
+					entries++
+				}
+			}
+			b.ReportMetric(float64(entries)/b.Elapsed().Seconds(), "entries/s")
+		})
+	}
+}
+
 func BenchmarkMillionStreamsAndClients(b *testing.B) {
 	const million = 1_000_000
 	l := newLone(b)

@@ -14,6 +14,10 @@ import (
 // A lane takes on no read while it has maxColdJobs. While it has few, a read may ask for aheadChunks at once.
 const maxColdJobs, aheadChunks = 8, 4
 
+// A turn in the archive takes a time that depends on how far apart the entries lie, up to a round trip for each. So a
+// read begins with few bytes, and doubles them for as long as its turns are short. Its reader would give up on a long one.
+const leastStride, maxStride = 32 << 10, 8
+
 // lane is the reads that need a job. The disk and the archive have one each, so that an archive which hangs holds up
 // only the reads that need it.
 type lane struct {
@@ -81,6 +85,9 @@ func (f *Feed) startCold(r *read, l *lane) {
 		chunks = aheadChunks
 	}
 	pull, chunkBytes, source := f.plan(r, chunks), f.config.ChunkBytes, &tracker{old: r.trail}
+	if l == &f.archive {
+		pull.budget = min(pull.budget, leastStride<<r.stride)
+	}
 	var parcels []parcel
 	f.startJob(e, func(reader *store.Reader) (entries wire.Entries, err error) {
 		source.Source = reader
@@ -142,6 +149,11 @@ func (f *Feed) endErrand(e *errand, last *result) {
 	r, v := e.read, &f.vigil
 	if e.lane == &f.archive {
 		v.watched = slices.DeleteFunc(v.watched, func(w watchedRead) bool { return w.read == r })
+		if took := f.now - e.began; took < f.config.Patience/3 {
+			r.stride = min(r.stride+1, maxStride)
+		} else if took > f.config.Patience/2 {
+			r.stride = max(r.stride-1, 0)
+		}
 	}
 	switch {
 	case r.closed:

@@ -37,6 +37,7 @@ type read struct {
 	closed     bool
 	restUntil  time.Duration
 	trail      trail
+	stride     int // How often its turns in the archive have doubled.
 }
 
 // awaited is the streams whose growth concerns the read. One with an end must see that end pass, whatever brings it.

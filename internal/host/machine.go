@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 
 	"tideline/internal/config"
 	"tideline/internal/host/archive"
@@ -51,7 +52,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		return err
 	}
 	m.undo = append(m.undo, directory.Close)
-	m.devices.Disk = directory
+	m.devices.Disk, m.devices.Together = directory, together
 	if m.devices.Archive, err = archive.Open(settings.Archive); err != nil {
 		return err
 	}
@@ -133,4 +134,12 @@ func (m *machine) close() {
 	for _, undo := range slices.Backward(m.undo) {
 		undo()
 	}
+}
+
+func together(count int, task func(int)) {
+	var tasks sync.WaitGroup
+	for i := range count {
+		tasks.Go(func() { task(i) })
+	}
+	tasks.Wait()
 }

@@ -53,6 +53,8 @@ type Archive interface {
 type Devices struct {
 	Disk    Disk
 	Archive Archive // Nil if the cluster has none.
+	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
+	Together func(count int, task func(int))
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.

@@ -35,8 +35,15 @@ type process struct {
 	deviceFailed bool
 }
 
+// lastFirst stands in for tasks that run at the same time, in the order that would least be expected.
+func lastFirst(count int, task func(int)) {
+	for i := count - 1; i >= 0; i-- {
+		task(i)
+	}
+}
+
 func (m *Machine) newProcess() *process {
-	p := &process{machine: m, devices: store.Devices{Disk: m.Disk}}
+	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: lastFirst}}
 	if m.site.Archive != nil {
 		p.devices.Archive = m.site.Archive
 	}
