@@ -140,7 +140,9 @@ func (w *world) spoil(n *node, victim block, length time.Duration) {
 
 // damageOldFrame picks a frame that a restart will not need, and whose other copies have been spared.
 func (w *world) damageOldFrame(n *node, a action) bool {
-	found, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n)
+	synced := disk.New(0) // A power loss might keep a later checkpoint, but need not.
+	synced.RollBack(n.Disk.Image())
+	found, err := w.recoverFrom(synced, n)
 	if err != nil || w.ledger.Impaired.Has(n.Place) {
 		return false
 	}

@@ -97,7 +97,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 	if n.forgetful && status.Standing == wire.Unproven {
 		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy or Lost", n.Place)
 	}
-	for i := 0; n.rolledBackTo != nil && i < len(round.Heard); i++ {
+	for i := 0; n.rolledBackTo != nil && !round.Halted && i < len(round.Heard); i++ {
 		pulse, isPulse := round.Heard[i].Body.(*wire.Pulse)
 		if isPulse && w.ledger.Steady().Has(place.Place(round.Heard[i].From)) {
 			for _, sighting := range pulse.Sightings {

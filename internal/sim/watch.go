@@ -104,6 +104,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		}
 	}
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
+	round.Halted = effects.Halt != nil
 	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
@@ -121,8 +122,7 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 	case *wire.Result:
 		key.id, current = message.ID, slices.Contains(restOnTheLog, message.Code)
 		w.checkClientRecord(n, n.asked[key], message)
-		// Another digest tells the client that its number was taken, by an earlier process under the same ID.
-		if q := n.asked[key]; q.appends && message.Code.Saved() && (message.Digest == 0 || message.Digest == q.digest) {
+		if q := n.asked[key]; q.appends && message.Code.Saved() && !w.speaksOfAnother(q, message) {
 			w.ledger.Acknowledged(n.Place, q.content, message)
 		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk] == 0 {
 			failure.Raise(failure.RightAnswer, "replica %v says that disks are full, and none has been", n.Place)
@@ -138,6 +138,16 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 		w.conduct.Confirmed(n.Place, q.at, out.Message)
 	}
 	delete(n.asked, key)
+}
+
+// speaksOfAnother reports whether a result may be about another process's append under the same ID and number. A digest
+// shows that, but one that is older than the window has none. The audit still judges what the client makes of it.
+func (w *world) speaksOfAnother(q question, result *wire.Result) bool {
+	if result.Code != wire.Duplicate {
+		return result.Digest != 0 && result.Digest != q.digest
+	}
+	last, _ := w.ledger.Client(q.client)
+	return slices.Contains(w.ledger.Inherited, q.client) && q.sequence <= last
 }
 
 // checkClientRecord holds a result against what the log says of the request's client ID.

@@ -67,6 +67,7 @@ type Round struct {
 	Clock         time.Duration // The replica's own.
 	Before, After *wire.Status  // Before is nil in a run's first round.
 	Admitted      bool          // It took a leader's admission. If it was Lost, it says that it still is until its disk knows.
+	Halted        bool          // It stopped for good, perhaps before it had taken in all that it was given.
 	Heard, Sent   []*wire.Envelope
 }
 

@@ -72,6 +72,7 @@ func (w *writer) resumeAs(id string) {
 // crash leaves the open calls open in the history, where they count as unknown.
 func (w *writer) crash() {
 	if w.identity == named && w.random.OneIn(2) { // Its last appends may yet land, under numbers that it will use again.
+		w.Ledger.Inherited = append(w.Ledger.Inherited, w.id)
 		w.resumeAs(w.id)
 		return
 	} else if w.identity != numbered {
