@@ -83,9 +83,11 @@ type Caller struct {
 	peers      []*peer // In this client's own order of preference.
 	searchedAt time.Duration
 
-	route   route
-	appends appends
-	errands []*Call // Writes other than appends.
+	writer    bool        // It has had something to write, so it cares who leads.
+	successor wire.NodeID // Newly heard to be about to lead.
+	route     route
+	appends   appends
+	errands   []*Call // Writes other than appends.
 
 	source  source
 	queries []*Call // Reads, and end and status requests.
@@ -126,7 +128,7 @@ func (c *Caller) Submit(now time.Duration, call *Call) {
 		c.queries = append(c.queries, call)
 		return
 	}
-	c.nextExpiry = min(c.nextExpiry, call.deadline)
+	c.writer, c.nextExpiry = true, min(c.nextExpiry, call.deadline)
 }
 
 // Cancel ends a call now, if it has not ended.
@@ -204,6 +206,7 @@ func (c *Caller) Flush(now time.Duration) *Effects {
 		c.dropSilentLinks()
 		c.expireQueries()
 		if c.bind() {
+			c.meetSuccessor()
 			c.flushWrites()
 			c.flushQueries()
 		}

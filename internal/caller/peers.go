@@ -20,6 +20,7 @@ type peer struct {
 	view      *wire.Pong    // Nil until the replica has answered on this link. Nothing but a ping is sent before then.
 	asking    bool          // A ping is unanswered.
 	askedAt   time.Duration // When it was last pinged.
+	watched   bool          // It has been asked for news of the leader.
 	heardAt   time.Duration
 	usedAt    time.Duration
 	dialledAt time.Duration
@@ -103,8 +104,23 @@ func (c *Caller) visit(p *peer) {
 		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})
 		c.send(p, &wire.Hello{Version: wire.ProtocolVersion, Cluster: c.insistsOn()})
 	}
-	p.asking, p.askedAt = true, c.now
-	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.route.busy})
+	c.ping(p)
+}
+
+func (c *Caller) ping(p *peer) {
+	p.asking, p.askedAt, p.watched = true, c.now, c.writer
+	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.writer})
+}
+
+// meetSuccessor connects to the replica that is about to lead. Thousands of clients would otherwise all dial it at once,
+// while their writes wait.
+func (c *Caller) meetSuccessor() {
+	for _, p := range c.peers {
+		if c.successor != 0 && p.node == c.successor {
+			c.visit(p)
+		}
+	}
+	c.successor = 0
 }
 
 func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.redialAfter) }
@@ -179,6 +195,7 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 
 func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 	if pong.Leader != 0 && pong.Term > c.latestTerm() {
+		c.route.outdated = true
 		for _, winner := range c.peers {
 			if winner.node == pong.Leader {
 				winner.redialAfter = 0 // It has won an election, so it is worth a call however often it failed before.
@@ -186,6 +203,9 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 		}
 	}
 	p.view, p.asking = pong, false
+	if c.writer && pong.Successor != 0 {
+		c.successor = pong.Successor
+	}
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)

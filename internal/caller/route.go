@@ -26,6 +26,8 @@ type route struct {
 	// doubted is set by a refusal for lack of room, which a deposed leader may give, and cleared by any other answer.
 	doubted  bool
 	resumeAt time.Duration
+	// outdated is set by news of a later leader, until the route has been weighed against it.
+	outdated bool
 }
 
 type try struct {
@@ -78,7 +80,7 @@ func (c *Caller) forwardLost() bool {
 func (c *Caller) steer() bool {
 	r := &c.route
 	stalled := c.due(r.progressAt+stallAfter) || r.doubted
-	if r.peer != nil && r.peer.leads() && !r.forward && !stalled {
+	if r.peer != nil && r.peer.leads() && !r.forward && !stalled && !r.outdated {
 		return true
 	}
 	if c.forwardLost() {
@@ -98,6 +100,7 @@ func (c *Caller) steer() bool {
 			r.pause, r.resumeAt = 0, 0
 		}
 	}
+	r.outdated = r.outdated && best != r.peer
 	if r.peer != nil && stalled {
 		c.watch(r.peer)
 	}
@@ -200,6 +203,9 @@ func (c *Caller) followHints() (hopeful bool) {
 
 func (c *Caller) sendTry(call *Call, request wire.Write) {
 	r := &c.route
+	if !r.peer.watched {
+		c.ping(r.peer)
+	}
 	id := c.newRequestID()
 	*request.Routing() = wire.Route{ID: id, Forward: r.forward}
 	call.write.inFlight, r.term = true, r.peer.view.Term

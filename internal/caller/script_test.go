@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,6 +24,7 @@ var rewrite = flag.Bool("rewrite", false, "update the expected output in testdat
 //	client [id= seeds=N buffer= ...]              starts again, with replica 1 leading
 //	up|down|silent|cut N                          changes what replicas do, or breaks their connections
 //	view N [term= leader= reading= cluster=]      changes what they say
+//	news N                                        has them say it unasked
 //	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
@@ -110,7 +113,7 @@ func (s *script) run(verb, subject, object string) {
 	switch verb {
 	case "client":
 		s.begin()
-	case "up", "down", "silent", "cut", "view":
+	case "up", "down", "silent", "cut", "view", "news":
 		for _, node := range nodesIn(subject) {
 			s.change(verb, node)
 		}
@@ -160,8 +163,15 @@ func (s *script) change(verb string, node wire.NodeID) {
 	case "view":
 		view.Term = wire.Term(s.number("term", int(view.Term)))
 		view.Leader = wire.NodeID(s.number("leader", int(view.Leader)))
+		view.Successor, view.Behind = wire.NodeID(s.number("successor", 0)), s.number("behind", 0) == 1
 		view.Reading = s.number("reading", 1) == 1
 		replica.cluster = wire.ClusterID(s.number("cluster", int(replica.cluster)))
+	case "news":
+		for _, link := range slices.Sorted(maps.Keys(s.links)) {
+			if pong := *view; s.links[link] == node {
+				s.caller.Received(s.now, link, &pong)
+			}
+		}
 	case "cut":
 		s.cut(node)
 	default:

@@ -23,6 +23,7 @@ const (
 	outOfTouch      // Its copy is right, but may be falling behind.
 	demoted         // It turned a read away not long ago.
 	leading         // It has better things to do.
+	behind          // Not last, or the readers of a follower that load has slowed would all turn to the leader.
 	following
 )
 
@@ -36,6 +37,8 @@ func (c *Caller) rank(p *peer) rank {
 		return demoted
 	case p.leads():
 		return leading
+	case p.view.Behind:
+		return behind
 	}
 	return following
 }

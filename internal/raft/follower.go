@@ -20,6 +20,8 @@ type follower struct {
 	leaderCommit wire.Position
 	acked        wire.Position
 	ackOwed      bool
+	// chased is a commit position of the leader's that this log has yet to reach, and since when.
+	chased debt
 }
 
 func (n *Node) becomeFollower() {
@@ -131,6 +133,15 @@ func (f *follower) take(frame wire.Frame) bool {
 func (f *follower) learnCommit(commit wire.Position) {
 	f.leaderCommit = max(f.leaderCommit, commit)
 	f.log.commitTo(min(f.leaderCommit, f.matched))
+	if f.log.Commit().End >= f.chased.end {
+		f.chased = debt{end: f.leaderCommit, at: f.now}
+	}
+}
+
+// Behind reports whether this follower has long lacked something that it knows to be committed.
+func (n *Node) Behind() bool {
+	f, following := n.role.(*follower)
+	return following && f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.config.ElectionTimeout
 }
 
 func (f *follower) advance() {

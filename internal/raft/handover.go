@@ -9,13 +9,16 @@ import (
 	"tideline/internal/wire"
 )
 
-// handover is a leader's attempt to pass its place on. It takes no new frames, lets those in flight commit so that
-// their clients are answered, and only then tells the successor to stand.
+// handover is a leader's attempt to pass its place on. It goes on serving while its clients connect to the successor.
+// Then it takes no new frames, lets those in flight commit so that their clients are answered, and only then tells the
+// successor to stand.
 type handover struct {
 	to       wire.NodeID
-	deadline time.Duration
+	drainAt  time.Duration
 	remindAt time.Duration
 }
+
+func (l *leader) draining() bool { return l.handover != nil && l.now >= l.handover.drainAt }
 
 // HandOver starts to pass leadership to a replica, or if to is 0, to the best placed. The node must be Accepting.
 func (n *Node) HandOver(to wire.NodeID) error {
@@ -36,10 +39,12 @@ func (n *Node) HandOver(to wire.NodeID) error {
 	return nil
 }
 
-// HandingOver reports whether the node leads and is trying not to.
-func (n *Node) HandingOver() bool {
-	l, leads := n.role.(*leader)
-	return leads && l.handover != nil
+// Successor is the replica to which this one is handing over, or 0.
+func (n *Node) Successor() wire.NodeID {
+	if l, leads := n.role.(*leader); leads && l.handover != nil {
+		return l.handover.to
+	}
+	return 0
 }
 
 func (l *leader) couldSucceed(p *progress) bool {
@@ -66,17 +71,17 @@ func (l *leader) chooseSuccessor() *progress {
 
 func (l *leader) startHandover(to *progress, reason string) {
 	l.board.Info(notice.HandoverStarted, "handing term %d over to replica %d: %s", l.hard.Term, to.id, reason)
-	l.handover = &handover{to: to.id, deadline: l.now + 2*l.config.ElectionTimeout}
+	l.handover = &handover{to: to.id, drainAt: l.now + l.Conditions.WarningTime}
 }
 
 func (l *leader) advanceHandover() {
 	h := l.handover
-	if h == nil {
+	if !l.draining() {
 		return
 	}
 	successor, last := l.progressOf(h.to), l.log.Last()
 	switch {
-	case l.now >= h.deadline || successor == nil:
+	case l.now >= h.drainAt+2*l.config.ElectionTimeout || successor == nil:
 		l.board.Warn(notice.HandoverAbandoned, "replica %d did not take over in time; still leading", h.to)
 		l.handover = nil
 	case l.log.Commit() == last && successor.match == last.End && l.now >= h.remindAt:

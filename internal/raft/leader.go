@@ -57,7 +57,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 // Accepting reports whether the node leads, has committed in its term, and is not handing over.
 func (n *Node) Accepting() bool {
 	l, leads := n.role.(*leader)
-	return leads && l.established() && l.handover == nil
+	return leads && l.established() && !l.draining()
 }
 
 func (l *leader) established() bool { return l.log.Commit().End > l.termStart }

@@ -42,6 +42,8 @@ type Conditions struct {
 	Backlog  bool // Writes have long been waiting for this leader to decide them.
 	// CatchUpTime is how long a snapshot may fairly hold up commits.
 	CatchUpTime time.Duration
+	// WarningTime is how long clients need to get ready for a handover.
+	WarningTime time.Duration
 }
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then

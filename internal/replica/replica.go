@@ -44,7 +44,7 @@ type Replica struct {
 	now     time.Duration
 
 	sessions  map[Connection]*session
-	announced wire.Term // The latest whose leader the sessions have been told of.
+	announced news
 	writes    writes
 	forwards  forwards
 	handovers []pendingHandover
@@ -154,7 +154,7 @@ func (r *Replica) reportConditions(wall int64) {
 		Wall: wall, DiskFull: r.store.Full(),
 		DiskSlow: waited > timeout/3, DiskHung: waited > 4*timeout,
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
-		Backlog: r.now-r.writes.emptyAt > timeout,
+		Backlog: r.now-r.writes.emptyAt > timeout, WarningTime: r.warningTime(),
 	}
 }
 

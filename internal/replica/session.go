@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"tideline/internal/feed"
@@ -16,7 +15,7 @@ type session struct {
 	rejected bool
 	// told is its latest Welcome.
 	told *wire.Welcome
-	// watching is set while it is owed the news of the next leader.
+	// watching is set once it has asked for news of the leader.
 	watching bool
 }
 
@@ -48,7 +47,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		if !slices.Equal(s.told.Relays, r.briefRelays) {
 			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
 		}
-		s.watching = request.Watch && r.node.Role() != wire.Leader
+		s.watching = s.watching || request.Watch
 		r.pong(connection, request.ID)
 	case *wire.StatusRequest:
 		status := r.Status()
@@ -71,27 +70,6 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
 		r.welcome(connection)
-	}
-}
-
-func (r *Replica) pong(connection Connection, id wire.RequestID) {
-	leader := r.leader()
-	r.send(connection, &wire.Pong{
-		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, Reading: r.node.Standing() == wire.Proven,
-	})
-}
-
-// announceLeader spares the clients that are searching the wait for their next ping.
-func (r *Replica) announceLeader() {
-	if r.node.Leader() == 0 || r.node.Term() == r.announced {
-		return
-	}
-	r.announced = r.node.Term()
-	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		if s := r.sessions[connection]; s.watching && !s.rejected {
-			s.watching = false
-			r.pong(connection, 0)
-		}
 	}
 }
 

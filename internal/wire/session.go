@@ -57,7 +57,7 @@ type PeerHello struct {
 // Ping asks whether a quiet replica is still there.
 type Ping struct {
 	ID RequestID
-	// Watch asks a replica that does not lead for one more Pong, with an ID of 0, when it next learns of a new leader.
+	// Watch asks for a further Pong, with an ID of 0, whenever the leader changes or is about to.
 	Watch bool
 }
 
@@ -67,7 +67,9 @@ type Pong struct {
 	Term       Term
 	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
 	LeaderAddr string
-	Reading    bool // Whether the replica answers readers.
+	Successor  NodeID // Set by a leader that is about to hand over.
+	Reading    bool   // Whether the replica answers readers.
+	Behind     bool   // Its copy has not been keeping up with the leader's.
 }
 
 func (l *Login) Fields(c *Codec) {
@@ -108,5 +110,7 @@ func (p *Pong) Fields(c *Codec) {
 	Uint(c, &p.Term)
 	Uint(c, &p.Leader)
 	c.Text(&p.LeaderAddr)
+	Uint(c, &p.Successor)
 	c.Bool(&p.Reading)
+	c.Bool(&p.Behind)
 }

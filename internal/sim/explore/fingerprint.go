@@ -13,7 +13,7 @@ import (
 // irrelevant names the fields that only decide what a leader sends when, or that feed what the search leaves out.
 var irrelevant = []string{
 	"attempt", "windowStart", "next", "probeAt", "toldCommit", "fitness", "sightings", "config", "Conditions", "pulse",
-	"pulsedLast", "excuses",
+	"pulsedLast", "excuses", "chased",
 }
 
 // hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.

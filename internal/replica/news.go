@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// news is what the watching sessions were last told.
+type news struct {
+	term      wire.Term
+	successor wire.NodeID
+}
+
+func (r *Replica) pong(connection Connection, id wire.RequestID) {
+	leader := r.leader()
+	r.send(connection, &wire.Pong{
+		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, Successor: r.node.Successor(),
+		Reading: r.node.Standing() == wire.Proven, Behind: r.node.Behind(),
+	})
+}
+
+// announceLeader spares writers the wait for their next ping, and lets them connect to a successor before they need it.
+func (r *Replica) announceLeader() {
+	latest := news{r.node.Term(), r.node.Successor()}
+	if r.node.Leader() == 0 || latest == r.announced {
+		return
+	}
+	expected := r.announced.successor == r.node.Leader()
+	if r.announced = latest; expected {
+		return // They have met it, and it tells them itself.
+	}
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[connection]; s.watching && !s.rejected {
+			r.pong(connection, 0)
+		}
+	}
+}
+
+// warningTime is about how long this replica's clients would take to connect to another, all at once.
+func (r *Replica) warningTime() time.Duration {
+	const perClient = 100 * time.Microsecond
+	return min(time.Duration(len(r.sessions))*perClient, r.config.Timing.ElectionTimeout*2/3)
+}
