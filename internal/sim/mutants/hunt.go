@@ -6,9 +6,8 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tideline/internal/assert"
 	"tideline/internal/sim/failure"
@@ -63,37 +62,40 @@ func (h *hunt) search(ctx context.Context) (err error) {
 	defer os.Remove(h.probe)
 	defer func(began time.Time) { h.elapsed = time.Since(began) }(time.Now())
 	if h.first != 0 {
-		err = h.try(ctx, h.first, 1)
+		err = h.try(ctx, h.first, h.first)
 	}
-	// A long hunt takes more cores, since the short ones have left them free.
-	for next := 1; err == nil && h.seed == 0 && next <= h.limit; {
-		count := min(1+next/8, 2*cap(h.cores), h.limit+1-next)
-		err, next = h.try(ctx, next, count), next+count
+	if err == nil && h.seed == 0 {
+		err = h.try(ctx, 1, h.limit)
 	}
 	return err
 }
 
-// try runs some consecutive seeds at once, and counts those up to the first that catches the bug.
-func (h *hunt) try(ctx context.Context, first, count int) error {
-	var group errgroup.Group
-	runs := make([]run, count)
-	for i := range runs {
-		group.Go(func() (err error) {
-			runs[i], err = h.run(ctx, h.probe, h.bug.Area, first+i)
+// try runs a range of seeds, and counts them up to the first that catches the bug. It starts more of them ahead the
+// longer it goes on and the fewer other hunts there are, so that a long seed leaves no core idle.
+func (h *hunt) try(ctx context.Context, first, last int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	var ahead []func() (run, error)
+	for seed := first; seed <= last; seed++ {
+		wanted := min(max(1+h.seeds/4, cap(h.cores)/int(h.hunting.Load())), 8*cap(h.cores))
+		for next := seed + len(ahead); len(ahead) < wanted && next <= last; next = seed + len(ahead) {
+			result := sync.OnceValues(func() (run, error) { return h.run(ctx, h.probe, h.bug.Area, next) })
+			running.Go(func() { _, _ = result() })
+			ahead = append(ahead, result)
+		}
+		outcome, err := ahead[0]()
+		if ahead = ahead[1:]; err != nil {
 			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for i, outcome := range runs {
+		}
 		if h.seeds, h.cost = h.seeds+1, h.cost+outcome.cost; outcome.failure == nil {
 			continue
 		}
-		if passes, err := h.passesWithoutBug(ctx, first+i); err != nil {
+		if passes, err := h.passesWithoutBug(ctx, seed); err != nil {
 			return err
 		} else if passes {
-			h.seed, h.failure = first+i, outcome.failure
+			h.seed, h.failure = seed, outcome.failure
 			break
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/sim/failure"
@@ -23,6 +24,7 @@ type lab struct {
 	scratch   string
 	unchanged string // The probe with nothing planted.
 	cores     chan struct{}
+	hunting   atomic.Int32 // How many bugs are being hunted.
 }
 
 // occupy waits for a core, and returns the function that gives it back.

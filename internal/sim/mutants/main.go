@@ -4,7 +4,8 @@
 //	go run ./internal/sim/mutants [flags] [bug or area]...
 //
 // A bug that a second defence masks is hunted again with that defence off. One that a production assertion catches is
-// hunted again with assertions off, to show what the simulator would have seen by itself.
+// hunted again with assertions off, to show what the simulator would have seen by itself. One that takes over a
+// minute while others are being hunted is timed again alone.
 package main
 
 import (
@@ -16,6 +17,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,6 +71,9 @@ func measure(ctx context.Context) error {
 		return err
 	}
 	findings := l.huntAll(ctx, chosen, seeds)
+	if !*replay {
+		l.huntSlowAgain(ctx, findings)
+	}
 	if *record {
 		if err := writeSeeds(all, seeds, findings); err != nil {
 			return err
@@ -117,7 +122,9 @@ func (l *lab) huntAll(ctx context.Context, chosen []bugs.Bug, seeds map[string]i
 		f := &finding{bug: bug}
 		findings = append(findings, f)
 		hunters.Go(func() error {
+			l.hunting.Add(1)
 			f.err = l.investigate(ctx, f, seeds[bug.Name])
+			l.hunting.Add(-1)
 			printing.Lock()
 			defer printing.Unlock()
 			for _, h := range f.hunts {
@@ -128,6 +135,20 @@ func (l *lab) huntAll(ctx context.Context, chosen []bugs.Bug, seeds map[string]i
 	}
 	_ = hunters.Wait() // Each error is in its finding.
 	return findings
+}
+
+// huntSlowAgain gives all the cores to each bug that took long while it shared them.
+func (l *lab) huntSlowAgain(ctx context.Context, findings []*finding) {
+	l.hunting.Store(1)
+	for _, f := range findings {
+		if h := f.catch(); h != nil && h.elapsed > time.Minute && len(findings) > 1 {
+			again := &hunt{lab: l, bug: f.bug, variant: h.variant, limit: h.seed}
+			again.bug.Name += ", alone"
+			if f.err = again.search(ctx); f.err == nil {
+				fmt.Println(again.row())
+			}
+		}
+	}
 }
 
 func (l *lab) investigate(ctx context.Context, f *finding, recorded int) error {
