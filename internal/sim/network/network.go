@@ -48,6 +48,7 @@ type Network struct {
 	protected   place.Set
 	stalled     []*pipe
 	connections []*Connection
+	coder       wire.Coder
 	buffer      []byte
 	slab        []byte // What is left of the memory that small packets are cut from.
 }
@@ -103,7 +104,7 @@ func (n *Network) encode(l *link, message wire.Message) packet {
 	if sent.size > 0 {
 		sent.whole = message
 	} else {
-		n.buffer = wire.Encode(n.buffer[:0], message)
+		n.buffer = n.coder.Encode(n.buffer[:0], message)
 		sent.size, sent.data = len(n.buffer), n.keep(n.buffer)
 		digest = uint64(binary.LittleEndian.Uint32(sent.data[checksumAt:]))
 	}
@@ -143,7 +144,7 @@ func (n *Network) decode(l *link, sent packet) wire.Message {
 	message := sent.whole
 	if message == nil {
 		var err error
-		if message, err = wire.Decode(sent.data); err != nil {
+		if message, err = n.coder.Decode(sent.data); err != nil {
 			failure.Raise(failure.Checksummed, "message #%d from %v to %v was intact: %v", sent.serial, l.from, l.to, err)
 		}
 	}
