@@ -6,6 +6,7 @@ package test
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tideline/internal/host/disk"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
+	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/state"
@@ -208,6 +210,7 @@ func BenchmarkMillionStreamsAndClients(b *testing.B) {
 	b.Run("checkpoint", func(b *testing.B) { lone{b, l.cluster, l.node}.checkpoint() })
 	b.Run("restart", func(b *testing.B) { lone{b, l.cluster, l.node}.restart() })
 	b.Run("join", func(b *testing.B) { lone{b, l.cluster, l.node}.join(million) })
+	b.Run("resume", func(b *testing.B) { lone{b, l.cluster, l.node}.resume() })
 }
 
 // checkpoint reports apart the one step that holds up the replica.
@@ -249,4 +252,40 @@ func (l lone) join(count uint64) {
 		until(l, node, "votes", func(s *wire.Status) bool { return s.Role == wire.Follower && s.Standing == wire.Proven })
 	}
 	l.ReportMetric(joining.Seconds()*1000/float64(l.N), "ms-to-join")
+}
+
+// resume reports the worst case of promise 5, among the voters that join has added. Just too few are left, and then one
+// starts that is far behind. So the time is that of a restart, a grace period, an election and a join.
+func (l lone) resume() {
+	nodes := l.cluster.Nodes()
+	log, err := client.New(client.Config{Addrs: l.cluster.Addrs(), Timeout: time.Minute})
+	must(l, err)
+	defer log.Close()
+	appendOne := func(size int) {
+		_, err := log.Append(l.Context(), client.Record{Stream: "after", Value: make([]byte, size)})
+		must(l, err)
+	}
+	var longest time.Duration
+	for l.Loop() {
+		for _, node := range nodes {
+			until(l, node, "is whole", func(s *wire.Status) bool { return s.Standing == wire.Proven && s.MissingBytes == 0 })
+		}
+		straggler, dead := nodes[len(nodes)-1], nodes[:(len(nodes)-1)/2]
+		straggler.Kill()
+		time.Sleep(time.Second) // Until then the leader keeps frames for it.
+		for range 2 * replica.DefaultLimits().CacheBytes / 1e6 {
+			appendOne(1e6)
+		}
+		kill(dead...)
+		joins := func() int { return strings.Count(straggler.Log(), string(notice.SnapshotInstalled)) }
+		before, began := joins(), time.Now()
+		must(l, straggler.Start())
+		appendOne(1)
+		longest = max(longest, time.Since(began))
+		eventually(l, "the straggler has joined by a snapshot", func() bool { return joins() > before })
+		for _, node := range dead {
+			must(l, node.Start())
+		}
+	}
+	l.ReportMetric(longest.Seconds()*1000, "ms-longest")
 }
