@@ -39,25 +39,46 @@ Entries of 1,000 bytes among 40 busy streams, read from a replica that has just 
 | 2,000 | 256,000 | 2,017 | 2,174,117 | 428-1,226 ms |
 
 One read for each entry and one for each 128, whatever the log's size. The bytes are those asked for; the device reads
-whole blocks. **Extrapolated:** the same counts at 2 TB. The reads are made one after another, so from S3 each entry
-costs a round trip.
+whole blocks. **Extrapolated:** the same counts at 2 TB.
+
+## Replaying from a distant archive
+
+`BenchmarkReplayFromS3`: 180,000 entries of 1,000 bytes that only an S3 server has, 20 ms away. Three runs on a busy VM.
+
+| the reader follows | before | now, entries a second |
+| --- | --- | --- |
+| everything | 67,000 (one run) | 67,000-69,000 |
+| one stream of 40 | **failed:** timed out | 3,100-3,400 |
+| one entry in 400 | not reached | 565-576 |
+
+A turn of a read fetched a megabyte of its stream, one request after another: a thousand round trips, where its reader
+waits for five hundred. A directory answers too fast to show that. Now sixteen requests go at once, gaps of 128 KiB are
+read through, and a read begins with 32 KiB and doubles that only while its turns are short. A cache of whole archived
+blocks in the host would serve more readers, but the upload's check and the scrub would have to go round it.
+
+A reader of everything gets one window, 4 MiB, for each round trip or two. **That is less than Harrowgate writes,** so
+such a reader must split the archived indexes among several reads if it is to catch up.
 
 ## A million streams and a million client IDs
 
-The state is 66 MB encoded and 394 MB in memory.
+The state is 66 MB encoded. These were measured with the VM otherwise idle.
 
-| | |
-| --- | --- |
-| a checkpoint | 0.7-0.8 s in a job, and 0.15-0.23 ms on the replica's thread |
-| a restart, until it answers | 2.0-3.1 s (3.7 s before the change below) |
-| an empty replica has the state | 3.0-5.0 s (10.7 s before) |
+| | rows made at once | rows left packed |
+| --- | --- | --- |
+| memory after a restart | 394 MB | 84 MB, growing to the same as rows are used |
+| a checkpoint, in a job | 0.28 s | 0.17 s |
+| a restart, until it answers | 2.4 s | 0.8 s |
+| an empty replica has the state | 4.5 s | 1.7-2.2 s |
+| appends resume, though one of just three must restart, wait out the grace period and join | not measured | 2.4 s, the longest of four |
 
-Two thirds of decoding was growing two maps. Making each at its full size, after its rows, took decoding from 3.8-4.1 s
-to 1.2-1.4 s in alternating runs.
+Decoding made two million rows and two maps, and on this VM the first touch of their memory cost more than the work. A
+decoded table now keeps its pages of 64 rows as the bytes that they came in, checked, with eight bytes a row to find them
+by. A page is made when one of its rows is first wanted, and one that never is goes into the next checkpoint as it stands.
+The work is only put off: a replica whose streams are all busy does it in its first seconds, a page at a time.
 
-**This is too close to promise 5.** When a majority needs a survivor that is far behind, the join comes after an election
-that may have waited 1.2 s. At these limits, on a machine this busy, that can pass 5 seconds. It has not been measured
-on a quiet one. The leader also throws its encoded snapshot away if the receiver is out of touch for a moment.
+We did not let a follower acknowledge before it has the state, though that would bound the join whatever its size. It
+could then hold the only good log and be unable to lead. So the time still grows with the state, and streams with long
+histories have larger rows than these. What is left is mostly the first touch of 130 MB on the receiver.
 
 ## Two bugs that the tests on real processes found
 
