@@ -38,7 +38,7 @@ deploy-tools:
 	@test/need 'systemd-analyze --version' systemd
 
 lint:
-	@unformatted=$$(gofmt -l assay client cmd internal test); \
+	@unformatted=$$(gofmt -l assay client cmd compare internal test); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	go vet -tags browser,clients ./...
 	GOOS=darwin go vet ./...

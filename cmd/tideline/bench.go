@@ -17,9 +17,9 @@ import (
 
 type benchCommand struct {
 	bench.Options
-	credentials                     credentials
-	jsonPath, htmlPath, profilePath string
-	startAt                         int64
+	credentials                              credentials
+	jsonPath, htmlPath, svgPath, profilePath string
+	startAt                                  int64
 }
 
 func newBenchCommand() *cobra.Command {
@@ -49,6 +49,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Int64Var(&b.startAt, "start-at", 0, "end the warm-up at this Unix time, from which the faults' at_s count")
 	flags.StringVar(&b.jsonPath, "json", "", "also write the report to this file as JSON")
 	flags.StringVar(&b.htmlPath, "html", "", "also write the report to this file as a web page, with charts")
+	flags.StringVar(&b.svgPath, "svg", "", "also write those charts alone to this file")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
 	flags.StringVar(&b.Dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
 	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
@@ -74,7 +75,7 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	}
 	b.Name, b.Progress = filepath.Base(arguments[0]), command.ErrOrStderr()
 	// Emptying the files now finds a bad path before the run, and leaves no earlier result to be taken for this one.
-	for _, path := range []string{b.jsonPath, b.htmlPath, b.profilePath} {
+	for _, path := range []string{b.jsonPath, b.htmlPath, b.svgPath, b.profilePath} {
 		if err := writeTo(path, func(io.Writer) error { return nil }); err != nil {
 			return exitError{exitUsage, err}
 		}
@@ -86,7 +87,7 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	result := bench.Run(command.Context(), b.Options)
 	err = errors.Join(result.WriteText(command.OutOrStdout()),
 		writeTo(b.profilePath, func(out io.Writer) error { _, err := profile.WriteTo(out); return err }),
-		writeTo(b.jsonPath, result.WriteJSON), writeTo(b.htmlPath, result.WriteHTML))
+		writeTo(b.jsonPath, result.WriteJSON), writeTo(b.htmlPath, result.WriteHTML), writeTo(b.svgPath, result.WriteSVG))
 	if !result.AuditOK {
 		return errors.Join(err, errors.New("the benchmark failed. "+result.Failure()))
 	}

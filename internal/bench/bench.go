@@ -54,6 +54,8 @@ type Options struct {
 	Relays int
 	// Kafka drives the load through the Kafka protocol. Addrs may then be those of any server that speaks it.
 	Kafka bool
+	// Peer, if set, is the way to drive the cluster at Addrs, which is some other log.
+	Peer Peer
 	// Part is this process's share of the clients. The parts meet at the address Meet, where the first listens.
 	Part Part
 	Meet string
@@ -159,7 +161,7 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 		r.say("retain_mb is not applied: a cluster given by --addr keeps its own setting")
 	}
 	result.TLS = credentials.TLS != nil
-	disconnect, err := r.dial(ctx, addrs, credentials, options.Kafka)
+	disconnect, err := r.dial(ctx, addrs, credentials, options)
 	if err != nil {
 		return fmt.Errorf("reaching the cluster: %w", err)
 	}
@@ -178,24 +180,26 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 
 // dial chooses the run's system. Its own replicas are watched through the native door, whichever one the load uses.
 func (r *run) dial(
-	ctx context.Context, addrs []string, credentials socket.Credentials, viaKafka bool,
+	ctx context.Context, addrs []string, credentials socket.Credentials, options *Options,
 ) (disconnect func(), err error) {
-	if viaKafka && r.processes == nil {
-		r.kafka = r.newKafka(strangers{}, addrs, credentials)
-		r.system = r.kafka
+	if r.peer = options.Peer; options.Kafka && r.processes == nil {
+		r.peer = r.newKafka(Strangers{}, addrs, credentials)
+	}
+	if r.peer != nil {
+		r.system = r.peer
 		return func() {}, nil
 	}
 	system, err := dialNative(ctx, addrs, credentials)
 	if err != nil {
 		return nil, err
 	}
-	if r.system, r.relays = system, system.relays; viaKafka {
+	if r.system, r.relays = system, system.relays; options.Kafka {
 		var brokers []string
 		for _, node := range r.processes.Nodes() {
 			brokers = append(brokers, node.Config.Kafka)
 		}
-		r.kafka = r.newKafka(system, brokers, credentials)
-		r.system = r.kafka
+		r.peer = r.newKafka(system, brokers, credentials)
+		r.system = r.peer
 	}
 	return system.close, nil
 }

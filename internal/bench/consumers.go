@@ -89,7 +89,7 @@ func (r *run) newConsumerGroup(number int, spec *workload.Consumers) *consumerGr
 		for _, stream := range weights.DrawDistinct(c.random, spec.StreamCount()) {
 			c.streams = append(c.streams, r.streams[stream])
 		}
-		if r.kafka != nil && len(c.streams) == 0 {
+		if r.peer != nil && len(c.streams) == 0 {
 			c.streams = r.streams
 		}
 		if spec.Stall != nil {
@@ -115,7 +115,7 @@ func (c *consumer) sightEnd(ctx context.Context) (end wire.Index, matching uint6
 
 // open starts the read at a known index, so that the audit can tell if it misses its very first entries.
 func (c *consumer) open(ctx context.Context) (err error) {
-	if c.run.kafka != nil {
+	if c.run.peer != nil {
 		return c.openByOffset(ctx)
 	}
 	from := c.run.scope.From

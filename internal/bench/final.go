@@ -29,7 +29,7 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 		whole := audit.Span{From: r.started, Until: r.now()}
 		r.history.Connected = connectedSpans(r.system.Replicas(), r.injector.outages(), whole)
 	}
-	if r.kafka != nil {
+	if r.peer != nil {
 		return r.auditByOffset(ctx, histories)
 	}
 	checker := audit.NewChecker(r.scope, histories...)

@@ -13,16 +13,11 @@ import (
 // kafka is any server of the Kafka protocol. Each stream is a topic with one partition. There are no indexes, so every
 // one that it reports is 0, and reads are by offset.
 type kafka struct {
-	System  // The native view of the run's own replicas, or strangers.
+	System  // The native view of the run's own replicas, or Strangers.
 	cluster kafkaclient.Cluster
 	topics  []string
 	numbers map[string]int
 }
-
-// strangers is a cluster of which nothing is known but its Kafka addresses.
-type strangers struct{ System }
-
-func (strangers) Replicas() []wire.NodeID { return nil }
 
 func (r *run) newKafka(view System, brokers []string, credentials socket.Credentials) *kafka {
 	var first sync.Once
@@ -31,11 +26,11 @@ func (r *run) newKafka(view System, brokers []string, credentials socket.Credent
 	}}}
 }
 
-func (k *kafka) createTopics(ctx context.Context, topics []string) error {
+func (k *kafka) CreateStreams(ctx context.Context, topics []string) error {
 	return k.cluster.CreateTopics(ctx, topics)
 }
 
-func (k *kafka) useTopics(topics []string) { k.topics, k.numbers = topics, kafkaclient.Number(topics) }
+func (k *kafka) UseStreams(topics []string) { k.topics, k.numbers = topics, kafkaclient.Number(topics) }
 
 func (k *kafka) Connect(place Placement) Client {
 	life, stop := context.WithCancel(context.Background())

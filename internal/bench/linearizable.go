@@ -40,7 +40,7 @@ func (c *consumer) readLinearizably(ctx context.Context) {
 func (c *consumer) readToEnd(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if c.run.kafka != nil {
+	if c.run.peer != nil {
 		return c.catchUp(ctx)
 	}
 	from, began := audit.Anywhere, c.run.now()

@@ -33,7 +33,7 @@ type run struct {
 	*console
 	workload  *workload.Workload
 	system    System
-	kafka     *kafka // Not nil if that is the system.
+	peer      Peer // Not nil if that is the system.
 	relays    []wire.NodeID
 	processes *local.Cluster // Nil if the cluster is somebody else's.
 	dir       string
@@ -96,8 +96,8 @@ func (r *run) agree(ctx context.Context) (agreed plan, err error) {
 			return plan{}, err
 		}
 	}
-	if r.kafka != nil {
-		if err := r.kafka.createTopics(ctx, agreed.streams(r.workload)); err != nil {
+	if r.peer != nil {
+		if err := r.peer.CreateStreams(ctx, agreed.streams(r.workload)); err != nil {
 			return plan{}, fmt.Errorf("creating the topics: %w", err)
 		}
 	}
@@ -122,8 +122,8 @@ func (r *run) prepare(ctx context.Context) error {
 	if r.streams, r.scope.From = agreed.streams(r.workload), agreed.From; r.processes == nil {
 		r.scope.Foreign = func(stream string) bool { return !strings.HasPrefix(stream, agreed.Prefix) }
 	}
-	if r.kafka != nil {
-		r.kafka.useTopics(r.streams)
+	if r.peer != nil {
+		r.peer.UseStreams(r.streams)
 	}
 	r.traffic = workload.ZipfWeights(len(r.streams), r.workload.Streams.Zipf)
 	for i := range r.workload.Producers {

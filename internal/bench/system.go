@@ -20,6 +20,20 @@ type System interface {
 	Handover(ctx context.Context, to wire.NodeID) error
 }
 
+// Peer is a System that has offsets and no indexes: Kafka's protocol, or another log that is run for comparison.
+type Peer interface {
+	System
+	// CreateStreams is called on one part of a run, and then UseStreams on all.
+	CreateStreams(ctx context.Context, names []string) error
+	UseStreams(names []string)
+}
+
+// Strangers is the part of a System for a cluster whose replicas cannot be seen.
+type Strangers struct{ System }
+
+// Replicas lists none, so that none is inspected.
+func (Strangers) Replicas() []wire.NodeID { return nil }
+
 // Placement is how a client fits into the generator.
 type Placement struct {
 	// ReadAheadBytes, unless it is zero, bounds what a read fetches before it is asked for.

@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"host", "client"},
 	{"local", "demo", "verify"},
 	{"bench", "assay"},
-	{"cmd", "test", "lint"},
+	{"cmd", "test", "lint", "compare"},
 }
 
 // place finds a package's entry and row. The row is -1 if it has none.

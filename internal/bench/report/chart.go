@@ -14,6 +14,7 @@ const plotWidth, plotHeight = 880.0, 220.0
 // chart is a picture with all of its geometry worked out.
 type chart struct {
 	Title          string
+	Top            float64 // Of the plotting area, in the picture that holds all the charts.
 	Lines          []line
 	XTicks, YTicks []tick
 	Bands          []band
@@ -43,13 +44,17 @@ func (r *Report) charts() []chart {
 	p50 := func(s score.Stretch) float64 { return float64(s.P50) }
 	p99 := func(s score.Stretch) float64 { return float64(s.P99) }
 	appends, deliveries := r.Timeline.Appends, r.Timeline.Deliveries
-	return []chart{
+	charts := []chart{
 		r.chart("Entries saved a second", linearScale, series{"saved", "append", appends, rate}),
 		r.chart("Waits, by when the append was due", logarithmicScale,
 			series{"delivery p99", "delivery", deliveries, p99},
-			series{"append p50", "append faint", appends, p50},
+			series{"append p50", "faint", appends, p50},
 			series{"append p99", "append", appends, p99}),
 	}
+	for i := range charts {
+		charts[i].Top = 70 + float64(i)*(plotHeight+105)
+	}
+	return charts
 }
 
 // A scale fits a range of values, and gives a function that places a value from 0 at the bottom to 1 at the top.

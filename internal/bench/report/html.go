@@ -1,16 +1,21 @@
 package report
 
 import (
-	_ "embed"
+	"embed"
 	"html/template"
 	"io"
 )
 
-//go:embed page.html
-var pageText string
+//go:embed page.html chart.svg
+var templates embed.FS
 
 // WriteHTML writes the report as one page that needs no other file, no network and no script.
-func (r *Report) WriteHTML(out io.Writer) error {
+func (r *Report) WriteHTML(out io.Writer) error { return r.render(out, "page.html") }
+
+// WriteSVG writes only the page's charts, for a document.
+func (r *Report) WriteSVG(out io.Writer) error { return r.render(out, "chart.svg") }
+
+func (r *Report) render(out io.Writer, name string) error {
 	page := struct {
 		*Report
 		Excuse, Passed string
@@ -24,6 +29,6 @@ func (r *Report) WriteHTML(out io.Writer) error {
 	} else {
 		page.Passed, page.Charts, page.Tables, page.Notes = r.auditLine(), r.charts(), r.tables(), r.notes()
 	}
-	return template.Must(template.New("page").Funcs(template.FuncMap{"whole": whole[float64]}).Parse(pageText)).
-		Execute(out, page)
+	return template.Must(template.New("").Funcs(template.FuncMap{"whole": whole[float64]}).ParseFS(templates, "*")).
+		ExecuteTemplate(out, name, page)
 }

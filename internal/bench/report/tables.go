@@ -80,7 +80,7 @@ func (r *Report) faultsTable() (t table) {
 }
 
 func (f Fault) name() string {
-	return fmt.Sprintf("%s %s %v", f.Do, strings.ReplaceAll(f.Target, "_", " "), f.Replicas)
+	return strings.TrimSuffix(fmt.Sprintf("%s %s %v", f.Do, strings.ReplaceAll(f.Target, "_", " "), f.Replicas), " []")
 }
 
 func (r *Report) replicasTable() (t table) {
