@@ -22,6 +22,8 @@ const (
 	// A message over largeBytes must arrive within arrivalTimeout, because others may be waiting for its memory.
 	largeBytes     = 64 << 10
 	arrivalTimeout = 30 * time.Second
+	// bulkyBytes of entries take a poller about a fifth of a millisecond.
+	bulkyBytes = 256 << 10
 	// partingTimeout is how long a client has to take the last replies of a session that has ended.
 	partingTimeout = time.Second
 )
@@ -53,21 +55,42 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 	socket.Linger(connection)
 }
 
+// sendReplies leaves small replies to a poller, if there is one, and itself takes those that would keep the poller's
+// other connections waiting, as a replay's do.
 func sendReplies(connection net.Conn, client *session.Session) {
 	defer client.End(nil)
 	duty := poll.NewDuty()
 	client.OnReply(duty.Ring)
 	var replies []wire.Message
-	duty.Run(connection, func() (open bool) {
-		for open = true; open && !duty.Backlogged(); {
-			if replies, open = client.Borrow(replies); len(replies) == 0 {
-				break
+	write := func() bool {
+		err := socket.WriteAtOnce(connection, replies)
+		replies = replies[:0]
+		return err == nil
+	}
+	for {
+		duty.Run(connection, func() (open bool) {
+			for open = len(replies) == 0; open && !duty.Backlogged(); {
+				if replies, open = client.Borrow(replies); len(replies) == 0 {
+					break
+				}
+				open = !bulky(replies) && write()
 			}
-			open = socket.Write(connection, replies...) == nil
-			clear(replies)
+			return open
+		})
+		if len(replies) == 0 || !write() {
+			return
 		}
-		return open
-	})
+	}
+}
+
+func bulky(replies []wire.Message) bool {
+	bytes := 0
+	for _, reply := range replies {
+		if entries, ok := reply.(*wire.Entries); ok {
+			bytes += entries.Size()
+		}
+	}
+	return bytes > bulkyBytes
 }
 
 // submitRequests returns nil if it was the session that ended first. It leaves small requests to a poller, if there is

@@ -38,6 +38,21 @@ func Write[M wire.Message](destination io.Writer, messages ...M) error {
 	return nil
 }
 
+// WriteAtOnce encodes all of the messages and clears them before it writes, so that a write which blocks holds on to
+// nothing that they point to.
+func WriteAtOnce(destination io.Writer, messages []wire.Message) error {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = (*buffer)[:0]
+	var coder wire.Coder
+	for _, message := range messages {
+		*buffer = coder.Encode(*buffer, message)
+	}
+	clear(messages)
+	_, err := destination.Write(*buffer)
+	return err
+}
+
 // Complaint is what to tell the sender about a Reader's error, or nil if it is the connection that failed.
 func Complaint(err error) *wire.Result {
 	switch {
