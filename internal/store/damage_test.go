@@ -67,6 +67,22 @@ func TestDamageToAnyBlockIsHarmlessOrNoticed(t *testing.T) {
 	}
 }
 
+// The second half of the flush must vouch for the first, though the store never heard that it had ended well.
+func TestDamageIsNoticedBeforeAFlushThatRanOutOfRoom(t *testing.T) {
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.drain()
+	r.disk.Capacity = r.disk.Used()
+	r.append(4, 9)
+	r.begin()()
+	r.disk.Capacity = 0
+	r.drain()
+	r.disk.FlipBit(store.SegmentName(0), wire.StampBytes, 0)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+		t.Errorf("came back %v with the log at %v", m.Hard.Standing, m.Floor)
+	}
+}
+
 // Each segment but the last loses its file.
 func TestAMissingSegmentIsNoticed(t *testing.T) {
 	for segment := range lastOf(writeSlowly(t).log).End.Segment() {

@@ -7,7 +7,7 @@ type flush struct {
 	operations   []operation
 	salt         uint64
 	key          Key
-	stamp        stamp
+	generation   uint64 // Of the manifest on disk.
 	prepared     segments
 	segmentBytes int
 }
@@ -19,7 +19,7 @@ func (f flush) run(devices Devices) (done int, err error) {
 			if err := m.write(devices.Disk); err != nil {
 				return done, err
 			}
-			f.stamp = stamp{m.Generation, m.Floor.End}
+			f.generation = m.Generation
 			done++
 			continue
 		}
@@ -27,7 +27,6 @@ func (f flush) run(devices Devices) (done int, err error) {
 		if err := f.write(devices.Disk, frames); err != nil {
 			return done, err
 		}
-		f.stamp.durable = frames[len(frames)-1].End()
 		done += len(frames)
 	}
 	return done, nil
@@ -53,8 +52,9 @@ func (f flush) write(disk Disk, frames []wire.Frame) error {
 		}
 	}
 	name := SegmentName(start.Segment())
+	signed := stamp{f.generation, start} // The queue is in order, so all that came before is durable.
 	parts := slotParts(frames, func(slot []byte, frame wire.Frame) {
-		f.stamp.put(slot, f.salt, frame.Start())
+		signed.put(slot, f.salt, frame.Start())
 		f.key.seal(slot, frame)
 	})
 	if err := disk.Write(name, start.Within(), parts...); err != nil {

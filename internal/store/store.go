@@ -199,7 +199,7 @@ func (s *Store) Advance(now time.Duration) {
 
 func (s *Store) startFlush(now time.Duration) {
 	f := flush{
-		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, stamp: stamp{s.saved.Generation, s.durable},
+		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
 		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes,
 	}
 	if s.retryAt == 0 {
