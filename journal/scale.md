@@ -53,7 +53,7 @@ whole blocks. **Extrapolated:** the same counts at 2 TB.
 
 A turn of a read fetched a megabyte of its stream, one request after another: a thousand round trips, where its reader
 waits for five hundred. A directory answers too fast to show that. Now sixteen requests go at once, gaps of 128 KiB are
-read through, and a read begins with 32 KiB and doubles that only while its turns are short. A cache of whole archived
+read through, and a read begins with 32 batches and doubles that only while its turns are short. A cache of whole archived
 blocks in the host would serve more readers, but the upload's check and the scrub would have to go round it.
 
 A reader of everything gets one window, 4 MiB, for each round trip or two. **That is less than Harrowgate writes,** so

@@ -15,8 +15,8 @@ import (
 const maxColdJobs, aheadChunks = 8, 4
 
 // A turn in the archive takes a time that depends on how far apart the entries lie, up to a round trip for each. So a
-// read begins with few bytes, and doubles them for as long as its turns are short. Its reader would give up on a long one.
-const leastStride, maxStride = 32 << 10, 8
+// read begins with few batches, and doubles them for as long as its turns are short. Its reader would give up on a long one.
+const leastStride, maxStride = 32, 12
 
 // lane is the reads that need a job. The disk and the archive have one each, so that an archive which hangs holds up
 // only the reads that need it.
@@ -86,7 +86,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 	}
 	pull, chunkBytes, source := f.plan(r, chunks), f.config.ChunkBytes, &tracker{old: r.trail}
 	if l == &f.archive {
-		pull.budget = min(pull.budget, leastStride<<r.stride)
+		pull.leastCost = pull.budget / (leastStride << r.stride)
 	}
 	var parcels []parcel
 	f.startJob(e, func(reader *store.Reader) (entries wire.Entries, err error) {

@@ -30,6 +30,8 @@ type pull struct {
 	end    wire.Index
 	floor  wire.Position
 	budget int
+	// leastCost is what the smallest batch takes from the budget.
+	leastCost int
 	workspace
 }
 
@@ -184,7 +186,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 }
 
 func (p *pull) cost(match found) int {
-	return int(match.Length) + len(p.streams[match.stream]) + deliveryFraming
+	return max(p.leastCost, int(match.Length)+len(p.streams[match.stream])+deliveryFraming)
 }
 
 // assemble fetches what the pointers lead to. From the cache it touches none of the entries' own bytes.
