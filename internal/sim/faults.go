@@ -46,6 +46,8 @@ func (w *world) upsetMachines(a action) bool {
 		do, undo = func(n *node) { n.HangDisk(true) }, func(n *node) { n.HangDisk(false) }
 	case plan.FailDisk:
 		do, undo = func(n *node) { n.FailNext(a.What) }, func(n *node) { n.FailNext("") }
+	case plan.Cramp:
+		do, undo = func(n *node) { n.Cramp(a.What) }, func(n *node) { n.Cramp("") }
 	case plan.FillDisk:
 		do, undo = func(n *node) { n.FillDisk(true) }, func(n *node) { n.FillDisk(false) }
 	case plan.BackUp:

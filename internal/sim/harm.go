@@ -221,9 +221,11 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 	}
 	switch segment, isSegment := ledger.SegmentOf(operation.Name); {
 	case !isSegment:
-	case operation.Verb == disk.Write && !n.writing:
-		n.batch, n.writing = segment.Start()+wire.Position(operation.Offset), true
-		n.batchEnd = n.batch + wire.Position(operation.Length)
+	case operation.Verb == disk.Write:
+		at := segment.Start() + wire.Position(operation.Offset)
+		if n.batchEnd = at + wire.Position(operation.Length); !n.writing {
+			n.batch, n.writing = at, true
+		}
 	case operation.Verb == disk.Sync && n.writing && !n.DeviceFailed():
 		n.syncedBatch, n.writing = n.batch, false
 	}

@@ -34,6 +34,26 @@ func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation)
 		w.rehearse(n)
 	} else if w.rehearsals.OneIn(2 * oneIn) {
 		w.rehearseDamage(n)
+	} else if operation.Verb == disk.Write && w.rehearsals.OneIn(2*oneIn) {
+		w.rehearseRestart(n)
+	}
+}
+
+// rehearseRestart kills the process, and then cuts the power as the next one's recovery writes.
+func (w *world) rehearseRestart(n *node) {
+	if !w.mayRehearse(n) {
+		return
+	}
+	var cut []*disk.Disk
+	restarted := n.Disk.AfterCrash(w.rehearsals.Uint64())
+	restarted.After = func(operation disk.Operation) {
+		if operation.Verb == disk.Write {
+			cut = append(cut, restarted.AfterPowerLoss(w.rehearsals.Uint64()))
+		}
+	}
+	w.rehearseOn(restarted, n)
+	for _, copied := range cut {
+		w.rehearseOn(copied, n)
 	}
 }
 
@@ -79,7 +99,10 @@ func (w *world) rehearse(n *node) *store.Manifest {
 	if !w.mayRehearse(n) {
 		return nil
 	}
-	copied := n.Disk.AfterPowerLoss(w.rehearsals.Uint64())
+	return w.rehearseOn(n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), n)
+}
+
+func (w *world) rehearseOn(copied *disk.Disk, n *node) *store.Manifest {
 	found, err := w.recoverFrom(copied, n)
 	if err == nil {
 		err = cmp.Or(w.judgeRecovery(n, &found.Manifest, copied), n.keptBy(&found.Manifest), w.judgeCheckpoint(n, found))

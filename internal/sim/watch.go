@@ -124,7 +124,7 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 		w.checkClientRecord(n, n.asked[key], message)
 		if q := n.asked[key]; q.appends && message.Code.Saved() && !w.speaksOfAnother(q, message) {
 			w.ledger.Acknowledged(n.Place, q.content, message)
-		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk] == 0 {
+		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk]+w.outcome.Faults[plan.Cramp] == 0 {
 			failure.Raise(failure.RightAnswer, "replica %v says that disks are full, and none has been", n.Place)
 		}
 	case *wire.Entries:

@@ -1,6 +1,9 @@
 package disk
 
-import "maps"
+import (
+	"maps"
+	"slices"
+)
 
 // Crash ends the process. The machine's cache survives, so what was unsynced stays visible and stays unsynced.
 func (d *Disk) Crash() {
@@ -15,11 +18,19 @@ func (d *Disk) PowerLoss() { d.cutPower(d.drawSeverity) }
 
 // AfterPowerLoss is a copy of the disk as a power loss now might leave it. The disk itself is untouched.
 func (d *Disk) AfterPowerLoss(seed uint64) *Disk {
-	copied, copies := New(seed), map[*file]*file{}
+	copied := d.AfterCrash(seed)
+	copied.PowerLoss()
+	return copied
+}
+
+// AfterCrash is a copy of the disk as the next process would find it.
+func (d *Disk) AfterCrash(seed uint64) *Disk {
+	copied, copies := New(seed), make(map[*file]*file, len(d.files))
 	copyOf := func(f *file) *file {
 		if copies[f] == nil {
 			copies[f] = &file{
-				identity: f.identity, visible: content{size: f.visible.size}, durable: f.durable.clone(), unsynced: f.unsynced,
+				identity: f.identity, visible: f.visible.clone(), durable: f.durable.clone(), ghosts: f.ghosts,
+				unsynced: slices.Clone(f.unsynced),
 			}
 		}
 		return copies[f]
@@ -27,12 +38,16 @@ func (d *Disk) AfterPowerLoss(seed uint64) *Disk {
 	for name, f := range d.durable {
 		copied.durable[name] = copyOf(f)
 	}
+	maps.Copy(copied.files, copied.durable)
 	for _, change := range d.unsynced {
 		change.file = copyOf(change.file)
-		copied.unsynced = append(copied.unsynced, change)
+		if copied.unsynced = append(copied.unsynced, change); change.removed {
+			delete(copied.files, change.name)
+		} else {
+			copied.files[change.name] = change.file
+		}
 	}
 	copied.serial = d.serial
-	copied.PowerLoss()
 	return copied
 }
 

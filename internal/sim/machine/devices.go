@@ -13,6 +13,7 @@ type diskTrouble struct {
 	slowness time.Duration
 	hung     bool
 	failing  string // The operation that is to fail: a verb, or "job/verb".
+	cramped  string // The same, of one that is to find no room.
 }
 
 // SlowDisk adds up to this much to each operation.
@@ -27,6 +28,9 @@ func (m *Machine) HangDisk(hung bool) {
 
 // FailNext makes the next operation of a kind fail, which is a verb, or "job/verb".
 func (m *Machine) FailNext(kind string) { m.trouble.failing = kind }
+
+// Cramp makes the next operation of a kind find no room.
+func (m *Machine) Cramp(kind string) { m.trouble.cramped = kind }
 
 // FillDisk leaves no room beyond what the files take now, or gives all the room they want.
 func (m *Machine) FillDisk(full bool) {
@@ -64,6 +68,10 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	if m.trouble.failing != "" && operation.Is(t.kind, m.trouble.failing) {
 		m.trouble.failing, t.process.deviceFailed = "", true
 		return disk.ErrDevice
+	}
+	if m.trouble.cramped != "" && operation.Is(t.kind, m.trouble.cramped) {
+		m.trouble.cramped = ""
+		return store.ErrNoSpace
 	}
 	return nil
 }

@@ -225,7 +225,12 @@ func (d *drawing) upsetDisk() {
 	))
 }
 
-func (d *drawing) fillDisks() { d.add(Step{Verb: FillDisk, Who: d.someOrAll(), For: 2 * d.length()}) }
+func (d *drawing) fillDisks() {
+	fill := Step{Verb: FillDisk, Who: d.someOrAll(), For: 2 * d.length()}
+	d.add(chance.Pick(d.random, fill, fill, Step{
+		Verb: Cramp, Who: fill.Who, What: pickWord(d.random, "flush flush checkpoint snapshot fill") + "/write",
+	}))
+}
 
 func (d *drawing) upsetArchive() {
 	step := chance.Pick(d.random,

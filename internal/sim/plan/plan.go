@@ -110,7 +110,8 @@ const (
 const (
 	SlowDisk      Verb = "slow the disk of WHO by TIME"
 	HangDisk      Verb = "hang the disk of WHO"
-	FailDisk      Verb = "fail the next WHAT of WHO" // WHAT is as for an await.
+	FailDisk      Verb = "fail the next WHAT of WHO"             // WHAT is as for an await.
+	Cramp         Verb = "find no room for the next WHAT of WHO" // A write too, as on a file system that copies on write.
 	FillDisk      Verb = "fill the disk of WHO"
 	FailArchive   Verb = "fail N percent of the archive"
 	SlowArchive   Verb = "slow the archive by TIME"
@@ -185,7 +186,7 @@ func Verbs() []Verb {
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet,
 		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
-		SlowDisk, HangDisk, FailDisk, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
+		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, Scatter,
 		Replay, HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,

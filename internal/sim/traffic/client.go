@@ -16,12 +16,13 @@ import (
 // client drives a caller, as package client does with real sockets.
 type client struct {
 	*Traffic
-	name   string
-	zone   place.Place
-	window int // In bytes, for each read.
-	flight int // In bytes, for the first flight of appends.
-	random *chance.Stream
-	alarm  *timeline.Alarm
+	name    string
+	zone    place.Place
+	window  int  // In bytes, for each read.
+	flight  int  // In bytes, for the first flight of appends.
+	resumes bool // Its caller numbers appends under a named ID.
+	random  *chance.Stream
+	alarm   *timeline.Alarm
 
 	caller *caller.Caller
 	links  []*link

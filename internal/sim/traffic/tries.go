@@ -10,6 +10,9 @@ import (
 type tries struct {
 	inDoubt map[*byte]*numbering // By the append's first byte, which every try shares.
 	sent    map[wire.RequestID]*byte
+	// A caller that numbers for a named ID asks where to go on, and must then use no number that it was told of.
+	asking wire.RequestID
+	taken  wire.Sequence
 }
 
 type numbering struct {
@@ -18,12 +21,20 @@ type numbering struct {
 	open     int
 }
 
-func newTries() tries { return tries{map[*byte]*numbering{}, map[wire.RequestID]*byte{}} }
+func newTries() tries {
+	return tries{inDoubt: map[*byte]*numbering{}, sent: map[wire.RequestID]*byte{}}
+}
 
 func (c *client) noteSent(message wire.Message) {
+	if asked, asks := message.(*wire.ClientRequest); asks && asked.Action == wire.LastSequence && c.resumes {
+		c.asking = asked.ID
+	}
 	request, appends := message.(*wire.AppendRequest)
 	if !appends || c.stopped {
 		return
+	}
+	if request.Sequence <= c.taken {
+		c.wrong("was told that %q had reached %d, and sent number %d", request.Client, c.taken, request.Sequence)
 	}
 	key := &request.Batches[0].Batch[0]
 	first := c.inDoubt[key]
@@ -38,6 +49,9 @@ func (c *client) noteSent(message wire.Message) {
 }
 
 func (c *client) noteReceived(message wire.Message) {
+	if result, isResult := message.(*wire.Result); isResult && result.ID == c.asking && c.asking != 0 {
+		c.taken = result.Sequence
+	}
 	if result, isResult := message.(*wire.Result); isResult && result.Code != wire.Unknown && c.sent[result.ID] != nil {
 		key := c.sent[result.ID]
 		delete(c.sent, result.ID)

@@ -49,6 +49,7 @@ type attempt struct {
 
 func (t *Traffic) newWriter(c *client, identity identity) *writer {
 	w := &writer{client: c, identity: identity}
+	c.resumes = identity == named
 	w.beginLife()
 	return w
 }
