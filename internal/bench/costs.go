@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"runtime/pprof"
 	"syscall"
@@ -23,18 +24,21 @@ func (r *run) measureCosts(ctx context.Context) {
 	if r.profile != nil && pprof.StartCPUProfile(r.profile) == nil {
 		defer pprof.StopCPUProfile()
 	}
-	before := r.usages()
+	before := r.usages(ctx)
 	r.sleepUntil(ctx, r.measured.Until)
 	r.costs = make(costs)
-	for id, after := range r.usages() {
+	for id, after := range r.usages(ctx) {
+		if then, known := before[id]; !known || after.CPU < then.CPU {
+			continue // Somebody else has restarted it.
+		}
 		r.costs[id] = &report.Cost{
 			Cores:   (after.CPU - before[id].CPU).Seconds() / float64(r.workload.Seconds),
-			PeakMiB: float64(after.PeakBytes) / (1 << 20),
+			PeakMiB: float64(max(before[id].PeakBytes, after.PeakBytes)) / (1 << 20),
 		}
 	}
 }
 
-func (r *run) usages() map[wire.NodeID]local.Usage {
+func (r *run) usages(ctx context.Context) map[wire.NodeID]local.Usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only if its arguments are wrong.
 	if runtime.GOOS == "linux" {
@@ -47,6 +51,8 @@ func (r *run) usages() map[wire.NodeID]local.Usage {
 		for _, node := range r.processes.Everyone() {
 			usages[node.ID()] = node.Usage()
 		}
+	} else if given, ok := r.system.(*native); ok && r.part.first() {
+		maps.Copy(usages, given.usages(ctx))
 	}
 	return usages
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 
 	"tideline/client"
@@ -15,10 +16,11 @@ import (
 
 // native is a Tideline cluster, seen through the public Go client just as users see it.
 type native struct {
-	config   client.Config
-	replicas []wire.NodeID
-	relays   []wire.NodeID
-	admin    *client.Client
+	config    client.Config
+	replicas  []wire.NodeID
+	relays    []wire.NodeID
+	httpDoors map[wire.NodeID]string
+	admin     *client.Client
 }
 
 func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (*native, error) {
@@ -27,7 +29,7 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (
 	if err != nil {
 		return nil, err
 	}
-	n := &native{config: config, admin: admin}
+	n := &native{config: config, admin: admin, httpDoors: make(map[wire.NodeID]string)}
 	status, err := admin.ReplicaStatus(ctx, 0)
 	if err != nil {
 		n.close()
@@ -38,6 +40,9 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (
 	}
 	for _, relay := range status.Relays {
 		n.relays = append(n.relays, wire.NodeID(relay.ID))
+	}
+	for _, holder := range slices.Concat(status.Members, status.Relays) {
+		n.httpDoors[wire.NodeID(holder.ID)] = holder.HTTP
 	}
 	return n, nil
 }

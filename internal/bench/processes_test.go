@@ -82,6 +82,9 @@ func TestEveryKindOfClientOnAGivenCluster(t *testing.T) {
 	if a, b := first.Groups[0].Count, second.Groups[0].Count; a != b || a == 0 {
 		t.Errorf("one seed made %d entries due, and then %d", a, b)
 	}
+	if runtime.GOOS == "linux" && !slices.ContainsFunc(first.Replicas, func(r report.Replica) bool { return r.Cost != nil }) {
+		t.Error("no replica's cost was found in its metrics")
+	}
 }
 
 func TestEveryKindOfClientThroughTheKafkaProtocol(t *testing.T) {

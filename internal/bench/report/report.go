@@ -86,7 +86,7 @@ type Fault struct {
 	CatchUpP99     score.Milliseconds `json:"catch_up_append_p99_ms"`
 }
 
-// Replica is how one replica fared. Its costs are known only if the benchmark started it.
+// Replica is how one replica fared. Its costs may not be known.
 type Replica struct {
 	ID           wire.NodeID `json:"id"`
 	Led          float64     `json:"led_share"` // Of the measured time.
