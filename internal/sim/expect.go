@@ -168,8 +168,6 @@ func (w *world) awaitKafka(lookEvery time.Duration) {
 			waiting, limit = w.kafka.Unread(), inAll
 		}
 		if waiting == "" {
-			if d := w.now() - began; d > 20*time.Second {
-			}
 			return
 		} else if waiting != last {
 			last, movedAt = waiting, w.now()

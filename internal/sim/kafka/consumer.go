@@ -209,18 +209,28 @@ func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
 	})
 }
 
+// appetite is mostly a few bytes, to try the limits of a fetch, and so slower than the producers. Once the faults are
+// over it is steady, so that the time which the group then takes is the cluster's and not the model's.
+func (c *consumer) appetite() int32 {
+	const most = 64 << 10
+	if c.Paused() {
+		return most
+	}
+	return int32(chance.Scale(c.random, 1, most))
+}
+
 func (c *consumer) fetch() {
 	request := &kmsg.FetchRequest{
 		Version:       11,
 		MaxWaitMillis: 100,
 		MinBytes:      1,
-		MaxBytes:      int32(chance.Scale(c.random, 1, 64<<10)),
+		MaxBytes:      c.appetite(),
 	}
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
 			Partition: int32(partition), FetchOffset: c.positions[partition],
-			PartitionMaxBytes: int32(chance.Scale(c.random, 1, 64<<10)),
+			PartitionMaxBytes: c.appetite(),
 		})
 	}
 	// A consumer's idea of the leader can be so old that it names a replica that is far behind. Once the faults are
