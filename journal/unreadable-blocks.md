@@ -22,12 +22,14 @@ block in the same 2 MB could give one another nothing, and the repair wrote good
    Lost. If neither comes in 10 s, the replica exits with its directory unchanged, and the next start reads it again.
 
 A failed read is now repeated block by block, and yields everything before the first bad one. A manifest block is simply
-skipped, unless its twin is unreadable too: the older generation might then be believed, with a vote forgotten.
+skipped, unless its twin is no good either: the older generation may have forgotten a vote, so the disk is Lost.
 
 ## What is left
 
 A leader that has just lost three followers leads for another second. If all three restart within it, each into a read
 error, they save the verdict. We accept that. Only `EIO` counts as unreadable; any other error still stops the start.
+So does a manifest with no block left to read. That is what a whole device that is away for a moment looks like, and
+taking it for an empty one would cost a copy of the whole log.
 
 ## Damage to a majority
 

@@ -105,6 +105,9 @@ func (w *world) damageBlock(n *node, a action) bool {
 		return false
 	}
 	victim := chance.Pick(random, blocks...)
+	if n.forgetRepairs(); n.wouldHideManifest(victim, a.Verb == plan.Spoil) {
+		return false
+	}
 	w.ledger.Harm(n.Place, func() {
 		switch a.Verb {
 		case plan.FlipBit:
@@ -123,6 +126,18 @@ func (w *world) damageBlock(n *node, a action) bool {
 	n.scarred, n.rolledBackTo = true, nil
 	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim)), a.Verb == plan.Spoil, a.For != 0})
 	return true
+}
+
+// wouldHideManifest reports whether no block of the manifest would be whole, and some unreadable. That looks like a dead
+// device, and is left to the operator.
+func (n *node) wouldHideManifest(victim block, unreadable bool) bool {
+	harmed := map[block]bool{victim: true}
+	for _, d := range n.damage {
+		if d.name == victim.name {
+			harmed[d.block], unreadable = true, unreadable || d.unreadable
+		}
+	}
+	return victim.name == "manifest" && unreadable && len(harmed) >= len(n.Disk.Written(victim.name))
 }
 
 func (w *world) spoil(n *node, victim block, length time.Duration) {

@@ -107,42 +107,36 @@ func (m *Manifest) IsCopy(disk Disk) (bool, error) {
 	return identity != m.Identity, err
 }
 
-// readManifest returns the newest whole generation, or nil if there is none.
-func readManifest(disk Disk) (*Manifest, error) {
-	data, err := readManifestBlocks(disk)
-	if errors.Is(err, ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("reading the manifest: %w", err)
-	}
-	var newest *Manifest
-	for ; len(data) >= wire.BlockBytes; data = data[wire.BlockBytes:] {
-		m, err := parseManifest(data[:wire.BlockBytes])
-		if err != nil && !errors.Is(err, wire.ErrMalformed) {
-			return nil, err
+// readManifest returns the newest whole generation, or nil if there is none. With it comes ErrUnreadable if blocks that
+// could not be read may hold a newer.
+func readManifest(disk Disk) (newest *Manifest, err error) {
+	var whole [2]bool
+	var unread [2]error
+	for at := range int64(manifestBlocks) {
+		block, err := disk.Read(manifestName, at*wire.BlockBytes, wire.BlockBytes)
+		switch {
+		case errors.Is(err, ErrUnreadable):
+			unread[at%2] = fmt.Errorf("%w in the manifest: %w", ErrDamaged, err)
+		case errors.Is(err, ErrNotFound):
+			return nil, nil
+		case err != nil:
+			return nil, fmt.Errorf("reading the manifest: %w", err)
+		case len(block) == wire.BlockBytes:
+			m, err := parseManifest(block)
+			if err != nil && !errors.Is(err, wire.ErrMalformed) {
+				return nil, err
+			}
+			if whole[at%2] = whole[at%2] || err == nil; err == nil && (newest == nil || m.Generation > newest.Generation) {
+				newest = m
+			}
 		}
-		if err == nil && (newest == nil || m.Generation > newest.Generation) {
-			newest = m
+	}
+	for pair := range whole {
+		if !whole[pair] && unread[pair] != nil {
+			return newest, unread[pair]
 		}
 	}
 	return newest, nil
-}
-
-// readManifestBlocks leaves out a block that cannot be read, so long as the other copy of its generation can.
-func readManifestBlocks(disk Disk) ([]byte, error) {
-	data, err := disk.Read(manifestName, 0, manifestBlocks*wire.BlockBytes)
-	if !errors.Is(err, ErrUnreadable) {
-		return data, err
-	}
-	var spent [2]bool
-	for at := range int64(manifestBlocks) {
-		block, err := disk.Read(manifestName, at*wire.BlockBytes, wire.BlockBytes)
-		if err != nil && (spent[at%2] || !errors.Is(err, ErrUnreadable)) {
-			return nil, err
-		}
-		data, spent[at%2] = append(data, block...), err != nil
-	}
-	return data, nil
 }
 
 func parseManifest(block []byte) (*Manifest, error) {

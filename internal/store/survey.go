@@ -31,10 +31,18 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	if err := errors.Join(disk.SyncDirectory(), SyncIfPresent(disk, manifestName)); err != nil {
 		return nil, err
 	}
-	m, err := readManifest(disk)
+	m, doubt := readManifest(disk)
 	if m == nil {
-		return nil, err
+		return nil, doubt
 	}
+	s, err := surveyFrom(m, disk)
+	if err == nil && doubt != nil {
+		s.Damage = doubt
+	}
+	return s, err
+}
+
+func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
 	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
 	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
 		// Frames are no use without the state that they build on, though a rebuild can take them up again.

@@ -55,8 +55,13 @@ func TestAnOlderManifestIsNotBelievedForAnUnreadableOne(t *testing.T) {
 		r := writeSlowly(t)
 		r.disk.Spoil("manifest", first*wire.BlockBytes)
 		r.disk.Spoil("manifest", (first+2)*wire.BlockBytes)
+		if found := r.open(); found.Manifest.Hard.Standing != wire.Lost || !r.store.Provisional() {
+			t.Errorf("without blocks %d and %d it came back %v", first, first+2, found.Manifest.Hard.Standing)
+		}
+		r.disk.Spoil("manifest", (1-first)*wire.BlockBytes)
+		r.disk.Spoil("manifest", (3-first)*wire.BlockBytes)
 		if _, err := store.Recover(r.disk, owner, 1, &r.board); !errors.Is(err, store.ErrUnreadable) {
-			t.Errorf("without blocks %d and %d: %v", first, first+2, err)
+			t.Errorf("a device that reads nothing is not an empty one, but: %v", err)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type checkpoints struct {
 // spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
 // there, points to it.
 func (u *Upkeep) spareFileFree() bool {
-	return !u.checkpoints.writing && u.Store.Saved().Checkpoint == u.Store.Manifest().Checkpoint
+	return !u.checkpoints.writing && !u.Store.Provisional() && u.Store.Saved().Checkpoint == u.Store.Manifest().Checkpoint
 }
 
 func (u *Upkeep) checkpointDue() bool {
