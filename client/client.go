@@ -46,7 +46,7 @@ type Config struct {
 
 	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.
 	BufferBytes int
-	// ReadAheadBytes bounds what each read fetches before it is asked for. The default is 4 MiB.
+	// ReadAheadBytes bounds what each read fetches before it is asked for. The default is 8 MiB.
 	ReadAheadBytes int
 	// QuickCallbacks promises that Submit's callbacks never block and never call the client. They may then run on the
 	// goroutine that reads the network, which saves a goroutine's waking for each.

@@ -30,7 +30,7 @@ type Config struct {
 const (
 	DefaultBufferBytes = 16 << 20
 	DefaultFlightBytes = 8 << 10
-	DefaultWindowBytes = 4 << 20
+	DefaultWindowBytes = 8 << 20
 )
 
 // Link names a connection. The caller numbers them from 1 and never reuses a number.

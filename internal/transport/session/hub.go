@@ -6,6 +6,7 @@
 package session
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,18 +92,20 @@ func (h *Hub) Deliver(messages []replica.ToClient) {
 	h.relieve()
 }
 
-// recall copies the entries that doors have left waiting. A few bytes lent to a stalled socket would otherwise keep a
-// whole frame in memory.
+// recall copies the entries that doors have left waiting since the last recall. A few bytes lent to a stalled socket
+// would otherwise keep a whole frame in memory.
 func (h *Hub) recall(now time.Duration) {
 	const recallEvery = 100 * time.Millisecond
-	for _, s := range h.borrowers {
+	h.recallAt = now + recallEvery
+	h.borrowers = slices.DeleteFunc(h.borrowers, func(s *Session) bool {
 		s.mutex.Lock()
-		settle(s.replies)
-		s.mutex.Unlock()
-		s.borrows = false
-	}
-	clear(h.borrowers)
-	h.borrowers, h.recallAt = h.borrowers[:0], now+recallEvery
+		defer s.mutex.Unlock()
+		if s.borrows = len(s.replies) > 0 && !s.dawdles; !s.borrows {
+			settle(s.replies)
+		}
+		s.dawdles = s.borrows
+		return !s.borrows
+	})
 }
 
 func (h *Hub) remove(session *Session) {

@@ -32,8 +32,9 @@ type Session struct {
 	writes     map[wire.RequestID]pending
 	unanswered int
 	replies    []wire.Message
-	unsent     int // The size of replies, and of those that the last Receive returned.
-	receiving  int // The second of those parts.
+	unsent     int  // The size of replies, and of those that the last Receive returned.
+	receiving  int  // The second of those parts.
+	dawdles    bool // The replies were there at the last recall.
 	ended      bool
 }
 
@@ -199,7 +200,7 @@ func (s *Session) Borrow(spent []wire.Message) (replies []wire.Message, open boo
 	}
 	s.addUnsent(-s.receiving)
 	replies, open = s.replies, len(s.replies) > 0 || !s.ended
-	s.replies, s.receiving = spent[:0], s.unsent
+	s.replies, s.receiving, s.dawdles = spent[:0], s.unsent, false
 	s.mutex.Unlock()
 	return s.censored(replies), open
 }

@@ -134,8 +134,10 @@ func TestEntriesLeftWaitingAreCopiedOutOfTheLog(t *testing.T) {
 	encoded, size := wire.Encode(nil, lent), lent.Size()
 	reply(stalled, lent)
 	expect(t, len(lent.Data) == 0, "nothing is copied at first")
-	hub.recallAt = 0
-	reply(other, new(wire.Pong))
+	for range 2 {
+		hub.recallAt = 0
+		reply(other, new(wire.Pong))
+	}
 	clear(log)
 	expect(t, len(lent.Data) == size && bytes.Equal(wire.Encode(nil, lent), encoded), "a recall copies the same bytes")
 }
