@@ -71,7 +71,7 @@ func (p *Planner) Expiries(now int64) (commands []wire.Command) {
 	producers := &p.state.producers
 	sweep(producers, &p.producerCursor, producers.count()-producersPerClient*p.limits.IssuedClients, idleBefore,
 		func(sender *row[producer]) (int64, bool) {
-			_, active := p.producers[sender.name]
+			_, active := p.producers.get(sender.name)
 			return sender.value.usedAt, !active && sender.name != ""
 		}, func(key string) { commands = append(commands, p.forgetProducer(key)) })
 	return commands

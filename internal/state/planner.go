@@ -25,7 +25,7 @@ type Planner struct {
 	retiring  map[string]bool
 
 	topics     map[string]*wire.SetTopic
-	producers  map[string]producer
+	producers  plannedProducers
 	forgotten  uint64
 	partitions int // Of all topics, planned or applied.
 
@@ -62,7 +62,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: newAhead[index.Tree, wire.Offset](&state.streams), sequences: newAhead[client, wire.Sequence](&state.clients),
 		retiring: make(map[string]bool),
-		topics:   make(map[string]*wire.SetTopic), producers: make(map[string]producer), forgotten: state.Forgotten,
+		topics:   make(map[string]*wire.SetTopic), producers: newPlannedProducers(), forgotten: state.Forgotten,
 		partitions: state.countPartitions(),
 		chores:     chores{packing: make(map[string]bool)},
 	}
@@ -156,15 +156,15 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 
 // Settle forgets a planned command once the state has applied it.
 func (p *Planner) Settle(command wire.Command) {
+	p.producers.settle(command)
 	switch command := command.(type) {
 	case *wire.Append:
-		if len(p.sequences.newcomers)+len(p.offsets.newcomers)+len(p.producers) == 0 {
+		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {
 			return // As is usual. Even to look at the command would cost a miss in the processor's cache.
 		}
 		p.sequences.settle(command.Client)
 		for _, part := range command.Batches {
 			p.offsets.settle(part.Stream)
-			p.settleProducer(part, command.Owner)
 		}
 	case *wire.RetireClient:
 		delete(p.retiring, command.Client)
@@ -172,8 +172,6 @@ func (p *Planner) Settle(command wire.Command) {
 		if p.topics[command.Name] == command {
 			delete(p.topics, command.Name)
 		}
-	case *wire.ForgetProducer:
-		p.settleForgetting(command)
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)
 		tree := p.state.Stream(command.Stream)

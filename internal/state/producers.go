@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tideline/internal/assert"
+	"tideline/internal/prefetch"
 	"tideline/internal/wire"
 )
 
@@ -31,6 +32,41 @@ func producerKey(id uint64, owner, stream string) string {
 	var buffer [64]byte
 	key := append(append(strconv.AppendUint(buffer[:0], id, 10), ' '), owner...)
 	return string(append(append(key, ' '), stream...))
+}
+
+// plannedProducers is the rows that a planner has changed, as they will be. Such a row stays true after it is applied,
+// so rows are dropped a generation at a time, and settling a command costs one comparison.
+type plannedProducers struct {
+	newer, older map[string]producer
+	last, fence  wire.Command // The last commands to change a row of each, or nil if it is empty.
+}
+
+func newPlannedProducers() plannedProducers {
+	return plannedProducers{newer: make(map[string]producer), older: make(map[string]producer)}
+}
+
+func (p *plannedProducers) get(key string) (row producer, planned bool) {
+	if row, planned = p.newer[key]; !planned {
+		row, planned = p.older[key]
+	}
+	return row, planned
+}
+
+func (p *plannedProducers) set(key string, row producer, by wire.Command) {
+	if p.newer[key], p.last = row, by; p.fence == nil {
+		p.age()
+	}
+}
+
+func (p *plannedProducers) settle(command wire.Command) {
+	if command == p.fence {
+		p.age()
+	}
+}
+
+func (p *plannedProducers) age() {
+	clear(p.older)
+	p.newer, p.older, p.last, p.fence = p.older, p.newer, nil, p.last
 }
 
 func (p *producer) known() bool { return p.counts[0] > 0 }
@@ -79,13 +115,35 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result 
 	return wire.Result{Code: wire.Duplicate}
 }
 
-func (s *State) rememberProducer(part wire.StreamBatch, owner string, now int64) {
+// produced is a batch whose producer's row has yet to be changed.
+type produced struct {
+	key   string
+	batch wire.Batch
+	slot  int
+}
+
+func (s *State) noteProducer(part wire.StreamBatch, owner string) {
 	if mark, marked := part.Batch.Producer(); marked {
-		p := s.producers.edit(producerKey(mark.ID, owner, part.Stream))
+		s.produced = append(s.produced, produced{key: producerKey(mark.ID, owner, part.Stream), batch: part.Batch})
+	}
+}
+
+// rememberProducers takes a frame's batches together. There are too many rows for the processor's cache, and in short
+// loops the waits for them overlap.
+func (s *State) rememberProducers(now int64) {
+	for i := range s.produced {
+		s.produced[i].slot = s.producers.ensure(s.produced[i].key)
+		prefetch.Value(s.producers.at(s.produced[i].slot))
+	}
+	for _, noted := range s.produced {
+		p := &s.producers.own(noted.slot).value
+		mark, _ := noted.batch.Producer()
 		assert.That(p.expects(mark), "a producer's batches enter the log once each, in order")
-		p.add(mark, part.Batch)
+		p.add(mark, noted.batch)
 		p.usedAt = now
 	}
+	clear(s.produced)
+	s.produced = s.produced[:0]
 }
 
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
@@ -105,7 +163,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return p.append(request, hasRoom)
 	}
 	key := producerKey(mark.ID, request.Owner, part.Stream)
-	sender, planned := p.producers[key]
+	sender, planned := p.producers.get(key)
 	if !planned {
 		if stored := p.state.producers.get(key); stored != nil {
 			sender = *stored
@@ -118,7 +176,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		decision := p.append(request, hasRoom)
 		if decision.Command != nil {
 			sender.add(mark, part.Batch)
-			p.producers[key] = sender
+			p.producers.set(key, sender, decision.Command)
 		}
 		return decision
 	case !sender.known() && mark.ID <= p.forgotten:
@@ -131,27 +189,14 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	return Decision{Result: result}
 }
 
-func (p *Planner) settleProducer(part wire.StreamBatch, owner string) {
-	if mark, marked := part.Batch.Producer(); marked {
-		key := producerKey(mark.ID, owner, part.Stream)
-		if sender := p.producers[key]; sender.known() && sender.offsets[0] == part.Batch.Offset() {
-			delete(p.producers, key)
-		}
-	}
-}
-
 func (p *Planner) forgetProducer(key string) wire.Command {
 	number, rest, _ := strings.Cut(key, " ")
 	owner, stream, _ := strings.Cut(rest, " ")
 	id, _ := strconv.ParseUint(number, 10, 64)
-	p.producers[key], p.forgotten = producer{}, max(p.forgotten, id)
-	return &wire.ForgetProducer{ID: id, Owner: owner, Stream: stream}
-}
-
-func (p *Planner) settleForgetting(command *wire.ForgetProducer) {
-	if key := producerKey(command.ID, command.Owner, command.Stream); p.producers[key] == (producer{}) {
-		delete(p.producers, key)
-	}
+	command := &wire.ForgetProducer{ID: id, Owner: owner, Stream: stream}
+	p.producers.set(key, producer{}, command)
+	p.forgotten = max(p.forgotten, id)
+	return command
 }
 
 // ProducerID is the Kafka producer ID that goes with a client ID that the log handed out.

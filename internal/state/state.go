@@ -39,6 +39,7 @@ type State struct {
 	// What only the Kafka door needs.
 	topics    table[wire.Topic]
 	producers table[producer]
+	produced  []produced // Empty between frames.
 	groups    table[wire.Group]
 
 	loosePointers int // In all named streams.
@@ -84,6 +85,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 	err := frame.Commands(func(command wire.Command) {
 		saving, isAppend := command.(*wire.Append)
 		if !isAppend {
+			s.rememberProducers(frame.Time())
 			s.applyHousekeeping(frame, command)
 			return
 		}
@@ -94,10 +96,11 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 			tree.Add(next, batch.Count(), batch.MaxTime(), frame.Address()+wire.Position(part.At), len(batch), batch.Digest())
 			next, maxTime = tree.End.Index, max(maxTime, batch.MaxTime())
 			s.loosePointers++
-			s.rememberProducer(part, saving.Owner, frame.Time())
+			s.noteProducer(part, saving.Owner)
 			grew(part.Stream)
 		}
 	})
+	s.rememberProducers(frame.Time())
 	assert.That(err == nil && next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
 	if frame.Entries() > 0 {
 		s.Whole.Add(frame.FirstIndex(), frame.Entries(), maxTime, frame.Address(), len(frame), frame.Digest())

@@ -62,9 +62,12 @@ func (t *table[T]) get(name string) *T {
 }
 
 // edit returns the value for changing, adding a zero one if need be. The pointer is good until the next freeze.
-func (t *table[T]) edit(name string) *T {
+func (t *table[T]) edit(name string) *T { return &t.own(t.ensure(name)).value }
+
+// ensure returns a name's slot, adding a zero value if need be.
+func (t *table[T]) ensure(name string) int {
 	if slot, found := t.find(name); found {
-		return &t.own(slot).value
+		return slot
 	}
 	assert.That(name != "", "a row has a name")
 	var slot int
@@ -74,9 +77,8 @@ func (t *table[T]) edit(name string) *T {
 		slot = t.extend()
 	}
 	t.index(name, slot)
-	added := t.own(slot)
-	added.name = name
-	return &added.value
+	t.own(slot).name = name
+	return slot
 }
 
 // extend gives out a slot that has never been used.
