@@ -87,6 +87,8 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.session.OnReply(c.ring)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	config.Crowded = d.open.Add(1) > crowd
+	defer d.open.Add(-1)
 	c.conversation = broker.New(config)
 	c.alarm = time.AfterFunc(broker.Never, func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
 
@@ -214,7 +216,7 @@ func (c *connection) writeResponses() {
 // respond reports whether the connection goes on.
 func (c *connection) respond(duty *poll.Duty) (open bool) {
 	for open = true; open && !duty.Backlogged(); {
-		c.replies, open = c.session.Collect(c.replies)
+		c.replies, open = c.session.Borrow(c.replies)
 		c.mutex.Lock()
 		if len(c.replies) > 0 {
 			c.turn(func(now time.Duration) {

@@ -29,6 +29,9 @@ import (
 // arrivingBytes bounds the large requests that have only partly arrived, on all connections together.
 const arrivingBytes = 128 << 20
 
+// A door with more connections than crowd cannot afford to serve a herd of consumers before it sends them elsewhere.
+const crowd = 256
+
 // door is what all connections share.
 type door struct {
 	config      broker.Config
@@ -37,7 +40,8 @@ type door struct {
 	log         *slog.Logger
 	began       time.Time
 	allowance   *socket.Allowance
-	connections atomic.Int64
+	connections atomic.Int64 // How many there have been.
+	open        atomic.Int64
 
 	mutex        sync.Mutex // Guards the next two.
 	coordinator  *group.Coordinator

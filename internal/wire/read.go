@@ -108,6 +108,12 @@ type Delivery struct {
 
 // Deliveries calls visit for each delivery, having checked its batch's checksum.
 func (e *Entries) Deliveries(visit func(Delivery)) error {
+	for _, delivery := range e.lent {
+		if !delivery.Batch.Intact() {
+			return ErrMalformed
+		}
+		visit(delivery)
+	}
 	c := Codec{data: e.Data, decoding: true}
 	var delivery Delivery
 	for c.remaining() > 0 {

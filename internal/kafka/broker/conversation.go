@@ -38,6 +38,8 @@ type Config struct {
 	TopicPartitions int
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int
+	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
+	Crowded bool
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
 	MayUseGroup func(name string) bool
 }
@@ -198,7 +200,7 @@ func (c *Conversation) FromCoordinator(response kmsg.Response) {
 	}
 }
 
-// FromReplica takes in a reply.
+// FromReplica takes in a reply, whose entries may be only lent: then the next Flush's responses are too.
 func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
 	c.now = now
 	id := wire.ReplyID(reply)
@@ -235,6 +237,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		}
 		c.exchanges[0], c.exchanges = nil, c.exchanges[1:]
 	}
+	c.fetcher.endTurn()
 	effects := c.effects
 	c.effects = Effects{ToReplica: effects.ToReplica[:0], ToClient: effects.ToClient[:0], HangUp: effects.HangUp}
 	return effects

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/kafka/protocol"
@@ -48,6 +49,7 @@ type cursor struct {
 
 	waiting      []wire.Delivery
 	waitingBytes int
+	borrowed     int // How many of the last of them arrived in this turn, and may point into the log.
 	allowed      int // The most credit that the read may have.
 	window       int // The credit that it has.
 	spent        int // How much of that the replica has used.
@@ -59,10 +61,11 @@ func (r *cursor) receive(reply wire.Message) {
 	case *wire.Result:
 		r.failure = protocol.ReadCode(reply.Code)
 	case *wire.Entries:
-		r.spent += len(reply.Data)
+		r.spent += reply.Size()
 		err := reply.Deliveries(func(delivery wire.Delivery) {
 			r.waiting, r.waitingBytes = append(r.waiting, delivery), r.waitingBytes+len(delivery.Batch)
 			_, r.end = r.span(delivery)
+			r.borrowed++
 		})
 		if err != nil {
 			r.failure = protocol.NotLeaderOrFollower
@@ -72,41 +75,68 @@ func (r *cursor) receive(reply wire.Message) {
 
 // take removes whole batches that fit in room, and returns their size. If it must, it takes one that does not fit.
 func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
-	for len(r.waiting) > 0 {
-		delivery := r.waiting[0]
-		batch := delivery.Batch
+	batches = make([]wire.Batch, 0, min(len(r.waiting), max(room, 0)/wire.BatchHeaderBytes))
+	taken := 0
+	for taken < len(r.waiting) {
+		batch := r.waiting[taken].Batch
 		if r.isWholeLog() {
-			batch = label(delivery, wire.Index(r.next), room-size)
+			batch = label(r.waiting[taken:], wire.Index(r.next), room-size)
 		}
 		if size+len(batch) > room && (size > 0 || !must) {
 			break
 		}
-		batches, size = append(batches, batch), size+len(batch)
-		r.next = batch.Offset() + wire.Offset(batch.Count())
-		if _, end := r.span(delivery); r.next < end {
-			break
+		batches, size, r.next = append(batches, batch), size+len(batch), batch.Offset()+wire.Offset(batch.Count())
+		for ; taken < len(r.waiting); taken++ {
+			if _, end := r.span(r.waiting[taken]); end > r.next {
+				break
+			}
+			r.waitingBytes -= len(r.waiting[taken].Batch)
 		}
-		r.waiting[0], r.waiting, r.waitingBytes = wire.Delivery{}, r.waiting[1:], r.waitingBytes-len(delivery.Batch)
+		if taken < len(r.waiting) && r.isWholeLog() && wire.Index(r.next) > r.waiting[taken].Index {
+			break // To go on would expand the same batch again.
+		}
+	}
+	if clear(r.waiting[:taken]); taken == len(r.waiting) {
+		r.waiting = r.waiting[:0]
+	} else {
+		r.waiting = r.waiting[taken:]
 	}
 	return batches, size
 }
 
-// label encodes a batch anew for the topic of the whole log, from an index on and to about a size. The limit matters:
-// a compressed batch of tiny records can grow ten thousand times.
-func label(delivery wire.Delivery, from wire.Index, room int) wire.Batch {
-	const framing = 16
-	header := wire.Header{Name: StreamHeader, Value: []byte(delivery.Stream)}
-	var records []wire.Record
-	index := delivery.Index
-	// The records were parsed before they entered the log, and their checksum still holds.
-	delivery.Batch.Records(func(record wire.Record) {
-		if index >= from && (room > 0 || len(records) == 0) {
-			record.Headers = append(record.Headers, header)
-			records, room = append(records, record), room-record.Size()-framing
+// keep copies what arrived in this turn and was not taken, since a few bytes could keep a whole frame in memory.
+func (r *cursor) keep() {
+	for i := max(0, len(r.waiting)-r.borrowed); i < len(r.waiting); i++ {
+		r.waiting[i].Batch = slices.Clone(r.waiting[i].Batch)
+	}
+	r.borrowed = 0
+}
+
+// label encodes deliveries anew as one batch of the topic of the whole log, from an index on and to about a size. The
+// limit matters: a compressed batch of tiny records can grow ten thousand times.
+func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
+	// A batch takes no further delivery once it has enoughRecords.
+	const framing, enoughRecords = 32, 256
+	expected, term := min(len(deliveries), enoughRecords), deliveries[0].Batch.Term()
+	records, headers, names := make([]wire.Record, 0, expected), make([]wire.Header, 0, expected), []byte(nil)
+	room -= wire.BatchHeaderBytes
+	for _, delivery := range deliveries {
+		if len(records) >= enoughRecords || len(records) > 0 && room <= 0 || delivery.Batch.Term() != term {
+			break
 		}
-		index++
-	})
+		names = append(names, delivery.Stream...)
+		index, header := delivery.Index, wire.Header{Name: StreamHeader, Value: names[len(names)-len(delivery.Stream):]}
+		// The records were parsed before they entered the log, and their checksum still holds.
+		delivery.Batch.Records(func(record wire.Record) {
+			if index++; index > from && (room > 0 || len(records) == 0) {
+				first := len(headers)
+				headers = append(append(headers, record.Headers...), header)
+				record.Headers = headers[first:]
+				records, room = append(records, record), room-record.Size()-framing
+			}
+		})
+	}
 	batch := wire.NewBatch(records...)
-	batch.Place(wire.Offset(from), delivery.Batch.Term())
+	batch.Place(wire.Offset(from), term)
 	return batch
 }

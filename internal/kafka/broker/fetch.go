@@ -44,6 +44,7 @@ type fetcher struct {
 	steerAt   time.Duration // When a fetch may next be sent elsewhere, or Never before the first.
 
 	cursors      []*cursor
+	fed          []*cursor // Those that got entries in this turn.
 	byPartition  map[partition]*cursor
 	byRead       map[wire.RequestID]*cursor
 	held, credit int // Of all cursors together.
@@ -123,9 +124,9 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
 	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
 	readFrom := int32(-1)
-	if f.steerAt == Never {
+	if f.steerAt == Never && !f.config.Crowded {
 		f.steerAt = f.now + steerEvery
-	} else if f.now >= f.steerAt {
+	} else if f.steerAt == Never || f.now >= f.steerAt {
 		readFrom, f.steerAt = f.steer(request), f.now+steerEvery
 	}
 	for i, topic := range request.Topics {
@@ -224,6 +225,7 @@ func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 	}
 	f.held -= r.waitingBytes
 	r.receive(reply)
+	f.fed = append(f.fed, r)
 	f.widen(r)
 	f.held += r.waitingBytes
 	// Room is made at the cost of the partition that has been left out the longest.
@@ -236,6 +238,14 @@ func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 		}
 		f.close(victim)
 	}
+}
+
+func (f *fetcher) endTurn() {
+	for _, r := range f.fed {
+		r.keep()
+	}
+	clear(f.fed)
+	f.fed = f.fed[:0]
 }
 
 // advance answers the waiting fetch if it is time, and otherwise says when it will be. A fetch that holds up another
