@@ -18,17 +18,22 @@ import (
 // kafkaTimeout is also how long a silent broker is shunned. Longer would keep a client from one that has come to lead.
 const kafkaTimeout = 500 * time.Millisecond
 
-// kafkaClient has the settings that docs/kafka.md gives for promise 5.
+// KafkaTiming is the settings that docs/kafka.md gives franz-go for promise 5. Without security, trust is nil.
+func KafkaTiming(trust *tls.Config) []kgo.Opt {
+	dialer := &shunner{tls: trust}
+	return []kgo.Opt{
+		kgo.Dialer(dialer.dial), kgo.WithHooks(dialer), kgo.RequestTimeoutOverhead(kafkaTimeout),
+		kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.MetadataMinAge(100 * time.Millisecond),
+		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
+	}
+}
+
 func (a *actor) kafkaClient(options ...kgo.Opt) *kgo.Client {
 	var seeds []string
 	for _, replica := range *a.replicas.Load() {
 		seeds = append(seeds, replica.Kafka)
 	}
-	dialer := &shunner{tls: a.TLS}
-	options = append(options, kgo.SeedBrokers(seeds...), kgo.AllowAutoTopicCreation(),
-		kgo.Dialer(dialer.dial), kgo.WithHooks(dialer), kgo.RequestTimeoutOverhead(kafkaTimeout),
-		kgo.ProduceRequestTimeout(100*time.Millisecond), kgo.MetadataMinAge(100*time.Millisecond),
-		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }))
+	options = append(append(options, KafkaTiming(a.TLS)...), kgo.SeedBrokers(seeds...), kgo.AllowAutoTopicCreation())
 	if a.TLS != nil {
 		options = append(options, kgo.SASL(scram.Auth{User: a.User, Pass: a.Password}.AsSha512Mechanism()))
 	}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/IBM/sarama"
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/assay/record"
 )
 
 func TestFranzGo(t *testing.T) { trial(t, franz{}) }
@@ -18,13 +20,8 @@ func TestSarama(t *testing.T)  { trial(t, saramaClient{}) }
 
 type franz struct{}
 
-var franzTiming = []kgo.Opt{
-	kgo.DialTimeout(time.Second), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(time.Second),
-	kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
-}
-
 func (franz) produce(ctx context.Context, brokers []string, topic string, lines io.Reader) (failure error) {
-	kafka, err := kgo.NewClient(append(franzTiming, kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic))...)
+	kafka, err := kgo.NewClient(append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic))...)
 	if err != nil {
 		return err
 	}

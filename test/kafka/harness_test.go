@@ -59,6 +59,11 @@ func (c *cluster) leader() *local.Node { return localtest.Get(c.Settle(c.ctx))(c
 
 func (c *cluster) follower() *local.Node { return c.Node(c.leader().ID()%5 + 1) }
 
+var franzTiming = []kgo.Opt{
+	kgo.DialTimeout(time.Second), kgo.ProduceRequestTimeout(100 * time.Millisecond), kgo.RequestTimeoutOverhead(time.Second),
+	kgo.MetadataMinAge(100 * time.Millisecond), kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
+}
+
 func (c *cluster) franz(options ...kgo.Opt) *kgo.Client {
 	options = append([]kgo.Opt{kgo.SeedBrokers(c.brokers...), kgo.AllowAutoTopicCreation()}, options...)
 	kafka := localtest.Get(kgo.NewClient(append(options, franzTiming...)...))(c.t)
