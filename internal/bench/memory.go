@@ -37,12 +37,13 @@ func (r *run) setMemoryAside(ctx context.Context) {
 	debug.SetGCPercent(-1)
 	runtime.GC()
 	go func() {
-		live, ticker := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, time.NewTicker(100*time.Millisecond)
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+		ticker := time.NewTicker(100 * time.Millisecond)
 		defer ticker.Stop()
 		for limit := ready + ready/8; ctx.Err() == nil; <-ticker.C {
 			metrics.Read(live)
 			// Setting the limit stops the world, so it moves seldom and in large steps.
-			if held := int64(live[0].Value.Uint64()); held+max(held/4, room/2) > limit {
+			if held := int64(live[0].Value.Uint64() + live[1].Value.Uint64()); held+max(held/4, room/2) > limit {
 				limit = held + max(held/2, room)
 				debug.SetMemoryLimit(limit)
 			}

@@ -22,6 +22,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/transport/poll"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -34,10 +35,11 @@ const (
 	creationTimeout = time.Minute
 )
 
-// Cluster is what all clients are told.
+// Cluster is what a client is told.
 type Cluster struct {
 	Seeds       []string
 	Credentials socket.Credentials
+	Pollers     *poll.Group // If not nil, these serve the connections.
 	// Complain is given each refusal that no retry is likely to mend.
 	Complain func(error)
 }
@@ -74,6 +76,17 @@ func (c *Cluster) CreateTopics(ctx context.Context, topics []string) error {
 		_, err = c.NewSurveyor(ctx).Ends(ctx, topics)
 	}
 	return err
+}
+
+// Has reports whether the first seed that answers knows a topic.
+func (c *Cluster) Has(ctx context.Context, topic string) bool {
+	for _, seed := range c.Seeds {
+		s := &session{cluster: c, brokers: make(map[int32]string)}
+		if err := s.survey(ctx, seed, []string{topic}); len(s.brokers) > 0 {
+			return err == nil
+		}
+	}
+	return false
 }
 
 // session is what a client believes about some topics, and its connections. The first failure ends it all.

@@ -22,12 +22,13 @@ const (
 	lengthBytes = 4
 	headerBytes = 8 // Of a response: its length and its correlation number.
 	// leastRead is the least room that is offered to the kernel.
-	leastRead        = 4 << 10
+	leastRead = 64 << 10
+	// partBytes is about the size of a request's header, or of what it says of one partition.
+	partBytes        = 64
 	maxResponseBytes = 256 << 20
 )
 
 var (
-	pollers    = poll.NewGroup(8)
 	formatter  = kmsg.NewRequestFormatter(kmsg.FormatterClientID("tideline-bench"))
 	errSilent  = errors.New("it is silent")
 	errUnasked = errors.New("it answered what nobody asked")
@@ -48,11 +49,11 @@ type link struct {
 	socket   net.Conn
 	duty     *poll.Duty
 	patience time.Duration
-	arrived  []byte // Only the reading side touches this.
+	arrived  *socket.Buffer // The start of a response, or nil. Only the reading side touches it.
 
 	mutex    sync.Mutex
-	prepare  func() // If not nil, is called whenever the link is about to write, and may send.
-	outbox   []byte
+	prepare  func()         // If not nil, is called whenever the link is about to write, and may send.
+	outbox   *socket.Buffer // Nil if there is nothing to send.
 	awaiting []func(body []byte)
 	heardAt  time.Time // Or when it began to await, if that was later.
 }
@@ -64,7 +65,10 @@ func (c *Cluster) dial(
 	defer cancel()
 	connection, err := socket.Credentials{TLS: c.Credentials.TLS}.Over(func(ctx context.Context, to string) (net.Conn, error) {
 		connection, err := socket.DialTCP(ctx, to)
-		return pollers.Adopt(connection), err
+		if err == nil && c.Pollers != nil {
+			connection = c.Pollers.Adopt(connection)
+		}
+		return connection, err
 	})(dialing, address)
 	if err != nil {
 		return nil, &brokerError{address, err}
@@ -104,20 +108,21 @@ func (l *link) logIn(auth scram.Auth) error {
 }
 
 // send queues a request, which leaves once the duty is rung. Unless the link fails, then is called with the body of
-// the response, and must not block. The body is valid until the link's next response begins to arrive.
-func (l *link) send(request kmsg.Request, then func(body []byte)) {
+// the response, and must not block. The body is only lent to it.
+func (l *link) send(request kmsg.Request, aboutBytes int, then func(body []byte)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.awaiting) == 0 {
 		l.heardAt = time.Now()
 	}
-	l.outbox, l.awaiting = formatter.AppendRequest(l.outbox, request, 0), append(l.awaiting, then)
+	l.outbox = l.outbox.Grow(aboutBytes)
+	l.outbox.Bytes, l.awaiting = formatter.AppendRequest(l.outbox.Bytes, request, 0), append(l.awaiting, then)
 }
 
 // ask waits for the response.
 func ask[Response kmsg.Response](l *link, request kmsg.Request) (Response, error) {
 	response, decoded := request.ResponseKind().(Response), make(chan error, 1)
-	l.send(request, func(body []byte) { decoded <- response.ReadFrom(slices.Clone(body)) })
+	l.send(request, partBytes, func(body []byte) { decoded <- response.ReadFrom(slices.Clone(body)) })
 	l.duty.Ring()
 	select {
 	case err := <-decoded:
@@ -128,7 +133,6 @@ func ask[Response kmsg.Response](l *link, request kmsg.Request) (Response, error
 }
 
 func (l *link) write() {
-	var leaving []byte
 	l.duty.Run(l.socket, func() bool {
 		l.mutex.Lock()
 		prepare := l.prepare
@@ -137,12 +141,14 @@ func (l *link) write() {
 			prepare()
 		}
 		l.mutex.Lock()
-		leaving, l.outbox = l.outbox, leaving[:0]
+		leaving := l.outbox
+		l.outbox = nil
 		l.mutex.Unlock()
-		if len(leaving) > 0 {
-			if _, err := l.socket.Write(leaving); err != nil {
+		if leaving != nil {
+			if _, err := l.socket.Write(leaving.Bytes); err != nil {
 				l.fail(err)
 			}
+			leaving.Return()
 		}
 		return l.ctx.Err() == nil
 	})
@@ -163,38 +169,33 @@ func (l *link) read() {
 }
 
 func (l *link) readSome() error {
-	l.arrived = slices.Grow(l.arrived, leastRead)
-	count, err := l.socket.Read(l.arrived[len(l.arrived):cap(l.arrived)])
-	if count == 0 {
-		return err
-	}
-	rest := l.arrived[:len(l.arrived)+count]
-	for len(rest) >= headerBytes {
+	l.arrived = l.arrived.Grow(leastRead)
+	held := l.arrived.Bytes
+	count, err := l.socket.Read(held[len(held):cap(held)])
+	rest, lacking := held[:len(held)+count], 0
+	for count > 0 && lacking == 0 && len(rest) >= headerBytes {
 		length := lengthBytes + int(binary.BigEndian.Uint32(rest))
 		if length < headerBytes || length > maxResponseBytes {
 			return fmt.Errorf("a response claims %d bytes", length)
 		}
-		then := l.hear(length <= len(rest))
-		if length > len(rest) {
-			l.arrived = slices.Grow(l.keep(rest), length-len(rest))
-			return err
-		}
-		if then == nil {
+		lacking = max(0, length-len(rest))
+		if then := l.hear(lacking == 0); then != nil {
+			then(rest[headerBytes:length])
+			rest = rest[length:]
+		} else if lacking == 0 {
 			return errUnasked
 		}
-		then(rest[headerBytes:length])
-		rest = rest[length:]
 	}
-	l.arrived = l.keep(rest)
+	if l.arrived.Bytes = held[:len(rest)]; len(rest) == 0 {
+		l.arrived.Return()
+		l.arrived = nil
+		return err
+	}
+	if cap(rest) < cap(held) {
+		copy(l.arrived.Bytes, rest)
+	}
+	l.arrived = l.arrived.Grow(lacking)
 	return err
-}
-
-// keep moves the start of a response to the front of the buffer, unless it is there.
-func (l *link) keep(rest []byte) []byte {
-	if cap(rest) == cap(l.arrived) {
-		return rest
-	}
-	return append(l.arrived[:0], rest...)
 }
 
 // hear notes a sign of life. For a whole response it also returns who awaits that.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -58,7 +59,10 @@ type pendingAppend struct {
 	done  func(audit.Answer)
 }
 
-var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+var (
+	spareQueues  = sync.Pool{New: func() any { return new(queue) }}
+	spareBatches = sync.Pool{New: func() any { return new(batch) }}
+)
 
 // lane is the way to one leader.
 type lane struct {
@@ -156,8 +160,8 @@ func (p *Producer) Append(topic int, records []wire.Record, done func(audit.Answ
 	defer p.mutex.Unlock()
 	q := p.queues[p.topics[topic]]
 	if q == nil {
-		q = &queue{topic: topic}
-		p.queues[p.topics[topic]] = q
+		q = spareQueues.Get().(*queue)
+		q.topic, p.queues[p.topics[topic]] = topic, q
 	}
 	if last := len(q.batches) - 1; last < 0 || len(q.batches[last].encoded) > 0 || len(q.batches[last].values) >= batchBytes {
 		q.batches = append(q.batches, spareBatches.Get().(*batch))
@@ -186,18 +190,19 @@ func (p *Producer) send(l *lane) {
 	defer p.mutex.Unlock()
 	for ; l.session.live() && l.inFlight < maxInFlight && len(l.waiting) > 0; l.inFlight++ {
 		topics, waiting := p.request.Topics[:0], len(l.waiting)
-		for bytes := 0; len(topics) < waiting && bytes < requestBytes; {
+		bytes := partBytes
+		for len(topics) < waiting && bytes < requestBytes {
 			q := l.waiting[len(topics)]
 			encoded := p.seal(q, q.batches[q.sent])
 			topics = slices.Grow(topics, 1)[:len(topics)+1] // This keeps the last request's partitions, to be reused.
 			topic := &topics[len(topics)-1]
 			topic.Topic = p.topics[q.topic]
 			topic.Partitions = append(topic.Partitions[:0], kmsg.ProduceRequestTopicPartition{Records: encoded})
-			q.sent, q.listed, bytes = q.sent+1, false, bytes+len(encoded)
+			q.sent, q.listed, bytes = q.sent+1, false, bytes+partBytes+len(encoded)
 			p.list(q)
 		}
 		p.request.Topics, l.waiting = topics, slices.Delete(l.waiting, 0, len(topics))
-		l.send(&p.request, l.answer)
+		l.send(&p.request, bytes, l.answer)
 	}
 }
 
@@ -206,7 +211,7 @@ func (p *Producer) seal(q *queue, b *batch) wire.Batch {
 		mark := *p.id
 		mark.Sequence = p.sequences[q.topic]
 		p.sequences[q.topic] = (mark.Sequence + uint32(len(b.records))) & math.MaxInt32
-		b.encoded = wire.NewBatch(b.records...)
+		b.encoded = wire.NewBatchIn(b.encoded, b.records)
 		b.encoded.Mark(mark)
 	}
 	return b.encoded
@@ -244,13 +249,17 @@ func (p *Producer) settle(q *queue, answer audit.Answer) {
 	q.batches[0].finish(answer)
 	if q.batches, q.sent = slices.Delete(q.batches, 0, 1), q.sent-1; len(q.batches) == 0 {
 		delete(p.queues, p.topics[q.topic])
+		spareQueues.Put(q)
+	} else {
+		p.list(q)
 	}
-	p.list(q)
 }
 
 func (b *batch) add(records []wire.Record, done func(audit.Answer)) {
 	b.appends = append(b.appends, pendingAppend{len(b.records), done})
+	now := time.Now().UnixMilli() // Kafka's retention goes by this.
 	for _, record := range records {
+		record.Time = now
 		record.Key, record.Value = b.keep(record.Key), b.keep(record.Value)
 		b.records = append(b.records, record)
 	}
@@ -278,6 +287,6 @@ func (b *batch) finish(answer audit.Answer) {
 		pending.done(own)
 	}
 	clear(b.appends)
-	*b = batch{records: b.records[:0], values: b.values[:0], appends: b.appends[:0]}
+	*b = batch{records: b.records[:0], values: b.values[:0], appends: b.appends[:0], encoded: b.encoded[:0]}
 	spareBatches.Put(b)
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/wire"
 )
+
+// sessionLife lets go of the connections of the many readers that ask only at their start and their end.
+const sessionLife = 2 * time.Second
 
 // Surveyor asks where topics end. It has connections of its own, so that no question waits behind a fetch.
 type Surveyor struct {
@@ -19,15 +23,19 @@ type Surveyor struct {
 	mutex   sync.Mutex
 	topics  []string
 	session *session
+	asking  int
+	idle    *time.Timer
 }
 
-// NewSurveyor makes one that keeps its connections until the context ends.
+// NewSurveyor makes one that lasts until the context ends.
 func (c *Cluster) NewSurveyor(life context.Context) *Surveyor {
 	return &Surveyor{cluster: c, life: life}
 }
 
 // Ends tries until the context ends. Several goroutines may call it at once.
 func (v *Surveyor) Ends(ctx context.Context, topics []string) ([]wire.Offset, error) {
+	v.count(1)
+	defer v.count(-1)
 	for {
 		s, err := v.current(ctx, topics)
 		if err != nil {
@@ -38,6 +46,18 @@ func (v *Surveyor) Ends(ctx context.Context, topics []string) ([]wire.Offset, er
 			return ends, nil
 		}
 		s.fail(err)
+	}
+}
+
+func (v *Surveyor) count(change int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.idle != nil {
+		v.idle.Stop()
+	}
+	if v.asking += change; v.asking == 0 && v.session != nil {
+		idle := v.session
+		v.idle = time.AfterFunc(sessionLife, func() { idle.fail(nil) })
 	}
 }
 
