@@ -13,7 +13,9 @@ import (
 type route struct {
 	peer    *peer
 	forward bool
-	term    wire.Term // The peer's, when the latest try was sent.
+	deputed bool        // It forwards by choice: see deputy.go.
+	advice  wire.Advice // The latest that came with a result.
+	term    wire.Term   // The peer's, when the latest try was sent.
 
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
@@ -73,12 +75,15 @@ func (c *Caller) flushWrites() {
 
 // forwardLost reports whether to give up on a forwarded try. That gains nothing if it cannot be sent again.
 func (c *Caller) forwardLost() bool {
-	return c.route.forward && !c.config.Unnumbered && c.overdue(forwardAfter)
+	return c.route.forward && !c.route.deputed && !c.config.Unnumbered && c.overdue(forwardAfter)
 }
 
 // steer keeps the route pointed at the leader, and reports whether tries may be sent on it.
 func (c *Caller) steer() bool {
 	r := &c.route
+	if open, inCharge := c.steerByDeputy(); inCharge {
+		return open
+	}
 	stalled := c.due(r.progressAt+stallAfter) || r.doubted
 	if r.peer != nil && r.peer.leads() && !r.forward && !stalled && !r.outdated {
 		return true
@@ -207,7 +212,7 @@ func (c *Caller) sendTry(call *Call, request wire.Write) {
 		c.ping(r.peer)
 	}
 	id := c.newRequestID()
-	*request.Routing() = wire.Route{ID: id, Forward: r.forward}
+	*request.Routing() = wire.Route{ID: id, Forward: r.forward, ByChoice: r.deputed}
 	call.write.inFlight, r.term = true, r.peer.view.Term
 	r.tries.push(try{id, call, c.now})
 	r.largest = max(r.largest, call.write.size)
@@ -215,8 +220,14 @@ func (c *Caller) sendTry(call *Call, request wire.Write) {
 	c.send(r.peer, request)
 }
 
-// loseRoute puts every try in flight in doubt.
 func (c *Caller) loseRoute() {
+	r := &c.route
+	c.giveUpTries()
+	r.peer, r.forward, r.deputed, r.advice, r.window = nil, false, false, wire.NoAdvice, window{}
+}
+
+// giveUpTries puts every try in flight in doubt.
+func (c *Caller) giveUpTries() {
 	r := &c.route
 	r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call.ended() || c.now-old.sentAt > hangUpAfter })
 	for _, lost := range r.tries.items() {
@@ -226,7 +237,7 @@ func (c *Caller) loseRoute() {
 		}
 	}
 	r.tries.truncate(0)
-	r.peer, r.forward, r.largest, r.window = nil, false, 0, window{}
+	r.largest, r.window.inFlight = 0, 0
 	c.appends.inFlight, c.appends.halted = 0, true
 }
 
@@ -262,6 +273,7 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	call := tries[at].call
 	if r.window.inFlight -= call.write.size; result.Code.Saved() {
 		r.window.saved(call.write.size, c.now-tries[at].sentAt)
+		r.advice = cmp.Or(result.Advice, r.advice)
 	}
 	tries[at].call = nil
 	for r.tries.len() > 0 && r.tries.items()[0].call == nil {
@@ -297,7 +309,7 @@ func (c *Caller) setBack(result *wire.Result) {
 		r.pause = c.longerPause(r.pause)
 		r.resumeAt = c.now + r.pause
 	}
-	if r.forward && result.Code != wire.Busy {
+	if r.forward && !r.deputed && result.Code != wire.Busy {
 		c.passOver(r.peer)
 	}
 	if result.Code == wire.NotLeader || result.Code == wire.Unknown {

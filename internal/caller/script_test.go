@@ -27,6 +27,7 @@ var rewrite = flag.Bool("rewrite", false, "update the expected output in testdat
 //	news N                                        has them say it unasked
 //	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
+//	announce CALL                                 the replica that has its latest try gives its view unasked
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
 func TestScripts(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/*.txt")
@@ -121,6 +122,10 @@ func (s *script) run(verb, subject, object string) {
 		s.submit(verb, subject)
 	case "answer":
 		s.answer(subject, object)
+	case "announce":
+		view := s.replicas[s.links[s.tries[subject].link]].view
+		view.LeaderAddr = addrOf(view.Leader)
+		s.caller.Received(s.now, s.tries[subject].link, &view)
 	case "entries":
 		s.caller.Received(s.now, s.tries[subject].link, &wire.Entries{
 			ID: s.tries[subject].id, From: wire.Index(s.number("from", 0)), Next: wire.Index(s.number("next", 0)),
@@ -206,6 +211,7 @@ func (s *script) answer(name, code string) {
 		ID: s.tries[name].id, Client: s.options["client"], Sequence: wire.Sequence(s.number("last", 0)),
 		Leader: wire.NodeID(s.number("leader", 0)), Digest: uint32(s.number("digest", 0)),
 	}
+	result.Advice = map[string]wire.Advice{"round": wire.GoRound, "direct": wire.ComeDirectly}[s.options["advice"]]
 	result.LeaderAddr = addrOf(result.Leader)
 	for result.Code.String() != strings.ReplaceAll(code, "-", " ") {
 		if result.Code++; result.Code == wire.OK {
@@ -245,6 +251,9 @@ func (s *script) showSend(send Send) {
 	if write, ok := send.Message.(wire.Write); ok {
 		if id = write.Routing().ID; write.Routing().Forward {
 			text += ", to forward"
+		}
+		if write.Routing().ByChoice {
+			text += " by choice"
 		}
 	}
 	s.tries["earlier-"+name], s.tries[name] = s.tries[name], attempt{send.Link, id}

@@ -35,6 +35,8 @@ const (
 	stallAfter = 250 * time.Millisecond
 	// forwardAfter is how long before a follower is asked to forward them, and before its silence counts as a loss.
 	forwardAfter = 500 * time.Millisecond
+	// deputyPatience is how long they stay with a deputy that seems well. It is enough to replace a frozen leader.
+	deputyPatience = time.Second
 	// toleratedQueue is how much longer than the quickest an answer may take before the window shrinks.
 	toleratedQueue = 200 * time.Millisecond
 	// The pause after a refusal doubles between these.

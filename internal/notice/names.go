@@ -23,10 +23,15 @@ const (
 	SuffixTruncated       Name = "log.suffix-truncated"
 	TruncatedWhileWriting Name = "log.truncated-while-writing"
 	CommittedAheadOfDisk  Name = "log.committed-ahead-of-leader-disk"
+	FramesPassedOn        Name = "log.passed-on"
+	FramesCameEarly       Name = "log.came-early"
+	LaggardAwaited        Name = "log.laggard-awaited"
+	DetourAbandoned       Name = "log.detour-abandoned"
 	RetryMetUncommitted   Name = "retry.met-uncommitted"
 	RetryMetCommitted     Name = "retry.met-committed"
 	RetryBeyondWindow     Name = "retry.beyond-window"
 	WriteForwarded        Name = "write.forwarded"
+	WriteDeputed          Name = "write.deputed"
 	WriteAbandoned        Name = "write.abandoned"
 	ClientExpired         Name = "client.expired"
 )
@@ -71,7 +76,8 @@ func All() []Name {
 		MembershipChanged, MembershipUndone, SourceFound,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
-		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,
+		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, WriteDeputed,
+		FramesPassedOn, FramesCameEarly, DetourAbandoned, LaggardAwaited,
 
 		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, Admitted, DiskFilled, DiskFreed,
 		DamageFound, CheckpointSaved, SegmentsDropped,

@@ -80,6 +80,7 @@ type cluster struct {
 	output    strings.Builder
 	lost      []string // The kinds of body that the network drops.
 	quiet     bool
+	spreads   bool // Followers pass frames on: in two teams for a lone frame, and else in one.
 	now       time.Duration
 	founders  wire.Membership
 	machines  []*machine
@@ -102,9 +103,14 @@ func (c *cluster) start(m *machine) {
 	m.disk.flush()
 	c.boots++
 	m.checked = 0
+	spreadAt := 1 << 20
+	if c.spreads {
+		spreadAt = wire.BlockBytes
+	}
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
+		TwoCopiesBytes: spreadAt, OneCopyBytes: 2 * spreadAt, SendingBytes: 4 * spreadAt,
 		Heartbeat: testHeartbeat, ElectionTimeout: 300 * time.Millisecond, Grace: 1200 * time.Millisecond,
 		Patience: 300 * time.Millisecond,
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0

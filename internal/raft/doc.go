@@ -7,7 +7,8 @@
 // An entry is a wire.Frame, and its index is its byte position, so a wire.Mark stands wherever the paper has a (term,
 // index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
 // Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
-// cache is listed by [Node.Stragglers], and package upkeep brings it to the live tail with a snapshot.
+// cache is listed by [Node.Stragglers], and package upkeep brings it to the live tail with a snapshot. Under load
+// the leader has followers pass frames on to each other (spread.go), and keeps them level (pace.go).
 //
 // # Leaders that are no use
 //

@@ -22,6 +22,7 @@ type follower struct {
 	ackOwed      bool
 	// chased is a commit position of the leader's that this log has yet to reach, and since when.
 	chased debt
+	early  early
 }
 
 func (n *Node) becomeFollower() {
@@ -45,7 +46,12 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 		f.receiveHeartbeat(from, body)
 	case *wire.Replicate:
 		f.hear(from)
+		f.passOn(body)
 		f.receiveFrames(from, body)
+		f.takeEarly()
+	case *wire.Passed:
+		f.receivePassed(from, body)
+		f.takeEarly()
 	case *wire.ReadAnswer:
 		f.reads.answer(*body)
 		f.learnCommit(body.Commit)
@@ -87,15 +93,20 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 }
 
 func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
-	if !f.log.Passes(message.After) {
+	if !message.Early && !f.log.Passes(message.After) {
 		// Without room, asking for the frames again would only have them sent and dropped without pause.
 		if f.storage.HasRoom(f.log.Last().End) {
 			f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit()})
 		}
 		return
 	}
-	matched := message.After
-	for _, frame := range message.Frames {
+	f.takeInTurn(message.After, message.Frames)
+	f.learnCommit(message.Commit)
+}
+
+// extend takes the leader's frames after a mark that the log passes through.
+func (f *follower) extend(matched wire.Mark, frames []wire.Frame) {
+	for _, frame := range frames {
 		if frame.After() != matched || !f.log.Passes(frame.Mark()) && !f.take(frame) {
 			break
 		}
@@ -103,7 +114,6 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 	}
 	f.ackOwed = f.ackOwed || matched.End <= f.acked // The leader is asking again, so an Ack was lost.
 	f.matched = max(f.matched, matched.End)
-	f.learnCommit(message.Commit)
 }
 
 // take puts a frame in the log, in place of anything that is there.

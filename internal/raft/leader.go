@@ -22,6 +22,9 @@ type leader struct {
 	heartbeatAt time.Duration
 	queries     []query
 
+	pace pace
+	turn int // Rises with each frame that followers pass on.
+
 	movedAt  time.Duration // When the commit position last moved, or had no need to.
 	handover *handover
 	fitness  fitness
@@ -93,6 +96,10 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		l.receiveAck(p, body.Match, envelope.Standing)
 	case *wire.Reject:
 		l.receiveReject(p, body)
+	case *wire.Receipt:
+		if via := l.progressOf(body.Via); via != nil {
+			via.passedOn(body.End)
+		}
 	case *wire.HeartbeatReply:
 		if body.Round > p.round && body.Round <= l.round {
 			p.round, p.repliedAt = body.Round, l.now
@@ -187,6 +194,7 @@ func (l *leader) emit() {
 		l.progressOf(l.config.ID).round = round
 		l.answerQueries() // A lone voter confirms itself.
 	}
+	l.release()
 	open, confirmed := l.Accepting() && !l.OutOfRoom(), l.confirmedRound()
 	for _, p := range l.members {
 		if p.id == l.config.ID || p.boot == 0 {

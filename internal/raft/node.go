@@ -23,7 +23,10 @@ type Config struct {
 
 	SegmentBytes int
 	WindowBytes  int
+	SendingBytes int
 	MessageBytes int
+	// With this many bytes uncommitted a leader sends only two copies of a frame, or one, and followers pass them on.
+	TwoCopiesBytes, OneCopyBytes int
 
 	Heartbeat       time.Duration
 	ElectionTimeout time.Duration
@@ -148,7 +151,8 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
 		}
 		n.receiveInTerm(from, envelope)
-	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
+	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer,
+		*wire.Passed, *wire.Receipt:
 		n.receiveInTerm(from, envelope)
 	}
 	return true

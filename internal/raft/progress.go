@@ -17,11 +17,13 @@ type progress struct {
 	greetedAt wire.Position
 	seenAt    time.Duration
 
-	match       wire.Position // It has the leader's log, on disk, up to here.
-	next        wire.Mark     // Frames up to here have been sent.
-	windowStart wire.Position // Frames from here to next are in flight.
-	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
-	probeAt     time.Duration // When to ask whether it has what was sent.
+	match        wire.Position // It has the leader's log, on disk, up to here.
+	next         wire.Mark     // Frames up to here have been sent.
+	windowStart  wire.Position // Frames from here to next are in flight.
+	attempt      uint64        // Rises each time sending starts over, so that one loss causes one rewind.
+	probeAt      time.Duration // When to ask whether it has what was sent.
+	excusedUntil time.Duration // The leader does not wait for it, since it was far too slow.
+	detours
 
 	round      uint64
 	repliedAt  time.Duration
@@ -99,7 +101,8 @@ func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
 	if p.match > p.next.End {
 		p.next = l.log.markAt(p.match)
 	}
-	p.attempt++
+	l.abandonDetours(p)
+	p.attempt, p.checked = p.attempt+1, p.next
 	p.windowStart, p.probeAt = p.next.End, l.now+l.probeInterval()
 }
 
@@ -110,21 +113,11 @@ func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.En
 // replicate sends as many frames as the window allows. When nothing has been acknowledged for a while it sends an
 // empty message behind them, which draws an Ack or a Reject, so that any loss is mended.
 func (l *leader) replicate(p *progress) {
-	inFlight := l.log.bytesFrom(p.windowStart) - l.log.bytesFrom(p.next.End)
-	// Frames that have left the cache can no longer be counted, so a window that reaches back to them is full.
-	for p.windowStart >= l.log.base.End && p.next.End < l.log.Last().End && inFlight < l.config.WindowBytes {
-		if p.match == p.next.End {
-			p.probeAt = l.now + l.probeInterval()
-		}
-		message, size := l.replicateAfter(p, p.next), 0
-		for _, frame := range l.log.frames[l.log.search(p.next.End):] {
-			if size > 0 && size+frame.SlotBytes() > l.config.MessageBytes {
-				break
-			}
-			message.Frames, size, p.next = append(message.Frames, frame.Frame), size+frame.SlotBytes(), frame.Mark()
-		}
-		inFlight += size
-		l.SendTo(p.id, p.boot, message)
+	for l.maySend(p) {
+		l.SendTo(p.id, p.boot, l.advanceBy(p, l.nextFrames(p)))
+	}
+	if l.checkDetours(p); p.awaitsPassed() {
+		return
 	}
 	if p.match < l.log.Last().End && l.now >= p.probeAt {
 		p.probeAt = l.now + l.probeInterval()
@@ -134,6 +127,35 @@ func (l *leader) replicate(p *progress) {
 		}
 		l.SendTo(p.id, p.boot, l.replicateAfter(p, after))
 	}
+}
+
+// maySend reports whether there are frames for a follower, and room in its window. Frames that have left the cache can
+// no longer be counted, so a window that reaches back to them is full.
+func (l *leader) maySend(p *progress) bool {
+	return p.next.End < l.pace.released && p.windowStart >= l.log.base.End &&
+		l.log.bytesFrom(p.windowStart)-l.log.bytesFrom(p.next.End) < l.config.WindowBytes
+}
+
+// nextFrames is one message's worth.
+func (l *leader) nextFrames(p *progress) (frames []wire.Frame) {
+	size := 0
+	for _, frame := range l.log.frames[l.log.search(p.next.End):l.log.search(l.pace.released)] {
+		if size += frame.SlotBytes(); len(frames) > 0 && size > l.config.MessageBytes {
+			break
+		}
+		frames = append(frames, frame.Frame)
+	}
+	return frames
+}
+
+// advanceBy counts a follower's next frames as sent, and returns the message for them.
+func (l *leader) advanceBy(p *progress, frames []wire.Frame) *wire.Replicate {
+	if p.match == p.next.End {
+		p.probeAt = l.now + l.probeInterval()
+	}
+	message := l.replicateAfter(p, p.next)
+	message.Frames, message.Early, p.next = frames, p.awaitsPassed(), frames[len(frames)-1].Mark()
+	return message
 }
 
 func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {

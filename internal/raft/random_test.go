@@ -30,11 +30,15 @@ type flight struct {
 
 // Under strict recovery any two disks may be old or empty at once; otherwise none is, and elections may be
 // unconfirmed. Either way the cluster's own checks must hold: one order, no stale read, no intact disk accused.
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { runStorms(t, false) }
+
+func TestRandomSchedulesWithFramesPassedOn(t *testing.T) { runStorms(t, true) }
+
+func runStorms(t *testing.T, spreads bool) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%4 != 0}
+			s := &storm{cluster: &cluster{t: t, spreads: spreads}, random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%4 != 0}
 			s.intercept = s.launch
 			if s.forgets {
 				s.do("cluster 5 strict")

@@ -153,6 +153,9 @@ func (n *Node) PeerGone(id wire.NodeID) {
 	if p := n.find(id); p != nil {
 		p.touchUntil, p.countsUntil = 0, 0
 	}
+	if l, leads := n.role.(*leader); leads {
+		l.forwarderGone(id)
+	}
 	n.leaderGone(id)
 }
 

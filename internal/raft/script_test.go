@@ -58,7 +58,8 @@ func runScript(t *testing.T, script string) string {
 // command carries out the commands that concern the whole cluster, and passes the rest to each node that they name.
 func (c *cluster) command(verb string, args []string) {
 	switch verb {
-	case "cluster": // VOTERS [strict]
+	case "cluster": // VOTERS [strict] [spread]
+		c.spreads = c.spreads || slices.Contains(args, "spread")
 		for id := range wire.NodeID(c.number(args[0])) {
 			c.founders = c.founders.With(wire.Member{ID: id + 1})
 		}
@@ -96,6 +97,8 @@ func (c *cluster) command(verb string, args []string) {
 		for end := c.now + duration; c.now < end; c.settle() {
 			c.now = min(end, c.now+testHeartbeat/2)
 		}
+	case "gone": // LEADER NODE: its machine refuses connections.
+		c.machine(args[0]).PeerGone(c.machine(args[1]).id)
 	case "status":
 		c.status()
 	case "add", "remove", "handover": // LEADER NODE [REPLACED]

@@ -45,9 +45,13 @@ type Limits struct {
 	FrameBytes       int // A frame ends with the command that reaches this size.
 	FramesInFlight   int // With this many uncommitted frames, only a full one is sealed.
 	UncommittedBytes int // The leader seals nothing beyond this, nor beyond this much unsynced.
+	SendingBytes     int // It sends no new frame while this much is on its way to a majority.
 	WindowBytes      int // Unacknowledged bytes sent to one follower.
+	TwoCopiesBytes   int // With this much uncommitted, the leader feeds two followers, which feed the rest.
+	OneCopyBytes     int // With this much, it feeds one.
 	CacheBytes       int // Recent log kept in memory. A follower further behind joins by snapshot.
 	QueueBytes       int // Requests waiting for the leader. Beyond this they are refused as busy.
+	CrowdedBursts    int // With more packets of writes a second than this, clients are advised to go through followers.
 	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
 	IndexFanout      int // Postings in one block of a stream's index.
@@ -71,12 +75,16 @@ type Timing struct {
 func DefaultLimits() Limits {
 	return Limits{
 		SegmentBytes:     64 << 20,
-		FrameBytes:       1 << 20,
 		FramesInFlight:   12,
+		FrameBytes:       256 << 10,
 		UncommittedBytes: 32 << 20,
+		SendingBytes:     6 << 20,
 		WindowBytes:      16 << 20,
+		TwoCopiesBytes:   128 << 10,
+		OneCopyBytes:     2 << 20,
 		CacheBytes:       64 << 20,
 		QueueBytes:       128 << 20,
+		CrowdedBursts:    20_000,
 		CheckpointBytes:  128 << 20,
 		ChunkBytes:       1 << 20,
 		IndexFanout:      128,

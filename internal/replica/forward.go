@@ -20,9 +20,14 @@ type forwarder struct {
 const maxForwarders = 256
 
 func (r *Replica) forward(w write) {
-	r.board.Trace(notice.WriteForwarded)
 	r.forwards.sent++
-	r.node.Forward(&wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request})
+	forward := &wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request}
+	if w.request.Routing().ByChoice {
+		r.passOnByChoice(forward)
+		return
+	}
+	r.board.Trace(notice.WriteForwarded)
+	r.node.Forward(forward)
 }
 
 func (r *Replica) receiveForwarded(forwarded *wire.Forwarded) {

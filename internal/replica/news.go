@@ -29,11 +29,11 @@ func (r *Replica) announceLeader() {
 		return
 	}
 	expected := r.announced.successor == r.node.Leader()
-	if r.announced = latest; expected {
-		return // They have met it, and it tells them itself.
-	}
+	r.announced = latest
 	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		if s := r.sessions[connection]; s.watching && !s.rejected {
+		// Watchers have met a leader that was expected, and it tells them itself. Those that depute have only this replica,
+		// and may be waiting for answers that the old leader will never give.
+		if s := r.sessions[connection]; (s.watching && !expected || s.deputes) && !s.rejected {
 			r.pong(connection, 0)
 		}
 	}

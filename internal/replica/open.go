@@ -57,6 +57,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
 		SegmentBytes: limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		TwoCopiesBytes: limits.TwoCopiesBytes, OneCopyBytes: limits.OneCopyBytes, SendingBytes: limits.SendingBytes,
 		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Patience: timing.Patience, Grace: timing.Grace,
 	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.upkeep = upkeep.New(upkeep.Config{

@@ -47,6 +47,7 @@ type Replica struct {
 	announced news
 	writes    writes
 	forwards  forwards
+	crowd     crowd
 	handovers []pendingHandover
 	leaving   *leaving
 

@@ -17,6 +17,8 @@ type session struct {
 	told *wire.Welcome
 	// watching is set once it has asked for news of the leader.
 	watching bool
+	// deputes is set once it has had a write passed on by choice.
+	deputes bool
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {

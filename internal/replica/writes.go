@@ -55,12 +55,14 @@ func (r *Replica) enqueue(from origin, request wire.Write) {
 		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 		return
 	}
+	r.crowd.count(from)
 	waiting.push(w)
 }
 
 func (r *Replica) answer(w write, result wire.Result) {
-	result.ID = w.request.Routing().ID
-	if result.Code == wire.NotLeader || result.Code == wire.Unknown || w.origin.via != 0 {
+	route := w.request.Routing()
+	result.ID, result.Advice = route.ID, r.crowd.advice
+	if result.Code == wire.NotLeader || result.Code == wire.Unknown || w.origin.via != 0 && !route.ByChoice {
 		leader := r.leader()
 		result.Leader, result.LeaderAddr = leader.ID, leader.Addr
 	}
@@ -73,6 +75,7 @@ func (r *Replica) answer(w write, result wire.Result) {
 
 func (r *Replica) advanceWrites() {
 	w := &r.writes
+	r.weighCrowd()
 	r.finishRounds()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
 		r.abandonRounds()

@@ -44,6 +44,29 @@ type Replicate struct {
 	After   Mark
 	Commit  Position
 	Frames  []Frame
+	Early   bool // The frames before these may still be coming through other followers, so their lack calls for no Reject.
+	PassTo  []Recipient
+}
+
+// Recipient is a run of a follower that gets some frames through another.
+type Recipient struct {
+	Node NodeID
+	Boot Boot
+}
+
+// Passed is a Replicate that one follower passes on to another. It is answered to the leader.
+type Passed struct {
+	Leader NodeID
+	After  Mark
+	Commit Position
+	Frames []Frame
+}
+
+// Receipt tells the leader that a Passed has arrived, so that it can favour the followers that are quick. It vouches
+// for nothing.
+type Receipt struct {
+	Via NodeID
+	End Position
 }
 
 // Ack says that the follower's log matches the leader's, on disk, up to a position.
@@ -122,7 +145,26 @@ func (r *Replicate) Fields(c *Codec) {
 	Uint(c, &r.Attempt)
 	r.After.Fields(c)
 	Uint(c, &r.Commit)
+	c.Bool(&r.Early)
+	List(c, &r.PassTo)
 	Each(c, &r.Frames, codeFrame)
+}
+
+func (r *Recipient) Fields(c *Codec) {
+	Uint(c, &r.Node)
+	Uint(c, &r.Boot)
+}
+
+func (p *Passed) Fields(c *Codec) {
+	Uint(c, &p.Leader)
+	p.After.Fields(c)
+	Uint(c, &p.Commit)
+	Each(c, &p.Frames, codeFrame)
+}
+
+func (r *Receipt) Fields(c *Codec) {
+	Uint(c, &r.Via)
+	Uint(c, &r.End)
 }
 
 // codeFrame verifies a frame as it is decoded, so that every Frame in memory has passed its checksum.

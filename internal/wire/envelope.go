@@ -32,7 +32,7 @@ type Body interface {
 // Lane is the connection that the envelope belongs on.
 func (e *Envelope) Lane() Lane {
 	switch e.Body.(type) {
-	case *Replicate, *Forward, *Forwarded:
+	case *Replicate, *Passed, *Forward, *Forwarded:
 		return DataLane
 	case *SnapshotChunk, *Fetched:
 		return BulkLane
@@ -45,6 +45,8 @@ func (e *Envelope) EstimateSize() int {
 	size := 128
 	switch body := e.Body.(type) {
 	case *Replicate:
+		size += totalLength(body.Frames)
+	case *Passed:
 		size += totalLength(body.Frames)
 	case *Fetched:
 		size += totalLength(body.Frames)
@@ -98,6 +100,8 @@ const (
 	tagArchiveReport
 	tagVisit
 	tagBeacon
+	tagPassed
+	tagReceipt
 )
 
 func freshBody(tag uint8) Body {
@@ -146,6 +150,10 @@ func freshBody(tag uint8) Body {
 		return new(Visit)
 	case tagBeacon:
 		return new(Beacon)
+	case tagPassed:
+		return new(Passed)
+	case tagReceipt:
+		return new(Receipt)
 	}
 	return nil
 }
@@ -172,3 +180,5 @@ func (*ArchiveOrder) bodyTag() uint8   { return tagArchiveOrder }
 func (*ArchiveReport) bodyTag() uint8  { return tagArchiveReport }
 func (*Visit) bodyTag() uint8          { return tagVisit }
 func (*Beacon) bodyTag() uint8         { return tagBeacon }
+func (*Passed) bodyTag() uint8         { return tagPassed }
+func (*Receipt) bodyTag() uint8        { return tagReceipt }

@@ -80,7 +80,18 @@ type Result struct {
 
 	Leader     NodeID // With NotLeader, Unknown, a handover and any forwarded result, if known.
 	LeaderAddr string
+	Advice     Advice
 }
+
+// Advice is how the leader would like to get a client's next writes. A client may ignore it.
+type Advice uint8
+
+// The advice.
+const (
+	NoAdvice Advice = iota
+	GoRound         // Through a follower, which passes many clients' writes on together.
+	ComeDirectly
+)
 
 func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.ID)
@@ -94,4 +105,5 @@ func (r *Result) Fields(c *Codec) {
 	c.Text(&r.Detail)
 	Uint(c, &r.Leader)
 	c.Text(&r.LeaderAddr)
+	Uint(c, &r.Advice)
 }

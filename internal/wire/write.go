@@ -14,6 +14,9 @@ type Route struct {
 	// Forward asks a follower to pass the request on instead of answering NotLeader. It is for a client that cannot
 	// reach the leader itself. A forwarded request can be lost without any reply.
 	Forward bool
+	// ByChoice goes with Forward when the client only takes the leader's Advice. It then gets an unasked Pong for each
+	// new leader.
+	ByChoice bool
 }
 
 // Write is a request that only the leader can decide. A Result answers it.
@@ -148,6 +151,7 @@ func (r *AppendRequest) checkNames() error {
 func (r *Route) code(c *Codec) {
 	Uint(c, &r.ID)
 	c.Bool(&r.Forward)
+	c.Bool(&r.ByChoice)
 }
 
 func (r *AppendRequest) Fields(c *Codec) {

@@ -76,6 +76,7 @@ func (r *replica) start() {
 		Cluster: 1, ID: r.id, Boot: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
 		Heartbeat: time.Second, ElectionTimeout: time.Minute, Patience: time.Minute, Grace: time.Hour,
+		SendingBytes: 1 << 30, TwoCopiesBytes: 1 << 30, // A frame that is passed on does what a late one from the leader does.
 	}
 	r.node = raft.New(config, r.disk.hard, nil, raft.NewLog(base, r.disk.frames, 0), &r.disk, new(notice.Board),
 		rand.New(rand.NewPCG(1, 1)))

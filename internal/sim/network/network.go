@@ -133,7 +133,7 @@ func logBytes(message wire.Message) int {
 		return len(message.Data)
 	case *wire.Envelope:
 		switch message.Body.(type) {
-		case *wire.Replicate, *wire.Fetched:
+		case *wire.Replicate, *wire.Passed, *wire.Fetched:
 			return message.EstimateSize()
 		}
 	}

@@ -158,5 +158,7 @@ func drawLimits(r *chance.Stream) replica.Limits {
 		limits.FramesInFlight, limits.UncommittedBytes = chance.Scale(r, 4, 64), block*chance.Scale(r, 16, 64)
 		limits.CacheBytes = block * chance.Scale(r, 2, 32)
 	}
+	limits.TwoCopiesBytes, limits.OneCopyBytes = block*chance.Scale(r, 1, 8), block*chance.Scale(r, 1, 32)
+	limits.SendingBytes, limits.CrowdedBursts = block*chance.Scale(r, 4, 256), chance.Scale(r, 4, 2000)
 	return limits
 }

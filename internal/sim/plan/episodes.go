@@ -86,7 +86,7 @@ func (d *drawing) choose() {
 }
 
 const peerMessages = "Pulse VoteRequest Ballot Replicate Ack Reject Heartbeat HeartbeatReply TakeOver ReadQuery " +
-	"ReadAnswer SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport"
+	"ReadAnswer SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport Passed"
 
 // aim makes the next victim whoever meets an await, at that instant or a few operations later.
 func (d *drawing) aim(verb Verb, what string, within time.Duration) {

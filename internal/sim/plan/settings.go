@@ -47,6 +47,7 @@ func Defaults() Settings {
 			SegmentBytes: 256 << 10, FrameBytes: 8 << 10, FramesInFlight: 3, UncommittedBytes: 128 << 10,
 			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
+			SendingBytes: 64 << 10, TwoCopiesBytes: 8 << 10, OneCopyBytes: 32 << 10, CrowdedBursts: 2000,
 		}},
 		Latency: 300 * time.Microsecond,
 		Speeds: machine.Speeds{
@@ -86,9 +87,10 @@ func (s *Settings) list() []setting {
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
 		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
+		{"two-copies-bytes", &limits.TwoCopiesBytes}, {"one-copy-bytes", &limits.OneCopyBytes},
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings},
-		{"issued-clients", &limits.IssuedClients},
+		{"issued-clients", &limits.IssuedClients}, {"crowded-bursts", &limits.CrowdedBursts}, {"sending-bytes", &limits.SendingBytes},
 
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle},

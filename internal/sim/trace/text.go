@@ -69,7 +69,10 @@ func DescribeMessage(message wire.Message) string {
 func describeFields(value any) string {
 	switch v := value.(type) {
 	case *wire.Replicate:
-		return fmt.Sprintf("{Attempt:%d After:%v Commit:%v %s}", v.Attempt, v.After, v.Commit, describeFrames(v.Frames...))
+		return fmt.Sprintf("{Attempt:%d After:%v Commit:%v Early:%t PassTo:%v %s}", v.Attempt, v.After, v.Commit, v.Early,
+			v.PassTo, describeFrames(v.Frames...))
+	case *wire.Passed:
+		return fmt.Sprintf("{Leader:%d After:%v Commit:%v %s}", v.Leader, v.After, v.Commit, describeFrames(v.Frames...))
 	case *wire.Fetched:
 		return fmt.Sprintf("{From:%v %s}", v.From, describeFrames(v.Frames...))
 	case *wire.SnapshotChunk:
