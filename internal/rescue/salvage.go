@@ -67,11 +67,30 @@ func FromSurvivor(devices store.Devices, cluster wire.ClusterID) (*Salvage, erro
 			own.Damage = append(own.Damage, archived.Damage...)
 		}
 	}
-	for _, gap := range survey.Manifest.Missing.Without(store.Range{To: own.State.Archived.Start()}) {
+	listed := survey.Manifest.Missing.Without(store.Range{To: own.State.Archived.Start()})
+	holdings := store.Holdings{History: own.State.History, Key: survey.Manifest.Key, Missing: listed}
+	for _, gap := range unfilled(devices.Disk, holdings) {
 		own.damaged("the log from %v to %v is neither on this disk nor in the archive; its entries can never be read "+
 			"unless another survivor brings them", gap.From, gap.To)
 	}
 	return own, nil
+}
+
+// unfilled is what the disk really lacks of the ranges that are listed as missing. A manifest lags behind the filling.
+func unfilled(disk store.Disk, holdings store.Holdings) (gaps store.Ranges) {
+	for _, rest := range holdings.Missing {
+		for rest.From < rest.To {
+			frames, err := holdings.Frames(disk, rest, chunkBytes)
+			if len(frames) > 0 {
+				rest.From = frames[len(frames)-1].End()
+			}
+			if err != nil {
+				gap := store.Range{From: rest.From, To: min(rest.To, (rest.From.Segment() + 1).Start())}
+				gaps, rest.From = gaps.With(gap), gap.To
+			}
+		}
+	}
+	return gaps
 }
 
 func checkpointed(survey *store.Survey) (*state.State, error) {
