@@ -68,7 +68,7 @@ type Timing struct {
 	DeliveryPause   time.Duration // Longest rest between messages to a reader that is keeping up.
 	Checkpoint      time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause      time.Duration // Between chunks that the scrub checks.
-	ClientIdle      time.Duration // An issued client ID expires after this long unused.
+	ClientIdle      time.Duration // An issued client ID expires after at least this long unused.
 }
 
 // DefaultLimits suit a production machine.

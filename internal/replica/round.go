@@ -78,7 +78,7 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 	}
 	if r.now >= w.choresAt {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
-		commands = append(commands, w.planner.Expiries(r.node.Conditions.Wall)...)
+		commands = append(commands, w.planner.Expiries()...)
 	}
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
 }

@@ -58,8 +58,8 @@ func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
 }
 
 // Expiries plans the end of issued client IDs, and of what is known of Kafka producers.
-func (p *Planner) Expiries(now int64) (commands []wire.Command) {
-	idleBefore := now - p.limits.ClientIdleMillis
+func (p *Planner) Expiries() (commands []wire.Command) {
+	idleBefore := p.state.clock.age - p.limits.ClientIdleMillis
 	sweep(&p.state.clients, &p.clientCursor, p.state.liveIssued-p.limits.IssuedClients, idleBefore,
 		func(c *row[client]) (int64, bool) {
 			active := p.retiring[c.name] || p.sequences.find(c.name).planned > c.value.last

@@ -16,7 +16,7 @@ import (
 //	+-----+---------+---------+---------+---------+--------+-----------+--------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
-const Version = 1
+const Version = 2
 
 const headerBytes = 8
 
@@ -98,6 +98,7 @@ func (s *Summary) code(c *wire.Codec) {
 	wire.Uint(c, &s.Archived)
 	wire.Uint(c, &s.Deleted)
 	wire.Uint(c, &s.Unconfirmed)
+	s.clock.Fields(c)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

@@ -25,6 +25,8 @@ type Summary struct {
 	Archived    wire.Segment // The archive holds the segments before this, unless they are deleted.
 	Deleted     wire.Segment // The segments before this are gone for good.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
+
+	clock clock
 }
 
 // Entries is the number of entries in the log.
@@ -50,7 +52,7 @@ type State struct {
 type client struct {
 	last    wire.Sequence
 	retired bool    // Only a named ID needs this. An issued one is known to have ended because its row is gone.
-	usedAt  int64   // The time of the last frame that named it.
+	usedAt  int64   // The log's age at the last frame that named it.
 	results []saved // Of the latest appends, ending with last.
 }
 
@@ -81,15 +83,16 @@ func (s *State) Counts() (streams, clients int) { return s.streams.count(), s.cl
 // Apply takes in the next committed frame, and calls grew for each stream that it adds a batch to.
 func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 	assert.That(frame.After() == s.Mark && frame.FirstIndex() == s.Entries(), "frames are applied in order")
+	s.clock.tick(frame.Time())
 	next, maxTime := frame.FirstIndex(), s.Whole.End.Time
 	err := frame.Commands(func(command wire.Command) {
 		saving, isAppend := command.(*wire.Append)
 		if !isAppend {
-			s.rememberProducers(frame.Time())
+			s.rememberProducers(s.clock.age)
 			s.applyHousekeeping(frame, command)
 			return
 		}
-		s.remember(saving, next, frame.Time())
+		s.remember(saving, next, s.clock.age)
 		for _, part := range saving.Batches {
 			tree, batch := s.streams.edit(part.Stream), part.Batch
 			assert.That(batch.Offset() == tree.End.Offset, "offsets are dense")
@@ -100,7 +103,7 @@ func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
 			grew(part.Stream)
 		}
 	})
-	s.rememberProducers(frame.Time())
+	s.rememberProducers(s.clock.age)
 	assert.That(err == nil && next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
 	if frame.Entries() > 0 {
 		s.Whole.Add(frame.FirstIndex(), frame.Entries(), maxTime, frame.Address(), len(frame), frame.Digest())
@@ -127,7 +130,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.OpenClient:
 		s.Issued++
 		s.liveIssued++
-		s.clients.edit(issuedID(s.Issued, command.Owner)).usedAt = frame.Time()
+		s.clients.edit(issuedID(s.Issued, command.Owner)).usedAt = s.clock.age
 	case *wire.RetireClient:
 		if wire.IsIssued(command.Client) {
 			s.clients.remove(command.Client)

@@ -65,7 +65,7 @@ func (p *pipeline) drawAppend() *wire.AppendRequest {
 func (p *pipeline) seal() {
 	now := int64(len(p.frames))
 	next, entries := sealed{results: map[attempt]wire.Result{}}, 0
-	next.commands = append(p.planner.Expiries(now), p.planner.IndexBlocks(1000)...)
+	next.commands = append(p.planner.Expiries(), p.planner.IndexBlocks(1000)...)
 	for range rapid.IntRange(0, 4).Draw(p.t, "writes") {
 		var decision Decision
 		if action := wire.ClientAction(rapid.IntRange(0, 20).Draw(p.t, "action")); action >= 18 {

@@ -18,6 +18,45 @@ type clients struct {
 	issued, living int // Issued IDs in all, and those that have not ended.
 	// crowdedUntil is the end of the last frame to follow a log in which more issued IDs were living than may.
 	crowdedUntil wire.Position
+
+	producers             map[wire.ForgetProducer]int64 // When each Kafka producer last wrote to each stream.
+	producersCrowdedUntil wire.Position
+
+	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
+	elapsed, lastDate int64
+}
+
+// The documented rules of expiry that no setting changes.
+const longestStep, producersPerClient = 100, 4
+
+// age is called for each committed frame, before its commands.
+func (l *Ledger) age(frame *sealed) {
+	if l.living > l.rules.IssuedClients {
+		l.crowdedUntil = frame.End()
+	}
+	if len(l.producers) > producersPerClient*l.rules.IssuedClients {
+		l.producersCrowdedUntil = frame.End()
+	}
+	l.elapsed, l.lastDate = l.elapsed+min(max(frame.Time()-l.lastDate, 0), longestStep), frame.Time()
+}
+
+func (l *Ledger) idleSince(usedAt int64) bool {
+	return l.elapsed-usedAt > l.rules.ClientIdle.Milliseconds()
+}
+
+func (l *Ledger) produce(part wire.StreamBatch, owner string) {
+	if mark, marked := part.Batch.Producer(); marked {
+		l.producers[wire.ForgetProducer{ID: mark.ID, Owner: owner, Stream: part.Stream}] = l.elapsed
+	}
+}
+
+// forget holds the expiry of a Kafka producer to its rules, since the duplicates that follow one are excused.
+func (l *Ledger) forget(producer wire.ForgetProducer, frame *sealed) {
+	if !l.idleSince(l.producers[producer]) && frame.Commit() >= l.producersCrowdedUntil {
+		l.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.Mark(), producer.ID)
+	}
+	delete(l.producers, producer)
+	l.expiries[producer]++
 }
 
 type client struct {
@@ -34,7 +73,7 @@ func (l *Ledger) use(id string, frame *sealed) *client {
 		c = &client{id: id, named: frame.End()}
 		l.byID[id], l.known = c, append(l.known, c)
 	}
-	c.usedAt = frame.Time()
+	c.usedAt = l.elapsed
 	return c
 }
 
@@ -62,7 +101,7 @@ func (l *Ledger) retire(id string, frame *sealed) {
 	mayExpire := false
 	if c := l.byID[id]; c != nil && wire.IsIssued(id) {
 		l.living--
-		mayExpire = frame.Time()-c.usedAt > l.rules.ClientIdle.Milliseconds() || frame.Commit() < l.crowdedUntil
+		mayExpire = l.idleSince(c.usedAt) || frame.Commit() < l.crowdedUntil
 	}
 	if l.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(l.Retiring, id) {
 		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), id)

@@ -72,20 +72,19 @@ func (l *Ledger) Acknowledged(by place.Place, content Content, result *wire.Resu
 }
 
 func (l *Ledger) apply(frame *sealed) {
-	if l.living > l.rules.IssuedClients {
-		l.crowdedUntil = frame.End()
-	}
+	l.age(frame)
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
 		switch command := command.(type) {
 		case *wire.Append:
 			l.number(command, index, frame)
 			for _, part := range command.Batches {
+				l.produce(part, command.Owner)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
 		case *wire.ForgetProducer:
-			l.expiries[*command]++
+			l.forget(*command, frame)
 		case *wire.OpenClient:
 			l.open(command.Owner, frame)
 		case *wire.RetireClient:

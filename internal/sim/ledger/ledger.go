@@ -95,8 +95,9 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
 		rules: rules, recorder: recorder,
-		implied: implied{expiries: map[wire.ForgetProducer]int{}}, clients: clients{byID: map[string]*client{}},
-		byMark: map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		implied: implied{expiries: map[wire.ForgetProducer]int{}},
+		clients: clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
+		byMark:  map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }
