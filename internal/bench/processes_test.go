@@ -62,6 +62,8 @@ func passes(t *testing.T, workload string, flags ...string) (result report.Repor
 
 func TestSmoke(t *testing.T) { passes(t, "../../workloads/smoke.toml") }
 
+func TestGroupsLargeEnoughForPollers(t *testing.T) { passes(t, "testdata/crowd.toml") }
+
 func TestEveryFault(t *testing.T) { passes(t, "testdata/every-fault.toml") }
 
 func TestEveryFaultWithTLS(t *testing.T) {

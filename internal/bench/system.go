@@ -42,10 +42,10 @@ type Placement struct {
 	Pollers *poll.Group
 }
 
-// pollersFor makes a poller for some of a group's clients, unless the group is so small that a real program would have
-// a goroutine for each.
+// pollersFor makes a poller for some of a group's clients, unless the group is so small that the Go client itself
+// would give each a goroutine. A few busy clients are faster that way.
 func pollersFor(groupCount int) *poll.Group {
-	if groupCount <= 8 {
+	if groupCount <= 64 {
 		return nil
 	}
 	return poll.NewGroup(1)
