@@ -28,7 +28,7 @@ func (w *world) mayBeRemoved(where place.Place) bool {
 func (w *world) survives(impaired, leaving place.Set) bool {
 	intact := func(impaired place.Set) bool {
 		worst := (w.ledger.Voters() | w.joining()&impaired) &^ (leaving &^ impaired)
-		return (worst &^ impaired).Count() >= worst.Majority()
+		return (worst&^impaired).Count() >= worst.Majority() && w.ledger.CanElect(^impaired)
 	}
 	fatal := func(n *node) bool { return n.hasScatteredDamage() && !intact(impaired|place.SetOf(n.Place)) }
 	return intact(impaired) && w.those(w.machines, fatal) == 0

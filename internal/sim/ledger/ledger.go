@@ -215,6 +215,14 @@ func (l *Ledger) Voters() place.Set {
 	return l.committed[len(l.committed)-1].voters
 }
 
+// CanElect reports whether some replicas are a majority by the committed membership, on both sides of a shared seat.
+func (l *Ledger) CanElect(some place.Set) bool {
+	if len(l.committed) == 0 {
+		return Sides{l.rules.Founders, l.rules.Founders}.HaveMajorityIn(some)
+	}
+	return l.committed[len(l.committed)-1].sides.HaveMajorityIn(some)
+}
+
 // IsAlone reports whether a replica is the only voter, by the committed log or by a change that its disk holds.
 func (l *Ledger) IsAlone(replica place.Place) bool {
 	alone := place.SetOf(replica)
