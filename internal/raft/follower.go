@@ -169,7 +169,7 @@ func (f *follower) advance() {
 	switch {
 	case loyal && !f.neglected():
 		f.reported = false
-		f.standAt = f.placeInLine()
+		f.standAt = f.soon()
 	case f.ballotUnsent():
 		f.postpone()
 	case f.now < f.standAt || !f.mayStand():
@@ -178,17 +178,6 @@ func (f *follower) advance() {
 	default:
 		f.challenge(false, "is not getting writes saved")
 	}
-}
-
-// placeInLine is when to stand, should this moment be the last of its loyalty.
-func (f *follower) placeInLine() time.Duration {
-	switch f.favourite() {
-	case 0:
-		return f.soon()
-	case f.config.ID:
-		return f.now + f.config.Heartbeat // The others' loyalty must have ended too.
-	}
-	return f.soon() + 2*f.config.Heartbeat
 }
 
 // emit acknowledges from what is durable now, so no acknowledgement is ever queued and then outlived.

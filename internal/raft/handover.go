@@ -39,41 +39,12 @@ func (n *Node) HandOver(to wire.NodeID) error {
 	return nil
 }
 
-// HandingOver reports whether the node leads and is trying not to.
-func (n *Node) HandingOver() bool {
-	l, leads := n.role.(*leader)
-	return leads && l.handover != nil
-}
-
-// Successor is the replica that will probably lead soon, or 0. Clients use the time until then to connect to it.
+// Successor is the replica to which this one is handing over, or 0.
 func (n *Node) Successor() wire.NodeID {
-	if n.HandingOver() {
-		return n.role.(*leader).handover.to
-	}
-	if f, following := n.role.(*follower); following {
-		return f.favourite()
+	if l, leads := n.role.(*leader); leads && l.handover != nil {
+		return l.handover.to
 	}
 	return 0
-}
-
-// favourite is who should replace a leader that has fallen silent, or 0 if it has not. By then the logs have stopped
-// growing and the pulses have told of them, so the followers agree on the best, and let it stand first.
-func (f *follower) favourite() (best wire.NodeID) {
-	if f.leader == 0 || f.now-f.heardAt < f.config.ElectionTimeout {
-		return 0
-	}
-	var bestLast wire.Mark
-	for _, member := range f.log.Membership().Members {
-		last, fit := f.log.Last(), f.hard.Standing == wire.Proven
-		if member.ID != f.config.ID {
-			p := f.enrol(member.ID)
-			last, fit = p.pulse.Last, p.standing == wire.Proven && f.sound(p)
-		}
-		if fit && !member.Learner && member.ID != f.leader && last.Compare(bestLast) > 0 {
-			best, bestLast = member.ID, last
-		}
-	}
-	return best
 }
 
 func (l *leader) couldSucceed(p *progress) bool {

@@ -31,7 +31,7 @@ func (r *Replica) handOver(w write, to wire.NodeID) {
 func (r *Replica) advanceHandovers() {
 	r.handovers = slices.DeleteFunc(r.handovers, func(h pendingHandover) bool {
 		switch leader := r.leader(); {
-		case r.node.HandingOver(), leader.ID == 0 && r.now < h.deadline:
+		case r.node.Successor() != 0, leader.ID == 0 && r.now < h.deadline:
 			return false
 		case leader.ID != 0 && leader.ID != r.config.Node && (h.to == 0 || h.to == leader.ID):
 			r.answer(h.write, wire.Result{Leader: leader.ID, LeaderAddr: leader.Addr})

@@ -25,10 +25,10 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 // announceLeader spares writers the wait for their next ping, and lets them connect to a successor before they need it.
 func (r *Replica) announceLeader() {
 	latest := news{r.node.Term(), r.node.Successor()}
-	if r.node.Leader() == 0 && latest.successor == 0 || latest == r.announced {
+	if r.node.Leader() == 0 || latest == r.announced {
 		return
 	}
-	expected := r.node.Leader() != 0 && r.node.Leader() == r.announced.successor
+	expected := r.announced.successor == r.node.Leader()
 	r.announced = latest
 	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
 		// Watchers have met a leader that was expected, and it tells them itself. Those that depute have only this replica,

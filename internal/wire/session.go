@@ -67,7 +67,7 @@ type Pong struct {
 	Term       Term
 	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
 	LeaderAddr string
-	Successor  NodeID // Who will probably lead soon, during a handover or while the leader is silent.
+	Successor  NodeID // Set by a leader that is about to hand over.
 	Reading    bool   // Whether the replica answers readers.
 	Behind     bool   // Its copy has not been keeping up with the leader's.
 }
