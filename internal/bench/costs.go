@@ -38,6 +38,21 @@ func (r *run) measureCosts(ctx context.Context) {
 	}
 }
 
+// awaitIdle lets the run's own replicas finish touching their memory, which takes each a core for several seconds.
+func (r *run) awaitIdle(ctx context.Context) {
+	const glance = 300 * time.Millisecond
+	r.setProgress(func() string { return "waiting for the replicas to warm their memory" })
+	for busy, deadline := r.processes != nil, r.now()+patience/2; busy && r.now() < deadline; {
+		before := r.usages(ctx)
+		if busy = false; !r.sleepUntil(ctx, r.now()+glance) {
+			return
+		}
+		for id, after := range r.usages(ctx) {
+			busy = busy || id != generator && after.CPU-before[id].CPU > glance/3
+		}
+	}
+}
+
 func (r *run) usages(ctx context.Context) map[wire.NodeID]local.Usage {
 	var own syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only if its arguments are wrong.

@@ -189,6 +189,7 @@ func (r *run) load(ctx context.Context) error {
 
 // setUp does what comes before the warm-up. Clients connect a few at a time, as those of a running business did.
 func (r *run) setUp(ctx context.Context) error {
+	r.awaitIdle(ctx)
 	r.awaitFormatting(ctx)
 	var greetings, openings []func(context.Context) error
 	for _, g := range r.producers {
