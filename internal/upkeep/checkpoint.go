@@ -29,8 +29,12 @@ func (u *Upkeep) spareFileFree() bool {
 func (u *Upkeep) checkpointDue() bool {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	replayed := store.Range{From: current.Mark.End, To: u.State.Mark.End}
-	// A large state is saved less often, so that checkpoints never cost more than the log itself.
-	return replayed.From < replayed.To && (k.bytesSince >= max(u.config.CheckpointBytes, 2*int(current.Length)) ||
+	// A large state is saved less often, so that checkpoints cost much less than the log itself.
+	spacing := u.config.CheckpointBytes
+	if int(current.Length) > spacing/8 {
+		spacing = max(3*spacing, 2*int(current.Length))
+	}
+	return replayed.From < replayed.To && (k.bytesSince >= spacing ||
 		u.now-k.lastAt >= u.config.Checkpoint*time.Duration(1+current.Length>>23) ||
 		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
 }
