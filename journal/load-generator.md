@@ -32,3 +32,5 @@ reader's subscription had come, so under overload it fetched the same backlog 50
 
 **Cleaning up.** No deferred call survives SIGKILL, or a panic in another goroutine, and a flood leaves tens of
 gigabytes. A shell that waits on a pipe removes the directory whenever the process goes.
+
+The ballast has since gone, with the garbage: see [cheap-clients.md](cheap-clients.md).
