@@ -5,82 +5,101 @@
 ## The problem
 
 Promise 5 lets two replicas do anything short of lying. Sweeps kept finding one of them elected, or kept, while it was
-lossy, slow, dropping one kind of message or running on an odd clock. Each finding got a patch, until a leader had five
-ways to judge itself and voters had three to refuse a candidate. One seed in 1,000 to 2,000 still failed.
+lossy, slow, dropping one kind of message or running on an odd clock. Real machines showed the opposite fault: with
+saturated networks, about 20 elections in three minutes with nothing broken.
 
-Real machines showed the opposite fault. With saturated networks an independent audit saw about 20 elections in three
-minutes with nothing broken, because a leader's control messages were over 300 ms late.
+There have been three designs.
 
-Both had one cause: the decision rested on heartbeats, which say little about service, and on the suspect's own clock.
+1. **The leader judges itself.** Each finding got a patch, until it had five ways to do so. One seed in 1,000 to 2,000
+   still failed, because the decision rested on heartbeats, which say little about service, and on the suspect's own clock.
+2. **Followers judge it, moment by moment** (up to `d2886fc`). Six seeds in 100,000 failed, as did `leader-that-crawls` in
+   4 of 31. On real machines a leader with 200 to 300 ms of delay was challenged seven times, and kept its place for 8 s.
+3. **Followers keep a grudge,** which is what follows.
 
-## What was chosen
+## Why the second design failed
 
-**Loyalty** (`internal/raft/loyalty.go`). A heartbeat gives facts: where the log ends, what is committed, and whether the
-leader is open for writes. A leader has *served as of* a moment if it was open then and has since committed all it had
-then. A follower is loyal while that moment is under `Patience`, 650 ms, ago. The same limit applies to an answer to
-forwarded writes, and one over a poor link does not count if clients keep forwarding. Against needless elections:
+| cause | seen in |
+| --- | --- |
+| Each commit wiped the slate clean, so three followers were seldom disloyal at the same moment. | 52286, 81271, `leader-that-crawls` |
+| A trial was a role, and the leader's next frame ended it. Under load that is within a millisecond. | 91746 |
+| While logs grow, a request for a vote is out of date when it arrives. | by reading |
+| Under load a follower always has something unsynced, and always takes a MiB, and either excused the leader. | by reading |
+| Nobody judged whether the leader could confirm a read, which a write that adds no frame needs too. | 15143 |
+| A candidate whose disk had once taken long gave the voters three times as long. | 36100 |
+| The only replica that could win had a slow clock, and nobody prompted it. | 21857 |
+| A late envelope from a replica's ended run broke the touch with it, and so began the grace period again. | `--rescues` |
 
-- Each MiB of new frames counts as service, however late the commits are.
-- The clock stops while the follower's own disk is what the leader waits for.
-- Lateness counts only if the follower has sound links to a majority with room. Otherwise only silence does.
+The seeds are those of `d2886fc`. The last cause had broken no seed yet, but was behind most of the near misses. It was
+found by ranking runs by their longest wait, which every sweep now does, under plans that test promise 5 alone
+(`tideline sim --rescues`). Reading the ten slowest of 3,000 runs taught more than waiting for one failure in 15,000.
 
-While writes pile up, a commit buys only 20 ms, or a leader that trickles would keep its place.
+## The design
 
-**Turns** (`internal/raft/turns.go`). A voter remembers for 6.5 s who has had its vote or loyalty, and makes each wait
-200 ms for every one ahead of it, least recently tried first. Each further vote costs a place. A candidate on a
-poor link waits at least 600 ms, and none waits over 800 ms.
+**Service** (`internal/raft/loyalty.go`). A heartbeat gives facts: where the log ends, what is committed, which round is
+confirmed, and whether the leader is open for writes. A leader has *served as of* a heartbeat if it was open then, and
+has since committed all it had then and had that round confirmed. No write or read needs more of it, so there is no list
+of faults to detect. It is *failing* while that moment is over 450 ms ago. It is also failing while its link is poor, if
+writes are piling up or the link was poor when it was elected.
 
-**The grace period** no longer starts again under each leader. It runs from when the voter has had a majority in touch,
-and a better log's own period starts no later than its first attempt to lead. Once a stall has lasted a grace period, an
-election counts the restarted replicas from the start.
+**Strain** grows while the leader is failing, and fades eight times as slowly. At 200 ms the follower is disloyal. So a
+leader that stops is given `Patience`, 650 ms. One that fails more than a ninth of the time is given longer, but not for
+ever, and its followers stay disloyal long enough to agree.
 
-A leader still resigns when it has no quorum or commits nothing. Followers do not wait for that, but a sound leader
-that needs a restarted replica must free its own vote.
+**Excuses** (`excuses.go`). Nothing counts unless another replica could do better: the follower must have sound links to
+a majority with room, and a timely disk. Nor does it count while the leader delivers over 2 MB/s and a quarter of the most
+that this follower has lately seen. An overloaded leader and a distant one are equally late, but only the first is still fast.
+
+**Neglect** (`neglect.go`). A follower whose forwarded writes get no good answer for 650 ms may challenge the leader alone.
+
+**A trial is no role** (`candidate.go`). It runs while the replica goes on following, or waits for late ballots. Against
+a live leader a log need only be as good as the voter's was 80 to 160 ms ago. The election itself compares exactly.
+
+**Turns** (`turns.go`). A voter remembers for 6.5 s who has had its vote or led it, and makes each wait 200 ms for every one
+ahead of it, least recently tried first. A candidate on a poor link waits at least 600 ms, and none waits over 800 ms.
+
+A leader still resigns when it has no quorum or commits nothing. Followers do not wait for that.
 
 ## The sum
 
-For faults that stay as they are, by the three sound replicas' clocks:
+By the three sound replicas' clocks, a leader is either replaced within 650 ms and an election, or it is serving within
+450 ms. An outsider that has had its turn waits behind the three. So, for faults that stay as they are:
 
 | | none of the three restarted | one or more did |
 | --- | --- | --- |
-| restart, and find each other | | 0.3 to 0.6 s |
+| restart, and find each other | | 0.1 to 0.6 s |
 | the grace period, and a better log's own | | 2.4 s |
 | first outsider: patience and an election | 0.8 s | 0.8 s |
 | second outsider, likewise | 0.8 s | 0.8 s |
-| waiting for turns, usually 0.6 s at most | 1.8 s | mostly within the above |
-| the client finds the leader | 0.4 s | 0.4 s |
-| in all | 3.8 s | 4.7 to 5.0 s |
+| waiting for turns | 0.8 s | within the above |
+| the client finds the leader | 0.1 s | 0.1 s |
+| in all | 2.5 s | 4.2 to 4.7 s |
 
-A leader that is hidden from the clients adds the 0.5 to 0.9 s before they ask a follower to forward. This is a budget
-and not a proof. It can be overrun by an outsider that first shows a better log late in the stall, which gets 1.2 s of its
-own because it may be the one intact holder, and by a leader that stays just inside `Patience` and then fails.
+A leader that is hidden from the clients adds the 0.5 to 0.9 s before they ask a follower to forward. This is a budget and
+not a proof. It can be overrun by outsiders that first show a better log late in the stall. Each gets 1.2 s of its own,
+because it may be the one intact holder, and safety comes first.
 
 ## What failed, and what was not built
 
 - Barring a failed replica outright: it may hold the only log that can win. So a turn is only a delay.
-- Deposing a leader for pulse loss or round trips: that is what a busy leader looks like. Links only order candidates.
+- Deposing a leader for lost pulses or long round trips alone: that is what a busy leader looks like.
 - Candidates timing their own turns: two stood in step, and split the vote three times running.
-- Taking frames and acknowledgements as full proof of life: a leader whose heartbeats were lost confirmed no reads, and
-  held every write behind one that added no frame. Frames now stand in for heartbeats for about a second.
-- Crediting any prompt commit under a backlog: at 30% loss enough were prompt, and 45 runs in 48 kept the leader.
+- Not comparing logs at all in a trial against a live leader. Replicas far behind then held elections that they could not
+  win, which cost 200 to 570 ms and gave the bad leader another chance.
+- Ignoring envelopes from a run that seems to have ended. Some carry the only sighting of a rolled-back disk, and the
+  simulator said so 18 times in 15,000 runs.
+- Letting clients depose a leader. They know best whether they are served, but any client could then cause an election.
 
 ## Numbers
 
-Virtual time, so they do not depend on the machine.
+Virtual time, so they do not depend on the machine. Other changes to the simulator lie between the two columns.
 
-| | before | after |
+| | second design | third |
 | --- | --- | --- |
-| seeds that break promise 5 | 2 of 2,000 | 7 of 48,000 |
-| time to resume: median, p90, p99 | 58, 1,283, 2,560 ms | about 53, 1,080, 2,100 ms |
-| leader killed: median, longest of 100 | 108, 409 ms | 108, 258 ms |
-| leader frozen or cut off | 360, 657 ms | 708, 859 ms |
-| `leader-that-is-late` keeps its leader | 0 of 60 | 60 of 60 |
+| ordinary seeds that break promise 5, strict recovery's waits aside | 5 of 100,000 | 0 of 72,000 |
+| `leader-that-crawls` | 4 of 31 fail | 0 of 100; the median wait is 0.8 s |
+| `leader-that-hears-no-replies` | 20 of 20 fail | 0 of 20 |
+| `candidate-after-a-hung-disk` | 20 of 20 fail | 0 of 20 |
+| `leader-that-is-late` keeps its leader | 60 of 60 | 300 of 300 |
+| `--rescues`: median, p99, p99.9, longest | | 0.45, 1.9, 2.8, 4.3 s |
 
-The price is the silent leader, which is now waited for twice as long. The effect on saturated real machines has not
-been measured yet.
-
-## Still open
-
-The sum leaves no slack after a restart, and about one seed in 7,000 still breaks promise 5. In `leader-that-crawls`, 4 seeds of 31 keep the lossy leader for over 5 seconds.
-The same sweep had three failures of other checks, not yet explained: a disk taken for lost, a stuck reader, and a
-replica that never held the whole log.
+Two more of the 72,000 reported a breach after the simulator had itself destroyed half of an even cluster's disks.

@@ -13,8 +13,9 @@
 // # Leaders that are no use
 //
 // A broken replica may still win votes and send heartbeats, so two rules, both kept on the voters' clocks, bound what it
-// can cost. A follower is loyal only while its leader commits what it takes on (loyalty.go). And a voter supports first
-// the candidates that it has not lately tried (turns.go). journal/leadership.md adds up the time.
+// can cost. A follower is loyal only while its leader commits what it takes on (loyalty.go), or has an excuse
+// (excuses.go). And a voter supports first the candidates that it has not lately tried (turns.go).
+// journal/leadership.md adds up the time.
 //
 // # Disks that forget
 //
