@@ -3,6 +3,7 @@ package record
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/assay/history"
@@ -12,6 +13,7 @@ import (
 const (
 	webTimeout = 10 * time.Second // The door's default.
 	secondTry  = time.Second      // How long a steady writer waits before it tries another replica as well.
+	firstRelay = 1001
 )
 
 // webRoles are the HTTP door's, beside those that it shares with the native door.
@@ -28,10 +30,12 @@ func (a *actor) persist(ctx context.Context) {
 }
 
 // insist goes round the replicas until one says saved. A slow try is left open, so tries overlap and overtake.
+// It leaves out the relays, which promise 5 does not speak of. The other writers use them.
 func (a *actor) insist(ctx context.Context, log webClient, batch client.Batch) (client.Receipt, error) {
 	saved := make(chan client.Receipt, 1)
 	for turn := a.random.IntN(1 << 16); ctx.Err() == nil; turn++ {
-		replicas, failed := *a.replicas.Load(), make(chan struct{})
+		replicas := slices.DeleteFunc(slices.Clone(*a.replicas.Load()), func(m client.Member) bool { return m.ID >= firstRelay })
+		failed := make(chan struct{})
 		go func() {
 			limit, cancel := context.WithTimeout(ctx, webTimeout)
 			defer cancel()
