@@ -53,7 +53,8 @@ func (f *follower) noteService(heartbeat *wire.Heartbeat) {
 			f.debts = append(f.debts, debt{heartbeat.Last, heartbeat.Round, f.now})
 		}
 	}
-	for ; len(f.debts) > 0 && f.debts[0].end <= f.leaderCommit && f.debts[0].round <= heartbeat.Confirmed; f.debts = f.debts[1:] {
+	paid := func(d debt) bool { return d.end <= f.leaderCommit && d.round <= heartbeat.Confirmed }
+	for ; len(f.debts) > 0 && paid(f.debts[0]); f.debts = f.debts[1:] {
 		// Only good service ends a stall, or a poor leader would keep restarting the grace periods.
 		if f.servedAt = f.debts[0].at; !f.failing() {
 			f.stalledSince = max(f.stalledSince, f.servedAt)
