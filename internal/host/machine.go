@@ -53,7 +53,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	m.undo = append(m.undo, directory.Close)
 	m.devices.Disk, m.devices.Together = directory, together
-	if m.devices.Archive, err = archive.Open(settings.Archive); err != nil {
+	if m.devices.Archive, err = archive.Open(settings.Archive, settings.DataDir); err != nil {
 		return err
 	}
 	if m.keyring, err = security.Open(settings); err != nil {

@@ -32,7 +32,7 @@ func openExisting(path string) (*disk.Disk, error) {
 
 // SalvageArchive is rescue.FromArchive for the configured cluster.
 func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
-	shared, err := archive.Open(settings.Archive)
+	shared, err := archive.Open(settings.Archive, settings.DataDir)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
 
 // SalvageSurvivor is rescue.FromSurvivor for the configured replica, which must be stopped.
 func SalvageSurvivor(settings config.Config) (*rescue.Salvage, error) {
-	shared, err := archive.Open(settings.Archive)
+	shared, err := archive.Open(settings.Archive, settings.DataDir)
 	if err != nil {
 		return nil, err
 	}

@@ -12,12 +12,12 @@ import (
 )
 
 // Open returns the configured archive, or nil if there is none. It does not touch the archive, which may be down.
-func Open(settings config.Archive) (store.Archive, error) {
+func Open(settings config.Archive, dataDir string) (store.Archive, error) {
 	switch {
 	case settings.S3 != nil:
 		return openBucket(*settings.S3, defaultPatience)
 	case settings.Dir != "":
-		return withTimeouts(directory{root: settings.Dir}, defaultPatience), nil
+		return withTimeouts(directory{root: settings.Dir, dataDir: dataDir}, defaultPatience), nil
 	}
 	return nil, nil
 }

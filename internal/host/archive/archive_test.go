@@ -40,7 +40,7 @@ func TestArchivesKeepTheContract(t *testing.T) {
 		"s3":        {S3: serveBucket(t, gofakes3.New(backend).Server())},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archive, err := Open(settings)
+			archive, err := Open(settings, t.TempDir())
 			must(t, err)
 			checkReads(t, archive)
 			checkListing(t, archive)
@@ -93,7 +93,7 @@ func checkDown(t *testing.T, archive store.Archive) {
 
 func TestUnmountedDirectoryIsDown(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "unmounted")
-	checkDown(t, directory{root})
+	checkDown(t, directory{root: root})
 	if _, err := os.Stat(root); err == nil {
 		t.Error("the root was created")
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -19,7 +18,10 @@ import (
 const partialPrefix = ".partial-"
 
 // directory is an archive on a file system that all replicas share.
-type directory struct{ root string }
+type directory struct {
+	root    string
+	dataDir string // The replica's own, which may be on the same device.
+}
 
 // locate never creates the root. If it is missing then most likely the shared file system is not mounted, and a copy
 // made in its place would be on this machine alone.
@@ -44,7 +46,7 @@ func (d directory) Put(name string, data []byte) error {
 	}
 	partial := filepath.Join(parent, partialPrefix+rand.Text())
 	defer os.Remove(partial)
-	if err := writeDurably(partial, data); err != nil {
+	if err := disk.ObjectsIn(d.root, d.dataDir).Write(partial, data); err != nil {
 		return disk.Classify(err)
 	}
 	if err := os.Rename(partial, target); err != nil {
@@ -58,41 +60,13 @@ func (d directory) Put(name string, data []byte) error {
 	return err
 }
 
-func writeDurably(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
-		return err
-	}
-	// In steps, since the log may be on the same device. Dropping each from the cache lets the next reuse its pages.
-	for step := range slices.Chunk(data, disk.GentleBytes) {
-		_, err = file.Write(step)
-		if err = errors.Join(err, file.Sync(), disk.DropCache(file)); err != nil {
-			break
-		}
-	}
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
 func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	target, err := d.locate(name)
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(target)
-	if err != nil {
-		return nil, disk.Classify(err)
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, min(int64(length), max(info.Size()-offset, 0)))
-	count, err := file.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	return data[:count], nil
+	data, err := disk.ObjectsIn(d.root, d.dataDir).Read(target, offset, length)
+	return data, disk.Classify(err)
 }
 
 func (d directory) List(prefix string) ([]string, error) {

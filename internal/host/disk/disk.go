@@ -91,7 +91,7 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) (data []byte, err error) {
 	err = d.files.use(name, 0, func(f *file) error {
-		if data, err = f.read(offset, length); errors.Is(err, syscall.EIO) {
+		if data, err = f.read(offset, length, gentleReads); errors.Is(err, syscall.EIO) {
 			return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
 		}
 		return err
@@ -216,9 +216,6 @@ func SyncPath(path string) error {
 	return directory.Sync()
 }
 
-// GentleBytes is how much background work gives a device at once. Whatever the log writes next waits behind it.
-const GentleBytes = 1 << 20
-
 // freeGently shortens a file that has no name left, a step at a time. A file system that tells its device of freed
 // blocks can otherwise hold up every sync for tens of milliseconds.
 func freeGently(file *os.File) {
@@ -226,7 +223,8 @@ func freeGently(file *os.File) {
 	if err != nil || links(info) > 0 { // Somebody's backup may be a hard link.
 		return
 	}
-	for size := info.Size() - 2*GentleBytes; size > 0; size -= 2 * GentleBytes {
+	const stepBytes = 2 << 20
+	for size := info.Size() - stepBytes; size > 0; size -= stepBytes {
 		began := time.Now()
 		if file.Truncate(size) != nil {
 			return

@@ -111,19 +111,19 @@ func (f *file) write(offset int64, parts [][]byte) error {
 	return nil
 }
 
-func (f *file) read(offset int64, length int) ([]byte, error) {
+func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
 	skip := int(offset % wire.BlockBytes)
 	at := offset - int64(skip)
 	buffer := borrow(skip + min(length, largeBytes))
 	defer buffer.giveBack()
 	var data []byte
-	if length > largeBytes { // It takes many reads, and growing would copy it several times.
+	if length > steps.leastBytes { // It takes many reads, and growing would copy it several times.
 		if info, err := f.handle.Stat(); err == nil {
 			data = make([]byte, 0, min(int64(length), max(0, info.Size()-offset)))
 		}
 	}
 	for len(data) < length {
-		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), largeBytes)))]
+		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), steps.next())))]
 		var count int
 		// File.ReadAt would follow a short read with another, at an offset that direct I/O may reject.
 		err := f.control("read", func(descriptor int) (err error) {
