@@ -24,9 +24,9 @@ func (c credits) note(connection replica.Connection, message wire.Message) {
 	case *wire.Entries:
 		key := request{connection, message.ID}
 		if left, open := c[key]; open && left <= 0 {
-			failure.Raise(failure.WithinCredit, "read %d has a credit of %d bytes, and is sent %d", key.id, left, len(message.Data))
+			failure.Raise(failure.WithinCredit, "read %d has a credit of %d bytes, and is sent %d", key.id, left, message.Size())
 		} else if open {
-			c[key] = left - len(message.Data)
+			c[key] = left - message.Size()
 		}
 		if message.Done() {
 			delete(c, key)

@@ -130,6 +130,7 @@ func (n *Network) keep(encoded []byte) []byte {
 func logBytes(message wire.Message) int {
 	switch message := message.(type) {
 	case *wire.Entries:
+		message.Settle()
 		return len(message.Data)
 	case *wire.Envelope:
 		switch message.Body.(type) {

@@ -20,6 +20,7 @@ type client struct {
 	zone    place.Place
 	window  int  // In bytes, for each read.
 	flight  int  // In bytes, for the first flight of appends.
+	buffer  int  // In bytes, for appends that are not settled. 0 is the default.
 	resumes bool // Its caller numbers appends under a named ID.
 	random  *chance.Stream
 	alarm   *timeline.Alarm
@@ -57,7 +58,7 @@ func (c *client) restart(clientID string) {
 		stream := &l.connection.ToServer
 		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
 	}
-	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: c.flight}
+	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: c.flight, BufferBytes: c.buffer}
 	for machine := range c.Machines.All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}

@@ -82,6 +82,7 @@ func Start(setting Setting, mix Mix) *Traffic {
 	t.operator.restart("")
 	for number := range mix.Writers {
 		c := t.newClient("writer", number)
+		c.buffer = c.window
 		w := t.newWriter(c, identity((number+int(setting.Seed%3))%3))
 		t.writers, t.crashers = append(t.writers, w), append(t.crashers, w.crash)
 		w.rest()

@@ -98,7 +98,9 @@ func (w *writer) burst() {
 // probe alone would not show a client that the faults have left stuck.
 func (t *Traffic) Unserved(since time.Duration) (name string) {
 	for _, w := range t.writers {
-		if w.savedAt < since {
+		if w.open == 0 && !w.caller.HasRoom(new(wire.AppendRequest)) {
+			name = w.name // Its user would be made to wait.
+		} else if w.savedAt < since {
 			if name = w.name; w.open == 0 {
 				w.act()
 			}
