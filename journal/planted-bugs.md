@@ -51,8 +51,42 @@ checks, so this flatters the simulator.
 | first | 109 | 46, within 20 seeds |
 | second | 25 | 13, within 60 |
 | third | 20 | 16, within 100, and 15 of those within 2 |
+| fourth, below | 83 | 40, within 150 |
 
-Each set still showed a whole class to be unchecked, so a fourth probably would too.
+## The fourth set
+
+It was written line by line through `state`, `replica`, `feed`, `upkeep`, `store`, `raft` and `caller`, without asking
+what the checks would see. Of its 43 survivors, 27 are now caught and on the list.
+
+| survivors | what was missing | seeds afterwards |
+| --- | --- | --- |
+| `keep-ignored`, `used-at-not-in-snapshot`, `retire-does-nothing` | The ledger knew only each ID's last number. An answer without an index, and any expiry, were taken on trust. | 1 to 18 |
+| `keeps-one-result`, `results-shifted-in-place` | Nobody read a checkpoint unless its replica restarted, led and met the right retry. | 1 |
+| `retains-too-little`, `orders-survive-term`, `archive-never-mended` | Archiving could stop for good, and no promise broke before the run ended. | 3, 5, 499 |
+| `window-leaks`, `buffer-leaks` | Only the probe had to resume. | see the table in the docs |
+| `only-first-condition`, `bounded-read-never-ends`, `unpack-past-next`, `digest-unchecked`, `reopens-at-last` | No client did that: two conditions, a read that waits for its end, a restart under the same ID. | 1 to 83 |
+| `failed-checkpoint-used`, `failed-checkpoint-sticks`, `failed-install-joins`, `checkpoint-error-ignored`, `retry-after-later-writes` | The next failure always went to the stream of appends, and a full disk had room for whatever was allocated. | 7 to 47 |
+| `batch-digest-unchecked`, `frame-digest-unchecked`, `compares-first-chunk` | Wrong bytes were never plausible, and the scrub got to them before any reader. Some seeds now make all appends one size, and replay a copy just after it is damaged. | 79 to 632 |
+| `tail-stops-at-segment`, `manifest-cache-believed` | Rehearsals damaged only the last segment, and never cut the power during a recovery. | 2, 5 |
+| `votes-before-accused`, `credit-ignored` | No rule. | see the table in the docs |
+
+The check of credit was dead within a quarter of an hour of being written: a reply's entries had moved to another field,
+so it counted zero bytes. Only its planted bug showed that.
+
+**Three are real and still survive,** so they are not on the list:
+
+- A fetch that meets damage keeps its place for ever (2,500 seeds). It takes eight in one process, on every peer.
+- Missing ranges beyond the 64th are forgotten (150 seeds). That limit is a constant, which no seed shrinks.
+- A read loses one byte of credit with each message (150 seeds). No read lasts long enough to run out.
+
+**Thirteen I judge to break no promise** (150 seeds each), which is an argument and not a measurement. Six meet a second
+check: a peer's frames unchecked against the history, a restart that voids no leftovers, names believed from the cache, a
+truncation that forgets an uncommitted membership, a heartbeat reply from a future round, and a ticket that outlives its
+term. Four cost only time: forwards ignored after a restart, a lost read query not repeated, unsynced frames evicted, and
+a damaged state in the archive. Three say nothing false: a deposed leader that calls a retry not written, a reply that
+does not wait for a cut, and a snapshot of an earlier term acknowledged in this one.
+
+Each set showed whole classes to be unchecked, so a fifth probably would too.
 
 ## Bugs that were taken off the list
 

@@ -34,6 +34,9 @@ So `catchup` alone gives up those two things. Every disk is still compared with 
 
 ## Wrong guesses
 
+- That an offered rate is enough to pile up entries at a leader. Once the client had a window, 2,000 producers sent it
+  only about 16,000, and 98 of 1,008 seeds of `handover` failed their own expectation. The plan now gives each producer
+  a first flight of 64 KiB, and expects what it did before.
 - That memory which grew by 150 MB a virtual second was the simulator's. The leader was sending its whole log to a
   follower that acknowledged nothing. No check looks at how much is sent, and a cut link had always hidden it by dropping
   the frames. A stalled one kept them.
