@@ -63,12 +63,12 @@ what the checks would see. Of its 43 survivors, 27 are now caught and on the lis
 | `keep-ignored`, `used-at-not-in-snapshot`, `retire-does-nothing` | The ledger knew only each ID's last number. An answer without an index, and any expiry, were taken on trust. | 1 to 18 |
 | `keeps-one-result`, `results-shifted-in-place` | Nobody read a checkpoint unless its replica restarted, led and met the right retry. | 1 |
 | `retains-too-little`, `orders-survive-term`, `archive-never-mended` | Archiving could stop for good, and no promise broke before the run ended. | 3, 5, 499 |
-| `window-leaks`, `buffer-leaks` | Only the probe had to resume. | see the table in the docs |
+| `window-leaks`, `buffer-leaks` | Only the probe had to resume. | 1 |
 | `only-first-condition`, `bounded-read-never-ends`, `unpack-past-next`, `digest-unchecked`, `reopens-at-last` | No client did that: two conditions, a read that waits for its end, a restart under the same ID. | 1 to 83 |
 | `failed-checkpoint-used`, `failed-checkpoint-sticks`, `failed-install-joins`, `checkpoint-error-ignored`, `retry-after-later-writes` | The next failure always went to the stream of appends, and a full disk had room for whatever was allocated. | 7 to 47 |
 | `batch-digest-unchecked`, `frame-digest-unchecked`, `compares-first-chunk` | Wrong bytes were never plausible, and the scrub got to them before any reader. Some seeds now make all appends one size, and replay a copy just after it is damaged. | 79 to 632 |
 | `tail-stops-at-segment`, `manifest-cache-believed` | Rehearsals damaged only the last segment, and never cut the power during a recovery. | 2, 5 |
-| `votes-before-accused`, `credit-ignored` | No rule. | see the table in the docs |
+| `votes-before-accused`, `credit-ignored` | No rule. | 1, 2 |
 
 The check of credit was dead within a quarter of an hour of being written: a reply's entries had moved to another field,
 so it counted zero bytes. Only its planted bug showed that.

@@ -47,4 +47,4 @@ Most of what is left is production code: readers' walks of the index, the scrub,
 - That a small history is cheap for porcupine. Stale reads overlap everything, and one history of under 500 operations
   took it 30 GB. Its search is now bounded by steps, which unlike a timeout is the same on every machine.
 - That chance would send a replica a snapshot of frames that it already holds. It did twice in about 5,000 seeds, so
-  one five-replica seed in fifty now opens with a story that leads there.
+  one five-replica seed in twenty now opens with a story that leads there.

@@ -119,7 +119,8 @@ func (p *producer) pump() {
 			}
 		}
 		for _, b := range q.batches {
-			if !b.inFlight {
+			// One that is passed over stands for one whose request went to an old leader, and is overtaken.
+			if !b.inFlight && !(p.idempotent && !p.Paused() && p.random.OneIn(16)) {
 				p.try(q, b)
 			}
 		}

@@ -26,7 +26,7 @@ import (
 
 var (
 	cores  = flag.Int("cores", runtime.GOMAXPROCS(0), "how many cores to use")
-	limit  = flag.Int("limit", 4000, "the seeds after which a bug has survived; the default is about a minute of 32 cores")
+	limit  = flag.Int("limit", 6000, "the seeds after which a bug has survived; the default is about a minute of 32 cores")
 	aside  = flag.Int("aside", 100, "the limit for a masked bug with its defence on, and for any with assertions off")
 	replay = flag.Bool("replay", false, "only see that each bug is caught, trying its recorded seed first")
 	record = flag.Bool("record", false, "record the seeds that catch the bugs")

@@ -22,7 +22,7 @@ func Draw(seed uint64) *Plan {
 
 	d.wait(time.Second)
 	d.add(Step{Verb: BackUp, Who: All})
-	if d.Replicas == 5 && chance.New(seed, "opening", 0).OneIn(50) {
+	if d.Replicas == 5 && chance.New(seed, "opening", 0).OneIn(20) {
 		d.outrunCommit()
 	}
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
