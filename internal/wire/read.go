@@ -63,6 +63,8 @@ type Entries struct {
 	// replica's thread copies nothing, and it is encoded as Data would be.
 	lent      []Delivery
 	lentBytes int
+	// Dense says that what is lent is nearly all of its frames, so that to settle it would free nothing. It is not sent.
+	Dense bool
 }
 
 // Lend gives the message its deliveries without copying them. Their memory must never change, and stays in use, whole

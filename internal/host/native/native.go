@@ -63,17 +63,17 @@ func sendReplies(connection net.Conn, client *session.Session) {
 	client.OnReply(duty.Ring)
 	var replies []wire.Message
 	write := func() bool {
-		err := socket.WriteAtOnce(connection, replies)
+		err := socket.WriteAtOnce(connection, replies, entryBytes(replies))
 		replies = replies[:0]
 		return err == nil
 	}
 	for {
 		duty.Run(connection, func() (open bool) {
 			for open = len(replies) == 0; open && !duty.Backlogged(); {
-				if replies, open = client.Borrow(replies); len(replies) == 0 {
+				if replies, open = client.Borrow(replies, bulkyBytes); len(replies) == 0 {
 					break
 				}
-				open = !bulky(replies) && write()
+				open = entryBytes(replies) <= bulkyBytes && write()
 			}
 			return open
 		})
@@ -83,14 +83,13 @@ func sendReplies(connection net.Conn, client *session.Session) {
 	}
 }
 
-func bulky(replies []wire.Message) bool {
-	bytes := 0
+func entryBytes(replies []wire.Message) (bytes int) {
 	for _, reply := range replies {
 		if entries, ok := reply.(*wire.Entries); ok {
 			bytes += entries.Size()
 		}
 	}
-	return bytes > bulkyBytes
+	return bytes
 }
 
 // submitRequests returns nil if it was the session that ended first. It leaves small requests to a poller, if there is

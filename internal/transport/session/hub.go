@@ -14,6 +14,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/security"
 	"tideline/internal/transport/queue"
+	"tideline/internal/wire"
 )
 
 // Limits bound what sessions hold, in bytes.
@@ -101,7 +102,11 @@ func (h *Hub) recall(now time.Duration) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.borrows = len(s.replies) > 0 && !s.dawdles; !s.borrows {
-			settle(s.replies)
+			for _, reply := range s.replies {
+				if entries, ok := reply.(*wire.Entries); ok && !entries.Dense {
+					entries.Settle()
+				}
+			}
 		}
 		s.dawdles = s.borrows
 		return !s.borrows

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -178,7 +179,7 @@ func (s *Session) Receive(spent []wire.Message) []wire.Message {
 
 // Collect is Receive without the wait. Open is false once there is nothing more to collect, ever.
 func (s *Session) Collect(spent []wire.Message) (replies []wire.Message, open bool) {
-	replies, open = s.Borrow(spent)
+	replies, open = s.Borrow(spent, math.MaxInt)
 	settle(replies)
 	return replies, open
 }
@@ -191,8 +192,9 @@ func settle(replies []wire.Message) {
 	}
 }
 
-// Borrow is Collect for a door that only encodes the replies, and then drops them. It spares the entries a copy.
-func (s *Session) Borrow(spent []wire.Message) (replies []wire.Message, open bool) {
+// Borrow is Collect for a door that only encodes the replies, and then drops them. It spares the entries a copy. It
+// stops at the reply that reaches mostBytes, and the door must call again until it gets none.
+func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Message, open bool) {
 	clear(spent)
 	s.mutex.Lock()
 	if s.unsent > s.hub.limits.Backlog {
@@ -200,7 +202,17 @@ func (s *Session) Borrow(spent []wire.Message) (replies []wire.Message, open boo
 	}
 	s.addUnsent(-s.receiving)
 	replies, open = s.replies, len(s.replies) > 0 || !s.ended
-	s.replies, s.receiving, s.dawdles = spent[:0], s.unsent, false
+	dawdled := s.dawdles
+	s.replies, s.receiving, s.dawdles = spent[:0], 0, false
+	for i, reply := range replies {
+		if s.receiving >= mostBytes {
+			s.replies = append(s.replies, replies[i:]...)
+			clear(replies[i:])
+			replies, s.dawdles = replies[:i], dawdled
+			break
+		}
+		s.receiving += sizeOf(reply)
+	}
 	s.mutex.Unlock()
 	return s.censored(replies), open
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,9 @@ const (
 )
 
 // Buffers are borrowed for the length of one Write, so an idle connection has none.
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var writeBuffers, bulkBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new([]byte) }
 
 // Write encodes the messages and sends them in few system calls.
 func Write[M wire.Message](destination io.Writer, messages ...M) error {
@@ -39,11 +42,15 @@ func Write[M wire.Message](destination io.Writer, messages ...M) error {
 }
 
 // WriteAtOnce encodes all of the messages and clears them before it writes, so that a write which blocks holds on to
-// nothing that they point to.
-func WriteAtOnce(destination io.Writer, messages []wire.Message) error {
-	buffer := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
+// nothing that they point to. Bytes is about their size. Large buffers are kept apart, or each would be grown afresh.
+func WriteAtOnce(destination io.Writer, messages []wire.Message, bytes int) error {
+	pool := &writeBuffers
+	if bytes > writeBytes {
+		pool = &bulkBuffers
+	}
+	buffer := pool.Get().(*[]byte)
+	defer pool.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], bytes+bytes/8)
 	var coder wire.Coder
 	for _, message := range messages {
 		*buffer = coder.Encode(*buffer, message)
