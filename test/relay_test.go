@@ -86,17 +86,17 @@ func TestReadersMoveToRelaysAndBack(t *testing.T) {
 	}
 	deliver("from followers")
 	relays := c.addRelays(4)
-	eventually(t, "the readers are spread over the relays alone", func() bool {
-		atRelays, used := 0, 0
+	eventually(t, "the readers are spread evenly over the relays alone", func() bool {
+		atRelays, most := 0, 0
 		for _, relay := range relays {
 			sessions := sessionsAt(t, relay) - own
-			atRelays, used = atRelays+sessions, used+min(sessions, 1)
+			atRelays, most = atRelays+sessions, max(most, sessions)
 		}
 		atReplicas := 0
 		for _, node := range c.Nodes() {
 			atReplicas += sessionsAt(t, node) - own
 		}
-		return atRelays >= count && used > 1 && atReplicas <= 1
+		return atRelays >= count && most <= count/len(relays)+2 && atReplicas <= 1
 	})
 	deliver("from relays")
 	for _, relay := range relays {

@@ -202,6 +202,7 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 			}
 		}
 	}
+	c.leaveIfBusy(p, pong)
 	p.view, p.asking = pong, false
 	if c.writer && pong.Successor != 0 {
 		c.successor = pong.Successor

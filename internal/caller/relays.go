@@ -58,3 +58,21 @@ func (c *Caller) preferRelay() {
 		}
 	}
 }
+
+// hopesForRelay keeps a reader off the replicas for a moment. Otherwise a relay's hiccup would send them its whole load.
+func (c *Caller) hopesForRelay() bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.node.IsRelay() && p.failure == "" }) &&
+		!c.due(c.source.since+quickFor)
+}
+
+// leaveIfBusy passes over a relay that asks for it, or that is too weak for its share: a Pong waits behind the entries,
+// so a late one shows a queue. Only some readers leave for that, since the rest may then be served in time, and since
+// moving wastes what was on its way.
+func (c *Caller) leaveIfBusy(p *peer, pong *wire.Pong) {
+	if p != c.source.peer || !p.node.IsRelay() {
+		return
+	}
+	if pong.Crowded || p.asking && c.now-p.askedAt > queuedAfter && c.random.IntN(4) == 0 {
+		c.passOver(p)
+	}
+}

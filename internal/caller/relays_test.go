@@ -68,3 +68,13 @@ func TestAReaderLeavesALaggingRelayAndReturns(t *testing.T) {
 		t.Fatalf("relay %d is back, and it reads from %d", first, last)
 	}
 }
+
+func TestAReaderLeavesACrowdedRelayForGood(t *testing.T) {
+	w, source := reading(1, 4)
+	first := source()
+	w.replicas[first].view.Crowded = true
+	second := source()
+	if w.replicas[first].view.Crowded = false; second == first || !second.IsRelay() || source() != second {
+		t.Fatalf("it went from relay %d to %d, and then to %d", first, second, source())
+	}
+}

@@ -60,7 +60,7 @@ func (c *Caller) chooseSource() {
 	}
 	best := s.peer
 	for _, p := range c.peers {
-		if c.rank(p) > c.rank(best) {
+		if c.rank(p) > c.rank(best) && !(c.spared(p) && c.hopesForRelay()) {
 			best = p
 		}
 	}

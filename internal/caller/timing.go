@@ -44,6 +44,8 @@ const (
 
 	// favouriteFor is how long a reader waits for the replica that it drew before it takes any other.
 	favouriteFor = 100 * time.Millisecond
+	// queuedAfter is how late a relay's Pong must be to show that it cannot send its readers their entries in time.
+	queuedAfter = 200 * time.Millisecond
 	// demoteFor is how long readers prefer other replicas to one that has turned them away.
 	demoteFor = 5 * time.Second
 	// replyWithin is how long a replica has for its first reply to a query. It doubles with each miss, up to a limit.

@@ -53,6 +53,7 @@ type Feed struct {
 	board    *notice.Board
 	now      time.Duration
 
+	readers  int
 	barriers []barrier
 	// audiences has the reads that wait on each stream. Those under the empty name wait on any entry.
 	audiences map[string]*audience
@@ -241,6 +242,7 @@ func (f *Feed) fail(r *read, result *wire.Result) {
 func (f *Feed) close(r *read) {
 	same := func(other *read) bool { return other == r }
 	r.closed, r.reader.reads = true, slices.DeleteFunc(r.reader.reads, same)
+	f.recount(r.reader)
 	if r.older != nil {
 		r.older.newer = r.newer
 	}

@@ -16,6 +16,8 @@ const maxBarriers = 1 << 16
 type Reader struct {
 	send  func(wire.Message)
 	reads []*read
+	// counted says that it is among Feed.readers: it has a read open, and has not just been asked to leave.
+	counted, dismissed bool
 }
 
 // NewReader makes the reader for a connection.
@@ -119,6 +121,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		cursor: cursor{streams: streams, origin: request.Origin, from: request.From, until: request.Until},
 	}
 	reader.reads = append(reader.reads, r)
+	f.recount(reader)
 	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
 	// time, and a read that began at the end of a stale copy would be given entries from long before it.
 	unreached := r.origin == wire.FromTime && f.state.Stream(streams[0]).End.Time < int64(r.from)
@@ -211,5 +214,27 @@ func (f *Feed) Cancel(reader *Reader, id wire.RequestID) {
 func (f *Feed) Close(reader *Reader) {
 	for len(reader.reads) > 0 {
 		f.close(reader.reads[0])
+	}
+}
+
+// Readers is how many connections are reading.
+func (f *Feed) Readers() int { return f.readers }
+
+// Dismiss reports whether a reader is one too many. It then does not count until it asks again, so that of a hundred
+// that ask at once, only those in excess are sent away.
+func (f *Feed) Dismiss(reader *Reader, limit int) bool {
+	reader.dismissed = false
+	f.recount(reader)
+	reader.dismissed = reader.counted && f.readers > limit
+	f.recount(reader)
+	return reader.dismissed
+}
+
+func (f *Feed) recount(reader *Reader) {
+	if reader.counted {
+		f.readers--
+	}
+	if reader.counted = len(reader.reads) > 0 && !reader.dismissed; reader.counted {
+		f.readers++
 	}
 }

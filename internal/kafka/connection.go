@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -216,7 +217,7 @@ func (c *connection) writeResponses() {
 // respond reports whether the connection goes on.
 func (c *connection) respond(duty *poll.Duty) (open bool) {
 	for open = true; open && !duty.Backlogged(); {
-		c.replies, open = c.session.Borrow(c.replies)
+		c.replies, open = c.session.Borrow(c.replies, math.MaxInt)
 		c.mutex.Lock()
 		if len(c.replies) > 0 {
 			c.turn(func(now time.Duration) {

@@ -43,6 +43,7 @@ type Conditions struct {
 	HasGap   bool // Some older log is missing or not yet verified.
 	Leaving  bool // The replica is shutting down, so it should not lead.
 	Backlog  bool // Writes have long been waiting for this leader to decide them.
+	Readers  int  // Connections that have a read open.
 	// CatchUpTime is how long a snapshot may fairly hold up commits.
 	CatchUpTime time.Duration
 	// WarningTime is how long clients need to get ready for a handover.

@@ -156,6 +156,7 @@ func (r *relay) emit() {
 		}
 		r.SendTo(p.id, p.boot, &wire.Visit{
 			Self: r.config.Self, Reading: r.hard.Standing == wire.Proven && r.leader() != 0, Taken: r.log.Last(),
+			Readers: uint64(r.Conditions.Readers),
 			Follows: follows, Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
 		})
 	}

@@ -161,7 +161,7 @@ func (r *relay) follow(source wire.NodeID) {
 	if old := r.find(r.source); old != nil {
 		old.owedPulse = true
 	}
-	if r.chased, r.beacon = (debt{}), (wire.Beacon{Leader: r.beacon.Leader, LeaderBoot: r.beacon.LeaderBoot}); source != 0 {
+	if r.chased, r.beacon.Commit = (debt{}), 0; source != 0 {
 		r.board.Info(notice.SourceFound, "copying the log from node %d", source)
 		p := r.find(source)
 		p.touchUntil = min(p.touchUntil, r.now+2*r.config.ElectionTimeout)

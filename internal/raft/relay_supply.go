@@ -74,7 +74,7 @@ func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 		n.SendTo(envelope.From, envelope.FromBoot, &wire.Expel{})
 		return
 	}
-	beacon := &wire.Beacon{Commit: n.log.Commit().End, Leader: n.Leader(), LeaderBoot: n.leaderBoot()}
+	beacon := &wire.Beacon{Commit: n.log.Commit().End, Leader: n.Leader(), LeaderBoot: n.leaderBoot(), Share: n.Share()}
 	if visit.Curious {
 		beacon.Relays = n.relays
 	}
@@ -160,7 +160,7 @@ func (n *Node) relaysBehind() (stragglers []wire.NodeID, needed wire.Position) {
 func (n *Node) withRelays(followers []wire.NodeID) []wire.NodeID {
 	var ids []wire.NodeID
 	for _, v := range n.visitors {
-		if v.Reading && n.now-v.heardAt < 5*n.tourPause()/2 {
+		if n.takesReaders(v) {
 			ids = append(ids, v.Self.ID)
 		}
 	}
@@ -168,4 +168,20 @@ func (n *Node) withRelays(followers []wire.NodeID) []wire.NodeID {
 		return ids
 	}
 	return append(followers, ids...)
+}
+
+func (n *Node) takesReaders(v *visitor) bool { return v.Reading && n.now-v.heardAt < 5*n.tourPause()/2 }
+
+// Share is how many readers a fit relay has on average.
+func (n *Node) Share() uint64 {
+	if r, isRelay := n.role.(*relay); isRelay {
+		return r.beacon.Share
+	}
+	var readers, relays uint64
+	for _, v := range n.visitors {
+		if n.takesReaders(v) {
+			readers, relays = readers+v.Readers, relays+1
+		}
+	}
+	return readers / max(relays, 1)
 }

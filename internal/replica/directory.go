@@ -48,3 +48,13 @@ func (r *Replica) welcome(connection Connection) {
 
 // Forebears lists the dead clusters that this replica's carries on from.
 func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
+
+// crowded reports whether to ask a reader to try another relay. Left to chance, the busiest of 32 has a quarter more
+// than its share, and that one sets the limit for all.
+func (r *Replica) crowded(s *session) bool {
+	if !r.config.Node.IsRelay() {
+		return false
+	}
+	share := int(r.node.Share())
+	return r.feed.Dismiss(s.reader, share+2+share/64)
+}

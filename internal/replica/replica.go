@@ -152,7 +152,8 @@ func (r *Replica) setTime(now Now) {
 func (r *Replica) reportConditions(wall int64) {
 	waited, timeout := r.store.Waited(r.now), r.config.Timing.ElectionTimeout
 	r.node.Conditions = raft.Conditions{
-		Wall: wall, DiskFull: r.store.Full(),
+		Readers: r.feed.Readers(),
+		Wall:    wall, DiskFull: r.store.Full(),
 		DiskSlow: waited > timeout/3, DiskHung: waited > 4*timeout,
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
 		Backlog: r.now-r.writes.emptyAt > timeout, WarningTime: r.warningTime(),

@@ -70,6 +70,7 @@ type Pong struct {
 	Successor  NodeID // Set by a leader that is about to hand over.
 	Reading    bool   // Whether the replica answers readers.
 	Behind     bool   // Its copy has not been keeping up with the leader's.
+	Crowded    bool   // This relay has more than its share of readers, and asks this one to try another.
 }
 
 func (l *Login) Fields(c *Codec) {
@@ -113,4 +114,5 @@ func (p *Pong) Fields(c *Codec) {
 	Uint(c, &p.Successor)
 	c.Bool(&p.Reading)
 	c.Bool(&p.Behind)
+	c.Bool(&p.Crowded)
 }
