@@ -72,8 +72,12 @@ func (p *pull) look(source index.Source) (whole parcel, err error) {
 
 func (p *pull) fetch(source index.Source, one parcel) (wire.Entries, error) {
 	deliveries, err := p.assemble(source, one.matches, one.from, one.next)
-	entries := wire.Entries{From: one.from, Next: one.next, Until: p.until, Dense: p.streams[0] == ""}
-	entries.Lend(deliveries)
+	entries := wire.Entries{From: one.from, Next: one.next, Until: p.until}
+	if p.streams[0] == "" {
+		entries.LendDensely(deliveries)
+	} else {
+		entries.Lend(deliveries)
+	}
 	return entries, err
 }
 

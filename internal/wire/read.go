@@ -63,8 +63,7 @@ type Entries struct {
 	// replica's thread copies nothing, and it is encoded as Data would be.
 	lent      []Delivery
 	lentBytes int
-	// Dense says that what is lent is nearly all of its frames, so that to settle it would free nothing. It is not sent.
-	Dense bool
+	dense     bool
 }
 
 // Lend gives the message its deliveries without copying them. Their memory must never change, and stays in use, whole
@@ -75,6 +74,19 @@ func (e *Entries) Lend(deliveries []Delivery) {
 		d := &deliveries[i]
 		e.lentBytes += uintBytes(uint64(len(d.Stream))) + len(d.Stream) + uintBytes(uint64(d.Index)) +
 			uintBytes(uint64(len(d.Batch))) + len(d.Batch)
+	}
+}
+
+// LendDensely is Lend for deliveries that are nearly all of their frames, so that to settle them would free nothing.
+func (e *Entries) LendDensely(deliveries []Delivery) {
+	e.Lend(deliveries)
+	e.dense = true
+}
+
+// Shrink settles a message that is to be kept for long, if that frees any memory.
+func (e *Entries) Shrink() {
+	if !e.dense {
+		e.Settle()
 	}
 }
 

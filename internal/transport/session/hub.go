@@ -103,8 +103,8 @@ func (h *Hub) recall(now time.Duration) {
 		defer s.mutex.Unlock()
 		if s.borrows = len(s.replies) > 0 && !s.dawdles; !s.borrows {
 			for _, reply := range s.replies {
-				if entries, ok := reply.(*wire.Entries); ok && !entries.Dense {
-					entries.Settle()
+				if entries, ok := reply.(*wire.Entries); ok {
+					entries.Shrink()
 				}
 			}
 		}
