@@ -5,7 +5,7 @@
 ## The problem
 
 After a majority lost power under 100,000 appends a second, the audit saw three of 225 steady writers get nothing saved
-for 5.1 to 6.4 s while the others were served (docs/audit.md, finding 1). The leader already served connections in turn,
+for 5.1 to 6.4 s while the others were served (docs/first-audit.md, finding 1). The leader already served connections in turn,
 so the trouble had to lie before its queue.
 
 We made it happen on one machine. In a private network namespace, `tc` held what clients send to 64 Mbit/s, behind a
@@ -44,7 +44,7 @@ send it all again. Going round a silent leader hid the gaps here, but tripled th
   17% slower than with no window. One client with 4,000 in flight showed no clear difference. With 200 ms, three pairs
   gave 230, 264 and 252 thousand a second against 280, 267 and 251: no clear difference, but too noisy to rule out a small one.
 
-On real VMs the audit's round then passed, with a longest gap of 3.8 s (docs/audit.md, "The developers' repeat").
+On real VMs the audit's round then passed, with a longest gap of 3.8 s (docs/first-audit.md, "The developers' repeat").
 
 ## What can find it again
 
