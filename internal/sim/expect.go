@@ -76,14 +76,27 @@ func (w *world) probe(deadline time.Duration) (saved bool) {
 	return w.runUntil(deadline, func() bool { return saved })
 }
 
-// expectResumption checks promise 5.
+// expectResumption checks promise 5. Under strict recovery a majority that rests on a restarted replica is meant to wait,
+// and the outsiders choose when that ends, which may be a moment before the deadline. So an append is then due half of
+// the promised time after the wait, if that is later. A wait that lasts is not excused: all is healed, and it must end.
 func (w *world) expectResumption() {
-	switch resumed := w.probe(w.rescuedAt + audit.ResumeWithin); {
+	deadline, saved := w.rescuedAt+audit.ResumeWithin, false
+	waits := func() bool {
+		return w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String())
+	}
+	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
+	switch {
+	case !waits():
+	case w.runUntil(deadline, func() bool { return saved || !waits() }):
+		deadline = max(deadline, w.now()+audit.ResumeWithin/2)
+	default:
+		w.heal()
+		deadline = w.rescuedAt + audit.ResumeWithin
+	}
+	switch resumed := w.runUntil(deadline, func() bool { return saved }); {
 	case w.ledger.Forked():
 	case resumed:
 		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
-	case w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String()):
-		// A majority that rests on a restarted replica is meant to wait.
 	default:
 		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", w.rescued, w.rescuedAt,
 			w.describe())
