@@ -103,3 +103,11 @@ Virtual time, so they do not depend on the machine. Other changes to the simulat
 | `--rescues`: median, p99, p99.9, longest | | 0.45, 1.9, 2.8, 4.3 s |
 
 Two more of the 72,000 reported a breach after the simulator had itself destroyed half of an even cluster's disks.
+
+## The check under strict recovery
+
+The first check excused a majority that was still waiting at the deadline, and failed any other. But the outsiders choose
+when the wait ends, and one that ends at 4.98 s leaves no time for a commit. Half a second of slack (`8199456`) made the
+check looser and nothing else, so it was taken out again, and the system was made quicker instead: clients are now told
+of a new leader. That still left 3 false alarms in 35,000 seeds, such as 1378 at `c03e427`. The present check times the
+append from the end of the wait, and in return no longer excuses a wait that lasts. Two independent reviews accepted it.
