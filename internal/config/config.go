@@ -33,6 +33,8 @@ type Config struct {
 	DirectIO       bool  `toml:"direct_io"`
 	Prewarm        bool  `toml:"prewarm"`
 	CreateTopics   bool  `toml:"create_topics"`
+	// SpareLeader has followers take on some of the leader's traffic. Unset, they do unless all are on loopback.
+	SpareLeader *bool `toml:"spare_leader,omitempty"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 
@@ -151,6 +153,9 @@ func (c Config) Replica() replica.Config {
 		if member.ID != c.ID {
 			config.Seeds = append(config.Seeds, member.ID)
 		}
+	}
+	if spare := c.SpareLeader; spare != nil && !*spare || spare == nil && c.listensOnlyOnLoopback() {
+		config.Limits = config.Limits.WithNetworkToSpare()
 	}
 	switch {
 	case c.SegmentMB > 0:

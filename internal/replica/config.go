@@ -93,6 +93,14 @@ func DefaultLimits() Limits {
 	}
 }
 
+// WithNetworkToSpare is for a leader whose network is not what limits it. A way round the leader then only adds a hop.
+// It still sends fewer copies of a large backlog, to spare its processors.
+func (l Limits) WithNetworkToSpare() Limits {
+	const never = 1 << 30
+	l.SendingBytes, l.TwoCopiesBytes, l.OneCopyBytes, l.CrowdedBursts = l.WindowBytes, 2*l.OneCopyBytes, never, never
+	return l
+}
+
 // DefaultTiming suits machines within a few milliseconds of each other.
 func DefaultTiming() Timing {
 	return Timing{
