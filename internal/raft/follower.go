@@ -22,6 +22,7 @@ type follower struct {
 	ackOwed      bool
 	// chased is a commit position of the leader's that this log has yet to reach, and since when.
 	chased debt
+	tailed debt // The same for the end of the leader's log.
 	early  early
 }
 
@@ -81,6 +82,9 @@ func (f *follower) hear(leader *peer) {
 func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	f.recordSighting(wire.Sighting{Node: f.config.ID, Reached: heartbeat.Reached})
 	f.learnCommit(heartbeat.Commit)
+	if f.log.Last().End >= f.tailed.end {
+		f.tailed = debt{end: heartbeat.Last, at: f.now}
+	}
 	if f.noteService(heartbeat); f.loyal() && !f.neglected() {
 		f.trial = nil
 	}
@@ -146,6 +150,12 @@ func (f *follower) learnCommit(commit wire.Position) {
 	if f.log.Commit().End >= f.chased.end {
 		f.chased = debt{end: f.leaderCommit, at: f.now}
 	}
+}
+
+// Strained reports whether the live log is reaching this follower late.
+func (n *Node) Strained() bool {
+	f, following := n.role.(*follower)
+	return following && n.Leader() != 0 && f.log.Last().End < f.tailed.end && n.now-f.tailed.at > n.config.Heartbeat
 }
 
 // Behind reports whether this follower has long lacked something that it knows to be committed.

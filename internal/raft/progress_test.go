@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"strings"
 	"testing"
 
 	"tideline/internal/wire"
@@ -28,5 +29,22 @@ func TestWindowHoldsAfterItsFramesLeaveTheCache(t *testing.T) {
 	}
 	if sent != window {
 		t.Fatalf("%d bytes were sent without an acknowledgement, and the window is %d", sent, window)
+	}
+}
+
+func TestAFollowerIsStrainedOnlyWhileTheTailIsLate(t *testing.T) {
+	c := &cluster{t: t}
+	for _, step := range []struct {
+		line     string
+		strained bool
+	}{
+		{"cluster 3", false}, {"elect 1", false}, {"propose 1", false}, {"wait 200ms", false},
+		{"lose Replicate", false}, {"propose 1", false}, {"wait 120ms", true}, {"lose", true}, {"wait 120ms", false},
+	} {
+		words := strings.Fields(step.line)
+		c.command(words[0], words[1:])
+		if c.settle(); c.machine("2").Strained() != step.strained {
+			t.Fatalf("after %q, strained is not %t", step.line, step.strained)
+		}
 	}
 }

@@ -21,13 +21,17 @@ const (
 	// Filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic: it may use
 	// a fixed number of chunks a second, and a multiple of what the log grows by.
 	fillChunksPerSecond, fillPerLiveByte = 200, 3
-	maxServedFetches                     = 8
+	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
+	// gap, so while the tail comes late, filling slows to this.
+	strainedChunksPerSecond = 25
+	maxServedFetches        = 8
 )
 
 type filling struct {
 	fillers     []*filler
 	allowance   int64 // Bytes that may be fetched now.
 	allowanceAt time.Duration
+	grown       int64 // What the log has grown by since then.
 	hadGap      bool
 	serving     int
 }
@@ -66,9 +70,8 @@ func (u *Upkeep) fill() {
 	if f.hadGap && !u.HasGap() {
 		u.Board.Info(notice.FillFinished, "this replica's copy is whole")
 	}
-	chunkBytes := int64(u.config.ChunkBytes)
-	f.allowance += int64(min(u.now-f.allowanceAt, time.Second)/time.Microsecond) * fillChunksPerSecond * chunkBytes / 1e6
-	f.allowance, f.allowanceAt, f.hadGap = min(f.allowance, 16*fillChunks*chunkBytes), u.now, u.HasGap()
+	u.pace()
+	f.hadGap = u.HasGap()
 	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool { return !w.busy && !u.missing().Overlaps(w.rest) })
 	if !f.hadGap {
 		return
@@ -82,6 +85,16 @@ func (u *Upkeep) fill() {
 			u.step(w)
 		}
 	}
+}
+
+func (u *Upkeep) pace() {
+	f, chunkBytes := &u.filling, int64(u.config.ChunkBytes)
+	perSecond, most := fillChunksPerSecond*chunkBytes, 16*fillChunks*chunkBytes
+	if u.Node.Strained() {
+		perSecond, most, f.grown = strainedChunksPerSecond*chunkBytes, 1, 0
+	}
+	earned := int64(min(u.now-f.allowanceAt, time.Second)/time.Microsecond)*perSecond/1e6 + fillPerLiveByte*f.grown
+	f.allowance, f.allowanceAt, f.grown = min(f.allowance+earned, most), u.now, 0
 }
 
 // hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise

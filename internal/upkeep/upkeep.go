@@ -76,7 +76,7 @@ func (u *Upkeep) SetTime(now time.Duration) { u.now = now }
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
 	u.checkpoints.bytesSince += frame.SlotBytes()
-	u.filling.allowance += fillPerLiveByte * int64(frame.SlotBytes())
+	u.filling.grown += int64(frame.SlotBytes())
 }
 
 // Receive handles the bodies that are upkeep's, and ignores others.
