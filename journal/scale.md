@@ -41,15 +41,37 @@ Entries of 1,000 bytes among 40 busy streams, read from a replica that has just 
 One read for each entry and one for each 128, whatever the log's size. The bytes are those asked for; the device reads
 whole blocks. **Extrapolated:** the same counts at 2 TB.
 
+A start with a state of over 16 MB may replay three times as much, since such a state is checkpointed less often.
+
+## Catching up beside live traffic
+
+`workloads/rejoin.toml` with other rates, on five 8-core VMs: a follower is dead for 10 s. A VM there receives about
+250 MB/s in all. One run each, and only the first was audited, since we stopped the others while they read the log back.
+
+| entries a second | gap | filled in | against the live rate | snapshots | p99 of single seconds, before and during |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | 613 MiB | 3.5 s | 3.3 times | 1 | 16-26 ms, 16-22 ms |
+| 100,000 | 1,154 MiB | 8.0 s | 1.3 times | 1 | 20-102 ms, 26-136 ms |
+| 150,000 | 1,711 MiB | 17 s, the last 8 with no load | under 1 | 1 | 80-700 ms with one dead, rising to 6 s |
+
+**The aim of three times is met at 50,000 a second and not above,** where it would need more than the link has. At
+150,000 that network has nothing to spare, and the live traffic suffered. On one machine `catchup.toml` fills 1,001 MiB
+in 2.8 s. There all five share a disk, and with `rejoin.toml` the p99 rose by 1.2, 1.8, 11 and 22 times in four runs.
+
+Filling used to take its fixed share whatever the link could carry. It then crowded out the follower's own live tail, which
+left the cache, and there was another snapshot and another gap: two at 100,000 a second in two runs of three, and four or
+more at 150,000. Now it slows to 25 MiB/s while the tail is a heartbeat late. In the one run where the old way was
+lucky it was faster, 6.3 s.
+
 ## Replaying from a distant archive
 
 `BenchmarkReplayFromS3`: 180,000 entries of 1,000 bytes that only an S3 server has, 20 ms away. Three runs on a busy VM.
 
 | the reader follows | before | now, entries a second |
 | --- | --- | --- |
-| everything | 67,000 (one run) | 67,000-69,000 |
-| one stream of 40 | **failed:** timed out | 3,100-3,400 |
-| one entry in 400 | not reached | 565-576 |
+| everything | 67,000 (one run) | 99,000-103,000 |
+| one stream of 40 | **failed:** timed out | 3,300-3,700 |
+| one entry in 400 | not reached | 1,500-1,600 |
 
 A turn of a read fetched a megabyte of its stream, one request after another: a thousand round trips, where its reader
 waits for five hundred. A directory answers too fast to show that. Now sixteen requests go at once, gaps of 128 KiB are
