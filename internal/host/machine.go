@@ -30,6 +30,7 @@ type machine struct {
 	devices        store.Devices
 	network        socket.Network
 	crowds         socket.Network    // The same network, for the port that has thousands of connections.
+	kafkaCrowds    socket.Network    // And for the other such port.
 	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
@@ -37,7 +38,7 @@ type machine struct {
 }
 
 func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
-	m := &machine{network: socket.TCP{}, crowds: socket.TCP{Pollers: pollers}}
+	m := &machine{network: socket.TCP{}, crowds: socket.TCP{Pollers: pollers}, kafkaCrowds: socket.TCP{Pollers: pollers}}
 	if err := m.acquire(settings, log); err != nil {
 		m.close()
 		return nil, err
@@ -76,7 +77,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		return err
 	}
 	if settings.Kafka != "" {
-		if m.kafka, err = m.guard(m.crowds, settings.Listening(settings.Kafka), door); err != nil {
+		if m.kafka, err = m.guard(m.kafkaCrowds, settings.Listening(settings.Kafka), door); err != nil {
 			return err
 		}
 	}
@@ -114,6 +115,7 @@ func (m *machine) exposeToFaults(address string) error {
 	injector := new(fault.Injector)
 	m.network, m.devices.Disk = injector.Network(m.network), injector.Disk(m.devices.Disk)
 	m.crowds = injector.Network(m.crowds)
+	m.kafkaCrowds = injector.KafkaNetwork(m.crowds)
 	go http.Serve(listener, injector)
 	return nil
 }

@@ -189,6 +189,11 @@ func (n *Node) Isolate() error { return n.inject(func(set *fault.Set) { set.Isol
 // Heal undoes Isolate.
 func (n *Node) Heal() error { return n.inject(func(set *fault.Set) { set.Isolated = false }) }
 
+// DeafenKafka silently cuts the replica off from its Kafka clients alone, or stops doing so.
+func (n *Node) DeafenKafka(deaf bool) error {
+	return n.inject(func(set *fault.Set) { set.KafkaDeaf = deaf })
+}
+
 // SlowDisk makes each sync finish this much later. Zero undoes it.
 func (n *Node) SlowDisk(delay time.Duration) error {
 	return n.inject(func(set *fault.Set) { set.SyncDelay = delay })

@@ -40,32 +40,24 @@ func execute(ctx context.Context, input io.Reader, words ...string) (string, err
 	return out.String(), nil
 }
 
-// program is a client in another process. Its command lines have BROKERS, TOPIC, GROUP and COUNT filled in.
+// program is a client in another process. Its command lines have BROKERS, TOPIC and COUNT filled in, and NAME,
+// which is a producer's client ID or a consumer's group.
 type program struct {
 	command              []string
 	producing, consuming string
 }
 
 func example(command ...string) program {
-	return program{command, "produce BROKERS TOPIC", "consume BROKERS TOPIC GROUP COUNT"}
+	return program{command, "produce BROKERS TOPIC NAME", "consume BROKERS TOPIC NAME COUNT"}
 }
 
-func (p program) words(line string, brokers []string, topic, group string, count int) []string {
-	blanks := strings.NewReplacer(
-		"BROKERS",
-		strings.Join(brokers, ","),
-		"TOPIC",
-		topic,
-		"GROUP",
-		group,
-		"COUNT",
-		strconv.Itoa(count),
-	)
+func (p program) words(line string, brokers []string, topic, name string, count int) []string {
+	blanks := strings.NewReplacer("BROKERS", strings.Join(brokers, ","), "TOPIC", topic, "NAME", name, "COUNT", strconv.Itoa(count))
 	return slices.Concat(p.command, strings.Fields(blanks.Replace(line)))
 }
 
-func (p program) produce(ctx context.Context, brokers []string, topic string, lines io.Reader) error {
-	_, err := execute(ctx, lines, p.words(p.producing, brokers, topic, "", 0)...)
+func (p program) produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) error {
+	_, err := execute(ctx, lines, p.words(p.producing, brokers, topic, id, 0)...)
 	return err
 }
 
@@ -81,9 +73,9 @@ func TestClientKafkaJS(t *testing.T) { trial(t, example("node", "clients/node/ex
 func TestClientKcat(t *testing.T) {
 	trial(t, program{
 		[]string{"kcat"},
-		"-b BROKERS -P -E -t TOPIC -z gzip -X enable.idempotence=true -X socket.timeout.ms=1000 -X api.version.request.timeout.ms=1000 " +
+		"-b BROKERS -P -E -t TOPIC -X client.id=NAME -z gzip -X enable.idempotence=true -X socket.timeout.ms=1000 -X api.version.request.timeout.ms=1000 " +
 			"-X socket.connection.setup.timeout.ms=1000 -X topic.metadata.refresh.interval.ms=1000 -X metadata.max.age.ms=900000",
-		"-b BROKERS -G GROUP -c COUNT -X auto.offset.reset=earliest TOPIC",
+		"-b BROKERS -G NAME -c COUNT -X auto.offset.reset=earliest TOPIC",
 	})
 }
 

@@ -20,8 +20,9 @@ func TestSarama(t *testing.T)  { trial(t, saramaClient{}) }
 
 type franz struct{}
 
-func (franz) produce(ctx context.Context, brokers []string, topic string, lines io.Reader) (failure error) {
-	kafka, err := kgo.NewClient(append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic))...)
+func (franz) produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) (failure error) {
+	kafka, err := kgo.NewClient(append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic),
+		kgo.ClientID(id))...)
 	if err != nil {
 		return err
 	}
@@ -64,8 +65,9 @@ func saramaSettings() *sarama.Config {
 	return settings
 }
 
-func (saramaClient) produce(_ context.Context, brokers []string, topic string, lines io.Reader) error {
+func (saramaClient) produce(_ context.Context, brokers []string, id, topic string, lines io.Reader) error {
 	settings := saramaSettings()
+	settings.ClientID = id
 	settings.Net.DialTimeout, settings.Net.ReadTimeout, settings.Net.WriteTimeout = time.Second, time.Second, time.Second
 	producer, err := sarama.NewSyncProducer(brokers, settings)
 	if err != nil {

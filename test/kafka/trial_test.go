@@ -12,13 +12,14 @@ import (
 
 	"tideline/client"
 	"tideline/internal/audit"
+	"tideline/internal/kafka/broker"
 	"tideline/internal/local/localtest"
 )
 
 // kafkaClient is a client library, set up as docs/kafka.md advises.
 type kafkaClient interface {
 	// produce sends each line as a record, with idempotence, and succeeds only if every one was acknowledged.
-	produce(ctx context.Context, brokers []string, topic string, lines io.Reader) error
+	produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) error
 	// consume joins a group, returns the values of so many records, commits and leaves.
 	consume(ctx context.Context, brokers []string, topic, group string, count int) ([]string, error)
 }
@@ -28,14 +29,22 @@ const trialTopic = "numbers"
 // trial is what every client must pass. It produces 0, 1, 2 and so on through a handover, a leader's death and a
 // leader's silence, and each number must then be in the log once and in order. A group must read the same, and after
 // leaving and coming back, only what is new.
+//
+// It is run again with a roaming client, which must also get by without each replica's door in turn.
 func trial(t *testing.T, kafka kafkaClient) {
+	t.Parallel()
+	t.Run("direct", func(t *testing.T) { trialAs(t, kafka, "trial") })
+	t.Run("roaming", func(t *testing.T) { trialAs(t, kafka, "trial"+broker.RoamingSuffix) })
+}
+
+func trialAs(t *testing.T, kafka kafkaClient, id string) {
 	c := startCluster(t)
 	c.createTopic(trialTopic, 1)
 	lines, feed := io.Pipe()
 	defer lines.Close()
 	stop, sent, produced := make(chan struct{}), make(chan int, 1), make(chan error, 1)
 	go func() { sent <- writeNumbers(feed, stop) }()
-	go func() { produced <- kafka.produce(c.ctx, c.brokers, trialTopic, lines) }()
+	go func() { produced <- kafka.produce(c.ctx, c.brokers, id, trialTopic, lines) }()
 	progress := func(after string) time.Duration {
 		took := c.awaitProgress(after, produced)
 		t.Logf("went on %v after %s", took.Round(time.Millisecond), after)
@@ -63,6 +72,10 @@ func trial(t *testing.T, kafka kafkaClient) {
 		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
 	}
 
+	if strings.HasSuffix(id, broker.RoamingSuffix) {
+		c.deafenEach(progress)
+	}
+
 	close(stop)
 	localtest.Must(t, <-produced)
 	count := <-sent
@@ -83,6 +96,18 @@ func trial(t *testing.T, kafka kafkaClient) {
 		count,
 		more,
 	)
+}
+
+func (c *cluster) deafenEach(progress func(after string) time.Duration) {
+	c.leader()
+	for _, node := range c.Nodes() {
+		localtest.Must(c.t, node.DeafenKafka(true))
+		time.Sleep(300 * time.Millisecond) // For the batches that it had already taken in.
+		if progress(fmt.Sprintf("the deafness of %v", node)) > audit.ResumeWithin-300*time.Millisecond {
+			c.t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
+		}
+		localtest.Must(c.t, node.DeafenKafka(false))
+	}
 }
 
 func writeNumbers(feed io.WriteCloser, stop <-chan struct{}) (count int) {

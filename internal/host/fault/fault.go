@@ -17,6 +17,8 @@ import (
 type Set struct {
 	// Isolated silences all peer and client traffic, both ways, as a partition does.
 	Isolated bool `json:"isolated"`
+	// KafkaDeaf makes the Kafka door lose all that is sent to it, while the replica carries on.
+	KafkaDeaf bool `json:"kafka_deaf"`
 	// SyncDelay makes each sync finish this much later.
 	SyncDelay time.Duration `json:"sync_delay_ns"`
 	// SyncFails breaks the next sync and, as on a real disk, all after it.

@@ -34,12 +34,12 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 					ifMissing = protocol.UnknownTopicOrPartition
 				}
 				if creating--; creating == 0 {
-					c.consult(x, current(names), func(catalog *wire.Catalog) { describe(x, catalog, ifMissing) })
+					c.consult(x, current(names), func(catalog *wire.Catalog) { c.describe(x, catalog, ifMissing) })
 				}
 			})
 		}
 		if creating == 0 {
-			describe(x, catalog, protocol.UnknownTopicOrPartition)
+			c.describe(x, catalog, protocol.UnknownTopicOrPartition)
 		}
 	})
 }
@@ -50,20 +50,24 @@ func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
 
 func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest) {
 	c.consult(x, page, func(catalog *wire.Catalog) {
-		if describe(x, catalog, protocol.None); catalog.Next != 0 {
+		if c.describe(x, catalog, protocol.None); catalog.Next != 0 {
 			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next})
 		}
 	})
 }
 
 // describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
-func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
+func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 	response := x.response.(*kmsg.MetadataResponse)
 	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
 	each := kmsg.MetadataResponseTopicPartition{
 		ErrorCode:   protocol.LeaderNotAvailable,
 		Leader:      -1,
 		LeaderEpoch: int32(catalog.Term),
+	}
+	leader := catalog.Leader
+	if _, listed := findBroker(catalog, c.config.Node); x.roams() && listed && leader != 0 {
+		leader = c.config.Node
 	}
 	for _, member := range catalog.Members {
 		each.Replicas = append(each.Replicas, int32(member.ID))
@@ -73,7 +77,7 @@ func describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
 			continue
 		}
 		response.Brokers, each.ISR = append(response.Brokers, broker), append(each.ISR, broker.NodeID)
-		if member.ID == catalog.Leader {
+		if member.ID == leader {
 			each.ErrorCode, each.Leader = protocol.None, broker.NodeID
 		}
 	}

@@ -25,7 +25,7 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 		switch {
 		case request.Acks == 0 && code != protocol.None:
 			c.hangUp(fmt.Errorf("a batch sent with acks=0 failed with code %d", code)) // There is no other way to tell.
-		case code == protocol.NotLeaderOrFollower && !hinting:
+		case code == protocol.NotLeaderOrFollower && !hinting && !x.roams():
 			hinting = true
 			c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) { hintAtLeader(response, catalog) })
 		}
@@ -45,6 +45,12 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 			}
 			saving := &wire.AppendRequest{ToTopic: true}
 			saving.Batches = []wire.StreamBatch{{Stream: wire.PartitionStream(topic.Topic, int(sent.Partition)), Batch: batch}}
+			if saving.Forward = x.roams(); saving.Forward {
+				// A batch that is passed on may never be answered, so no limit counts it, and nothing here may keep it.
+				if x.deadline, topic.Partitions[j].Records = c.now+forwardPatience, nil; !batch.Damaged() {
+					batch = nil
+				}
+			}
 			c.ask(x, saving, &saving.ID, func(reply wire.Message) {
 				result := reply.(*wire.Result)
 				code := protocol.ProduceCode(result, batch)

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
@@ -48,6 +49,9 @@ func Start(world *traffic.Traffic, count int) *Clients {
 	k := &Clients{Traffic: world, judge: judge{Traffic: world}}
 	for number := range count {
 		p := &producer{client: k.newClient("kafka-producer", number), idempotent: number%3 != 1}
+		if number%4 == 2 {
+			p.name += broker.RoamingSuffix
+		}
 		c := &consumer{client: k.newClient("kafka-consumer", number)}
 		if number%3 == 1 {
 			c.instance = &c.name

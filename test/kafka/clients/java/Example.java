@@ -9,19 +9,20 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** "produce BROKERS TOPIC" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records. */
+/** "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records. */
 public class Example {
   public static void main(String[] args) throws Exception {
     if (args[0].equals("produce")) {
-      produce(args[1], args[2]);
+      produce(args[1], args[2], args[3]);
     } else {
       consume(args[1], args[2], args[3], Integer.parseInt(args[4]));
     }
   }
 
-  static void produce(String brokers, String topic) throws Exception {
+  static void produce(String brokers, String topic, String client) throws Exception {
     Map<String, Object> settings = Map.of(
         "bootstrap.servers", brokers,
+        "client.id", client,
         "compression.type", "snappy",
         "request.timeout.ms", 1000,
         "socket.connection.setup.timeout.ms", 1000,

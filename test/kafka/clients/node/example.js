@@ -1,4 +1,4 @@
-// "produce BROKERS TOPIC" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records.
+// "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records.
 const net = require('net')
 const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
 
@@ -18,9 +18,9 @@ function socketFactory({ host, port, onConnect }) {
   })
 }
 
-async function produce(brokers, topic) {
+async function produce(brokers, topic, clientId) {
   const retry = { initialRetryTime: 100, maxRetryTime: 200, retries: Number.MAX_SAFE_INTEGER }
-  const kafka = new Kafka({ brokers, socketFactory, retry, logLevel: logLevel.NOTHING })
+  const kafka = new Kafka({ brokers, clientId, socketFactory, retry, logLevel: logLevel.NOTHING })
   const producer = kafka.producer({
     idempotent: true, maxInFlightRequests: 1, retry, createPartitioner: Partitioners.DefaultPartitioner,
   })

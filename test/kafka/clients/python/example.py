@@ -1,4 +1,4 @@
-"""Usage: "produce BROKERS TOPIC" sends each line of input. "consume BROKERS TOPIC GROUP COUNT" prints records."""
+"""Usage: "produce BROKERS TOPIC CLIENT" sends each line of input. "consume BROKERS TOPIC GROUP COUNT" prints records."""
 
 import sys
 
@@ -10,9 +10,10 @@ def check(error, _message=None):
         raise KafkaException(error)
 
 
-def produce(brokers, topic):
+def produce(brokers, topic, client):
     producer = Producer({
         "bootstrap.servers": brokers,
+        "client.id": client,
         "enable.idempotence": True,
         "compression.type": "lz4",
         "socket.timeout.ms": 1000,
