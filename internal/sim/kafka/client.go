@@ -51,7 +51,7 @@ func (c *client) withLeader(then func()) {
 	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
 	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.MetadataResponse) {
 		if response != nil && len(response.Topics[0].Partitions) > 0 {
-			c.leader = place.Place(max(0, response.Topics[0].Partitions[0].Leader))
+			c.leader = place.Of(wire.NodeID(max(0, response.Topics[0].Partitions[0].Leader)))
 		}
 		c.later(func() { c.withLeader(then) })
 	})
