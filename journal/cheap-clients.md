@@ -55,3 +55,7 @@ gained the generator nothing, so it does not ask for them.
 - The throwaway server at first had one lock, and was slower than the real one.
 
 Under overload the generator is still late: 45 ms at the p99 in a run where the replicas fell seconds behind.
+
+The room was at first sized for a few seconds of garbage. Real runs of 12 s then had one stall of 50 to 60 ms, which set
+their p99.9. It is now sized for the whole run, and the report counts collections. One such run had none, and a worst
+lateness of 33 ms.

@@ -24,9 +24,9 @@ func (r *run) measureCosts(ctx context.Context) {
 	if r.profile != nil && pprof.StartCPUProfile(r.profile) == nil {
 		defer pprof.StopCPUProfile()
 	}
-	before := r.usages(ctx)
+	before, collected := r.usages(ctx), collections()
 	r.sleepUntil(ctx, r.measured.Until)
-	r.costs = make(costs)
+	r.costs, r.collected = make(costs), collections()-collected
 	for id, after := range r.usages(ctx) {
 		if then, known := before[id]; !known || after.CPU < then.CPU {
 			continue // Somebody else has restarted it.

@@ -37,6 +37,7 @@ func (r *run) figures(machine report.Machine) *report.Figures {
 		Generator: report.Generator{Lateness: score.Group{&r.lateness}.Figures(), Parts: r.parts},
 	}
 	for _, part := range r.parts {
+		f.Generator.Collections += part.Collections
 		f.Generator.Cores, f.Generator.PeakMiB = f.Generator.Cores+part.Cores, f.Generator.PeakMiB+part.PeakMiB
 	}
 	f.EntriesPerSecond, f.AppendP99, f.DeliveryP99 = f.Appends.PerSecond, f.Appends.P99, f.Deliveries.P99

@@ -3,9 +3,12 @@ package bench
 import (
 	"context"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -15,23 +18,30 @@ const (
 	baseBytes, clientBytes = 96 << 20, 80 << 10
 	// historyBytes is what the audit remembers of an append, with the slack in its pages.
 	historyBytes = 72
-	// mostTouchedBytes bounds what is made ready. A longer run takes fresh memory as it goes.
-	mostTouchedBytes = 2 << 30
+	// The garbage that is left: a client's pings and streams' names for each second, and a linearizable read's.
+	clientGarbageBytes, readGarbageBytes = 3 << 10, 24 << 10
+	// mostTouchedBytes bounds what is made ready, as does an eighth of what is free. A longer run collects now and then.
+	mostTouchedBytes = 4 << 30
 )
 
 // setMemoryAside keeps the generator's heap from disturbing the waits, until the context ends. One process stands for
 // thousands, so a collection delays every client at once, which real clients never suffer, and a virtual machine can
-// take milliseconds to supply fresh memory. So the heap is touched beforehand, and collected only when it is full.
+// take milliseconds to supply fresh memory. So the heap is touched beforehand, with room for the whole run.
 func (r *run) setMemoryAside(ctx context.Context) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	var appends float64
+	perSecond := float64(clientGarbageBytes * r.workload.Clients())
 	for _, g := range r.workload.Producers {
-		appends += g.Rate / float64(g.EntriesPerAppend) * float64(r.workload.Warmup+r.workload.Seconds)
+		perSecond += g.Rate / float64(g.EntriesPerAppend) * historyBytes
 	}
+	for _, g := range r.workload.Consumers {
+		perSecond += float64(g.Count) * g.Linearizable * readGarbageBytes
+	}
+	growth := int64(perSecond * float64(r.workload.Warmup+r.workload.Seconds) / float64(r.part.count()))
 	room := int64(baseBytes + clientBytes*r.workload.Clients()/r.part.count())
-	ready := min(room+int64(appends)*historyBytes/int64(r.part.count()), mostTouchedBytes)
+	// A collection begins when the heap is about three quarters full.
+	ready := min((room+growth)*4/3, mostTouchedBytes, max(room, availableMemory()/8))
 	touch(ready)
 	debug.SetMemoryLimit(ready + ready/8)
 	debug.SetGCPercent(-1)
@@ -63,4 +73,26 @@ func touch(bytes int64) {
 		})
 	}
 	touching.Wait()
+}
+
+// collections counts those that this process has finished.
+func collections() uint64 {
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(cycles)
+	return cycles[0].Value.Uint64()
+}
+
+// availableMemory asks Linux, for the machine and for the container. Elsewhere it assumes a small laptop.
+func availableMemory() int64 {
+	available := int64(4 << 30)
+	text, _ := os.ReadFile("/proc/meminfo")
+	if match := regexp.MustCompile(`MemAvailable: *(\d+) kB`).FindSubmatch(text); match != nil {
+		kibibytes, _ := strconv.ParseInt(string(match[1]), 10, 64)
+		available = kibibytes << 10
+	}
+	text, _ = os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		available = min(available, limit)
+	}
+	return available
 }

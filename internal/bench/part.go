@@ -59,7 +59,7 @@ type record struct {
 
 func (r *run) ownFigures() report.Part {
 	return report.Part{
-		Number: r.part.index() + 1, MachineCores: runtime.NumCPU(), Cost: *r.costs[generator],
+		Number: r.part.index() + 1, MachineCores: runtime.NumCPU(), Cost: *r.costs[generator], Collections: r.collected,
 		LatenessP99: score.Group{&r.lateness}.Figures().P99, AppendP99: r.appends().Figures().P99,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -58,6 +59,7 @@ type run struct {
 	watch     watch
 	lateness  score.Series
 	costs     costs
+	collected uint64 // The generator's garbage collections in the measured time.
 	profile   io.Writer
 
 	started  time.Duration // When the warm-up began.
@@ -165,6 +167,7 @@ func (r *run) load(ctx context.Context) error {
 	if err := r.setUp(ctx); err != nil {
 		return err
 	}
+	runtime.GC() // Of what connecting left behind.
 	if err := r.meeting.inStep(ctx, func() error { return r.awaitStart(ctx) }); err != nil {
 		return err
 	}

@@ -103,14 +103,16 @@ type Cost struct {
 
 // Generator is the load generator's account of itself. Its lateness is part of every append's wait.
 type Generator struct {
-	Lateness score.Figures `json:"lateness"`
-	Cost                   // Of all its parts.
-	Parts    []Part        `json:"parts"`
+	Lateness    score.Figures `json:"lateness"`
+	Cost                      // Of all its parts.
+	Collections uint64        `json:"collections"` // Of garbage. Each can make every client tens of milliseconds late.
+	Parts       []Part        `json:"parts"`
 }
 
 // Part is one of the generator's processes. One that is much later or slower than the rest was short of something.
 type Part struct {
 	Number       int                `json:"number"`
+	Collections  uint64             `json:"collections"`
 	MachineCores int                `json:"machine_cores"`
 	LatenessP99  score.Milliseconds `json:"lateness_p99_ms"`
 	AppendP99    score.Milliseconds `json:"append_p99_ms"`

@@ -126,7 +126,8 @@ func (r *Report) notes() (notes []string) {
 	}
 	note("Longest pause at any client: %v. Elections without a fault: %d.", r.LongestPause, r.ElectionsWithoutFault)
 	late, m := r.Generator.Lateness, r.Machine
-	note("The generator's own lateness: p50 %v, p99 %v, worst %v.", late.P50, late.P99, late.Worst)
+	note("The generator's own lateness: p50 %v, p99 %v, worst %v. Its garbage collections: %d.",
+		late.P50, late.P99, late.Worst, r.Generator.Collections)
 	if parts := r.Generator.Parts; len(parts) > 1 {
 		for _, part := range parts {
 			note("Part %d alone: lateness p99 %v, append p99 %v.", part.Number, part.LatenessP99, part.AppendP99)
