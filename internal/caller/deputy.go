@@ -40,7 +40,8 @@ func (c *Caller) steerByDeputy() (open, inCharge bool) {
 	return false, r.deputed
 }
 
-// findDeputy returns the first follower in this client's order, once that has vouched for the leader in use.
+// findDeputy returns the first replica in this client's order, once that has vouched for the leader in use. If that is
+// the leader itself there is none, so the leader keeps its share of the clients.
 func (c *Caller) findDeputy() *peer {
 	r := &c.route
 	if r.advice != wire.GoRound || c.config.Tethered || c.config.Unnumbered || r.peer == nil || !r.peer.leads() ||
@@ -49,7 +50,9 @@ func (c *Caller) findDeputy() *peer {
 	}
 	for _, p := range c.peers {
 		switch {
-		case p.node == 0 || p.node == r.peer.node || p.node.IsRelay() || c.now < p.demotedUntil:
+		case p.node == r.peer.node:
+			return nil
+		case p.node == 0 || p.node.IsRelay() || c.now < p.demotedUntil:
 		case p.failure != "" && c.now < p.askedAt+demoteFor:
 		case p.asking && c.due(p.askedAt+suspectAfter):
 		case p.view == nil || p.asking || c.now > p.heardAt+pingWhenStale:
