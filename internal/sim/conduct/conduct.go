@@ -149,6 +149,8 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	case *wire.Ack:
 		m.answer(r, envelope)
 		m.checkAck(r, envelope, body.Match)
+	case *wire.Receipt:
+		r.checkReceipt(envelope, body, round)
 	case *wire.HeartbeatReply:
 		m.answer(r, envelope)
 	case *wire.Heartbeat:
