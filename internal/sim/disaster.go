@@ -40,7 +40,11 @@ func (w *world) rehearseDisaster(survivors place.Set) error {
 		salvage, err := rescue.FromArchive(archive, cluster)
 		salvages, trouble = append(salvages, salvage), err
 	}
-	if trouble != nil {
+	// A survivor that has been harmed may lack what it should have, so long as the operator is told.
+	told := trouble != nil || slices.ContainsFunc(salvages, func(s *rescue.Salvage) bool { return s.Damage != nil })
+	if told && w.those(survivors, (*node).isDamaged) != 0 {
+		return nil
+	} else if trouble != nil {
 		return trouble
 	}
 	best := slices.MaxFunc(salvages, func(a, b *rescue.Salvage) int { return a.State.Mark.Compare(b.State.Mark) })

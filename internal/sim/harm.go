@@ -214,6 +214,11 @@ func (n *node) forgetRepairs() {
 	n.damage, n.scattered = slices.DeleteFunc(n.damage, repaired), slices.DeleteFunc(n.scattered, repaired)
 }
 
+func (n *node) isDamaged() bool {
+	n.forgetRepairs()
+	return len(n.damage) > 0
+}
+
 func (n *node) hasScatteredDamage() bool {
 	n.forgetRepairs()
 	return len(n.scattered) > 0

@@ -12,6 +12,10 @@ import (
 // hintInterval is how often the manifest is brought up to date when nothing forces it.
 const hintInterval = time.Second
 
+// renewalPauses is how long a checkpoint may stand. The scrub does not read it, so in a log that has stopped growing its
+// damage would wait for the next start, and by then three disks might have some.
+const renewalPauses = 30
+
 type checkpoints struct {
 	writing    bool // A checkpoint or a snapshot is being written to the spare file.
 	bytesSince int
@@ -29,13 +33,17 @@ func (u *Upkeep) spareFileFree() bool {
 func (u *Upkeep) checkpointDue() bool {
 	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
 	replayed := store.Range{From: current.Mark.End, To: u.State.Mark.End}
+	pause := u.config.Checkpoint * time.Duration(1+current.Length>>23)
+	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
+		return true
+	}
 	// A large state is saved less often, so that checkpoints cost much less than the log itself.
 	spacing := u.config.CheckpointBytes
 	if int(current.Length) > spacing/8 {
 		spacing = max(3*spacing, 2*int(current.Length))
 	}
 	return replayed.From < replayed.To && (k.bytesSince >= spacing ||
-		u.now-k.lastAt >= u.config.Checkpoint*time.Duration(1+current.Length>>23) ||
+		u.now-k.lastAt >= pause ||
 		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
 }
 
