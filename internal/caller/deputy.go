@@ -45,7 +45,7 @@ func (c *Caller) steerByDeputy() (open, inCharge bool) {
 func (c *Caller) findDeputy() *peer {
 	r := &c.route
 	if r.advice != wire.GoRound || c.config.Tethered || c.config.Unnumbered || r.peer == nil || !r.peer.leads() ||
-		r.doubted || c.due(r.progressAt+stallAfter) {
+		r.full != nil || c.due(r.progressAt+stallAfter) {
 		return nil
 	}
 	for _, p := range c.peers {

@@ -13,6 +13,9 @@ func (c *Caller) obstacleTo(call *Call) *wire.Result {
 	if call.obstacle != nil && call.obstacle.Code != wire.NotLeader && call.obstacle.Code != wire.Unknown {
 		return call.obstacle
 	}
+	if _, isWrite := call.Request.(wire.Write); isWrite && c.route.peer != nil && c.route.full != nil {
+		return c.route.full // It has been waiting behind an append in doubt, which waits for room.
+	}
 	return &wire.Result{Code: wire.Unavailable, Detail: c.describeWait(call)}
 }
 

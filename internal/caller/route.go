@@ -25,8 +25,8 @@ type route struct {
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
 	pause      time.Duration // Not zero from a passing refusal or a lost forward until the next progress.
-	// doubted is set by a refusal for lack of room, which a deposed leader may give, and cleared by any other answer.
-	doubted  bool
+	// full is the latest answer, if that was a refusal for lack of room. A deposed leader may give one, so it is doubted.
+	full     *wire.Result
 	resumeAt time.Duration
 	// outdated is set by news of a later leader, until the route has been weighed against it.
 	outdated bool
@@ -84,7 +84,7 @@ func (c *Caller) steer() bool {
 	if open, inCharge := c.steerByDeputy(); inCharge {
 		return open
 	}
-	stalled := c.due(r.progressAt+stallAfter) || r.doubted
+	stalled := c.due(r.progressAt+stallAfter) || r.full != nil
 	if r.peer != nil && r.peer.leads() && !r.forward && !stalled && !r.outdated {
 		return true
 	}
@@ -283,7 +283,9 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 		r.largest = 0
 	}
 
-	call.write.inFlight, r.doubted = false, result.Code == wire.DiskFull
+	if call.write.inFlight, r.full = false, nil; result.Code == wire.DiskFull {
+		r.full = new(*result)
+	}
 	call.write.inDoubt = call.write.inDoubt || result.Code == wire.Unknown
 	_, isAppend := call.Request.(*wire.AppendRequest)
 	// Refusing an append in doubt would spend its client ID, so that one waits for the disk to have room.
