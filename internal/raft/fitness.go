@@ -41,10 +41,12 @@ func (l *leader) resignIfUnfit() bool {
 }
 
 // keptWaiting reports whether a restarted voter is ready to count, and has long waited for the others to commit without
-// it. They may be hanging on a broken replica, and an election can count it at once.
+// it. They may be hanging on a broken replica, and an election can count it at once. Under a backlog the frame that
+// would admit it may not even have been sent, so being ahead of the commit is ready enough.
 func (l *leader) keptWaiting(p *progress) bool {
-	return !l.config.StrictRecovery && p.voter && p.standing == wire.Unproven && !l.counts(p) && p.match > p.greetedAt &&
-		!l.admissible(p) && l.now-p.seenAt > l.config.Grace+l.Conditions.CatchUpTime
+	return !l.config.StrictRecovery && p.voter && p.standing == wire.Unproven && !l.counts(p) &&
+		p.match > min(p.greetedAt, l.log.Commit().End) && !l.admissible(p) &&
+		l.now-p.seenAt > l.config.Grace+l.Conditions.CatchUpTime
 }
 
 func (l *leader) offerIfHandicapped() {
