@@ -85,15 +85,19 @@ func (w *world) expectResumption() {
 		return w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String())
 	}
 	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
-	switch {
-	case !waits():
-	case w.runUntil(deadline, func() bool { return saved || !waits() }):
-		deadline = max(deadline, w.now()+audit.ResumeWithin/2)
-	default:
+	waitedAt := w.rescuedAt // A wait can begin late, if one of the majority was shutting down.
+	resumed := w.runUntil(deadline, func() bool {
+		if waits() {
+			waitedAt = w.now()
+		}
+		return saved
+	})
+	if !resumed && waits() {
 		w.heal()
 		deadline = w.rescuedAt + audit.ResumeWithin
 	}
-	switch resumed := w.runUntil(deadline, func() bool { return saved }); {
+	deadline = max(deadline, waitedAt+audit.ResumeWithin/2)
+	switch resumed = resumed || w.runUntil(deadline, func() bool { return saved }); {
 	case w.ledger.Forked():
 	case resumed:
 		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
