@@ -88,7 +88,7 @@ func (c *candidate) advance() {
 	case !c.split && len(c.votes) >= majority(len(c.log.seats)) && !c.awaitsAnswer():
 		c.split = true
 		c.hasten()
-	case c.now < c.standAt:
+	case c.now < c.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
 	case c.mayStand():
 		c.standForTrial(false)
 	default:

@@ -72,12 +72,15 @@ func (p *poll) tally(votes []vote) mandate {
 	return noMandate
 }
 
+// diskTime guesses how long the voters' disks take from how long this one did. The guess is bounded, since this one may
+// have been hung, and be the only slow one.
+func (p *poll) diskTime() time.Duration {
+	return min(p.askedAt-p.startedAt, p.config.ElectionTimeout*2/3)
+}
+
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (p *poll) mandate() mandate {
-	// The voters' disks are probably as slow as this one, so allow them that long and as much again. But not much: this
-	// one may have been hung, and be the only slow one.
-	allowance := min(2*(p.askedAt-p.startedAt), p.config.ElectionTimeout)
-	awaited := p.now-p.askedAt < p.config.Heartbeat+allowance && p.awaitsAnswer()
+	awaited := p.now-p.askedAt < p.config.Heartbeat+2*p.diskTime() && p.awaitsAnswer()
 	switch won := p.tally(p.votes); {
 	case awaited && (won == unconfirmed || won == byProven && p.needsEveryone()):
 		return noMandate
