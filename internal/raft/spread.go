@@ -56,7 +56,11 @@ func (l *leader) share(frame wire.Frame) {
 	if len(level) <= copies {
 		return
 	}
-	l.turn++
+	if l.turn++; len(level)%copies != 0 {
+		// Otherwise the same follower would always be in the smaller team, and one link would carry all of its frames.
+		alone := l.turn % len(level)
+		level[0], level[alone] = level[alone], level[0]
+	}
 	for team := range copies {
 		l.sendToTeam(level[team*len(level)/copies:(team+1)*len(level)/copies], []wire.Frame{frame})
 	}
