@@ -15,6 +15,7 @@ const maxReservedBytes = 1 << 30
 
 // receiving is a snapshot that a follower is gathering or installing.
 type receiving struct {
+	from       wire.Boot // A relay changes its source within a term, and the next may have an older snapshot.
 	term       wire.Term
 	mark       wire.Mark
 	total      uint64
@@ -27,12 +28,13 @@ func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk
 		return
 	}
 	r := u.receiving
-	if r == nil || !r.installing && (r.term != envelope.Term || r.mark.End < chunk.Mark.End) {
-		r = &receiving{term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
+	sameSender := r != nil && r.from == envelope.FromBoot && r.term == envelope.Term
+	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.Mark.End) {
+		r = &receiving{from: envelope.FromBoot, term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
 		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
 		u.receiving = r
 	}
-	if r.mark != chunk.Mark || r.term != envelope.Term || r.total != chunk.Total {
+	if r.mark != chunk.Mark || r.from != envelope.FromBoot || r.term != envelope.Term || r.total != chunk.Total {
 		return
 	}
 	if chunk.At == uint64(len(r.data)) && chunk.At+uint64(len(chunk.Data)) <= r.total {
