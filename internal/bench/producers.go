@@ -26,7 +26,7 @@ type producerGroup struct {
 type producer struct {
 	name        string
 	current     *connection
-	backlog     []time.Duration // When the appends were due that current has had no room for.
+	backlog     []arrival // The appends that current has had no room for.
 	answered    time.Duration
 	renewAt     time.Duration
 	bufferBytes int

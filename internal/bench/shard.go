@@ -35,12 +35,20 @@ type shard struct {
 
 	records         []wire.Record
 	values          []byte
+	contents        rand.PCG // Seeded afresh for each append.
 	waits, lateness score.Batch
 	spare           []*reply
 
 	// Clients only note the time of an answer and leave it here, so nothing else needs a lock.
 	mutex          sync.Mutex
 	inbox, handled []*reply
+}
+
+// arrival is an append that is due. Its stream and sizes follow from its seed, so that however long it waits its turn,
+// a run's seed gives the same appends.
+type arrival struct {
+	due  time.Duration
+	seed uint64
 }
 
 // reply is an append's place to be answered. They are reused, so that a run makes no garbage.
@@ -75,7 +83,7 @@ func (s *shard) prefill(ctx context.Context) error {
 	s.repeat(ctx, func() (int, time.Duration, bool) {
 		for s.collect(); entries > 0 && s.bytes < prefillWindowBytes; {
 			count := min(entries, int64(s.group.EntriesPerAppend))
-			s.send(s.producers[s.weights.Draw(s.random)], s.run.now(), int(count))
+			s.send(s.producers[s.weights.Draw(s.random)], arrival{s.run.now(), s.random.Uint64()}, int(count))
 			entries -= count
 		}
 		return 0, patience, s.bytes > 0 && s.failures == 0
@@ -134,9 +142,10 @@ func (s *shard) repeat(ctx context.Context, step poll.Step) {
 func (s *shard) stop() {
 	s.stopped = true
 	for _, p := range s.producers {
-		for _, due := range p.backlog {
+		for _, unsent := range p.backlog {
 			s.waits.Add(score.Sample{
-				Due: due, Done: s.run.now(), Idle: p.answered, Count: int64(s.group.EntriesPerAppend), Failed: true,
+				Due: unsent.due, Done: s.run.now(), Idle: p.answered,
+				Count: int64(s.group.EntriesPerAppend), Failed: true,
 			})
 		}
 		p.backlog = nil
@@ -152,10 +161,10 @@ func (s *shard) stop() {
 
 func (s *shard) offer(p *producer, due time.Duration) {
 	s.lateness.Add(score.Sample{Due: due, Done: s.run.now(), Count: 1})
-	if len(p.backlog) == 0 && s.hasRoom(p) {
-		s.send(p, due, s.group.EntriesPerAppend)
+	if next := (arrival{due, s.random.Uint64()}); len(p.backlog) == 0 && s.hasRoom(p) {
+		s.send(p, next, s.group.EntriesPerAppend)
 	} else {
-		p.backlog = append(p.backlog, due)
+		p.backlog = append(p.backlog, next)
 	}
 }
 
@@ -170,12 +179,14 @@ func (s *shard) sendBacklog(p *producer) {
 	}
 }
 
-func (s *shard) send(p *producer, due time.Duration, entries int) {
+func (s *shard) send(p *producer, next arrival, entries int) {
+	s.contents.Seed(next.seed, 0)
+	due, random := next.due, rand.New(&s.contents)
 	c, records, used := p.current, s.records[:entries], 0
-	stream := s.run.streams[s.run.traffic.Draw(s.random)]
+	stream := s.run.streams[s.run.traffic.Draw(random)]
 	id := c.writer.Begin(s.run.now())
 	for i := range records {
-		size := int(s.group.Sizes[s.group.sizes.Draw(s.random)][0])
+		size := int(s.group.Sizes[s.group.sizes.Draw(random)][0])
 		if used+size >= len(s.values) {
 			s.values = make([]byte, 2*(used+size)+1) // The records before this one keep the old memory.
 		}
