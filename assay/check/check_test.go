@@ -73,13 +73,6 @@ func (s *story) stall() {
 	}
 }
 
-func (s *story) stallDirectly() {
-	s.stall()
-	for i := range s.appends {
-		s.appends[i].Kind = history.Direct
-	}
-}
-
 // throughKafka has every append and the last two reads go through the door that tells only one number.
 func (s *story) throughKafka() {
 	for i := range s.appends {
@@ -181,18 +174,6 @@ var doctorings = map[string]struct {
 	"a pause with no three connected": {"", func(s *story) {
 		s.stall()
 		s.during(Fault{Impaired: []int{1, 2}, Cut: [][2]int{{3, 4}}})
-	}},
-	"a pause while the leader is hidden": {Paused, func(s *story) {
-		s.stall()
-		s.during(Fault{Impaired: []int{1}, Hidden: true})
-	}},
-	"a direct writer's pause while the leader is hidden": {"", func(s *story) {
-		s.stallDirectly()
-		s.during(Fault{Impaired: []int{1}, Hidden: true})
-	}},
-	"a direct writer's pause while the leader is down": {Paused, func(s *story) {
-		s.stallDirectly()
-		s.during(Fault{Impaired: []int{1}})
 	}},
 	"appends never resume": {Paused, func(s *story) {
 		for i := 10; i < entries; i++ {

@@ -27,8 +27,6 @@ type Fault struct {
 	Impaired []int
 	// Cut lists pairs of machines that do not reach each other both ways meanwhile.
 	Cut [][2]int
-	// Hidden says that the impaired machines were cut off from the clients alone, and so might go on leading.
-	Hidden bool
 	// Restarts lists the IDs of replicas whose process was surely gone at the instant Stopped.
 	Restarts []uint32
 	Stopped  history.Instant
@@ -55,7 +53,6 @@ type pace struct {
 }
 
 type progress struct {
-	kind                 history.Kind
 	door                 history.Door
 	lastSaved, lastEnded history.Instant
 	gaps                 []span
@@ -78,12 +75,12 @@ func (p *pace) note(a history.Append) {
 			p.waits = append(p.waits, a.Ended.Sub(a.Began))
 		}
 	}
-	if a.Kind != history.Steady && a.Kind != history.Direct {
+	if a.Kind != history.Steady {
 		return
 	}
 	writer := p.writers[a.Writer]
 	if writer == nil {
-		writer = &progress{kind: a.Kind, door: a.Door, lastSaved: a.Began}
+		writer = &progress{door: a.Door, lastSaved: a.Began}
 		p.writers[a.Writer] = writer
 	}
 	if writer.lastEnded = a.Ended; a.Outcome == history.Saved {
@@ -110,17 +107,11 @@ func (p *pace) calm() Calm {
 
 // checkPauses holds every steady writer, and not only the luckiest, to promise 5.
 func (c *checker) checkPauses(p *pace) {
-	direct := slices.Clone(c.faults)
-	for i := range direct {
-		if direct[i].Hidden {
-			direct[i].Impaired = []int{1, 2, 3, 4, 5}
-		}
-	}
-	connected := map[history.Kind][]span{history.Steady: connectedSpans(c.faults), history.Direct: connectedSpans(direct)}
+	connected := connectedSpans(c.faults)
 	worst := map[history.Instant]Pause{} // By the second in which it began.
 	for number, writer := range p.writers {
 		for _, gap := range append(writer.gaps, span{writer.lastSaved, writer.lastEnded}) {
-			longest := gap.within(connected[writer.kind])
+			longest := gap.within(connected)
 			if longest.length() > promisedPause {
 				c.broke(Paused, "%v writer %d had nothing saved from %v to %v", writer.door, number, longest.from, longest.to)
 			}

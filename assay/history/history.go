@@ -63,7 +63,6 @@ const (
 	Conditional             // It may be saved only at the offset Condition.
 	Forbidden               // It skips a sequence number or uses a retired ID, so it may never be saved.
 	Bookmark                // A Kafka group's committed offset, which takes no index, was asked for again.
-	Direct                  // Steady, but it must reach the leader itself: a Kafka producer that does not roam.
 )
 
 // Append is one call.

@@ -28,21 +28,21 @@ var kafkaRoles = []role{writers(producers, (*actor).produce), writers(3, (*actor
 var codecs = []kgo.CompressionCodec{kgo.NoCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
 	kgo.SnappyCompression(), kgo.GzipCompression()}
 
-func (a *actor) produce(ctx context.Context) { a.produceAs(ctx, history.Direct, "assay") }
+func (a *actor) produce(ctx context.Context) { a.produceAs(ctx, "assay") }
 
 func (a *actor) produceRoaming(ctx context.Context) {
-	a.produceAs(ctx, history.Steady, "assay.roaming")
+	a.produceAs(ctx, "assay.roaming")
 }
 
 // produceAs is an idempotent producer. It keeps to one topic, since Kafka's clients keep no order across topics.
-func (a *actor) produceAs(ctx context.Context, kind history.Kind, clientID string) {
+func (a *actor) produceAs(ctx context.Context, clientID string) {
 	stream := a.anyStream()
 	kafka := a.kafkaClient(kgo.ProducerBatchCompression(codecs[int(a.number)%len(codecs)]), kgo.ProducerLinger(0),
 		kgo.ClientID(clientID), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
 			a.fail(fmt.Errorf("producer %d was told at %v that %s had lost its place", a.number, history.Now(), topic))
 		}))
 	for serial := range a.paced(ctx, time.Second*time.Duration(a.fewer(producers))/time.Duration(a.DoorRate)) {
-		call := a.begin(serial, kind, 1)
+		call := a.begin(serial, history.Steady, 1)
 		record := compose(nil, call.Name, stream, 0)
 		sent := &kgo.Record{Topic: record.Stream, Key: record.Key, Value: record.Value}
 		for _, header := range record.Headers {
