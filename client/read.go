@@ -206,7 +206,7 @@ func (r *Reader) take(visitor func([]Entry) bool) (*wire.Entries, error) {
 	c := r.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.caller.Consumed(&r.call, r.owed) {
+	if r.call.Outcome.Verdict == caller.Pending && c.caller.Consumed(&r.call, r.owed) {
 		c.carryOut(c.now())
 	}
 	r.owed = 0

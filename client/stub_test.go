@@ -131,6 +131,13 @@ func TestCloseEndsEverythingThatWaits(t *testing.T) {
 	})
 }
 
+func TestAReadOfAClosedClientIsRefused(t *testing.T) {
+	log := stub(ignoreAll).client(t, client.Config{})
+	log.Close()
+	_, err := log.Open(t.Context(), client.Query{})
+	wantError(t, err, client.ErrRefused, client.ErrClosed)
+}
+
 func TestCancellingASentAppendMakesItUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := stub(ignoreAll).client(t, client.Config{})
