@@ -44,6 +44,7 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 		connection.SetReadDeadline(time.Now())
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
+	poll.NeverWait(connection)
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)

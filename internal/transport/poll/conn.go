@@ -33,6 +33,7 @@ type Conn struct {
 	spill      []byte // Written, but not yet taken by the kernel.
 	writeError error
 	backlogged atomic.Bool
+	hasty      atomic.Bool // See NeverWait.
 }
 
 // side is the reading or the writing half of a connection.
@@ -164,7 +165,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	}
 	err := c.writeError
 	c.writing.Unlock()
-	if err == nil && c.out.step.Load() == nil {
+	if err == nil && c.out.step.Load() == nil && !c.hasty.Load() {
 		err = c.drain()
 	}
 	if err != nil {

@@ -46,6 +46,15 @@ func LendReads(connection net.Conn, step func() (more bool)) {
 	}
 }
 
+// NeverWait has every write keep what does not fit, as those on a poller's thread do, for the next [Duty.Run] to wait for.
+// Whoever writes outside a Duty while reads are lent needs it. To read, TLS may have to write an alert or a new key, so
+// the poller would wait for a writer that was waiting for the poller.
+func NeverWait(connection net.Conn) {
+	if c := beneath(connection); c != nil {
+		c.hasty.Store(true)
+	}
+}
+
 // Duty is the writing side of a connection: work that is done each time its bell is rung.
 type Duty struct {
 	bell   chan struct{}
