@@ -149,7 +149,7 @@ func (w *world) upsetArchive(a action) bool {
 // operator would from the archive's own backup, unless a replica has replaced the object by then. Replicas that keep
 // everything are left to mend it themselves.
 func (w *world) damageArchive(a action) bool {
-	const headBytes = 100 // Every segment's first frame covers this much.
+	const headBytes = 100 // About the least that a segment's first stamp and frame cover.
 	archive, random := w.site.Archive, chance.New(w.plan.Seed, "damage", a.N)
 	names := slices.DeleteFunc(archive.Names(), func(name string) bool {
 		segment, isSegment := ledger.SegmentOf(name)
@@ -159,11 +159,13 @@ func (w *world) damageArchive(a action) bool {
 		return false
 	}
 	name, offset, bit := chance.Pick(random, names...), int64(random.Below(headBytes)), random.Below(8)
+	frameBytes := wire.FrameLength(archive.Stored(name, wire.StampBytes, wire.FrameHeaderBytes))
+	inFrame := offset >= wire.StampBytes && offset < int64(wire.StampBytes+frameBytes)
 	original := slices.Clone(archive.Stored(name, offset, 1))
 	archive.FlipBit(name, offset, bit)
 	w.damagedObjects = append(w.damagedObjects, name)
 	mended := func() bool { return slices.Equal(archive.Stored(name, offset, 1), original) }
-	if w.plan.Replica.RetainBytes == 0 && offset >= wire.StampBytes { // No reader looks at an archived stamp.
+	if w.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
 		w.unmended = append(w.unmended, mended)
 		return true
 	}
