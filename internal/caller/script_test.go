@@ -2,21 +2,17 @@ package caller
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"tideline/internal/golden"
 	"tideline/internal/wire"
 )
-
-var rewrite = flag.Bool("rewrite", false, "update the expected output in testdata")
 
 // TestScripts plays the stories in testdata. A line that starts with ">" is a command, and the indented lines after
 // it are what the caller did, with the time in milliseconds. In commands, N is a list of replicas such as 1,2.
@@ -30,27 +26,7 @@ var rewrite = flag.Bool("rewrite", false, "update the expected output in testdat
 //	announce CALL                                 the replica that has its latest try gives its view unasked
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
 func TestScripts(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/*.txt")
-	if len(paths) == 0 {
-		t.Fatal("there are no scripts")
-	}
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
-			want, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			got := play(string(want))
-			if *rewrite {
-				err = os.WriteFile(path, []byte(got), 0o644)
-			} else if got != string(want) {
-				t.Errorf("the story went otherwise (-rewrite shows how, as a diff):\n%s", got)
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-		})
-	}
+	golden.Run(t, func(_ *testing.T, script string) string { return play(script) })
 }
 
 type script struct {

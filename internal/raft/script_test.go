@@ -1,44 +1,19 @@
 package raft
 
 import (
-	"flag"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"tideline/internal/golden"
 	"tideline/internal/wire"
 )
 
-var update = flag.Bool("update", false, "rewrite the scripts' expected output")
-
 // TestScripts runs testdata/*.txt. A line is a comment, a command, or with an indent, what the command must print.
 // The cluster settles after each command. In a status a log is its frames' terms, with a bar after the committed ones.
-func TestScripts(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/*.txt")
-	if len(paths) == 0 {
-		t.Fatal("no scripts")
-	}
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
-			want, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			got := runScript(t, string(want))
-			if *update {
-				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
-					t.Fatal(err)
-				}
-			} else if got != string(want) {
-				t.Errorf("the script went differently (-update rewrites it):\n%s", got)
-			}
-		})
-	}
-}
+func TestScripts(t *testing.T) { golden.Run(t, runScript) }
 
 func runScript(t *testing.T, script string) string {
 	c := &cluster{t: t}
