@@ -99,10 +99,6 @@ func (c *Checker) Next(entry *Entry) {
 	in.next, in.tally = entry.Offset+1, in.tally.plus(tally)
 }
 
-// Err reports what is wrong with the log so far. A prefix of the log is enough for it to be right, so a run can be
-// checked before it ends.
-func (c *Checker) Err() error { return c.verdict.Err() }
-
 // Finish takes the log to be complete and gives the verdict. Each copy is a read of one replica's whole log.
 func (c *Checker) Finish(copies ...*Read) Verdict {
 	c.closeAppend()
