@@ -8,10 +8,12 @@
 // from then. That time travels inside the entry, which is how a reader times a delivery without looking anything up.
 //
 //	system.go native.go          the log under test, behind an interface
+//	kafka.go offsets.go          any Kafka server in its place, which has offsets and no indexes
 //	producers.go shard.go        a few threads that schedule all appends and read their answers
 //	consumers.go linearizable.go the readers, which check each entry where it lands
 //	faults.go connected.go       what is done to the replicas, and when a majority was left
 //	watch.go costs.go            what the replicas say of themselves, and what they use
+//	memory.go                    keeping the generator's own heap out of the waits
 //	part.go meeting.go           a run split over several machines
 //	final.go figures.go          the audit, and the figures
 //

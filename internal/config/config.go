@@ -33,7 +33,7 @@ type Config struct {
 	DirectIO       bool  `toml:"direct_io"`
 	Prewarm        bool  `toml:"prewarm"`
 	CreateTopics   bool  `toml:"create_topics"`
-	// SpareLeader has followers take on some of the leader's traffic. Unset, they do unless all are on loopback.
+	// SpareLeader has followers take on some of the leader's traffic. Unset, they do unless it listens on loopback.
 	SpareLeader *bool `toml:"spare_leader,omitempty"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`

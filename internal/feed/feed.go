@@ -3,7 +3,8 @@
 // A read is only a cursor and some credit, so a stalled reader holds no entries in memory. A commit just marks the
 // reads that it concerns. When a read's turn comes, one piece of code pulls its next entries through the stream index:
 // from the cache if they are there, and otherwise in a job, from the disk or the archive. A reader at the live tail and
-// one replaying last year differ in nothing else.
+// one replaying last year differ in nothing else. Entries from the cache are not copied here but lent, as
+// [wire.Entries.Lend] describes, so a frame's memory must never be used again.
 package feed
 
 import (

@@ -3,10 +3,11 @@
 //
 //	client ─── door ─── session ──┐               ┌── jobs ── disk, archive
 //	                              ├─ inbox ─ loop ┤
-//	replica ─────────── peer ─────┘               └── session, peer
+//	replica ─────────── peer ─────┘               └── peer; courier ── session
 //
-// One goroutine, the loop, owns the replica and never blocks on anything else. Each connection has its own
-// goroutines, which decode, verify and encode. Each job has its own too. Between them are queues bounded in bytes.
+// One goroutine, the loop, owns the replica and never blocks on anything else. Decoding, verifying and encoding are
+// done by each connection's goroutines, or for a quiet client by a poller. Each job has a goroutine too, and the
+// courier has one for crowds of replies. Between them are queues bounded in bytes.
 package host
 
 import (

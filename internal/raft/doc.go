@@ -14,7 +14,8 @@
 //
 // A broken replica may still win votes and send heartbeats, so two rules, both kept on the voters' clocks, bound what it
 // can cost. A follower is loyal only while its leader commits what it takes on (loyalty.go), or has an excuse
-// (excuses.go). And a voter supports first the candidates that it has not lately tried (turns.go).
+// (excuses.go), and answers the writes that it passes on (neglect.go). And a voter supports first the candidates that it
+// has not lately tried (turns.go). A leader that sees its own trouble gives way sooner (fitness.go).
 // journal/leadership.md adds up the time.
 //
 // # Disks that forget

@@ -1,4 +1,4 @@
-// Package replica ties the pure parts into one member of the cluster: events in, effects out.
+// Package replica ties the pure parts into one member of the cluster, or a relay: events in, effects out.
 //
 // A driver, which is the host or the simulator, calls [Replica.Step] for each event at hand and then [Replica.Flush].
 // Batching comes from that alone: the more has arrived since the last flush, the larger the next frame, write and
@@ -10,4 +10,7 @@
 //	feed      sends entries to readers
 //	upkeep    checkpoints, snapshots, fills in, scrubs and archives
 //	store     starts the next write to the disk, while raft sends the same frames to the followers
+//
+// A follower passes a write on to the leader if it asks for that (forward.go). A leader with too many small writers
+// advises them to ask (crowd.go).
 package replica

@@ -6,6 +6,7 @@
 //
 //	chance, timeline   random streams; virtual time and coroutines
 //	blob               bytes, kept small and shared
+//	failure            how a check ends a run
 //	place, trace       who is where; what happened, as a hash and for observers
 //	disk, network      devices that fail in every way their contracts allow
 //	machine            a replica's process, driven as package host drives a real one
@@ -18,6 +19,7 @@
 //	scenario, sweep    the hand-written plans; many seeds on many cores
 //	shrink, diagram    a failing plan made short; a run drawn as a page
 //	explore            apart from the rest: every order of a few events, on the consensus code alone
+//	lockstep           also apart: replicas with no faults, for tests that need a real log
 //	mutants            planted bugs, which measure all of the above
 //
 // docs/simulator.md explains what is simulated, what is checked and what lies outside.

@@ -3,6 +3,9 @@
 //
 // [State] changes only by applying committed frames, so it never has to undo anything. A leader decides new writes
 // with a [Planner], which overlays the state with what the leader has proposed and is thrown away with its term.
+//
+// A million rows must not hold up the replica's thread, so a [Snapshot] shares the tables' pages (table.go), and a
+// decoded state leaves its rows packed until they are used (packed.go). Idle rows expire by the log's clock (clock.go).
 package state
 
 import (

@@ -13,4 +13,7 @@
 // [Recover] reads the checkpoint and the frames after it, so its work does not grow with the log. Older frames are
 // verified whenever they are read. A stretch that is absent or has failed a check is listed in the manifest as
 // missing until package upkeep has filled it in.
+//
+// The files of dropped segments are used again (reuse.go), so a gap may hold any old bytes. A frame that is found there
+// counts only with the directory's seal (seal.go).
 package store

@@ -1,4 +1,4 @@
-// Small helpers for writing to the page. Whatever comes from the log goes in as text, never as markup.
+// Small functions for writing to the page. Whatever comes from the log goes in as text, never as markup.
 
 export const byID = (id) => document.getElementById(id);
 
