@@ -39,3 +39,6 @@ two thirds of that in `write`, and handing replies over on the replica's gorouti
 
 **A wrong guess.** Allocations (13 for each append, at both ends together) were expected to matter most. They were a tenth of
 the profile. With many small connections the cost is the number of socket writes, so that is what to reduce next.
+
+*Later:* pollers took over the quiet connections ([many-connections.md](many-connections.md)), and replies left the
+replica's goroutine ([the-one-thread.md](the-one-thread.md)).

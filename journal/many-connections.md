@@ -52,6 +52,7 @@ steps of 1 or 2 MiB, at 150 MB/s from 40 clients, three alternating runs each:
 | in steps (`1609ba0`) | 7.7, 8.5, 7.7 ms | 22, 23, 24 ms |
 
 The median pays 2 ms for it. Reusing old segments' files should avoid both costs, and has not been tried.
+(It was later: see [used-blocks.md](used-blocks.md).)
 
 ## Where the time goes now
 
@@ -62,3 +63,6 @@ look-ups, copying and applying; 9% is sending to followers. There is no single h
 Not yet tried: taking writes in at every replica and passing them on in batches, which would divide the leader's system
 calls by five and is probably what separate machines need; followers forwarding to followers; buffered against direct
 writes; and reading a replay ahead, without which a reader of everything that falls out of the cache is slow to return.
+
+*Later:* [the-one-thread.md](the-one-thread.md) found that the deciding thread was the limit after all, and tried going
+through followers. [read-path.md](read-path.md) replaced the fixed 20 ms, and reads a replay ahead.

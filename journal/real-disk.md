@@ -28,3 +28,5 @@ locks the new one. `flock` on the directory has no file to lose. Opening waits u
 **Identity** is the inode number, the birth time and the inode's generation. ext4 can give a copy the number of the file
 that was just deleted, and birth times move in steps of milliseconds, so the generation is what tells a quick copy apart.
 The device's number is left out, because it can change at a reboot and would make every disk look lost at once.
+
+*Later:* reserving room proved not to be enough, and the log now writes into used files ([used-blocks.md](used-blocks.md)).

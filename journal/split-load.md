@@ -4,7 +4,7 @@
 
 `harrowgate.toml` needs about 10 cores of clients and 1.2 GB/s of deliveries, which is more than one 8-core machine has.
 
-**Who starts what.** A coordinator that sends work to agents is a way to run things on other machines, and would need
+**Who starts what.** A coordinator that sends work to daemons is a way to run things on other machines, and would need
 securing. Separate runs whose reports are added up cannot be audited, since each would find the others' entries invented,
 and percentiles do not add. So each part is started by hand with the same file, and they exchange only a seed, a start
 and their records. A digest of the workload catches a part that was given another.
