@@ -90,8 +90,8 @@ The state is 66 MB encoded. These were measured with the VM otherwise idle.
 | memory after a restart | 394 MB | 84 MB, growing to the same as rows are used |
 | a checkpoint, in a job | 0.28 s | 0.17 s |
 | a restart, until it answers | 2.4 s | 0.8 s |
-| an empty replica has the state | 4.5 s | 1.7-2.2 s |
-| appends resume, though one of just three must restart, wait out the grace period and join | not measured | 2.4 s, the longest of four |
+| an empty replica has the state | 4.5 s | 1.1-2.2 s |
+| appends resume, though one of just three must restart, wait out the grace period and join | not measured | 2.4 and 3.1 s, each the longest of four |
 
 Decoding made two million rows and two maps, and on this VM the first touch of their memory cost more than the work. A
 decoded table now keeps its pages of 64 rows as the bytes that they came in, checked, with eight bytes a row to find them
