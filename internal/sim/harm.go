@@ -24,6 +24,7 @@ type harms struct {
 	foreign     bool     // It holds another replica's directory.
 	damage      []damage // Not yet written over.
 	scattered   []damage // The same, of frames that no other disk has lost in this way. It does not impair the disk.
+	savedProven bool     // The disk knows that this run was admitted.
 
 	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
 	batch, batchEnd, syncedBatch wire.Position
@@ -155,9 +156,7 @@ func (w *world) spoil(n *node, victim block, length time.Duration) {
 
 // damageOldFrame picks a frame that a restart will not need, and whose other copies have been spared.
 func (w *world) damageOldFrame(n *node, a action) bool {
-	synced := disk.New(0) // A power loss might keep a later checkpoint, but need not.
-	synced.RollBack(n.Disk.Image())
-	found, err := w.recoverFrom(synced, n)
+	found, err := w.recoverFrom(n.synced(), n) // A power loss might keep a later checkpoint, but need not.
 	if err != nil || w.ledger.Impaired.Has(n.Place) {
 		return false
 	}
@@ -251,20 +250,38 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 	}
 }
 
-// checkStanding sees that only a harmed disk is Lost, and notes when one is whole again. A replica that vouches for
-// its log, by acknowledging or leading, has saved its standing.
-func (w *world) checkStanding(n *node, vouches bool) {
+// checkStanding sees that only a harmed disk is Lost, and notes when one is whole again. That needs its admission to
+// be on the disk. An acknowledgement shows that, but a leader may have only just admitted itself.
+func (w *world) checkStanding(n *node, acknowledges, leads bool) {
 	self := place.SetOf(n.Place)
+	n.savedProven = n.savedProven && n.Status.Standing == wire.Proven
 	switch suspect := (w.ledger.Impaired|w.newborn)&self != 0; {
 	case n.foreign:
 		failure.Raise(failure.Expected, "replica %v started with a directory that is not its own", n.Place)
 	case !suspect && n.Status.Standing == wire.Lost && !w.ledger.Forked():
 		failure.Raise(failure.NotAccused, "replica %v", n.Place)
-	case suspect && vouches && n.Status.Standing == wire.Proven && n.Status.MissingBytes == 0:
+	case suspect && n.Status.Standing == wire.Proven && n.Status.MissingBytes == 0 &&
+		(acknowledges || leads && n.admissionSaved()):
 		w.newborn &^= self
 		w.ledger.RolledBack &^= self
 		if n.forgetRepairs(); len(n.damage) == 0 {
 			w.ledger.Impaired &^= self
 		}
 	}
+}
+
+// admissionSaved is asked only of a Proven run. A disk that cannot be surveyed is still damaged, and so not whole anyway.
+func (n *node) admissionSaved() bool {
+	if !n.savedProven {
+		survey, err := store.TakeSurvey(n.synced())
+		n.savedProven = err == nil && survey != nil && survey.Manifest.Hard.Standing == wire.Proven
+	}
+	return n.savedProven
+}
+
+// synced is a copy of just what the disk has made durable.
+func (n *node) synced() *disk.Disk {
+	copied := disk.New(0)
+	copied.RollBack(n.Disk.Image())
+	return copied
 }

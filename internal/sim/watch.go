@@ -112,7 +112,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)
 	}
-	w.checkStanding(n, acknowledges || leading)
+	w.checkStanding(n, acknowledges, leading)
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {
