@@ -184,6 +184,17 @@ func TestAForgeryInAGapIsNotTheLogs(t *testing.T) {
 	}
 }
 
+// A directory that lost its manifest has a new key, and the frames of the old one.
+func TestFillSealsAgainWhatAnotherKeySealed(t *testing.T) {
+	r := writeSlowly(t)
+	whole := store.WholeSegment(0)
+	holdings := store.Holdings{History: historyOf(r.log), Key: r.store.Manifest().Key + 1, Missing: store.Ranges{whole}}
+	r.must(store.Fill(r.disk, holdings.Key, r.log[:3], segmentBytes))
+	if reached, err := store.Confirm(r.disk, holdings, whole, segmentBytes); reached != whole.To || err != nil {
+		t.Errorf("the segment holds to %v: %v", reached, err)
+	}
+}
+
 func TestFramesOfADeposedLeaderAreNotTheLogs(t *testing.T) {
 	r := writeSlowly(t)
 	r.forget(len(r.log) - 1)

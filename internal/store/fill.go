@@ -20,7 +20,9 @@ func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 	}
 	old, _ := OnDisk(disk)(start, int(last.Start()-start)+last.SlotBytes())
 	present := func(frame wire.Frame) bool {
-		return bytes.HasPrefix(old[min(len(old), int(frame.Address()-start)):], frame)
+		// One that bears another key's seal would be taken for a forgery, were it ever listed as missing again.
+		slot := old[min(len(old), int(frame.Start()-start)):]
+		return bytes.HasPrefix(slot[min(len(slot), wire.StampBytes):], frame) && key.sealed(slot, frame)
 	}
 	for from := 0; from < len(frames); from++ {
 		to := from

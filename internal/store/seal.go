@@ -23,6 +23,10 @@ func (k Key) seal(slot []byte, frame wire.Frame) {
 	binary.LittleEndian.PutUint32(slot[sealAt:], k.sealOf(frame))
 }
 
+func (k Key) sealed(slot []byte, frame wire.Frame) bool {
+	return binary.LittleEndian.Uint32(slot[sealAt:]) == k.sealOf(frame)
+}
+
 // Holdings is what a job must know to read frames from the disk where some may be missing.
 type Holdings struct {
 	History wire.History
@@ -33,7 +37,6 @@ type Holdings struct {
 // Frames is Medium.Frames for the disk. In a range that is listed as missing, a frame must also bear the seal.
 func (h Holdings) Frames(disk Disk, within Range, maxBytes int) ([]wire.Frame, error) {
 	return OnDisk(disk).collect(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
-		return h.History.Holds(frame) && (!h.Missing.Overlaps(Range{frame.Start(), frame.End()}) ||
-			binary.LittleEndian.Uint32(slot[sealAt:]) == h.Key.sealOf(frame))
+		return h.History.Holds(frame) && (!h.Missing.Overlaps(Range{frame.Start(), frame.End()}) || h.Key.sealed(slot, frame))
 	})
 }
