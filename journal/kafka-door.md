@@ -66,9 +66,35 @@ None of these alternatives was built or measured.
 caught, within 61 seeds. A commit from an ended generation survived 150 at first, because a member that stalled was always
 evicted, and so refused for another reason. The model's members now also miss the answer to a join.
 
-## Speed
+## What other projects' tests showed
 
-Six-second runs of `flood.toml`, alternating, on a 32-core VM that others were loading: 189,000 and 246,000 entries a
-second natively, and 223,000 and 226,000 with `--kafka`. Those are too noisy to show more than that the door is not far
-behind. The whole of `harrowgate.toml` has **not** been carried: on that machine the load generator, with 5,000 franz-go
-clients in one process, first ran out of descriptors and then of processor time.
+The door had passed franz-go's suite and six clients' trials. Four more suites still found these:
+
+- kafka-go asks with a version of Fetch that allows a redirection, and then ignores it, so it was never served. The leader
+  now redirects a connection at most once a second. Serving only the first fetch was not enough, since a test's helper
+  used that one. A crowded leader still redirects at once: 3,000 readers served for a second set it back for many more.
+- A new read's credit of one batch gave a tool that fetches once a single batch. It is now 16 KiB.
+- A fetch with a produce behind it returned at once, and empty, while the entries were a few milliseconds away.
+- Clients that are told the broker's version sent newer requests than were served, without asking first.
+- Two consumers that start together, and are polled by one thread, hung: Kafka waits for the second, and we did not.
+- A static member's restart caused a rebalance, and offsets could be committed for a topic that does not exist.
+
+With 3,000 franz-go consumers, each in its own group, all had read and committed again 2.8 s after the leader was killed,
+and none lost its partition. After the change above, kafkajs passed 175 more trials on a machine with a load average of 50
+to 70, and its longest pause was 3.5 s. Four more were stopped by a limit of 25 s on the whole run, after all their pauses.
+Nothing on our side can spare it the example's code, since a silent broker cannot tell it to leave.
+
+## A producer that cannot reach the leader
+
+An independent audit cut the leader off from the clients alone. The other doors went round it, and Kafka's producers saved
+nothing for 11 s, since every replica went on naming that leader. A replica can name itself and pass batches on. The question
+was when.
+
+| option | why not |
+| --- | --- |
+| when a client keeps asking for metadata | A client in trouble asks about once a second, of any broker. So does a healthy librdkafka with the settings that we advise, and so does a tool that waits for a leader, which would be lied to. |
+| when the leader's producers all fall silent, hand over | It misses a new producer and a partial cut, and cannot tell a cut from a client that has died. |
+| always | Every producer would pay a hop, and no tool could find the leader. |
+
+So the client asks, by an ID that ends in `.roaming`. None of the others was built. A producer without that ID still breaks
+promise 5 in this fault.
