@@ -145,9 +145,18 @@ func TestRecoverRefusesAStrangersDirectory(t *testing.T) {
 }
 
 func TestFillWritesOnlyWhatIsDamaged(t *testing.T) {
+	for _, unreadable := range []bool{false, true} {
+		checkFill(t, unreadable)
+	}
+}
+
+func checkFill(t *testing.T, unreadable bool) {
 	r := writeSlowly(t)
 	frames, history, whole := r.log[:3], historyOf(r.log), store.WholeSegment(0)
 	r.disk.FlipBit(store.SegmentName(0), frames[1].Start().Within()+500, 0)
+	if unreadable {
+		r.disk.Spoil(store.SegmentName(0), frames[1].Start().Within())
+	}
 	if good, err := store.OnDisk(r.disk).Frames(history, whole, segmentBytes); len(good) != 1 || !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("read %d frames and %v", len(good), err)
 	}

@@ -18,10 +18,13 @@ func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 	if err := disk.Sync(name); err != nil {
 		return err
 	}
-	old, _ := OnDisk(disk)(start, int(last.Start()-start)+last.SlotBytes())
+	old, trouble := OnDisk(disk)(start, int(last.Start()-start)+last.SlotBytes())
 	present := func(frame wire.Frame) bool {
-		// One that bears another key's seal would be taken for a forgery, were it ever listed as missing again.
 		slot := old[min(len(old), int(frame.Start()-start)):]
+		if trouble != nil && len(slot) < frame.SlotBytes() { // What lies behind an unreadable block may be whole.
+			slot, _ = OnDisk(disk)(frame.Start(), frame.SlotBytes())
+		}
+		// One that bears another key's seal would be taken for a forgery, were it ever listed as missing again.
 		return bytes.HasPrefix(slot[min(len(slot), wire.StampBytes):], frame) && key.sealed(slot, frame)
 	}
 	for from := 0; from < len(frames); from++ {
