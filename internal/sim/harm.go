@@ -245,7 +245,7 @@ func (w *world) followDamage(n *node, job string, operation disk.Operation) {
 		if n.batchEnd = at + wire.Position(operation.Length); !n.writing {
 			n.batch, n.writing = at, true
 		}
-	case operation.Verb == disk.Sync && n.writing && !n.DeviceFailed():
+	case operation.Verb == disk.Sync && n.writing && !n.WriteFailed():
 		n.syncedBatch, n.writing = n.batch, false
 	}
 }

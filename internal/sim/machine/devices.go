@@ -67,6 +67,7 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	}
 	if m.trouble.failing != "" && operation.Is(t.kind, m.trouble.failing) {
 		m.trouble.failing, t.process.deviceFailed = "", true
+		t.process.writeFailed = t.process.writeFailed || operation.Verb != disk.Read
 		return disk.ErrDevice
 	}
 	if m.trouble.cramped != "" && operation.Is(t.kind, m.trouble.cramped) {

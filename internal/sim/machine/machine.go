@@ -95,8 +95,8 @@ func (s *Site) New(config replica.Config) *Machine {
 // Running reports whether there is a process, though it may be frozen or still recovering.
 func (m *Machine) Running() bool { return m.process != nil }
 
-// DeviceFailed reports whether the running process has had an operation of its disk fail.
-func (m *Machine) DeviceFailed() bool { return m.process != nil && m.process.deviceFailed }
+// WriteFailed reports whether the running process has had its disk fail in anything but a read, which it outlives.
+func (m *Machine) WriteFailed() bool { return m.process != nil && m.process.writeFailed }
 
 // Start powers the machine and starts a process, unless there is one.
 func (m *Machine) Start() {

@@ -33,6 +33,7 @@ type process struct {
 	clients      []*client // By number.
 	sessions     []*Session
 	deviceFailed bool
+	writeFailed  bool
 }
 
 // lastFirst stands in for tasks that run at the same time, in the order that would least be expected.
