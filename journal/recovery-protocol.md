@@ -81,7 +81,9 @@ that rollback. At first it left out every rollback of a replica that had ever be
 
 **When the bet is lost.** If an unconfirmed quorum did hold a rolled-back disk, a returning holder has committed entries
 that the cluster lacks. It halts and says so, and keeps its files. An unconfirmed election leaps a random 64 to 1,087
-terms, so that the two histories do not share a term and the one that clients are using wins.
+terms, so that the two histories do not share a term and the one that clients are using wins. That fails when the forgotten
+term was itself a leap, and the longer one: seed 394999 lost the newer history that way. Leaping by the wall clock would
+make it rarer, and has not been tried.
 
 ## What was left out
 
