@@ -14,7 +14,7 @@ own, which does on the wire what a real one does, and takes 8.4 cores for the wh
 with Apache Kafka is made with a client that we wrote.
 
 Two mistakes in it were mine. Records had the time 0, so Kafka's retention deleted them during the audit. And its 20,000
-goroutines' stacks counted against the generator's memory limit, so that it collected garbage without pause, on 8 cores.
+goroutines' stacks counted against the generator's memory limit, which with its own garbage had it collecting on 8 cores.
 
 ## The leader's thread
 
