@@ -72,8 +72,9 @@ func (n *native) Connect(place Placement) Client {
 	config := n.config
 	config.BufferBytes, config.ReadAheadBytes = 1<<30, place.ReadAheadBytes
 	config.QuickCallbacks = true
+	dialer := thriftyDialer()
 	config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		conn, err := socket.DialTCP(ctx, addr)
+		conn, err := dialer.DialContext(ctx, "tcp", addr)
 		if err == nil && place.Pollers != nil {
 			conn = place.Pollers.Adopt(conn)
 		}
