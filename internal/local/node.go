@@ -220,7 +220,12 @@ func (n *Node) inject(change func(*fault.Set)) error {
 	change(&set)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	if err := fault.Apply(ctx, n.Config.Testing.FaultAddr, set); err != nil {
+	err := fault.Apply(ctx, n.Config.Testing.FaultAddr, set)
+	for errors.Is(err, syscall.EMFILE) && ctx.Err() == nil { // A storm of dials in this process, which will pass.
+		time.Sleep(time.Millisecond)
+		err = fault.Apply(ctx, n.Config.Testing.FaultAddr, set)
+	}
+	if err != nil {
 		return fmt.Errorf("%v: %w", n, err)
 	}
 	n.faults = set
