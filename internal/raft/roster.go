@@ -39,6 +39,9 @@ type peer struct {
 	wasTimely    bool
 	doubtedUntil time.Duration
 	owedPulse    bool
+	// backedTerm is the latest for which it was granted a trial.
+	backedTerm wire.Term
+	backedAt   time.Duration
 	// awaitedAt is when its log was first found better than a candidate's, or it first led, in any run.
 	awaitedAt time.Duration
 }

@@ -42,6 +42,17 @@ func (n *Node) giveTurn(id wire.NodeID, voted bool) {
 	n.recent = append(kept, latest)
 }
 
+// chargeUnseenElection counts it as a turn when a candidate that this replica backed in a trial comes back for a later
+// term, and its election never arrived. It could otherwise go on unsettling the voters that it does reach.
+func (n *Node) chargeUnseenElection(candidate *peer, term wire.Term) {
+	lately := candidate.backedTerm != 0 && n.now-candidate.backedAt < n.config.Patience
+	voted := n.hard.Vote != 0 && n.hard.Term >= term-1
+	if lately && term > candidate.backedTerm && !voted {
+		candidate.backedTerm = 0
+		n.giveTurn(candidate.id, true)
+	}
+}
+
 func (n *Node) remembers(t turn) bool { return n.now-t.until < turnMemory*n.config.Patience }
 
 // hasTurn reports whether all who are ahead of a candidate have had time for a trial.

@@ -16,7 +16,11 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
 	if request.Trial {
+		n.chargeUnseenElection(from, request.Term)
 		ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(from, request)
+		if ballot.Granted {
+			from.backedTerm, from.backedAt = request.Term, n.now
+		}
 		n.send(from, ballot)
 		return
 	}
