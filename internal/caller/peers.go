@@ -144,13 +144,27 @@ func (c *Caller) search(step time.Duration) {
 	mayDial := c.mayDial()
 	for _, p := range c.peers {
 		available := !p.asking && !c.aside(p) && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
-		if available && (oldest == nil || p.askedAt < oldest.askedAt) {
+		if available && (oldest == nil || c.searchTurn(p) < c.searchTurn(oldest)) {
 			oldest = p
 		}
 	}
 	if oldest != nil {
 		c.visit(oldest)
 	}
+}
+
+// searchTurn puts off the addresses that a connected replica does not list as members. Once most of the seeds have been
+// replaced, the search would otherwise take seconds to come round to the few that matter.
+func (c *Caller) searchTurn(p *peer) time.Duration {
+	isListed := func(member wire.Member) bool { return member.Addr == p.addr || member.ID == p.node }
+	omits := func(other *peer) bool {
+		return other.view != nil && other.welcome != nil && len(other.welcome.Members) > 0 &&
+			!slices.ContainsFunc(other.welcome.Members, isListed)
+	}
+	if p.link == 0 && !p.node.IsRelay() && slices.ContainsFunc(c.peers, omits) {
+		return p.askedAt + 5*hangUpAfter
+	}
+	return p.askedAt
 }
 
 // mayDial lets the search widen slowly, since one replica that answers is nearly always enough.
