@@ -104,6 +104,18 @@ Virtual time, so they do not depend on the machine. Other changes to the simulat
 
 Two more of the 72,000 reported a breach after the simulator had itself destroyed half of an even cluster's disks.
 
+A later sweep, at `5afb62d`, found two more in its first 630,000 seeds. [docs/simulator.md](../docs/simulator.md) has both.
+
+On five 8-core VMs at 60,000 appends a second, once each, by the replicas' logs and without an audit:
+
+| the leader | before | now |
+| --- | --- | --- |
+| its packets are delayed by 200 to 300 ms | kept for the whole 8 s | replaced in 1.2 s |
+| it loses 20% of them | replaced in 6.8 s | replaced in 5.4 s. It delivered 70% of the load until then, which excuses it. |
+| it is overloaded for 15 s, with waits of 2 to 5 s | | never challenged |
+
+Two seconds after the first of these elections, appends stalled for over a second with no challenge. The cause was not found.
+
 ## The check under strict recovery
 
 The first check excused a majority that was still waiting at the deadline, and failed any other. But the outsiders choose
