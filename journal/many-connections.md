@@ -66,3 +66,5 @@ writes; and reading a replay ahead, without which a reader of everything that fa
 
 *Later:* [the-one-thread.md](the-one-thread.md) found that the deciding thread was the limit after all, and tried going
 through followers. [read-path.md](read-path.md) replaced the fixed 20 ms, and reads a replay ahead.
+
+The first three have since been built: see [deputies.md](deputies.md) and [passing-frames-on.md](passing-frames-on.md).
