@@ -61,6 +61,7 @@ func FromSurvivor(devices store.Devices, cluster wire.ClusterID) (*Salvage, erro
 		case err != nil:
 			own.damaged("the archive, which may hold more than this disk, could not be used: %v", err)
 		case archived.State.Mark.Compare(own.State.Mark) > 0:
+			archived.Damage = append(own.Damage, archived.Damage...) // The disk may have had more, beyond its damage.
 			return archived, nil
 		case own.State.History.Passes(archived.State.Mark, own.State.Mark.End):
 			own.State.Archived = max(own.State.Archived, archived.State.Archived)
