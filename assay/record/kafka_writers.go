@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -41,6 +42,7 @@ func (a *actor) produceAs(ctx context.Context, clientID string) {
 		kgo.ClientID(clientID), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
 			a.fail(fmt.Errorf("producer %d was told at %v that %s had lost its place", a.number, history.Now(), topic))
 		}))
+	var unfinished sync.WaitGroup // Flush does not wait for a record that was turned away before it was buffered.
 	for serial := range a.paced(ctx, time.Second*time.Duration(a.fewer(producers))/time.Duration(a.DoorRate)) {
 		call := a.begin(serial, history.Steady, 1)
 		record := compose(nil, call.Name, stream, 0)
@@ -48,7 +50,9 @@ func (a *actor) produceAs(ctx context.Context, clientID string) {
 		for _, header := range record.Headers {
 			sent.Headers = append(sent.Headers, kgo.RecordHeader{Key: header.Name, Value: header.Value})
 		}
+		unfinished.Add(1)
 		kafka.Produce(ctx, sent, func(_ *kgo.Record, err error) {
+			defer unfinished.Done()
 			if err != nil {
 				err = client.ErrUnknown // A client reports only its last try.
 			}
@@ -59,7 +63,7 @@ func (a *actor) produceAs(ctx context.Context, clientID string) {
 	defer cancel()
 	kafka.Flush(limit) // What is left then ends as unknown.
 	kafka.Close()
-	kafka.Flush(context.Background())
+	unfinished.Wait()
 }
 
 // produceOnce sends each record in one bare request, so that each error code is held to what docs/kafka.md says of it.
