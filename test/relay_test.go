@@ -69,7 +69,11 @@ func TestARelayOutlivesItsSourcesAndItsDisk(t *testing.T) {
 func TestReadersMoveToRelaysAndBack(t *testing.T) {
 	c := startCluster(t)
 	const count = 24
-	own := sessionsAt(t, c.Node(1)) // Those of its doors, and the one that asks.
+	// A node's own sessions are its doors', and the one that asks. The connection that saw it settle may not have closed yet.
+	own := sessionsAt(t, c.Node(1))
+	for _, node := range c.Nodes() {
+		own = min(own, sessionsAt(t, node))
+	}
 	var readers []*client.Reader
 	for range count {
 		readers = append(readers, localtest.Get(c.client(client.Config{}).Open(t.Context(), client.Query{Follow: true}))(t))
