@@ -3,6 +3,7 @@ package caller
 import (
 	"time"
 
+	"tideline/internal/assert"
 	"tideline/internal/wire"
 )
 
@@ -53,5 +54,6 @@ func (c *Caller) shed(call *Call) bool {
 		return false
 	}
 	c.abort(call, TimedOut, &wire.Result{Code: wire.Busy, Detail: "it waited too long behind this client's other appends"})
+	assert.That(call.write.settled, "an append that is shed leaves the pipeline") // Or it would be shed for ever.
 	return true
 }

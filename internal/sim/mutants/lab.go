@@ -15,9 +15,6 @@ import (
 	"tideline/internal/sim/mutants/bugs"
 )
 
-// stuckAfter is the real time after which a seed is taken to be in an endless loop.
-const stuckAfter = 5 * time.Minute
-
 // lab builds and runs programs, on no more than its share of the cores.
 type lab struct {
 	root      string // Of the module.
@@ -64,15 +61,10 @@ type run struct {
 // run gives each seed a process of its own, so that a bug which loops for ever harms nothing else.
 func (l *lab) run(ctx context.Context, probe, area string, seed int) (outcome run, err error) {
 	defer l.occupy()()
-	limited, cancel := context.WithTimeout(ctx, stuckAfter)
-	defer cancel()
-	command := exec.CommandContext(limited, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", area == "kafka"))
+	command := exec.CommandContext(ctx, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", area == "kafka"))
 	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), os.Stderr
 	output, err := command.Output()
-	switch {
-	case ctx.Err() == nil && limited.Err() != nil:
-		return run{&failure.Failure{Check: failure.Ends, Evidence: "it loops in no virtual time"}, stuckAfter}, nil
-	case err != nil:
+	if err != nil {
 		return outcome, fmt.Errorf("seed %d: %w", seed, err)
 	}
 	outcome.cost = command.ProcessState.UserTime() + command.ProcessState.SystemTime()

@@ -7,10 +7,17 @@ import (
 	"flag"
 	"log"
 	"os"
+	"syscall"
+	"time"
 
 	"tideline/internal/sim"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 )
+
+// stuckAfter is when a seed is taken to be in an endless loop. It is processor time, which a busy machine hardly
+// stretches, and about ten times what the longest seeds take.
+const stuckAfter = 40 * time.Second
 
 func main() {
 	seed := flag.Uint64("seed", 1, "the seed to run")
@@ -20,7 +27,28 @@ func main() {
 	if *kafka {
 		draw = plan.DrawWithKafka
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(sim.Run(draw(*seed), nil).Failure); err != nil {
+	if err := json.NewEncoder(os.Stdout).Encode(run(draw(*seed))); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func run(p *plan.Plan) *failure.Failure {
+	ended := make(chan *failure.Failure)
+	go func() { ended <- sim.Run(p, nil).Failure }()
+	for processorTime() < stuckAfter {
+		select {
+		case failed := <-ended:
+			return failed
+		case <-time.After(time.Second):
+		}
+	}
+	return &failure.Failure{Check: failure.Ends, Evidence: "it is still running after " + stuckAfter.String()}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		log.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
