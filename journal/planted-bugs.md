@@ -56,7 +56,7 @@ checks, so this flatters the simulator.
 ## The fourth set
 
 It was written line by line through `state`, `replica`, `feed`, `upkeep`, `store`, `raft` and `caller`, without asking
-what the checks would see. Of its 43 survivors, 27 are now caught and on the list.
+what the checks would see. Of its 43 survivors, 30 are now caught and on the list.
 
 | survivors | what was missing | seeds afterwards |
 | --- | --- | --- |
@@ -73,11 +73,13 @@ what the checks would see. Of its 43 survivors, 27 are now caught and on the lis
 The check of credit was dead within a quarter of an hour of being written: a reply's entries had moved to another field,
 so it counted zero bytes. Only its planted bug showed that.
 
-**Three are real and still survive,** so they are not on the list:
+**Three more were real, and survived for longer.** Each had to wear down a limit that no seed made small.
 
-- A fetch that meets damage keeps its place for ever (2,500 seeds). It takes eight in one process, on every peer.
-- Missing ranges beyond the 64th are forgotten (150 seeds). That limit is a constant, which no seed shrinks.
-- A read loses one byte of credit with each message (150 seeds). No read lasts long enough to run out.
+| survivor | what was missing | seeds before, and after |
+| --- | --- | --- |
+| `fetch-slot-leaks` | It took eight leaks in one process, on every peer. The eight is now a limit that seeds shrink, and a replica that turns a fetch away must be busy or lack the frames. | over 2,500; 2 |
+| `last-ranges-forgotten` | No disk had 64 missing ranges. That is now a limit too, so the code that joins ranges runs in half of the seeds. | over 150; 4 |
+| `credit-leaks` | No read lasted long enough to lose its credit a byte at a time. In some seeds a follower of the log has only one byte. | over 150; 8 |
 
 **Thirteen I judge to break no promise** (150 seeds each), which is an argument and not a measurement. Six meet a second
 check: a peer's frames unchecked against the history, a restart that voids no leftovers, names believed from the cache, a
@@ -104,4 +106,6 @@ These five survived, and I judge that they break no promise. That is an argument
   run again without the bug.
 - That the flush's ceiling and the cut generation were first defences. Each is masked by another.
 - Rehearsals at first compared every committed frame, and took a fifth of the run. They now sample.
+- That five minutes of real time would do for a seed that loops for ever. `lost-try-not-in-doubt` held up every search by
+  that much. The limit is now on processor time, which can be short without a busy machine tripping it.
 - A rewrite of quorums left three edits that still applied and no longer did anything. A survivor can be a dead edit.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -54,6 +55,8 @@ type Limits struct {
 	CrowdedBursts    int // With more packets of writes a second than this, clients are advised to go through followers.
 	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
+	ServedFetches    int // Requests for old log that are read at once. Relays may take half of them.
+	MissingRanges    int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
 	IndexFanout      int // Postings in one block of a stream's index.
 	LoosePostings    int // Postings of all streams held in memory before they are written out early.
 	IssuedClients    int // Issued client IDs kept before the least recently used expire.
@@ -87,6 +90,8 @@ func DefaultLimits() Limits {
 		CrowdedBursts:    20_000,
 		CheckpointBytes:  128 << 20,
 		ChunkBytes:       1 << 20,
+		ServedFetches:    8,
+		MissingRanges:    store.MaxRanges,
 		IndexFanout:      128,
 		LoosePostings:    256 << 10,
 		IssuedClients:    1 << 20,

@@ -50,7 +50,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
-		KeptSegments: config.keptSegments(),
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges,
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	r.node = raft.New(raft.Config{
@@ -63,7 +63,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.upkeep = upkeep.New(upkeep.Config{
 		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes,
-		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes,
+		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,

@@ -72,6 +72,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 	}
+	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, effects)
 		return

@@ -37,7 +37,7 @@ func largestManifest() *Manifest {
 		Hard:  raft.HardState{Term: most, Vote: math.MaxUint32, Standing: wire.Proven, Reached: mark},
 		Floor: mark, Cut: most, Commit: most, Checkpoint: Checkpoint{mark, 1, most, math.MaxUint32}, First: math.MaxUint32,
 	}
-	for range maxRanges {
+	for range MaxRanges {
 		m.Missing = append(m.Missing, Range{most, most})
 	}
 	for range 4 * wire.MaxMembers {

@@ -6,8 +6,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// maxRanges keeps the manifest within its block.
-const maxRanges = 64
+// MaxRanges keeps the manifest within its block.
+const MaxRanges = 64
 
 // Range is the frames from one frame boundary to another.
 type Range struct{ From, To wire.Position }
@@ -46,7 +46,7 @@ func (rs Ranges) With(added Range) Ranges {
 			added = Range{min(r.From, added.From), max(r.To, added.To)}
 		}
 	}
-	return slices.Concat(before, Ranges{added}, after).bounded()
+	return slices.Concat(before, Ranges{added}, after).bounded(MaxRanges)
 }
 
 // Without is the set less a range.
@@ -63,7 +63,7 @@ func (rs Ranges) Without(removed Range) Ranges {
 			rest = append(rest, Range{max(r.From, removed.To), r.To})
 		}
 	}
-	return rest.bounded()
+	return rest.bounded(MaxRanges)
 }
 
 // Overlaps reports whether any position of the range is in the set.
@@ -72,10 +72,9 @@ func (rs Ranges) Overlaps(other Range) bool {
 }
 
 // bounded joins the last ranges, which are the last to be filled, when there are too many.
-func (rs Ranges) bounded() Ranges {
-	if len(rs) > maxRanges {
-		rs[maxRanges-1].To = rs[len(rs)-1].To
-		return rs[:maxRanges]
+func (rs Ranges) bounded(most int) Ranges {
+	if len(rs) <= most {
+		return rs
 	}
-	return rs
+	return slices.Concat(rs[:most-1], Ranges{{rs[most-1].From, rs[len(rs)-1].To}})
 }

@@ -29,9 +29,9 @@ func TestRangesNeverForget(t *testing.T) {
 			for at := r.From; at < r.To; at++ {
 				model[at] = add
 			}
-			crowded = crowded || len(set) == maxRanges
+			crowded = crowded || len(set) == MaxRanges
 		}
-		for i := range wire.Position(rapid.IntRange(0, 2*maxRanges).Draw(t, "scattered")) {
+		for i := range wire.Position(rapid.IntRange(0, 2*MaxRanges).Draw(t, "scattered")) {
 			change(Range{3 * i, 3*i + 2}, true)
 		}
 		t.Repeat(map[string]func(*rapid.T){
@@ -41,7 +41,7 @@ func TestRangesNeverForget(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for i, r := range set {
-					if r.From >= r.To || i > 0 && set[i-1].To >= r.From || i >= maxRanges {
+					if r.From >= r.To || i > 0 && set[i-1].To >= r.From || i >= MaxRanges {
 						t.Fatalf("malformed: %v", set)
 					}
 				}

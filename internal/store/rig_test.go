@@ -53,7 +53,8 @@ func (r *rig) open() *store.Recovered {
 	recovered, err := store.Recover(r.disk, owner, 99, &r.board)
 	r.must(err)
 	r.jobs.Take()
-	r.store = store.New(recovered, store.Limits{SegmentBytes: segmentBytes, UnsyncedBytes: 1 << 20}, &r.jobs, &r.board)
+	limits := store.Limits{SegmentBytes: segmentBytes, UnsyncedBytes: 1 << 20, MissingRanges: store.MaxRanges}
+	r.store = store.New(recovered, limits, &r.jobs, &r.board)
 	return recovered
 }
 

@@ -18,6 +18,7 @@ const retryPause = 100 * time.Millisecond
 type Limits struct {
 	SegmentBytes  int // What a segment's file is allocated at.
 	UnsyncedBytes int
+	MissingRanges int // From 1 to MaxRanges.
 	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
 }
 
@@ -113,7 +114,7 @@ func (s *Store) SetCheckpoint(checkpoint Checkpoint) {
 
 // SetMissing changes what is missing. The change is saved with the next manifest.
 func (s *Store) SetMissing(missing Ranges) {
-	s.manifest.Missing = missing.Without(Range{To: s.manifest.First.Start()})
+	s.manifest.Missing = missing.Without(Range{To: s.manifest.First.Start()}).bounded(s.limits.MissingRanges)
 }
 
 // SaveHints queues a manifest with facts that no reply waits for. It also raises the floor, after which damage to

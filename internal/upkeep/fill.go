@@ -24,7 +24,6 @@ const (
 	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
 	// gap, so while the tail comes late, filling slows to this.
 	strainedChunksPerSecond = 25
-	maxServedFetches        = 8
 )
 
 type filling struct {
@@ -222,7 +221,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 // serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing.
 func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
-	busy := u.filling.serving >= maxServedFetches || to.IsRelay() && u.filling.serving >= maxServedFetches/2
+	busy := u.filling.serving >= u.config.ServedFetches || to.IsRelay() && 2*u.filling.serving >= u.config.ServedFetches
 	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First || busy {
 		u.Node.Send(to, &wire.Fetched{From: fetch.From})
 		return

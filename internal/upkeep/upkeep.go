@@ -35,6 +35,7 @@ type Config struct {
 	CacheBytes      int
 	CheckpointBytes int
 	ChunkBytes      int
+	ServedFetches   int
 
 	Retry      time.Duration // How long to wait for a peer before asking again.
 	Checkpoint time.Duration

@@ -48,6 +48,7 @@ const (
 	KeepsNumber      Check = "an append in doubt keeps its number"
 	Delivered        Check = "a reader that follows the log gets all of it"
 	WithinCredit     Check = "a reader is sent only what it has asked for"
+	Shares           Check = "a replica turns a fetch away only if it lacks the frames or is busy"
 	Retained         Check = "old segments are archived, deleted and dropped as the operator asked"
 	Expected         Check = "the plan's expectations hold"
 )

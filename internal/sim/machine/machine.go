@@ -6,6 +6,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
@@ -15,6 +16,7 @@ import (
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -97,6 +99,11 @@ func (m *Machine) Running() bool { return m.process != nil }
 
 // WriteFailed reports whether the running process has had its disk fail in anything but a read, which it outlives.
 func (m *Machine) WriteFailed() bool { return m.process != nil && m.process.writeFailed }
+
+// Busy reports whether the running process has a job of this kind that has not been handed back.
+func (m *Machine) Busy(kind store.JobKind) bool {
+	return slices.ContainsFunc(m.process.tasks, func(t *task) bool { return t.job.Kind == kind })
+}
 
 // Start powers the machine and starts a process, unless there is one.
 func (m *Machine) Start() {

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -115,6 +116,11 @@ func drawSettings(seed uint64) Settings {
 		},
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
+	// These come from a stream of their own, so that a seed which an older report names keeps its other settings.
+	scarce := chance.New(seed, "scarcity", 0)
+	s.Replica.Limits.ServedFetches = chance.Pick(scarce, 1, 2, 8, 8)
+	s.Replica.Limits.MissingRanges = chance.Pick(scarce, 1, 2, 3, store.MaxRanges, store.MaxRanges, store.MaxRanges)
+	s.Traffic.Miser = scarce.OneIn(8)
 	s.Relays = chance.Pick(chance.New(seed, "relays", 0), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 4)
 	// A heavier load would make each seed longer without making it stranger.
 	const leastPausePerAppend = 5 * time.Millisecond

@@ -7,6 +7,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
+	"tideline/internal/store"
 )
 
 // Settings are what stays the same throughout a run.
@@ -48,6 +49,7 @@ func Defaults() Settings {
 			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
 			SendingBytes: 64 << 10, TwoCopiesBytes: 8 << 10, OneCopyBytes: 32 << 10, CrowdedBursts: 2000,
+			ServedFetches: 8, MissingRanges: store.MaxRanges,
 		}},
 		Latency: 300 * time.Microsecond,
 		Speeds: machine.Speeds{
@@ -89,6 +91,7 @@ func (s *Settings) list() []setting {
 		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
 		{"two-copies-bytes", &limits.TwoCopiesBytes}, {"one-copy-bytes", &limits.OneCopyBytes},
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
+		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings},
 		{"issued-clients", &limits.IssuedClients}, {"crowded-bursts", &limits.CrowdedBursts}, {"sending-bytes", &limits.SendingBytes},
 
@@ -103,7 +106,7 @@ func (s *Settings) list() []setting {
 		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
-		{"alike", &mix.Alike}, {"kafka-clients", &s.KafkaClients},
+		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"kafka-clients", &s.KafkaClients},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

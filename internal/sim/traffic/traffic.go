@@ -28,6 +28,8 @@ type Mix struct {
 	LongestReadBytes   int // A reader gives up a read that has brought it this much, unless this is 0.
 	// Alike gives every append one size, so that a stale or misplaced block has a whole batch where another should be.
 	Alike bool
+	// Miser has the first follower grant one byte of credit at a time, so that it stops if any is lost on either side.
+	Miser bool
 	Load  Load
 }
 
@@ -100,6 +102,9 @@ func Start(setting Setting, mix Mix) *Traffic {
 			f.replica = t.Servers().Nth(f.random.Below(t.Servers().Count()))
 		}
 		f.window, f.stepwise = max(f.window, longReadWindowBytes), f.random.OneIn(3)
+		if mix.Miser && number == 0 {
+			f.window = 1
+		}
 		f.restart("")
 		f.begin()
 	}
