@@ -185,6 +185,12 @@ func (l *leader) wantsAdmissionFrame() bool {
 	})
 }
 
+// open reports whether a write could be taken on now. A leader whose own disk has fallen too far behind seals nothing,
+// and since the others have committed all that it did seal, it would otherwise look merely idle.
+func (l *leader) open() bool {
+	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End)
+}
+
 func (l *leader) emit() {
 	l.reviseMembers()
 	var round uint64
@@ -195,7 +201,7 @@ func (l *leader) emit() {
 		l.answerQueries() // A lone voter confirms itself.
 	}
 	l.release()
-	open, confirmed := l.Accepting() && !l.OutOfRoom(), l.confirmedRound()
+	open, confirmed := l.open(), l.confirmedRound()
 	for _, p := range l.members {
 		if p.id == l.config.ID || p.boot == 0 {
 			continue
