@@ -80,10 +80,8 @@ under strict recovery too: that is every disk of a cluster rolled back, and no m
 that rollback. At first it left out every rollback of a replica that had ever been alone.
 
 **When the bet is lost.** If an unconfirmed quorum did hold a rolled-back disk, a returning holder has committed entries
-that the cluster lacks. It halts and says so, and keeps its files. An unconfirmed election leaps a random 64 to 1,087
-terms, so that the two histories do not share a term and the one that clients are using wins. That fails when the forgotten
-term was itself a leap, and the longer one: seed 394999 lost the newer history that way. Leaping by the wall clock would
-make it rarer, and has not been tried.
+that the cluster lacks. It halts and says so, and keeps its files. An unconfirmed election leaps a random number of
+terms, so that the two histories do not share one. Which history survives does not rest on that: see [two-bets.md](two-bets.md).
 
 ## What was left out
 

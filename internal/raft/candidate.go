@@ -8,8 +8,9 @@ import (
 )
 
 // An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
-// history then neither shares that term's number nor yields to it, and the fork is seen for what it is.
-const leastTermLeap, termLeapSpread = 64, 1024
+// history is then most unlikely to share that term's number, and the fork is seen for what it is. The spread leaves room
+// for a quarter of a million such elections in the 31 bits of a Kafka epoch.
+const leastTermLeap, termLeapSpread = 64, 1 << 14
 
 // ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
 // following a leader that it means to replace, or waits for the late ballots of its last election.

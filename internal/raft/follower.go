@@ -123,8 +123,7 @@ func (f *follower) extend(matched wire.Mark, frames []wire.Frame) {
 // take puts a frame in the log, in place of anything that is there.
 func (f *follower) take(frame wire.Frame) bool {
 	if frame.Start() < f.log.Commit().End {
-		f.expelled = &wire.Expel{}
-		return false
+		return false // The histories have forked. The leader's next probe shows it that.
 	}
 	if !f.storage.HasRoom(frame.Start()) {
 		return false

@@ -94,8 +94,10 @@ func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
 		p.next = reject.Last
 	case l.log.Passes(reject.Commit):
 		p.next = reject.Commit
-	default:
+	case l.established():
 		l.SendTo(p.id, p.boot, &wire.Expel{})
+		return
+	default: // The histories have forked, and this one may be the one that comes to nothing.
 		return
 	}
 	if p.match > p.next.End {

@@ -12,7 +12,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		return
 	}
 	ballot.Waited = n.hasWaited(from.id, request.Last)
-	if !n.accepts(request.Last) && n.now >= n.vacantAt {
+	if !n.accepts(request) && n.now >= n.vacantAt {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
 	if request.Trial {
@@ -30,7 +30,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		n.becomeFollowerKeepingDeadline()
 	}
 	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
-	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request.Last) {
+	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request) {
 		ballot.Granted = true
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
@@ -52,7 +52,7 @@ func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
 		return n.sound(candidate)
 	}
 	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
-	return (keptUp || n.accepts(request.Last)) && n.hasTurn(candidate.id)
+	return (keptUp || n.accepts(request)) && n.hasTurn(candidate.id)
 }
 
 // ballotUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
@@ -62,9 +62,25 @@ func (n *Node) ballotUnsent() bool {
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
 // envelope turns its grant into an abstention. A learner has none either: no commit has rested on its copy.
-func (n *Node) accepts(last wire.Mark) bool {
+//
+// What is known to be committed comes before terms. After a rollback, the later of two histories may have the lower
+// term. Every holder of an entry that it has saved knows that its first frame is committed, and so keeps the other out.
+func (n *Node) accepts(request *wire.VoteRequest) bool {
 	self, _ := n.log.Membership().Find(n.config.ID)
-	return n.hard.Standing == wire.Lost || self.Learner || last.Compare(n.log.Last()) >= 0
+	switch last := request.Last; {
+	case n.hard.Standing == wire.Lost || self.Learner:
+		return true
+	case lacks(request, n.log.Commit()):
+		return false
+	default:
+		// Where this log parts from a committed one, the rest of it can never commit, whatever its term.
+		return last.Compare(n.log.Last()) >= 0 || !n.log.Passes(request.Commit)
+	}
+}
+
+// lacks reports whether a request shows that the candidate's log does not pass through a mark.
+func lacks(request *wire.VoteRequest, mark wire.Mark) bool {
+	return len(request.Reigns) > 0 && mark.End > request.Reigns[0].Start && !request.Reigns.Passes(mark, request.Last.End)
 }
 
 // mandate is the ground on which an election is won.

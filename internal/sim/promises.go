@@ -127,7 +127,8 @@ func (w *world) checkVotersLog(n *node, standing wire.Standing, saved *store.Man
 	if saved == nil || standing == wire.Lost || n.Status.Role == wire.Learner || w.ledger.LeaderOf(n.voted.term) != 0 {
 		return
 	}
-	if last := w.candidacies[n.voted]; saved.Floor != saved.Checkpoint.Mark && saved.Floor.Compare(last) > 0 {
+	last := w.candidacies[n.voted]
+	if saved.Floor != saved.Checkpoint.Mark && saved.Floor.Compare(last) > 0 && !w.ledger.Overrules(last, saved.Floor) {
 		failure.Raise(failure.VotesForLog, "replica %v, with its log at %v, voted for %d at %v",
 			n.Place, saved.Floor, n.voted.candidate, last)
 	}

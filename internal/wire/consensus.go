@@ -26,8 +26,10 @@ type Sighting struct {
 type VoteRequest struct {
 	Term     Term
 	Last     Mark
-	Trial    bool // A pre-vote: would you? It changes nothing.
-	Transfer bool // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
+	Commit   Mark    // How much of the candidate's log it knows to be committed.
+	Reigns   History // The last few of that log.
+	Trial    bool    // A pre-vote: would you? It changes nothing.
+	Transfer bool    // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
@@ -130,6 +132,8 @@ func (s *Sighting) Fields(c *Codec) {
 func (r *VoteRequest) Fields(c *Codec) {
 	Uint(c, &r.Term)
 	r.Last.Fields(c)
+	r.Commit.Fields(c)
+	List(c, (*[]Reign)(&r.Reigns))
 	c.Bool(&r.Trial)
 	c.Bool(&r.Transfer)
 }

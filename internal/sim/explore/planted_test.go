@@ -22,14 +22,14 @@ var planted = []struct {
 	{"ack-before-sync", Bounds{Entries: 1}, "not synced on a majority"},
 	{"early-self-ack", Bounds{Entries: 1}, "not synced on a majority"},
 	{"vote-cleared", Bounds{Elections: 2}, "again and again"},
-	{"vote-by-length", Bounds{Elections: 2, Entries: 1}, "lost what it had committed"},
+	{"vote-by-length", Bounds{Elections: 2, Entries: 1}, "without a committed frame"},
 	{"commit-beyond-match", Bounds{Elections: 1, Entries: 1}, "would commit a wrong frame"},
-	{"transfer-skips-log-check", Bounds{Elections: 1, Entries: 1}, "lost what it had committed"},
+	{"transfer-skips-log-check", Bounds{Elections: 1, Entries: 1}, "without a committed frame"},
 	{"old-leader-frames", Bounds{Elections: 1, Entries: 1}, "again and again"},
 	{"all-but-one", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
-	{"unproven-commits", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "lost what it had committed"},
-	{"admit-without-frame", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "lost what it had committed"},
-	{"admit-before-commit", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "lost what it had committed"},
+	{"unproven-commits", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
+	{"admit-without-frame", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
+	{"admit-before-commit", Bounds{Elections: 1, Entries: 1, Rollbacks: 1}, "without a committed frame"},
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {

@@ -51,6 +51,17 @@ func (l *Ledger) excuseTerm(term wire.Term) bool {
 	})
 }
 
+// excuseTwin judges a frame that differs from a known one with its mark. It may be the very record of the bet, if two
+// unconfirmed elections drew one term.
+func (l *Ledger) excuseTwin(known *sealed, twin wire.Frame) bool {
+	l.visit(&sealed{stored: stored{Frame: twin}}, func(command wire.Command) {
+		if bet, ok := command.(*wire.Unconfirmed); ok && known == known.opening {
+			l.sawUnconfirmed(known, place.SetOf(bet.Voters...))
+		}
+	})
+	return l.excuseTerm(twin.Term())
+}
+
 func (l *Ledger) excuseIf(what string, explains func(election *sealed) bool) bool {
 	if !l.forked && slices.ContainsFunc(l.tainted, explains) {
 		l.recorder.Say(trace.Broken, 0, what+" is excused: an unconfirmed quorum held a rolled-back disk")

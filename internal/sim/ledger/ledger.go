@@ -105,7 +105,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
 	if known := l.byMark[frame.Mark()]; known != nil {
-		if !known.is(frame) && !l.excuseTerm(frame.Term()) {
+		if !known.is(frame) && !l.excuseTwin(known, frame) {
 			l.fail(failure.OneFrame, "two frames end at %v", frame.Mark())
 		}
 		return

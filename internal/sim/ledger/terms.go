@@ -72,6 +72,15 @@ func (l *Ledger) MembersAt(mark wire.Mark) (voters, learners place.Set, seen boo
 	return 0, 0, false
 }
 
+// Overrules reports whether two logs part, and the first goes on from there with a committed frame.
+func (l *Ledger) Overrules(one, other wire.Mark) bool {
+	frame, rival := l.byMark[one], l.byMark[other]
+	for frame != nil && !frame.committed {
+		frame = frame.parent
+	}
+	return frame != nil && rival != nil && !rival.extends(frame) && !frame.extends(rival)
+}
+
 // SplitMembers tells a membership's voters from its learners.
 func SplitMembers(members []wire.Member) (voters, learners place.Set) {
 	for i := range members {
