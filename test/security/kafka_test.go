@@ -170,7 +170,8 @@ func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 		return kerr.ErrorForCode(direct[*kmsg.ProduceResponse](c, kafka, produceOf("shared", batch)).Topics[0].Partitions[0].ErrorCode)
 	}
 	c.expect("her first", send(alice, 0, 0, "first"), nil)
-	c.expect("his taking her next number", send(bob, 0, 1, "stolen"), kerr.OutOfOrderSequenceNumber)
+	c.expect("his taking her next number", send(bob, 0, 1, "stolen"), kerr.NotEnoughReplicas)
+	c.expect("his insisting on it", send(bob, 0, 1, "stolen"), kerr.OutOfOrderSequenceNumber)
 	c.expect("his own sequence", send(bob, 5, 0, "his"), nil)
 	c.expect("her retry", send(alice, 0, 0, "first"), nil)
 	c.expect("her second", send(alice, 0, 1, "second"), nil)

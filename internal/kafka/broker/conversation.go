@@ -23,8 +23,6 @@ const (
 	maxExchanges = 256
 	// patience bounds the wait for a replica that does not answer, as when its disk hangs.
 	patience = 30 * time.Second
-	// forwardPatience is shorter, because a forwarded write is lost without a word when the leader dies.
-	forwardPatience = 3 * time.Second
 	// Never is the WakeAt of a conversation that waits for no time.
 	Never = time.Duration(1<<63 - 1)
 )
@@ -49,11 +47,14 @@ type Conversation struct {
 	config Config
 	now    time.Duration
 
-	exchanges []*exchange // In the order of their requests.
-	unbegun   int
-	lastID    wire.RequestID
-	questions map[wire.RequestID]question
-	fetcher   fetcher
+	exchanges  []*exchange // In the order of their requests.
+	unbegun    int
+	lastID     wire.RequestID
+	questions  map[wire.RequestID]question
+	fetcher    fetcher
+	forwarding forwarding
+	batches    int // How many have been produced.
+	gaps       gaps
 
 	effects Effects
 }
@@ -74,11 +75,12 @@ type Effects struct {
 // exchange is a request and its response, which is complete once the exchange has begun and awaits nothing.
 type exchange struct {
 	protocol.Request
-	response kmsg.Response // Nil if the client wants none.
-	amend    func()        // If not nil, completes the coordinator's response.
-	begun    bool
-	awaited  int
-	deadline time.Duration
+	response  kmsg.Response // Nil if the client wants none.
+	amend     func()        // If not nil, completes the coordinator's response.
+	arrivedAt time.Duration
+	begun     bool
+	awaited   int
+	deadline  time.Duration
 }
 
 // question is a message to the replica that awaits its reply.
@@ -129,7 +131,7 @@ func Laborious(request protocol.Request) bool {
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 	c.now = now
-	x := &exchange{Request: request}
+	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
 	c.unbegun++
 	c.beginProduces()
@@ -207,18 +209,28 @@ func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
 	if result, ok := reply.(*wire.Result); ok && id == 0 {
 		c.hangUp(errors.New(result.Detail))
 	}
-	if asked, found := c.questions[id]; found {
+	if pong, ok := reply.(*wire.Pong); ok {
+		c.noteLeader(pong)
+	} else if !c.settle(id, reply) {
+		c.fetcher.receive(id, reply)
+	}
+}
+
+// settle deals with the reply to a question, if that is still open.
+func (c *Conversation) settle(id wire.RequestID, reply wire.Message) bool {
+	asked, open := c.questions[id]
+	if open {
 		delete(c.questions, id)
 		asked.then(reply)
 		asked.exchange.awaited--
-	} else {
-		c.fetcher.receive(id, reply)
 	}
+	return open
 }
 
 // Flush returns all effects since the last Flush.
 func (c *Conversation) Flush(now time.Duration) Effects {
 	c.now, c.effects.WakeAt = now, Never
+	c.giveUpForwards()
 	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
 		x := c.exchanges[0]
 		if !x.begun {
@@ -227,7 +239,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		}
 		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
 		if x.awaited > 0 {
-			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
+			if c.effects.WakeAt = min(wakeAt, x.deadline, c.forwarding.wakeAt()); now >= x.deadline {
 				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
 			}
 			break
@@ -264,12 +276,6 @@ func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID
 	c.questions[*id] = question{x, then}
 	x.awaited++
 	c.tell(message)
-}
-
-// forward has the leader decide a write that clients may send to any broker.
-func (c *Conversation) forward(x *exchange, write wire.Write, then func(*wire.Result)) {
-	write.Routing().Forward, x.deadline = true, c.now+forwardPatience
-	c.ask(x, write, &write.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
 }
 
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after

@@ -29,7 +29,7 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 			}
 			creating++
 			create := &wire.TopicRequest{Name: topic.Name, Partitions: uint32(c.config.TopicPartitions)}
-			c.forward(x, create, func(result *wire.Result) {
+			c.forward(x, create, forwardPatience, func(result *wire.Result) {
 				if result.Code == wire.Denied {
 					ifMissing = protocol.UnknownTopicOrPartition
 				}

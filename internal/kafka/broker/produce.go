@@ -43,24 +43,40 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 				answer(part, code, detail)
 				continue
 			}
-			saving := &wire.AppendRequest{ToTopic: true}
-			saving.Batches = []wire.StreamBatch{{Stream: wire.PartitionStream(topic.Topic, int(sent.Partition)), Batch: batch}}
-			if saving.Forward = x.roams(); saving.Forward {
-				// A batch that is passed on may never be answered, so no limit counts it, and nothing here may keep it.
-				if x.deadline, topic.Partitions[j].Records = c.now+forwardPatience, nil; !batch.Damaged() {
-					batch = nil
-				}
-			}
-			c.ask(x, saving, &saving.ID, func(reply wire.Message) {
-				result := reply.(*wire.Result)
-				code := protocol.ProduceCode(result, batch)
+			c.save(x, wire.PartitionStream(topic.Topic, int(sent.Partition)), batch, func(code protocol.Code, result *wire.Result) {
 				if code == protocol.None {
 					part.BaseOffset = int64(result.Offset)
 				}
 				answer(part, code, result.Detail)
 			})
+			topic.Partitions[j].Records = nil
 		}
 	}
+}
+
+func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then func(protocol.Code, *wire.Result)) {
+	saving := &wire.AppendRequest{ToTopic: true}
+	saving.Batches = []wire.StreamBatch{{Stream: stream, Batch: batch}}
+	c.batches++
+	sent := sentBatch{stream: stream, ordinal: c.batches, at: x.arrivedAt}
+	if len(batch) >= wire.BatchHeaderBytes {
+		sent.mark, _ = batch.Producer()
+	}
+	if !x.roams() {
+		c.ask(x, saving, &saving.ID, func(reply wire.Message) {
+			result := reply.(*wire.Result)
+			then(c.gaps.revise(protocol.ProduceCode(result, batch), sent), result)
+		})
+		return
+	}
+	// A batch that is passed on may never be answered, so no limit counts it, and nothing here may keep a good one.
+	var damaged wire.Batch
+	if batch.Damaged() {
+		damaged = batch
+	}
+	c.forward(x, saving, forwardPatience, func(result *wire.Result) {
+		then(c.gaps.revise(protocol.ProduceCode(result, damaged), sent), result)
+	})
 }
 
 func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (protocol.Code, string) {
@@ -101,7 +117,7 @@ func (c *Conversation) initProducer(x *exchange, request *kmsg.InitProducerIDReq
 		response.ErrorCode = protocol.TransactionalIDAuthorizationFailed
 		return
 	}
-	c.forward(x, &wire.ClientRequest{Action: wire.OpenID}, func(result *wire.Result) {
+	c.forward(x, &wire.ClientRequest{Action: wire.OpenID}, forwardPatience, func(result *wire.Result) {
 		switch result.Code {
 		case wire.OK:
 			response.ProducerID = state.ProducerID(result.Client)

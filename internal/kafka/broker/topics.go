@@ -15,7 +15,7 @@ func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then
 		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), 0)
 		return
 	}
-	c.forward(x, request, func(result *wire.Result) {
+	c.forward(x, request, forwardPatience, func(result *wire.Result) {
 		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result.Offset)
 	})
 }

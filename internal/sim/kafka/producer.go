@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/sim/chance"
 	"tideline/internal/wire"
@@ -17,6 +18,9 @@ const maxInFlight = 5
 // producer follows Java's rules. With idempotence it retries for ever, to a new leader even while batches are in flight
 // to the old one, and when the broker rejects the number of its oldest batch it raises its epoch and renumbers.
 // Without, it tries each batch once, and believes a code that says "not written".
+//
+// It also fails where librdkafka would stop for good. That takes a batch in doubt for one that is saved, may send the
+// next one first, and cannot bear to hear that this is out of order.
 type producer struct {
 	*client
 	idempotent bool
@@ -30,7 +34,9 @@ type queue struct {
 	epoch    int16
 	sequence int32 // For the next batch.
 	batches  []*batch
-	stuck    bool // The oldest batch was rejected, so all are renumbered once none is in flight.
+	presumed int32         // The number after the last batch that was saved or left in doubt.
+	savedAt  time.Duration // When the latest batch that is saved was sent.
+	stuck    bool          // The oldest batch was rejected, so all are renumbered once none is in flight.
 }
 
 // batch is some records, and what their producer was told.
@@ -41,6 +47,7 @@ type batch struct {
 	records   []wire.Record
 	sequence  int32
 	inFlight  bool
+	tries     int
 
 	expiries int // How often the log had forgotten its sender when the batch was made.
 	saved    bool
@@ -131,13 +138,14 @@ func (p *producer) try(q *queue, b *batch) {
 	request := &kmsg.ProduceRequest{Version: 8, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{
 		Topic: topic, Partitions: []kmsg.ProduceRequestTopicPartition{{Partition: int32(b.partition), Records: p.encode(q, b)}},
 	}}}
-	b.inFlight = true
-	oldest := b == q.batches[0]
+	b.inFlight, b.tries = true, b.tries+1
+	oldest, sentAt := b == q.batches[0], p.now()
 	send(p.client, p.leader, request, p.timeout(), func(response *kmsg.ProduceResponse) {
 		code := protocol.RequestTimedOut
 		if response != nil {
 			code, b.offset = response.Topics[0].Partitions[0].ErrorCode, response.Topics[0].Partitions[0].BaseOffset
 		}
+		p.presume(q, b, code, sentAt)
 		switch b.inFlight = false; code {
 		case protocol.None, protocol.DuplicateSequenceNumber:
 			p.acknowledge(b)
@@ -156,6 +164,21 @@ func (p *producer) try(q *queue, b *batch) {
 		}
 		p.later(p.pump)
 	})
+}
+
+func (p *producer) presume(q *queue, b *batch, code protocol.Code, sentAt time.Duration) {
+	switch code {
+	case protocol.None:
+		q.savedAt = max(q.savedAt, sentAt)
+		fallthrough
+	case protocol.RequestTimedOut:
+		q.presumed = b.sequence + int32(len(b.records))
+	case protocol.OutOfOrderSequenceNumber:
+		// The model's timeouts can be far shorter than librdkafka's.
+		if b.tries == 1 && b.sequence == q.presumed && sentAt-q.savedAt >= broker.HardOnTheHeels {
+			p.wrong("%v overtook a batch in doubt and was called out of order, which stops librdkafka", b)
+		}
+	}
 }
 
 func (p *producer) findLeader() {
