@@ -34,6 +34,27 @@ is the uploader's present one, which is ahead of the archive. So a restore takes
 and it is common for the newest of all to be passed over. A test restores 150 segments from at most 24 objects, and
 gets the same bytes from each older state and from a full replay.
 
+## A damaged survivor
+
+The salvage used to end where recovery does, at the first bad frame after the checkpoint, and `--despite-damage` then
+let the new cluster write over the whole frames beyond. A bad checkpoint gave up everything that was not archived. Worse,
+a survivor that had been restarted had already ended its log at the damage, so nothing was reported at all; and damage
+before the checkpoint was never looked for. The options, compared by argument:
+
+1. **Repair the directory first, with a new command.** It writes to the last copy, and the dry run is lost.
+2. **Chain seeds:** make one on the other survivor, and go on from it here. No directory to copy, but a seed has already
+   dropped its issued client IDs, and may end on a tail that this disk has overruled.
+3. **Read several directories, and follow the chain of frames across them.** Chosen. Raft's rule, that one term and
+   position mean one log, is all the proof that it needs, and the new cluster's fill already adds up damaged copies.
+
+What cannot be chained is written out as JSON before a seed exists. Renaming the segments was the other way to keep it,
+but the same file holds frames that are still needed, and no tool could read it afterwards. One flag both names the
+loss and says where it goes. The seed lists the replicas that this was done for, and `found` refuses any other that has
+such entries: damage makes the better survivor look like the worse.
+
+The spare checkpoint file is not tried, so a lone survivor with a bad checkpoint, no archive and a log that no longer
+starts at 0 in this cluster can only have its entries set aside.
+
 ## Client IDs
 
 Issued IDs count up, so the new history would give a lost ID to someone else, whose appends would then be taken for

@@ -10,8 +10,11 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/host"
 	"tideline/internal/local"
+	"tideline/internal/notice"
 	"tideline/internal/replica"
+	"tideline/internal/rescue"
 	"tideline/internal/wire"
 )
 
@@ -167,4 +170,80 @@ func TestAReplicaThatOutlivesItsClusterStops(t *testing.T) {
 	if got != lines(3, 3) {
 		t.Fatalf("a new client read %.20q at index 2", got)
 	}
+}
+
+// breakLog destroys a stopped replica's checkpoints, wherever they had come to, and the frame that holds an entry.
+func (c cluster) breakLog(node *local.Node, entry wire.Index) {
+	c.t.Helper()
+	var slot wire.Position
+	_, err := host.Inspect(node.Config.DataDir, func(frame wire.Frame, _ bool) error {
+		if frame.FirstIndex() <= entry {
+			slot = frame.Start()
+		}
+		return nil
+	})
+	must(c.t, err)
+	c.scribble(segmentPath(node, slot.Segment()), slot.Within())
+	checkpoints, err := filepath.Glob(filepath.Join(node.Config.DataDir, "checkpoint-*"))
+	must(c.t, err)
+	for _, path := range checkpoints {
+		must(c.t, os.Truncate(path, 0))
+	}
+}
+
+// damagedSurvivors leaves two replicas of a log of six lines. One has lost the third line, and the other the fifth.
+func damagedSurvivors(t *testing.T) (c cluster, first, second *local.Node) {
+	c = startCluster(t)
+	for line := 1; line <= 6; line++ {
+		c.appendLines(line, line).done()
+	}
+	c.hasLines(6)
+	first, second = c.Node(1), c.Node(2)
+	for _, node := range []*local.Node{first, second} {
+		until(t, node, "has synced the lines", func(s *wire.Status) bool { return s.Durable >= s.Commit })
+	}
+	c.Kill()
+	for _, node := range c.Nodes()[2:] {
+		must(t, node.Wipe())
+	}
+	c.breakLog(first, 2)
+	c.breakLog(second, 4)
+	return c, first, second
+}
+
+func TestForcedRestartPiecesTogetherTwoDamagedSurvivors(t *testing.T) {
+	c, first, second := damagedSurvivors(t)
+	c.refound(c.salvage(first, "force-restart", risk, "--with", second.Config.DataDir), c.Nodes()...)
+	c.appendLines(7, 8).done()
+	c.hasLines(8)
+}
+
+func TestForcedRestartGivesUpWholeEntriesOnlyIntoAFile(t *testing.T) {
+	c, first, second := damagedSurvivors(t)
+	c.start(first) // As a supervisor would. It ends its log at the damage.
+	c.notices(first, notice.DiskDamaged)
+	c.status(first)
+	first.Kill()
+	seed, aside := filepath.Join(t.TempDir(), "new.seed"), filepath.Join(t.TempDir(), "aside.jsonl")
+	force := []string{"force-restart", risk, "--config", first.ConfigPath, "--seed", seed}
+	run(t, "", force...).fails(1, "--with", "--set-aside")
+	run(t, "", append(force, "--despite-damage")...).fails(1, "--with", "--set-aside")
+	run(t, "", append(force, "--set-aside", aside)...).fails(2, "--despite-damage")
+	if _, err := os.Stat(seed); err == nil {
+		t.Fatal("a seed was written")
+	}
+
+	forced := c.salvage(first, "force-restart", risk, "--despite-damage", "--set-aside", aside)
+	saved, err := os.ReadFile(aside)
+	must(t, err)
+	if got := regexp.MustCompile(`"index":\d+`).FindAllString(string(saved), -1); forced.kept != 2 ||
+		fmt.Sprint(got) != `["index":3 "index":4 "index":5]` || !strings.Contains(string(saved), strings.TrimSpace(lines(6, 6))) {
+		t.Fatalf("%d entries are kept, and %v set aside", forced.kept, got)
+	}
+	second.Config.Cluster = forced.cluster
+	must(t, second.Config.Save(second.ConfigPath))
+	run(t, "", "found", "--config", second.ConfigPath, "--seed", forced.seed).fails(1, rescue.ErrStranded.Error())
+	c.refound(forced, append(c.Nodes()[2:], first)...)
+	c.appendLines(3, 4).done()
+	c.hasLines(4)
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,7 @@ import (
 	"tideline/internal/config"
 	"tideline/internal/host"
 	"tideline/internal/rescue"
+	"tideline/internal/wire"
 )
 
 const seedHelp = `
@@ -31,22 +34,48 @@ func newRestoreCommand() *cobra.Command {
 
 func newForceRestartCommand() *cobra.Command {
 	const risk = "may-lose-acknowledged-appends"
+	var others []string
+	var aside string
 	command := withSeed(&cobra.Command{
 		Use:   "force-restart --config FILE --seed FILE --" + risk,
 		Short: "Begin a new cluster from the best survivor of one that has lost a majority of its disks",
 		Long: "Begin a new cluster from the best survivor of one that has lost a majority of its disks. Run it on that\n" +
-			"survivor, with every replica stopped. Appends that only the lost disks held are lost." + seedHelp,
+			"survivor, with every replica stopped. Appends that only the lost disks held are lost.\n\n" +
+			"Damage on the survivor is mended from the archive, and from any directory given by --with. If whole entries\n" +
+			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
-	}, host.SalvageSurvivor)
+	}, func(settings config.Config) (*rescue.Salvage, error) {
+		if aside == "" {
+			return host.SalvageSurvivors(settings, others, nil)
+		}
+		return salvageAndSetAside(settings, others, aside)
+	})
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
+	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
+	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
 			return usageErrorf("this may lose appends that clients were told were saved. If the missing disks can come "+
 				"back, wait for them. If not, add --%s", risk)
 		}
+		if aside != "" && !command.Flags().Changed("despite-damage") {
+			return usageErrorf("--set-aside goes with --despite-damage")
+		}
 		return nil
 	}
 	return command
+}
+
+// salvageAndSetAside writes the stranded entries as 'inspect --entries' would, and has synced them when it returns.
+func salvageAndSetAside(settings config.Config, others []string, path string) (salvage *rescue.Salvage, err error) {
+	err = writeNew(path, func(out io.Writer) error {
+		var failure error
+		salvage, err = host.SalvageSurvivors(settings, others, func(frame wire.Frame) {
+			failure = cmp.Or(failure, printFrame(out, frame, false, 0))
+		})
+		return cmp.Or(err, failure)
+	})
+	return salvage, err
 }
 
 // withSeed completes a command that salvages a log and writes the seed of a new cluster.
@@ -60,11 +89,19 @@ func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage,
 			return err
 		}
 		describeLoss(command.OutOrStdout(), salvage)
+		if salvage.Stranded > 0 && !salvage.IsSetAside() {
+			return errors.New("no seed was written, because whole entries would be lost: mend the damage from another " +
+				"survivor with --with DIRECTORY, or give them up with --despite-damage --set-aside FILE")
+		}
 		if len(salvage.Damage) > 0 && !*despite {
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
 		seed := salvage.Seed(config.NewSeededID(), settings.WireMembers())
-		if err := writeNew(*path, seed.Encode()); err != nil {
+		err = writeNew(*path, func(out io.Writer) error {
+			_, err := out.Write(seed.Encode())
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		describeNextSteps(command.OutOrStdout(), *path, seed, settings)
@@ -72,14 +109,17 @@ func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage,
 	})
 }
 
-// writeNew never replaces a seed, which some replicas may already have been founded from.
-func writeNew(path string, data []byte) error {
+// writeNew never replaces a file: replicas may have been founded from a seed, and entries set aside are nowhere else.
+func writeNew(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	buffer := bufio.NewWriter(file)
+	if err := errors.Join(write(buffer), buffer.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func describeLoss(out io.Writer, salvage *rescue.Salvage) {
@@ -96,6 +136,9 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 `, log.Entries())
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)
+	}
+	if salvage.Stranded > 0 {
+		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)
 	}
 }
 

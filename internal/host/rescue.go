@@ -42,18 +42,22 @@ func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
 	return rescue.FromArchive(shared, settings.Cluster)
 }
 
-// SalvageSurvivor is rescue.FromSurvivor for the configured replica, which must be stopped.
-func SalvageSurvivor(settings config.Config) (*rescue.Salvage, error) {
+// SalvageSurvivors is rescue.FromSurvivors for the configured replica and other directories. None may be in use.
+func SalvageSurvivors(settings config.Config, others []string, setAside func(wire.Frame)) (*rescue.Salvage, error) {
 	shared, err := archive.Open(settings.Archive, settings.DataDir)
 	if err != nil {
 		return nil, err
 	}
-	directory, err := openExisting(settings.DataDir)
-	if err != nil {
-		return nil, err
+	wreck := rescue.Wreck{Cluster: settings.Cluster, Archive: shared, SetAside: setAside}
+	for _, path := range append([]string{settings.DataDir}, others...) {
+		directory, err := openExisting(path)
+		if err != nil {
+			return nil, err
+		}
+		defer directory.Close()
+		wreck.Disks = append(wreck.Disks, directory)
 	}
-	defer directory.Close()
-	return rescue.FromSurvivor(store.Devices{Disk: directory, Archive: shared}, settings.Cluster)
+	return rescue.FromSurvivors(wreck)
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.

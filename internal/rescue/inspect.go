@@ -130,15 +130,14 @@ func (r *Report) unlisted(unread store.Range) store.Ranges {
 	return rest
 }
 
-// nextFrame finds where the log goes on after a slot that is no good. Every slot starts a block, and knows its place.
+// nextFrame finds where the log goes on after a slot that is no good.
 func (r *Report) nextFrame(read store.Medium, rest store.Range) wire.Position {
-	for at := rest.From + wire.BlockBytes; at < rest.To; at += wire.BlockBytes {
-		if data, err := read(at, 1); err == nil && len(data) == 0 {
-			break // The file ends here.
+	for {
+		if rest.From, _ = read.NextSlot(rest); rest.From == rest.To { // What cannot be read is reported as damaged.
+			return rest.To
 		}
-		if frames, _ := read.Frames(r.History, store.Range{From: at, To: rest.To}, 1); len(frames) > 0 {
-			return at
+		if frames, _ := read.Frames(r.History, rest, 1); len(frames) > 0 {
+			return rest.From
 		}
 	}
-	return rest.To
 }

@@ -22,9 +22,17 @@ func (s *site) fromArchive() *Salvage {
 	return salvage
 }
 
-func (s *site) fromSurvivor(i int) *Salvage {
+func (s *site) wreck(cluster wire.ClusterID, survivors ...int) Wreck {
+	wreck := Wreck{Cluster: cluster, Archive: s.devices(0).Archive}
+	for _, i := range survivors {
+		wreck.Disks = append(wreck.Disks, s.disks[i])
+	}
+	return wreck
+}
+
+func (s *site) fromSurvivor(survivors ...int) *Salvage {
 	s.Helper()
-	salvage, err := FromSurvivor(s.devices(i), s.id)
+	salvage, err := FromSurvivors(s.wreck(s.id, survivors...))
 	must(s.T, err)
 	return salvage
 }
@@ -230,7 +238,7 @@ func TestPlantingSurvivesACrashAtEveryStep(t *testing.T) {
 			for i := range 2 {
 				crashed = crashes(s.disks[i], crashAt, luck == 0, func() { must(t, s.plant(seed, i)) }) || crashed
 			}
-			if old, err := FromSurvivor(s.devices(0), dead); err == nil && int(old.State.Entries()) != len(values) {
+			if old, err := FromSurvivors(s.wreck(dead, 0)); err == nil && int(old.State.Entries()) != len(values) {
 				t.Fatalf("a crash at step %d left the old cluster's directory with %d entries", crashAt, old.State.Entries())
 			}
 			for i := range s.disks {

@@ -3,9 +3,9 @@
 //
 // There are two ways to save what is left of a log, and one way to start again from it:
 //
-//	the archive ────── FromArchive ──┐
-//	                                 ├─> Salvage ─> Seed ─> Plant, on each replica of the new cluster
-//	a survivor's disk ─ FromSurvivor ┘
+//	the archive ─────── FromArchive ───┐
+//	                                   ├─> Salvage ─> Seed ─> Plant, on each replica of the new cluster
+//	survivors' disks ── FromSurvivors ─┘
 //
 // Salvaging only reads. It is done once, and all founders get the same [Seed], so they cannot start from different
 // logs. A seed holds only the state. The segments stay where they are, and the new replicas fill them in from the
@@ -17,6 +17,7 @@ package rescue
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,9 +28,12 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 1
+const SeedVersion = 2
 
 const checksumBytes = 4
+
+// ErrStranded refuses to write over entries that nobody has agreed to give up.
+var ErrStranded = errors.New("the data directory is damaged, and beyond the damage it has entries that the seed lacks")
 
 // Seed is where a new cluster starts.
 type Seed struct {
@@ -37,6 +41,8 @@ type Seed struct {
 	Cluster wire.ClusterID
 	Dead    wire.ClusterID // The cluster that it carries on from.
 	state   []byte
+	// setAside is the replicas whose stranded entries have been kept elsewhere, and so may be written over.
+	setAside []wire.NodeID
 }
 
 // Fields lists the seed's fields for a codec.
@@ -45,12 +51,15 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.Uint(c, &s.Cluster)
 	wire.Uint(c, &s.Dead)
 	c.Bytes(&s.state)
+	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
 }
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
-	return &Seed{version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode()}
+	return &Seed{
+		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(), setAside: s.setAside,
+	}
 }
 
 // Encode is the content of a seed's file.
@@ -91,5 +100,23 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		slices.ContainsFunc(members, func(member wire.Member) bool { return !slices.Contains(seeded.Members, member) }):
 		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
 	}
+	if err := s.checkNothingStranded(disk, first); err != nil {
+		return err
+	}
 	return store.Succeed(disk, owner, s.Dead, first.Mark, s.state)
+}
+
+// checkNothingStranded protects a survivor that was passed over because damage made its log look short.
+func (s *Seed) checkNothingStranded(disk store.Disk, first *state.State) error {
+	survey, err := store.TakeSurvey(disk)
+	if err != nil || survey == nil || survey.Manifest.Cluster != s.Dead || slices.Contains(s.setAside, survey.Manifest.Node) {
+		return err
+	}
+	entries := 0
+	err = survivor{survey, disk}.stranded(first, func(frame wire.Frame) { entries += frame.Entries() })
+	if err != nil || entries == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %d of them. Make the seed from both survivors, with `tideline force-restart --with`, or move "+
+		"this directory away to give them up", ErrStranded, entries)
 }

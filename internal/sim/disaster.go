@@ -11,60 +11,172 @@ import (
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
 const successor = cluster + 1
 
-// rehearseDisaster does what an operator would if every disk but the survivors' were lost at this instant, and the
-// power too. It works on copies, since the ledger follows one history.
-func (w *world) rehearseDisaster(survivors place.Set) error {
-	archive := w.copyArchive()
-	var devices []store.Devices
-	var members []wire.Member
-	var salvages []*rescue.Salvage
-	var trouble error
-	owed := w.ledger.Archived().Start() // All of the log before this is somewhere that survives.
+// disaster is copies of the devices as they would be if every disk but the survivors' were lost at this instant, and the
+// power too. The run goes on with the originals, since the ledger follows one history.
+type disaster struct {
+	*world
+	survivors place.Set
+	archive   store.Archive
+	members   []wire.Member
+	disks     []store.Disk // Of each member.
+	surviving []store.Disk
+}
+
+func (w *world) imagineDisaster(survivors place.Set) *disaster {
+	d := &disaster{world: w, survivors: survivors, archive: w.copyArchive()}
 	w.each(w.founders|survivors, func(n *node) {
 		copied := disk.New(w.plan.Seed)
-		devices, members = append(devices, store.Devices{Disk: copied, Archive: archive}), append(members, memberAt(n.Place))
+		d.disks, d.members = append(d.disks, copied), append(d.members, memberAt(n.Place))
 		if survivors.Has(n.Place) {
 			copied.RollBack(n.Disk.Image())
-			salvage, err := rescue.FromSurvivor(devices[len(devices)-1], cluster)
-			salvages, trouble = append(salvages, salvage), errors.Join(trouble, err)
-			owed = max(owed, w.ledger.FirstMissing(n.Place, 0))
+			d.surviving = append(d.surviving, copied)
 		}
 	})
-	if survivors == 0 {
-		salvage, err := rescue.FromArchive(archive, cluster)
-		salvages, trouble = append(salvages, salvage), err
+	return d
+}
+
+// rehearseDisaster does what an operator would. It excuses nothing, so a plan must ask only for what is owed.
+func (w *world) rehearseDisaster(a action) error {
+	switch {
+	case a.Verb == plan.ExpectRescue:
+		return w.rehearseWhatIsOwed()
+	case w.ledger.Forked():
+		return errors.New("the log has forked, so nothing says what is owed")
+	case a.Verb == plan.ExpectRestore:
+		return w.imagineDisaster(0).restore()
+	case a.who == 0:
+		return errors.New("there is no such survivor")
+	case a.Verb == plan.ExpectSetAside:
+		return w.imagineDisaster(a.who).setAside()
+	case a.Verb == plan.ExpectMended:
+		return w.imagineDisaster(a.who).forceFromAll()
 	}
-	// A survivor that has been harmed may lack what it should have, so long as the operator is told.
-	told := trouble != nil || slices.ContainsFunc(salvages, func(s *rescue.Salvage) bool { return s.Damage != nil })
-	if told && w.those(survivors, (*node).isDamaged) != 0 {
-		return nil
-	} else if trouble != nil {
-		return trouble
+	return errors.Join(w.imagineDisaster(a.who).forceFromBest(), w.imagineDisaster(a.who).forceFromAll())
+}
+
+// rehearseWhatIsOwed is for drawn plans, which cannot know whether anything will have been archived, or a bet lost.
+func (w *world) rehearseWhatIsOwed() error {
+	if w.ledger.Forked() {
+		return nil // The outcome counts this run as excused.
+	}
+	err := w.imagineDisaster(0).restore()
+	if errors.Is(err, rescue.ErrNothingArchived) && w.ledger.Archived() == 0 {
+		err = nil
+	}
+	if leader := w.leader(); leader != 0 {
+		err = errors.Join(err, w.imagineDisaster(leader).forceFromBest())
+	}
+	return err
+}
+
+func (d *disaster) restore() error {
+	salvage, err := rescue.FromArchive(d.archive, cluster)
+	if err != nil {
+		return err
+	}
+	return d.carryOnUndamaged(salvage, d.ledger.Archived().Start())
+}
+
+func (d *disaster) salvage(setAside func(wire.Frame), disks ...store.Disk) (*rescue.Salvage, error) {
+	return rescue.FromSurvivors(rescue.Wreck{Cluster: cluster, Disks: disks, Archive: d.archive, SetAside: setAside})
+}
+
+// furthest is how far the best survivor has the committed log, unbroken from a position on.
+func (d *disaster) furthest(from wire.Position) (end wire.Position) {
+	for where := range d.survivors.All() {
+		end = max(end, d.ledger.FirstMissing(where, from))
+	}
+	return max(from, end)
+}
+
+// together is how far the archive and the survivors have the committed log between them.
+func (d *disaster) together() wire.Position {
+	end := d.ledger.Archived().Start()
+	for d.furthest(end) > end {
+		end = d.furthest(end)
+	}
+	return end
+}
+
+func (d *disaster) forceFromBest() error {
+	var salvages []*rescue.Salvage
+	for _, one := range d.surviving {
+		salvage, err := d.salvage(nil, one)
+		if err != nil {
+			return err
+		}
+		salvages = append(salvages, salvage)
 	}
 	best := slices.MaxFunc(salvages, func(a, b *rescue.Salvage) int { return a.State.Mark.Compare(b.State.Mark) })
-	if best.State.Mark.End < owed || best.Damage != nil {
-		return fmt.Errorf("%s has the log to %v, and %v is owed; damage: %q", best.Source, best.State.Mark, owed, best.Damage)
-	}
+	return d.carryOnUndamaged(best, d.furthest(d.ledger.Archived().Start()))
+}
 
-	kept, seed := best.State.Entries(), best.Seed(successor, members)
+func (d *disaster) forceFromAll() error {
+	salvage, err := d.salvage(nil, d.surviving...)
+	if err != nil {
+		return err
+	}
+	return d.carryOnUndamaged(salvage, d.together())
+}
+
+// setAside requires that the log is kept up to the damage, and that every committed frame beyond it is handed over.
+func (d *disaster) setAside() error {
+	aside := map[wire.Position]bool{}
+	salvage, err := d.salvage(func(frame wire.Frame) { aside[frame.Start()] = true }, d.surviving...)
+	if err != nil {
+		return err
+	}
+	if salvage.Stranded == 0 || salvage.Damage == nil {
+		return fmt.Errorf("%s has %d stranded entries, and the damage is %q", salvage.Source, salvage.Stranded, salvage.Damage)
+	}
+	for where := range d.survivors.All() {
+		for _, slot := range d.ledger.HeldBy(where, d.ledger.End()) {
+			if slot >= salvage.State.Mark.End && !aside[slot] {
+				return fmt.Errorf("the frame at %v is whole on %v, and is neither kept nor set aside", slot, where)
+			}
+		}
+	}
+	heedless, err := d.salvage(nil, d.surviving...)
+	if err != nil {
+		return err
+	}
+	if err := d.carryOn(heedless, 0); !errors.Is(err, rescue.ErrStranded) {
+		return fmt.Errorf("a seed for which nothing was set aside gave: %v", err)
+	}
+	return d.imagineDisaster(d.survivors).carryOn(salvage, d.together())
+}
+
+func (d *disaster) carryOnUndamaged(salvage *rescue.Salvage, owed wire.Position) error {
+	if salvage.Damage != nil {
+		return fmt.Errorf("%s has the log to %v, with damage: %q", salvage.Source, salvage.State.Mark, salvage.Damage)
+	}
+	return d.carryOn(salvage, owed)
+}
+
+func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
+	if salvage.State.Mark.End < owed {
+		return fmt.Errorf("%s has the log to %v, and %v is owed", salvage.Source, salvage.State.Mark, owed)
+	}
+	kept, seed := salvage.State.Entries(), salvage.Seed(successor, d.members)
 	var next lockstep.Cluster
-	for i, member := range members {
-		config := w.plan.Replica
+	for i, member := range d.members {
+		config := d.plan.Replica
 		config.Cluster, config.Node = successor, member.ID
-		if err := seed.Plant(devices[i].Disk, store.Owner{Cluster: successor, Node: member.ID}, members); err != nil {
+		if err := seed.Plant(d.disks[i], store.Owner{Cluster: successor, Node: member.ID}, d.members); err != nil {
 			return err
 		}
-		if err := next.Start(config, devices[i]); err != nil {
+		if err := next.Start(config, store.Devices{Disk: d.disks[i], Archive: d.archive}); err != nil {
 			return err
 		}
 	}
-	return w.checkSuccessor(&next, kept, w.ledger.IndexAt(owed))
+	return d.checkSuccessor(&next, kept, d.ledger.IndexAt(owed))
 }
 
 func (w *world) copyArchive() store.Archive {

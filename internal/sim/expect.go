@@ -46,10 +46,8 @@ func (w *world) expect(a action) {
 		w.expectLate(a)
 	case plan.ExpectUncommitted, plan.ExpectUnacknowledged, plan.ExpectUnsynced, plan.ExpectBehind, plan.ExpectConflict:
 		w.expectAtLeast(a, w.measure(a))
-	case plan.ExpectRestore, plan.ExpectForce:
-		if w.ledger.Forked() || a.Verb == plan.ExpectRestore && w.ledger.Archived() == 0 {
-			w.skip(a, "nothing is owed")
-		} else if err := w.rehearseDisaster(a.who); err != nil {
+	case plan.ExpectRestore, plan.ExpectForce, plan.ExpectMended, plan.ExpectSetAside, plan.ExpectRescue:
+		if err := w.rehearseDisaster(a); err != nil {
 			failure.Raise(failure.Expected, "%v: %v\n%s", a.Step, err, w.describe())
 		}
 	}

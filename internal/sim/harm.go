@@ -213,11 +213,6 @@ func (n *node) forgetRepairs() {
 	n.damage, n.scattered = slices.DeleteFunc(n.damage, repaired), slices.DeleteFunc(n.scattered, repaired)
 }
 
-func (n *node) isDamaged() bool {
-	n.forgetRepairs()
-	return len(n.damage) > 0
-}
-
 func (n *node) hasScatteredDamage() bool {
 	n.forgetRepairs()
 	return len(n.scattered) > 0

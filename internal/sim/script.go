@@ -42,7 +42,7 @@ type action struct {
 func (w *world) take(step plan.Step) {
 	a := action{Step: step, who: w.pick(step.Who, 0)}
 	a.whom = w.pick(step.Whom, a.who)
-	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && !strings.HasPrefix(string(step.Verb), "expect WHO") {
+	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && !strings.HasPrefix(string(step.Verb), "expect") {
 		w.skip(a, "there is no "+string(step.Who))
 		return
 	}

@@ -19,7 +19,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 	old := new(Manifest)
 	switch {
 	case survey == nil:
-		err = checkStrayFrames(disk, Owner{Cluster: dead})
+		err = checkNoSegments(disk)
 	case survey.Manifest.Cluster == owner.Cluster:
 		err = errors.New("the data directory is already the new cluster's, and needs only `tideline serve`")
 	case survey.Manifest.Cluster != dead:
@@ -44,4 +44,14 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 		return err
 	}
 	return m.create(disk)
+}
+
+// checkNoSegments keeps segments that have lost their manifest from being written over. The key that sealed them went
+// with it, so the new cluster could use none of them.
+func checkNoSegments(disk Disk) error {
+	present, err := ListSegments(disk)
+	if err == nil && len(present) > 0 {
+		err = errors.New("the data directory has segments but no manifest; move it away, and found on an empty one")
+	}
+	return err
 }

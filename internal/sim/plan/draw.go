@@ -45,7 +45,7 @@ func Draw(seed uint64) *Plan {
 	d.wait(300 * time.Millisecond)
 	d.add(Step{Verb: ExpectConvergence})
 	if d.Replica.HasArchive && d.random.OneIn(8) {
-		d.add(chance.Pick(d.random, Step{Verb: ExpectRestore}, Step{Verb: ExpectForce, Who: Leader}))
+		d.add(Step{Verb: ExpectRescue})
 	}
 	return d.Plan
 }

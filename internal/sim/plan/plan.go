@@ -163,9 +163,14 @@ const (
 	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
 	// ExpectConvergenceAt reads the log back from only some members. All must still hold it.
 	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
-	// These two found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
+	// These found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
 	ExpectRestore Verb = "expect a restore to keep the archived log"
 	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
+	// ExpectMended reads the survivors only together, so that none need be whole.
+	ExpectMended   Verb = "expect a forced restart to piece together the log of WHO"
+	ExpectSetAside Verb = "expect a forced restart to set aside the end of the log of WHO"
+	// ExpectRescue is both a restore, unless nothing is archived, and a forced restart from the leader.
+	ExpectRescue Verb = "expect whatever is owed to outlive a disaster"
 )
 
 // Expectations of a quantity, which must be at least N. With a time of 0s it must be so at this very instant.
@@ -190,7 +195,7 @@ func Verbs() []Verb {
 		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, Scatter,
 		Replay, HandOver, Add, Remove, Replace, Heal, Rescue,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
-		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce,
+		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
 	}
 }

@@ -1,0 +1,202 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// Wreck is what is left of a dead cluster.
+type Wreck struct {
+	Cluster wire.ClusterID
+	Disks   []store.Disk
+	Archive store.Archive // Nil if there is none.
+	// SetAside, if not nil, is given the stranded frames to keep. Only then can the seed be planted over them.
+	SetAside func(wire.Frame)
+}
+
+type survivor struct {
+	*store.Survey
+	disk store.Disk
+}
+
+// FromSurvivors salvages the longest log that the disks and the archive add up to.
+//
+// Checkpoints and the archive hold only what is committed, so the furthest of them is a start that all agree on. From
+// there the log is a chain: a frame that follows the same term at the same position follows the same log, whichever
+// disk it is on. So what one disk has lost, its checkpoint included, another or the archive can stand in for.
+func FromSurvivors(wreck Wreck) (*Salvage, error) {
+	survivors, err := wreck.survey()
+	if err != nil {
+		return nil, err
+	}
+	start, err := checkpointed(slices.MaxFunc(survivors, func(a, b survivor) int {
+		return a.Manifest.Checkpoint.Mark.Compare(b.Manifest.Checkpoint.Mark)
+	}).Survey)
+	if err != nil {
+		return nil, err
+	}
+	var sources []string
+	for _, s := range survivors {
+		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
+	}
+	archived, archiveErr := wreck.fromArchive(start)
+	if archived != nil && archived.State.Mark.End > start.Mark.End {
+		start, sources = archived.State, append(sources, archived.Source)
+	}
+	best, err := followEach(survivors, start.Freeze().Encode())
+	if err != nil {
+		return nil, err
+	}
+	best.Cluster, best.Source = wreck.Cluster, strings.Join(sources, " and ")
+	switch log := best.State; {
+	case archived != nil:
+		log.Archived, best.Damage = max(log.Archived, archived.State.Archived), archived.Damage
+	case archiveErr != nil && (!errors.Is(archiveErr, ErrNothingArchived) || log.Archived > log.Deleted):
+		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
+	}
+	return best, errors.Join(best.findGaps(survivors), best.findStranded(survivors, wreck.SetAside))
+}
+
+func (w Wreck) survey() (survivors []survivor, err error) {
+	for _, disk := range w.Disks {
+		switch survey, err := store.TakeSurvey(disk); {
+		case err != nil:
+			return nil, err
+		case survey == nil:
+			return nil, errors.New("a data directory holds no log, so its replica is not a survivor")
+		case survey.Manifest.Cluster != w.Cluster:
+			return nil, fmt.Errorf("a data directory belongs to cluster %v, not %v", survey.Manifest.Cluster, w.Cluster)
+		default:
+			survivors = append(survivors, survivor{survey, disk})
+		}
+	}
+	return survivors, nil
+}
+
+func (w Wreck) fromArchive(known *state.State) (*Salvage, error) {
+	if w.Archive == nil {
+		return nil, nil
+	}
+	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
+	return fromArchive(w.Archive, w.Cluster, lineage)
+}
+
+// followEach gives each survivor its turn to be believed first, since their uncommitted tails may differ.
+func followEach(survivors []survivor, start []byte) (best *Salvage, err error) {
+	for i := range survivors {
+		log, err := state.Decode(start)
+		if err != nil {
+			return nil, err
+		}
+		found, err := follow(slices.Concat(survivors[i:], survivors[:i]), log)
+		if err != nil {
+			return nil, err
+		}
+		if best == nil || found.State.Mark.Compare(best.State.Mark) > 0 {
+			best = found
+		}
+	}
+	return best, nil
+}
+
+func follow(survivors []survivor, log *state.State) (*Salvage, error) {
+	commit, certain := wire.Position(0), log.Entries()
+	for _, s := range survivors {
+		commit = max(commit, s.Commit)
+	}
+	var tail []wire.Frame // Not known to be committed.
+	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(frame wire.Frame) bool {
+		if frame.After() != log.Mark || frame.Cluster() != survivors[0].Manifest.Cluster {
+			return false
+		}
+		log.Apply(frame, func(string) {})
+		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
+			certain, tail = tail[0].EndIndex(), tail[1:]
+		}
+		return true
+	})
+	return &Salvage{State: log, Uncertain: int(log.Entries() - certain)}, err
+}
+
+// walk goes through a range for as long as some survivor has a frame to accept, and returns where it stopped. The others
+// only stand in for the first, one frame at a time, so that they cannot lead it onto a tail of their own.
+func walk(survivors []survivor, rest store.Range, accept func(wire.Frame) bool) (wire.Position, error) {
+	for turn, maxBytes := 0, 1; turn < len(survivors) && rest.From < rest.To; {
+		reached, err := survivors[turn].Scan(survivors[turn].disk, rest, maxBytes, accept)
+		switch {
+		case err != nil:
+			return reached, err
+		case reached == rest.From:
+			turn, maxBytes = turn+1, 1
+		case turn == 0:
+			maxBytes = chunkBytes
+		default:
+			turn = 0
+		}
+		rest.From = reached
+	}
+	return rest.From, nil
+}
+
+// findGaps reads all that the new cluster can get only from these disks, as it will have to.
+func (s *Salvage) findGaps(survivors []survivor) (err error) {
+	var gaps store.Ranges
+	for rest := (store.Range{From: unarchived(s.State), To: s.State.Mark.End}); rest.From < rest.To; {
+		if rest.From, err = walk(survivors, rest, s.State.History.Holds); err != nil {
+			return err
+		}
+		gap := store.Range{From: rest.From, To: min(rest.To, (rest.From.Segment() + 1).Start())}
+		gaps, rest.From = gaps.With(gap), gap.To
+	}
+	for _, gap := range gaps {
+		s.damaged("the log from %v to %v is whole neither here nor in the archive; its entries cannot be read unless "+
+			"another survivor brings them", gap.From, gap.To)
+	}
+	return nil
+}
+
+func unarchived(log *state.State) wire.Position { return max(log.Archived, log.Deleted).Start() }
+
+// findStranded reports each survivor's damage, unless the log that was found goes past all that the survivor had.
+func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) error {
+	kept, counted := s.State.Mark, map[wire.Mark]bool{}
+	for _, from := range survivors {
+		node, beyond := from.Manifest.Node, false
+		err := from.stranded(s.State, func(frame wire.Frame) {
+			if beyond = true; counted[frame.Mark()] {
+				return
+			}
+			counted[frame.Mark()], s.Stranded = true, s.Stranded+frame.Entries()
+			if setAside != nil {
+				setAside(frame)
+			}
+		})
+		switch {
+		case err != nil:
+			return err
+		case beyond:
+			s.damaged("the log is broken at %v, and replica %d has more of it after that", kept.End, node)
+		case from.Damage != nil && (kept.Compare(from.Last) <= 0 || kept.Compare(from.Manifest.Floor) < 0):
+			s.damaged("the log of replica %d ends early: %v", node, from.Damage)
+		}
+		if setAside != nil {
+			s.setAside = append(s.setAside, node)
+		}
+	}
+	return nil
+}
+
+// stranded visits the whole frames that lie beyond damage, and that a log neither reaches nor has overruled.
+func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
+	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
+		if frame.Mark().Compare(log.Mark) > 0 {
+			visit(frame)
+		}
+	})
+}
