@@ -30,7 +30,7 @@ type Session struct {
 	borrows bool // It is among the hub's borrowers, whose lock guards this.
 
 	mutex      sync.Mutex
-	writes     map[wire.RequestID]pending
+	writes     pendings
 	unanswered int
 	replies    []wire.Message
 	unsent     int  // The size of replies, and of those that the last Receive returned.
@@ -105,17 +105,16 @@ func (s *Session) charge(messages []wire.Message) bool {
 	}
 	total, now := 0, clock()
 	for _, message := range messages {
-		if write, ok := message.(wire.Write); ok && !write.Routing().Forward {
-			if s.writes == nil {
-				s.writes = map[wire.RequestID]pending{}
+		if write, ok := message.(wire.Write); ok {
+			waiting := pending{id: write.Routing().ID}
+			if !write.Routing().Forward {
+				waiting.size = sizeOf(message)
 			}
-			size, id := sizeOf(message), write.Routing().ID
-			waiting := pending{size: s.writes[id].size + size}
 			if _, isAppend := write.(*wire.AppendRequest); isAppend {
 				waiting.since = now
 			}
-			s.writes[id] = waiting
-			total += size
+			s.writes.add(waiting)
+			total += waiting.size
 		}
 	}
 	s.addUnanswered(total)
@@ -130,10 +129,9 @@ func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 			return
 		}
 		if result, ok := outgoing.Message.(*wire.Result); ok {
-			write := s.writes[result.ID]
+			write := s.writes.settle(result)
 			s.addUnanswered(-write.size)
 			s.hub.tally.count(write, result.Code, now)
-			delete(s.writes, result.ID)
 		}
 		if _, lent := outgoing.Message.(*wire.Entries); lent && !s.borrows {
 			s.borrows, s.hub.borrowers = true, append(s.hub.borrowers, s)
@@ -249,7 +247,7 @@ func (s *Session) Close() {
 	s.end()
 	s.addUnanswered(-s.unanswered)
 	s.addUnsent(-s.unsent)
-	s.writes, s.replies, s.receiving = nil, nil, 0
+	s.writes, s.replies, s.receiving = pendings{}, nil, 0
 	s.mutex.Unlock()
 	s.unwatch()
 	s.hub.remove(s)

@@ -16,21 +16,15 @@ var WaitBounds = func() (bounds [35]time.Duration) {
 	return bounds
 }()
 
-// Tally counts the appends that this replica has answered itself, through any door. One that it passed on to the
-// leader is not counted. It is plain numbers under the hub's lock, which Deliver holds anyway, so that counting every
-// append costs the replica's goroutine no further lock and one reading of the clock for each turn.
+// Tally counts the results of appends where they leave for their clients, through any door, so one that was passed on
+// to the leader counts once. It is plain numbers under the hub's lock, which Deliver holds anyway, so that counting every
+// append costs no further lock and one reading of the clock for each turn.
 type Tally struct {
 	Sessions                int
 	Saved, Refused, Unknown uint64
 	// Waits counts saved appends by the time from Submit to their result. The last bucket has no upper bound.
 	Waits  [len(WaitBounds) + 1]uint64
 	Waited time.Duration
-}
-
-// pending is a write that waits for its result.
-type pending struct {
-	size  int
-	since time.Duration // When it was submitted, if it is an append. Otherwise 0.
 }
 
 var born = time.Now().Add(-1)

@@ -28,3 +28,22 @@ func BenchmarkTally(b *testing.B) {
 		tally.count(pending{since: 1}, wire.OK, time.Millisecond+i*7919%(4*time.Millisecond))
 	}
 }
+
+func TestForwardedAppendsAreCountedAndLostOnesForgotten(t *testing.T) {
+	s := open(newHub())
+	for id := range wire.RequestID(4) {
+		s.Submit(write(wire.Route{ID: id + 1, Forward: id > 0}, 1))
+	}
+	reply(s, &wire.Result{ID: 4, Code: wire.Busy})
+	reply(s, &wire.Result{ID: 3})
+	reply(s, &wire.Result{ID: 9, Code: wire.Gone})
+	expect(t, len(s.writes.writes) == 1 && s.unanswered > 0, "2 is given up, and 1 is still charged")
+	reply(s, &wire.Result{ID: 1})
+	got := s.hub.Tally()
+	expect(t, got.Saved == 2 && got.Refused == 1 && s.unanswered == 0, "each result of an append counts once")
+
+	for id := range wire.RequestID(3 * mostPending) {
+		s.writes.add(pending{id: id})
+	}
+	expect(t, len(s.writes.writes) <= mostPending+1, "writes that are never answered take bounded memory")
+}
