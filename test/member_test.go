@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/client"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
@@ -94,4 +95,20 @@ func TestQuietConnectionHearsOfNewMembers(t *testing.T) {
 	if after := members(); before != 5 || after != 6 {
 		t.Errorf("it was told of %d members, and then of %d", before, after)
 	}
+}
+
+// The request waits out the election, and then finds a leader whose voters have not yet been admitted.
+func TestAddAMemberDuringAnElectionByAll(t *testing.T) {
+	c := startCluster(t)
+	founders := c.Nodes()
+	node, err := c.AddNode()
+	must(t, err)
+	log := c.client(client.Config{Timeout: localtest.Patience})
+	kill(founders...)
+	added := make(chan error, 1)
+	go func() {
+		added <- log.AddMember(t.Context(), client.Member{ID: int(node.ID()), Addr: node.Config.Addr, Peer: node.Config.Peer})
+	}()
+	c.start(founders...)
+	must(t, <-added)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrChangeLater means that a membership change should be asked for again shortly, perhaps of another leader.
-var ErrChangeLater = errors.New("another change is under way, or replicas are still filling in their logs")
+var ErrChangeLater = errors.New("another change is under way, or replicas are still catching up")
 
 // Changes go one step at a time, each only once the last has committed and the leader has committed in its own term.
 // A step adds or removes one seat, or begins or ends the sharing of one, so any two majorities of neighbouring
@@ -89,6 +89,10 @@ func (l *leader) change(next wire.Membership, why string) error {
 	}
 	seats := next.Seats()
 	if healthy := l.countSeats(seats, l.healthy); healthy < majority(len(seats)) {
+		// Just after an election the voters may not be admitted yet. That passes, as a lag does, and silence may not.
+		if l.countSeats(seats, l.audible) >= majority(len(seats)) {
+			return ErrChangeLater
+		}
 		return fmt.Errorf("only %d of the %d voters that would remain are caught up and in touch, which is no majority",
 			healthy, len(seats))
 	}
@@ -116,6 +120,10 @@ func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count
 		}
 	}
 	return count
+}
+
+func (l *leader) audible(p *progress) bool {
+	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.config.ElectionTimeout)
 }
 
 // inherited reports whether a member holds everything up to the latest membership's frame.
