@@ -68,13 +68,15 @@ func (d *drawing) drawSwarm() {
 }
 
 // DrawRescues is a plan that tests little but promise 5, and tests it harder: few faults lead up to each rescue, and the
-// replicas outside the majority have several lasting faults at once.
+// replicas outside the majority have several lasting faults at once. Half of the seeds draw what takes longest: a majority
+// that has just restarted, beside outsiders that are well enough to stand for election.
 func DrawRescues(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "rescues", 0)}
 	d.Replicas, d.Rehearse = chance.Pick(d.random, 5, 5, 5, 5, 5, 3), false
 	d.Replica.StrictRecovery = false // It may rightly wait for an outsider, and would hide the near misses among its own.
 	d.swarm = append(d.episodes(), d.stopOne, d.stopOne, d.stopMany, d.stopMany, d.stopMany)
 	d.pace, d.aimPercent = chance.Scale(d.random, 30*time.Millisecond, 300*time.Millisecond), 30
+	d.nagging = d.random.OneIn(2)
 
 	d.wait(time.Second)
 	d.add(Step{Verb: BackUp, Who: All})
@@ -83,6 +85,9 @@ func DrawRescues(seed uint64) *Plan {
 		for range d.random.Below(4) {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()
+		}
+		if d.nagging {
+			d.add(Step{Verb: Crash, Who: chance.Pick(d.random, Follower, d.one()+","+d.one()+","+d.one()), For: time.Second})
 		}
 		d.rescue(1, 1, 2, 2, 3)
 	}

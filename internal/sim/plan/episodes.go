@@ -21,6 +21,7 @@ type drawing struct {
 	note    string // For the next step.
 	victim  Target // Of the next fault.
 	changes int    // Of membership, so far.
+	nagging bool   // Outsiders keep running, and keep standing.
 }
 
 // episodes are the things that can happen: single faults, and short stories that lead to a delicate moment.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -194,17 +195,24 @@ func (d *drawing) rescue(faultsEach ...int) {
 	d.note = "Promise 5: a bare majority is connected, and the rest stay broken."
 	d.add(Step{Verb: Rescue, Who: chance.Pick(d.random, Leader, Leader, d.one())})
 	for _, outsider := range []Target{OutsiderA, OutsiderB} {
-		if d.random.OneIn(3) {
+		if d.nagging || d.random.OneIn(3) {
 			d.add(Step{Verb: Start, Who: outsider})
 		}
 		for range chance.Pick(d.random, faultsEach...) {
-			d.add(d.lastingFault(outsider))
+			fault := d.lastingFault(outsider)
+			for d.nagging && slices.Contains(disabling, fault.Verb) {
+				fault = d.lastingFault(outsider)
+			}
+			d.add(fault)
 		}
 	}
 	d.add(Step{Verb: ExpectResumption})
 	d.wait(d.pace)
 	d.add(Step{Verb: Heal})
 }
+
+// disabling are the lasting faults that mostly keep a replica out of elections.
+var disabling = []Verb{Crash, CutPower, Freeze, HangDisk, FillDisk, Wipe, Cut}
 
 func (d *drawing) lastingFault(who Target) Step {
 	const vital = "Replicate Ack Heartbeat Ballot TakeOver Forwarded SnapshotChunk"
