@@ -38,7 +38,8 @@ func (n *Node) hasten() { n.standAt = min(n.standAt, n.soon()) }
 
 func (n *Node) standForTrial(transfer bool) {
 	n.standAt = n.after(n.config.ElectionTimeout/4, n.config.ElectionTimeout/3)
-	n.trial = n.canvass(&wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Transfer: transfer}, n.send)
+	_, again := n.role.(*candidate)
+	n.trial = n.canvass(&wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Transfer: transfer, Again: again}, n.send)
 }
 
 // advanceTrial turns a trial that is won into an election.
@@ -79,6 +80,7 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 func (c *candidate) advance() {
 	if !c.storage.StateSaved() {
 		c.askedAt, c.standAt = c.now, c.after(c.config.ElectionTimeout/2, c.config.ElectionTimeout/2)
+		c.vacantAt = c.standAt + 3*c.diskTime()
 		return
 	}
 	switch won := c.mandate(); {
@@ -87,7 +89,7 @@ func (c *candidate) advance() {
 	case c.tally(c.votes) != noMandate: // It is only waiting for a better mandate.
 		c.trial = nil
 	case !c.split && len(c.votes) >= majority(len(c.log.seats)) && !c.awaitsAnswer():
-		c.split = true
+		c.split, c.vacantAt = true, c.now
 		c.hasten()
 	case c.now < c.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
 	case c.mayStand():

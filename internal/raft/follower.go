@@ -173,13 +173,14 @@ func (f *follower) advance() {
 		f.vacantAt = f.now
 	}
 	if f.Leader() != 0 {
-		f.giveTurn(f.leader, false)
+		f.giveTurn(f.leader)
 	}
 	switch {
 	case loyal && !f.neglected():
 		f.reported = false
 		f.standAt = f.soon()
 	case f.ballotUnsent():
+		f.vacantAt = f.now + f.config.ElectionTimeout
 		f.postpone()
 	case f.now < f.standAt || !f.mayStand():
 	case loyal:

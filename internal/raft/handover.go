@@ -72,6 +72,15 @@ func (l *leader) chooseSuccessor() *progress {
 func (l *leader) startHandover(to *progress, reason string) {
 	l.board.Info(notice.HandoverStarted, "handing term %d over to replica %d: %s", l.hard.Term, to.id, reason)
 	l.handover = &handover{to: to.id, drainAt: l.now + l.Conditions.WarningTime}
+	l.heartbeatAt = l.now // The followers must hear of it first.
+}
+
+// awaitSuccessor holds a follower back when its leader has given way to a later term in a handover. The successor cannot
+// ask for votes until its disk has that term, and would otherwise be overtaken.
+func (n *Node) awaitSuccessor(from wire.NodeID) {
+	if f, following := n.role.(*follower); following && f.leader == from && f.yielding && !f.gone {
+		f.postpone()
+	}
 }
 
 func (l *leader) advanceHandover() {

@@ -212,7 +212,8 @@ func (l *leader) emit() {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
 				Commit: p.toldCommit, Last: l.log.Last().End, Round: round, Confirmed: confirmed,
-				Open: open, Backlog: l.Conditions.Backlog, Admit: admit, Reached: l.sightingOf(p.id),
+				Open: open, Backlog: l.Conditions.Backlog, Yielding: l.handover != nil,
+				Admit: admit, Reached: l.sightingOf(p.id),
 			})
 		}
 	}

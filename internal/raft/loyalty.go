@@ -17,7 +17,8 @@ type loyalty struct {
 	servedAt time.Duration
 	debts    []debt // Oldest first.
 	round    uint64 // The latest that the leader has begun.
-	backlog  bool   // As of the latest heartbeat.
+	// backlog and yielding are as of the latest heartbeat.
+	backlog, yielding bool
 	// wasSound is set once the link to this leader has been seen to be sound.
 	wasSound bool
 
@@ -47,7 +48,7 @@ func (c *Config) tolerance() time.Duration { return c.Patience * 4 / 13 }
 // noteService reads a heartbeat, unless it is an old one that has come again.
 func (f *follower) noteService(heartbeat *wire.Heartbeat) {
 	if heartbeat.Round > f.round {
-		f.round, f.backlog = heartbeat.Round, heartbeat.Backlog
+		f.round, f.backlog, f.yielding = heartbeat.Round, heartbeat.Backlog, heartbeat.Yielding
 		// Reads can begin thousands of rounds a second.
 		if last := len(f.debts) - 1; heartbeat.Open && (last < 0 || f.now-f.debts[last].at >= f.config.Heartbeat/2) {
 			f.debts = append(f.debts, debt{heartbeat.Last, heartbeat.Round, f.now})
@@ -56,7 +57,7 @@ func (f *follower) noteService(heartbeat *wire.Heartbeat) {
 	paid := func(d debt) bool { return d.end <= f.leaderCommit && d.round <= heartbeat.Confirmed }
 	for ; len(f.debts) > 0 && paid(f.debts[0]); f.debts = f.debts[1:] {
 		// Only good service ends a stall, or a poor leader would keep restarting the grace periods.
-		if f.servedAt = f.debts[0].at; !f.failing() {
+		if f.servedAt = f.debts[0].at; !f.failing() && f.loyal() {
 			f.stalledSince = max(f.stalledSince, f.servedAt)
 		}
 	}

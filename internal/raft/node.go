@@ -133,6 +133,9 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		n.becomeFollower()
 	}
 	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
+		if !pulse.Leads && envelope.Term > n.hard.Term {
+			n.awaitSuccessor(from.id)
+		}
 		if !pulse.Leads && envelope.Term >= n.hard.Term {
 			n.leaderGone(from.id)
 		}

@@ -39,10 +39,9 @@ type peer struct {
 	wasTimely    bool
 	doubtedUntil time.Duration
 	owedPulse    bool
-	// backedTerm is the latest for which it was granted a trial.
-	backedTerm wire.Term
-	backedAt   time.Duration
-	// awaitedAt is when its log was first found better than a candidate's, or it first led, in any run.
+	// lostTerm is the latest in which it is known to have stood in vain.
+	lostTerm wire.Term
+	// awaitedAt is when its log was first compared with a candidate's, or it first led, in any run.
 	awaitedAt time.Duration
 }
 

@@ -75,11 +75,11 @@ func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
 // time is as good as unreachable, and must not block the rest.
 func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) (awaits bool) {
 	for _, p := range n.peers {
-		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) || p.pulse.Last.Compare(last) <= 0 {
+		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) {
 			continue
 		}
 		p.awaitedAt = n.firstInStall(p.awaitedAt)
-		if n.now < max(p.awaitedAt, n.quorateSince+n.config.Grace)+n.config.Grace {
+		if p.pulse.Last.Compare(last) > 0 && n.now < max(p.awaitedAt, n.quorateSince+n.config.Grace)+n.config.Grace {
 			n.board.Trace(notice.BetterLogAwaited)
 			awaits = true
 		}

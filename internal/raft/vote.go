@@ -16,11 +16,8 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
 	if request.Trial {
-		n.chargeUnseenElection(from, request.Term)
+		n.chargeUnseenElection(from, request)
 		ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(from, request)
-		if ballot.Granted {
-			from.backedTerm, from.backedAt = request.Term, n.now
-		}
 		n.send(from, ballot)
 		return
 	}
@@ -34,7 +31,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Granted = true
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
-		n.giveTurn(from.id, true)
+		n.giveTurn(from.id)
 		n.vacantAt = n.now + n.config.ElectionTimeout
 		n.becomeFollower()
 	}
@@ -52,7 +49,7 @@ func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
 		return n.sound(candidate)
 	}
 	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
-	return (keptUp || n.accepts(request)) && n.hasTurn(candidate.id)
+	return (keptUp || n.accepts(request)) && n.hasTurn(candidate)
 }
 
 // ballotUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.

@@ -30,6 +30,7 @@ type VoteRequest struct {
 	Reigns   History // The last few of that log.
 	Trial    bool    // A pre-vote: would you? It changes nothing.
 	Transfer bool    // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
+	Again    bool    // The candidate stood in the term before, and has not won.
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
@@ -89,6 +90,7 @@ type Heartbeat struct {
 	Confirmed uint64   // The latest round that a majority has replied to.
 	Open      bool     // The leader is taking writes.
 	Backlog   bool     // Writes have long been waiting for room in the log.
+	Yielding  bool     // The leader is handing over.
 	Admit     bool     // The receiver has caught up enough to become Proven.
 	Reached   Mark     // The leader's sighting of the receiver.
 }
@@ -136,6 +138,7 @@ func (r *VoteRequest) Fields(c *Codec) {
 	List(c, (*[]Reign)(&r.Reigns))
 	c.Bool(&r.Trial)
 	c.Bool(&r.Transfer)
+	c.Bool(&r.Again)
 }
 
 func (b *Ballot) Fields(c *Codec) {
@@ -192,6 +195,7 @@ func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Last)
 	c.Bool(&h.Open)
 	c.Bool(&h.Backlog)
+	c.Bool(&h.Yielding)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
 }
