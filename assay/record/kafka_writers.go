@@ -19,27 +19,21 @@ import (
 
 const (
 	producers = 10
-	roamers   = 5 // Each has a producer's rate, on top of Load.DoorRate.
+	extra     = 5 // Each has a producer's rate, on top of Load.DoorRate.
 )
 
 var kafkaRoles = []role{writers(producers, (*actor).produce), writers(3, (*actor).produceOnce),
 	writers(1, (*actor).bookmark), readers(4, (*actor).consume), readers(3, (*actor).fetch),
-	writers(roamers, (*actor).produceRoaming)}
+	writers(extra, (*actor).produce)}
 
 var codecs = []kgo.CompressionCodec{kgo.NoCompression(), kgo.Lz4Compression(), kgo.ZstdCompression(),
 	kgo.SnappyCompression(), kgo.GzipCompression()}
 
-func (a *actor) produce(ctx context.Context) { a.produceAs(ctx, "assay") }
-
-func (a *actor) produceRoaming(ctx context.Context) {
-	a.produceAs(ctx, "assay.roaming")
-}
-
-// produceAs is an idempotent producer. It keeps to one topic, since Kafka's clients keep no order across topics.
-func (a *actor) produceAs(ctx context.Context, clientID string) {
+// produce is an idempotent producer. It keeps to one topic, since Kafka's clients keep no order across topics.
+func (a *actor) produce(ctx context.Context) {
 	stream := a.anyStream()
 	kafka := a.kafkaClient(kgo.ProducerBatchCompression(codecs[int(a.number)%len(codecs)]), kgo.ProducerLinger(0),
-		kgo.ClientID(clientID), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
+		kgo.ClientID("assay"), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
 			a.fail(fmt.Errorf("producer %d was told at %v that %s had lost its place", a.number, history.Now(), topic))
 		}))
 	var unfinished sync.WaitGroup // Flush does not wait for a record that was turned away before it was buffered.

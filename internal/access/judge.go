@@ -68,6 +68,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}
+	case *wire.ReachRequest:
 	case *wire.HandoverRequest, *wire.MemberRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
@@ -120,6 +121,8 @@ func Own(user string, message wire.Message) wire.Message {
 			owned.Client = wire.WithOwner(request.Client, user)
 		}
 		return &owned
+	case *wire.ReachRequest:
+		return &wire.ReachRequest{Route: request.Route, Client: wire.WithOwner(request.Client, user)}
 	}
 	return message
 }

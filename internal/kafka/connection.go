@@ -88,6 +88,8 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.session.OnReply(c.ring)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	config.Host, _, _ = net.SplitHostPort(client.RemoteAddr().String())
+	config.StandIn = d.standIn
 	config.Crowded = d.open.Add(1) > crowd
 	defer d.open.Add(-1)
 	c.conversation = broker.New(config)

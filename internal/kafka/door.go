@@ -24,6 +24,7 @@ import (
 	"tideline/internal/security"
 	"tideline/internal/transport/session"
 	"tideline/internal/transport/socket"
+	"tideline/internal/wire"
 )
 
 // arrivingBytes bounds the large requests that have only partly arrived, on all connections together.
@@ -42,6 +43,7 @@ type door struct {
 	allowance   *socket.Allowance
 	connections atomic.Int64 // How many there have been.
 	open        atomic.Int64
+	standIns    [1 << 14]atomic.Int64
 
 	mutex        sync.Mutex // Guards the next two.
 	coordinator  *group.Coordinator
@@ -82,6 +84,10 @@ func Serve(
 }
 
 func (d *door) now() time.Duration { return time.Since(d.began) }
+
+func (d *door) standIn(client string) broker.Cell {
+	return &d.standIns[int(wire.Checksum([]byte(client))>>1)%len(d.standIns)]
+}
 
 // coordinate gives the coordinator an event, and the replica what comes of it.
 func (d *door) coordinate(event func(now time.Duration)) {

@@ -12,5 +12,5 @@
 //	store     starts the next write to the disk, while raft sends the same frames to the followers
 //
 // A follower passes a write on to the leader if it asks for that (forward.go). A leader with too many small writers
-// advises them to ask (crowd.go).
+// advises them to ask (crowd.go), and so does one that a Kafka client seems unable to reach (reach.go).
 package replica

@@ -22,7 +22,7 @@ const maxForwarders = 256
 func (r *Replica) forward(w write) {
 	r.forwards.sent++
 	forward := &wire.Forward{Number: r.forwards.sent, Connection: uint64(w.origin.connection), Request: w.request}
-	if w.request.Routing().ByChoice {
+	if w.request.Routing().ByChoice && !r.config.Node.IsRelay() {
 		r.passOnByChoice(forward)
 		return
 	}

@@ -48,6 +48,7 @@ type Replica struct {
 	writes    writes
 	forwards  forwards
 	crowd     crowd
+	reach     reach
 	handovers []pendingHandover
 	leaving   *leaving
 

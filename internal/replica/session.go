@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tideline/internal/feed"
 	"tideline/internal/wire"
@@ -19,6 +20,9 @@ type session struct {
 	watching bool
 	// deputes is set once it has had a write passed on by choice.
 	deputes bool
+	// client is whose connection it is, if it has said. appendedAt is when the leader last took note of an append.
+	client     string
+	appendedAt time.Duration
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -31,6 +35,15 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 	if s.rejected {
 		return
+	}
+	if request, ok := message.(*wire.ReachRequest); ok && len(request.Client) > maxClientBytes {
+		r.reject(connection, wire.Invalid, "the client's name is too long")
+		return
+	} else if ok {
+		s.client = request.Client
+	}
+	if s.client != "" {
+		r.hear(s, message)
 	}
 	switch request := message.(type) {
 	case wire.Write:

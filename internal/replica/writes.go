@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"tideline/internal/raft"
@@ -45,6 +46,10 @@ func sizeOf(request wire.Write) int {
 }
 
 func (r *Replica) enqueue(from origin, request wire.Write) {
+	if asking, ok := request.(*wire.ReachRequest); ok {
+		r.askReach(from, asking)
+		return
+	}
 	w, waiting := write{from, request, sizeOf(request), r.now}, &r.writes.queue
 	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
 		r.answer(w, *appending.Check())
@@ -61,7 +66,7 @@ func (r *Replica) enqueue(from origin, request wire.Write) {
 
 func (r *Replica) answer(w write, result wire.Result) {
 	route := w.request.Routing()
-	result.ID, result.Advice = route.ID, r.crowd.advice
+	result.ID, result.Advice = route.ID, cmp.Or(result.Advice, r.crowd.advice)
 	if result.Code == wire.NotLeader || result.Code == wire.Unknown || w.origin.via != 0 && !route.ByChoice {
 		leader := r.leader()
 		result.Leader, result.LeaderAddr = leader.ID, leader.Addr

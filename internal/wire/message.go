@@ -23,7 +23,7 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of all messages. A connection's first message states it. Raise it with
 	// any change to a message's fields.
-	ProtocolVersion = 3
+	ProtocolVersion = 4
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )
@@ -56,6 +56,7 @@ const (
 	tagCatalogRequest
 	tagCatalog
 	tagLogin
+	tagReachRequest
 )
 
 func freshMessage(tag uint8) Message {
@@ -108,6 +109,8 @@ func freshMessage(tag uint8) Message {
 		return new(Catalog)
 	case tagLogin:
 		return new(Login)
+	case tagReachRequest:
+		return new(ReachRequest)
 	}
 	return nil
 }
@@ -133,6 +136,7 @@ func (*HandoverRequest) messageTag() uint8 { return tagHandoverRequest }
 func (*MemberRequest) messageTag() uint8   { return tagMemberRequest }
 func (*TopicRequest) messageTag() uint8    { return tagTopicRequest }
 func (*GroupRequest) messageTag() uint8    { return tagGroupRequest }
+func (*ReachRequest) messageTag() uint8    { return tagReachRequest }
 func (*CatalogRequest) messageTag() uint8  { return tagCatalogRequest }
 func (*Catalog) messageTag() uint8         { return tagCatalog }
 func (*Login) messageTag() uint8           { return tagLogin }

@@ -67,6 +67,13 @@ type ClientRequest struct {
 	Client string // With OpenID, the user who is to own it, which the session fills in.
 }
 
+// ReachRequest says whose connection this is, for a client that goes only where it is sent. With Forward it also asks
+// the leader whether that client seems unable to reach it. The Result's Advice is then GoRound.
+type ReachRequest struct {
+	Route
+	Client string
+}
+
 // Check returns the refusal that the request has earned by its form alone, or nil. It reads every byte, and
 // remembers its verdict, so that a connection's own thread can call it first and spare the replica's.
 func (r *AppendRequest) Check() *Result {
@@ -169,5 +176,10 @@ func (condition *Condition) Fields(c *Codec) {
 func (r *ClientRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.Action)
+	c.Text(&r.Client)
+}
+
+func (r *ReachRequest) Fields(c *Codec) {
+	r.code(c)
 	c.Text(&r.Client)
 }

@@ -12,7 +12,6 @@ import (
 
 	"tideline/client"
 	"tideline/internal/audit"
-	"tideline/internal/kafka/broker"
 	"tideline/internal/local/localtest"
 )
 
@@ -30,21 +29,15 @@ const trialTopic = "numbers"
 // leader's silence, and each number must then be in the log once and in order. A group must read the same, and after
 // leaving and coming back, only what is new.
 //
-// It is run again with a roaming client, which must also get by without each replica's door in turn.
+// The producer must also get by without each replica's door in turn, the leader's among them.
 func trial(t *testing.T, kafka kafkaClient) {
-	t.Parallel()
-	t.Run("direct", func(t *testing.T) { trialAs(t, kafka, "trial") })
-	t.Run("roaming", func(t *testing.T) { trialAs(t, kafka, "trial"+broker.RoamingSuffix) })
-}
-
-func trialAs(t *testing.T, kafka kafkaClient, id string) {
 	c := startCluster(t)
 	c.createTopic(trialTopic, 1)
 	lines, feed := io.Pipe()
 	defer lines.Close()
 	stop, sent, produced := make(chan struct{}), make(chan int, 1), make(chan error, 1)
 	go func() { sent <- writeNumbers(feed, stop) }()
-	go func() { produced <- kafka.produce(c.ctx, c.brokers, id, trialTopic, lines) }()
+	go func() { produced <- kafka.produce(c.ctx, c.brokers, "trial", trialTopic, lines) }()
 	progress := func(after string) time.Duration {
 		took := c.awaitProgress(after, produced)
 		t.Logf("went on %v after %s", took.Round(time.Millisecond), after)
@@ -72,9 +65,7 @@ func trialAs(t *testing.T, kafka kafkaClient, id string) {
 		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
 	}
 
-	if strings.HasSuffix(id, broker.RoamingSuffix) {
-		c.deafenEach(progress)
-	}
+	c.deafenEach(progress)
 
 	close(stop)
 	localtest.Must(t, <-produced)

@@ -38,6 +38,10 @@ type Config struct {
 	Spread int
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
+	// Host is the client's address, without its port.
+	Host string
+	// StandIn gives the door's cell for a client. Clients may share one, which at worst costs them a hop or a retry.
+	StandIn func(client string) Cell
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
 	MayUseGroup func(name string) bool
 }
@@ -55,6 +59,7 @@ type Conversation struct {
 	forwarding forwarding
 	batches    int // How many have been produced.
 	gaps       gaps
+	standIn    standIn
 
 	effects Effects
 }
@@ -131,6 +136,10 @@ func Laborious(request protocol.Request) bool {
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 	c.now = now
+	// An ApiVersions request that is too new cannot be read, not even for its client's ID.
+	if c.standIn.until == nil && request.Body.Key() != kmsg.ApiVersions.Int16() {
+		c.introduce(request.Client)
+	}
 	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
 	c.unbegun++

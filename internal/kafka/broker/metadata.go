@@ -12,7 +12,8 @@ import (
 )
 
 // metadata is linearizable. So it never names a deposed leader or misses a topic that was just created, and during
-// an election it waits instead of using up the client's retries.
+// an election it waits instead of using up the client's retries. Only a client that names its topics may be given a
+// [standIn] for their leader. A listing of all topics, and the controller, always show the true one.
 func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
 		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true})
@@ -34,14 +35,22 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 					ifMissing = protocol.UnknownTopicOrPartition
 				}
 				if creating--; creating == 0 {
-					c.consult(x, current(names), func(catalog *wire.Catalog) { c.describe(x, catalog, ifMissing) })
+					c.consult(x, current(names), func(catalog *wire.Catalog) { c.direct(x, catalog, ifMissing) })
 				}
 			})
 		}
 		if creating == 0 {
-			c.describe(x, catalog, protocol.UnknownTopicOrPartition)
+			c.direct(x, catalog, protocol.UnknownTopicOrPartition)
 		}
 	})
+}
+
+func (c *Conversation) direct(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
+	if len(catalog.Topics) == 0 {
+		c.describe(x, catalog, catalog.Leader, ifMissing)
+		return
+	}
+	c.chooseLeader(x, catalog, func(leader wire.NodeID) { c.describe(x, catalog, leader, ifMissing) })
 }
 
 func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
@@ -50,24 +59,20 @@ func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
 
 func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest) {
 	c.consult(x, page, func(catalog *wire.Catalog) {
-		if c.describe(x, catalog, protocol.None); catalog.Next != 0 {
+		if c.describe(x, catalog, catalog.Leader, protocol.None); catalog.Next != 0 {
 			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next})
 		}
 	})
 }
 
 // describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
-func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
+func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
 	response := x.response.(*kmsg.MetadataResponse)
 	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
 	each := kmsg.MetadataResponseTopicPartition{
 		ErrorCode:   protocol.LeaderNotAvailable,
 		Leader:      -1,
 		LeaderEpoch: int32(catalog.Term),
-	}
-	leader := catalog.Leader
-	if _, listed := findBroker(catalog, c.config.Node); x.roams() && listed && leader != 0 {
-		leader = c.config.Node
 	}
 	for _, member := range catalog.Members {
 		each.Replicas = append(each.Replicas, int32(member.ID))
@@ -85,7 +90,10 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, ifMissing pr
 	if at := slices.Index(each.Replicas, each.Leader); at > 0 {
 		each.Replicas[0], each.Replicas[at] = each.Replicas[at], each.Replicas[0]
 	}
-	response.ControllerID = each.Leader
+	response.ControllerID = -1
+	if controller, found := findBroker(catalog, catalog.Leader); found {
+		response.ControllerID = controller.NodeID
+	}
 	for _, view := range catalog.Topics {
 		topic := kmsg.NewMetadataResponseTopic()
 		// Being internal keeps the whole log out of subscriptions by pattern.

@@ -25,9 +25,9 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 		switch {
 		case request.Acks == 0 && code != protocol.None:
 			c.hangUp(fmt.Errorf("a batch sent with acks=0 failed with code %d", code)) // There is no other way to tell.
-		case code == protocol.NotLeaderOrFollower && !hinting && !x.roams():
+		case code == protocol.NotLeaderOrFollower && !hinting && !c.standsIn():
 			hinting = true
-			c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) { hintAtLeader(response, catalog) })
+			c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) { c.redirect(x, response, catalog) })
 		}
 	}
 	response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
@@ -62,7 +62,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 	if len(batch) >= wire.BatchHeaderBytes {
 		sent.mark, _ = batch.Producer()
 	}
-	if !x.roams() {
+	if !c.standsIn() {
 		c.ask(x, saving, &saving.ID, func(reply wire.Message) {
 			result := reply.(*wire.Result)
 			then(c.gaps.revise(protocol.ProduceCode(result, batch), sent), result)
@@ -93,6 +93,16 @@ func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (
 		return protocol.UnknownTopicOrPartition, ""
 	}
 	return protocol.None, ""
+}
+
+// redirect asks about the client just as metadata does. So one that keeps coming back is served in the end, even if it
+// has another address on each connection.
+func (c *Conversation) redirect(x *exchange, response *kmsg.ProduceResponse, catalog *wire.Catalog) {
+	c.chooseLeader(x, catalog, func(leader wire.NodeID) {
+		if leader == catalog.Leader {
+			hintAtLeader(response, catalog)
+		}
+	})
 }
 
 // hintAtLeader spares a client its pause and its round of metadata after a handover.

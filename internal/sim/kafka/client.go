@@ -23,7 +23,20 @@ type client struct {
 	random *chance.Stream
 
 	connections [place.Limit]*connection
-	leader      place.Place // 0 if it must be looked up.
+	leader      place.Place       // 0 if it must be looked up.
+	standIns    [place.Limit]cell // What each door remembers of it.
+	// barred keeps it from whichever replica leads, so it keeps promise 5 only if another stands in.
+	barred bool
+}
+
+type cell int64
+
+func (c *cell) Load() int64       { return int64(*c) }
+func (c *cell) Store(value int64) { *c = cell(value) }
+
+func (c *client) barredFrom(to place.Place) bool {
+	m := c.machines[to]
+	return c.barred && m != nil && m.Status != nil && m.Status.Role == wire.Leader && c.Ledger.Voters().Count() > 2
 }
 
 func (c *client) later(do func()) {
@@ -64,12 +77,21 @@ func (c *client) timeout() time.Duration {
 
 // send calls then once: with the response, or with nil if the connection has broken. A timeout breaks it.
 func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Request, timeout time.Duration, then func(Response)) {
+	if c.barredFrom(to) {
+		c.later(func() {
+			var none Response
+			then(none)
+		})
+		return
+	}
 	line := c.connections[to]
 	if line == nil || line.broken {
 		line = &connection{
-			client:       c,
-			to:           to,
-			conversation: broker.New(broker.Config{Node: to.Node(), Spread: c.random.Below(8)}),
+			client: c,
+			to:     to,
+			conversation: broker.New(broker.Config{
+				Node: to.Node(), Spread: c.random.Below(8), StandIn: func(string) broker.Cell { return &c.standIns[to] },
+			}),
 		}
 		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
 		c.connections[to] = line

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/group"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
@@ -39,6 +38,7 @@ func Writes(stream string) bool {
 type Clients struct {
 	*traffic.Traffic // For the world, and for whether it is paused.
 	coordinators     [place.Limit]*coordinator
+	machines         [place.Limit]*machine.Machine
 	producers        []*producer
 	consumers        []*consumer
 	judge
@@ -49,9 +49,7 @@ func Start(world *traffic.Traffic, count int) *Clients {
 	k := &Clients{Traffic: world, judge: judge{Traffic: world}}
 	for number := range count {
 		p := &producer{client: k.newClient("kafka-producer", number), idempotent: number%3 != 1}
-		if number%4 == 2 {
-			p.name += broker.RoamingSuffix
-		}
+		p.barred = number%4 == 2
 		c := &consumer{client: k.newClient("kafka-consumer", number)}
 		if number%3 == 1 {
 			c.instance = &c.name
@@ -108,6 +106,7 @@ func (k *Clients) Host(m *machine.Machine) {
 	if len(k.consumers) == 0 {
 		return
 	}
+	k.machines[m.Place] = m
 	defer k.Timeline.After(group.TickEvery, func() { k.Host(m) })
 	c := k.coordinators[m.Place]
 	if c != nil && c.session.Ended() {
