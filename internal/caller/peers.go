@@ -154,11 +154,12 @@ func (c *Caller) search(step time.Duration) {
 }
 
 // searchTurn puts off the addresses that a connected replica does not list as members. Once most of the seeds have been
-// replaced, the search would otherwise take seconds to come round to the few that matter.
+// replaced, the search would otherwise take seconds to come round to the few that matter. An isolated replica
+// has no say, since its list may be so old that it leaves out every one of those.
 func (c *Caller) searchTurn(p *peer) time.Duration {
 	isListed := func(member wire.Member) bool { return member.Addr == p.addr || member.ID == p.node }
 	omits := func(other *peer) bool {
-		return other.view != nil && other.welcome != nil && len(other.welcome.Members) > 0 &&
+		return other.view != nil && !other.view.Isolated && other.welcome != nil && len(other.welcome.Members) > 0 &&
 			!slices.ContainsFunc(other.welcome.Members, isListed)
 	}
 	if p.link == 0 && !p.node.IsRelay() && slices.ContainsFunc(c.peers, omits) {

@@ -11,7 +11,7 @@ import (
 func reading(seed uint64, relays wire.NodeID) (w *world, source func() wire.NodeID) {
 	w = newWorld(Config{Seeds: []string{addrOf(1)}}, seed)
 	for i := range relays {
-		w.replicas[wire.FirstRelay+i] = &pretendReplica{"up", 7, wire.Pong{Term: 1, Leader: 1, Reading: true}}
+		w.replicas[wire.FirstRelay+i] = &pretendReplica{state: "up", cluster: 7, view: wire.Pong{Term: 1, Leader: 1, Reading: true}}
 	}
 	var latest Send
 	w.delivered = func(Delivery) {}

@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,43 @@ func timeToResume(t *testing.T, seed uint64) time.Duration {
 		}
 	}
 	return w.now - healedAt
+}
+
+// TestSearchAmongOldAddresses gives a client many addresses that are no longer members'. Replica 1 answers, and knows no
+// leader. Replica 2 is down when it is first called, and then leads.
+func TestSearchAmongOldAddresses(t *testing.T) {
+	for name, first := range map[string]pretendReplica{
+		"a member says which are not worth calling": {omits: []wire.NodeID{4, 5, 6, 7, 8, 9, 10}},
+		"a stale replica hides no newer member":     {omits: []wire.NodeID{2}, view: wire.Pong{Isolated: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(100) {
+				if !findsReplicaTwo(first, seed) {
+					t.Fatalf("seed %d: no try has reached the leader after five seconds", seed)
+				}
+			}
+		})
+	}
+}
+
+func findsReplicaTwo(first pretendReplica, seed uint64) (found bool) {
+	replicas, seeds := map[wire.NodeID]*pretendReplica{}, []string{}
+	for node := range max(5, slices.Max(first.omits)) {
+		replicas[node+1], seeds = &pretendReplica{state: "down", cluster: 7}, append(seeds, addrOf(node+1))
+	}
+	first.state, first.cluster, replicas[1] = "up", 7, &first
+	w := newWorld(Config{Seeds: seeds}, seed)
+	w.replicas, w.sent = replicas, func(send Send) { found = found || w.links[send.Link] == 2 }
+	w.caller.Submit(0, &Call{Request: appendOf("a", 0)})
+	w.settle()
+	w.wait(3*time.Second + time.Duration(seed)*10*time.Millisecond)
+
+	for node := wire.NodeID(3); replicas[node] != nil; node++ {
+		replicas[node].state = "silent"
+	}
+	replicas[2].state, replicas[2].view = "up", wire.Pong{Term: 2, Leader: 2}
+	w.wait(5 * time.Second)
+	return found
 }
 
 // TestTroubleCausesFewDials counts what one client costs while no replica answers, and during an election.

@@ -30,6 +30,7 @@ type pretendReplica struct {
 	state   string // "up", "down" (it refuses connections) or "silent".
 	cluster wire.ClusterID
 	view    wire.Pong
+	omits   []wire.NodeID // From its list of members.
 }
 
 // successor is the cluster that carries on from the usual one.
@@ -44,7 +45,7 @@ func newWorld(config Config, seed uint64) *world {
 		replicas: map[wire.NodeID]*pretendReplica{}, links: map[Link]wire.NodeID{},
 	}
 	for node := wire.NodeID(1); node <= 5; node++ {
-		w.replicas[node] = &pretendReplica{"up", 7, wire.Pong{Term: 1, Leader: 1, Reading: true}}
+		w.replicas[node] = &pretendReplica{state: "up", cluster: 7, view: wire.Pong{Term: 1, Leader: 1, Reading: true}}
 	}
 	return w
 }
@@ -104,7 +105,7 @@ func (w *world) take(send Send) (reply wire.Message) {
 		for _, member := range slices.Sorted(maps.Keys(w.replicas)) {
 			if found := (wire.Member{ID: member, Addr: addrOf(member)}); member.IsRelay() {
 				welcome.Relays = append(welcome.Relays, found)
-			} else {
+			} else if !slices.Contains(replica.omits, member) {
 				welcome.Members = append(welcome.Members, found)
 			}
 		}
