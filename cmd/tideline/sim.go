@@ -59,7 +59,7 @@ func newSimCommand() *cobra.Command {
 		"how long to spend shrinking the first failure; 0 for not at all, which is the default with --json or --trace")
 	set.StringVar(&flags.keep, "keep", filepath.Join(os.TempDir(), "tideline-sim"),
 		"the `folder` for a failure's shrunken plan and its page")
-	command.AddCommand(newExploreCommand(), newSumCommand())
+	command.AddCommand(newExploreCommand(), newSumCommand(), newWorkerCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
@@ -68,6 +68,19 @@ func newSimCommand() *cobra.Command {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
 	return command
+}
+
+func newWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "worker",
+		Short:   "Run the plans that a sweep hands over",
+		Example: "  tideline sim worker   # a sweep starts one for each core",
+		Hidden:  true,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return sweep.Serve(command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }
 
 func (f *simFlags) run(command *cobra.Command) error {
@@ -82,6 +95,9 @@ func (f *simFlags) run(command *cobra.Command) error {
 	}
 	if f.trace {
 		options.Observer = trace.Printer(out)
+	}
+	if program, err := os.Executable(); err == nil && options.Workers > 1 && options.Last > options.First {
+		options.Command = []string{program, "sim", "worker"}
 	}
 	defer sweep.TuneCollector(options.Plan(options.First), options.Workers)()
 	options.Progress = showSweepProgress(command.ErrOrStderr(), options.Last-options.First+1)

@@ -25,6 +25,8 @@ type Options struct {
 	Arguments string
 	Observer  trace.Observer // Only for a single seed.
 	Workers   int
+	// Command, if set, starts a process that calls Serve. Each worker then has one, and there can be no Observer.
+	Command []string
 	// StopAfter ends the sweep once this many seeds have failed, unless it is 0.
 	StopAfter int
 	// Progress, if set, is called after each seed, by one goroutine at a time.
@@ -61,7 +63,7 @@ func TuneCollector(typical *plan.Plan, workers int) (restore func()) {
 
 // Run sweeps a range of seeds. If the context ends first, the report covers the seeds that were run.
 func Run(ctx context.Context, options Options) *Report {
-	ctx, stop := context.WithCancel(ctx)
+	wanted, stop := context.WithCancel(ctx)
 	defer stop()
 	report := &Report{Ordinary: options.Arguments == ""}
 	var (
@@ -71,13 +73,20 @@ func Run(ctx context.Context, options Options) *Report {
 	)
 	for range options.Workers {
 		workers.Go(func() {
-			for ctx.Err() == nil {
+			own := worker{command: options.Command}
+			defer own.stop()
+			for wanted.Err() == nil {
 				offset := taken.Add(1) - 1
 				if offset > options.Last-options.First {
 					return
 				}
 				seed := options.First + offset
-				outcome := runOne(options.Plan(seed), options.Observer)
+				var outcome *sim.Outcome
+				if options.Command == nil {
+					outcome = runOne(options.Plan(seed), options.Observer)
+				} else if outcome = own.run(ctx, options.Plan(seed)); ctx.Err() != nil {
+					return // Its process may have been killed for that reason.
+				}
 				turns.Lock()
 				report.add(reportOf(seed, fmt.Sprintf("%s--seed %d", options.Arguments, seed), outcome))
 				if options.StopAfter > 0 && report.Failures >= options.StopAfter {
