@@ -125,8 +125,10 @@ func (p *Pool) Pack(data []byte) Blob {
 	if allZeros(data) {
 		return ""
 	}
-	if found, known := p.shared[keyOf(data)]; known && found.Begins(data) {
-		return found
+	if len(data) > stride { // Less is not worth looking for.
+		if found, known := p.shared[keyOf(data)]; known && found.Begins(data) {
+			return found
+		}
 	}
 	p.buffer = pack(p.buffer[:0], data)
 	return Blob(p.buffer)

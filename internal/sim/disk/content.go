@@ -37,7 +37,13 @@ func (ps pieces) find(from, to int64) (first, end int) {
 	if len(ps) == 0 || ps[len(ps)-1].end() <= from {
 		return len(ps), len(ps)
 	}
-	first = sort.Search(len(ps), func(i int) bool { return ps[i].end() > from })
+	// Most searches end near the last piece, and memory far from it is not in the processor's cache.
+	for back := 8; first == 0 && back < len(ps); back *= 8 {
+		if ps[len(ps)-back].end() <= from {
+			first = len(ps) - back
+		}
+	}
+	first += sort.Search(len(ps)-first, func(i int) bool { return ps[first+i].end() > from })
 	for end = first; end < len(ps) && ps[end].at < to; end++ {
 	}
 	return first, end

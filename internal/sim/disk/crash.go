@@ -25,20 +25,26 @@ func (d *Disk) AfterPowerLoss(seed uint64) *Disk {
 
 // AfterCrash is a copy of the disk as the next process would find it.
 func (d *Disk) AfterCrash(seed uint64) *Disk {
-	copied, copies := New(seed), make(map[*file]*file, len(d.files))
+	// A run makes hundreds of copies of hundreds of files, so they share one allocation.
+	copied, memory := New(seed), make([]file, 0, len(d.durable)+len(d.unsynced))
+	copies := make(map[*file]*file, cap(memory))
 	copyOf := func(f *file) *file {
-		if copies[f] == nil {
-			copies[f] = &file{
+		known := copies[f]
+		if known == nil {
+			memory = append(memory, file{
 				identity: f.identity, visible: f.visible.clone(), durable: f.durable.clone(), ghosts: f.ghosts,
 				unsynced: slices.Clone(f.unsynced),
-			}
+			})
+			known = &memory[len(memory)-1]
+			copies[f] = known
 		}
-		return copies[f]
+		return known
 	}
+	copied.durable = maps.Clone(d.durable)
 	for name, f := range d.durable {
 		copied.durable[name] = copyOf(f)
 	}
-	maps.Copy(copied.files, copied.durable)
+	copied.files = maps.Clone(copied.durable)
 	for _, change := range d.unsynced {
 		change.file = copyOf(change.file)
 		if copied.unsynced = append(copied.unsynced, change); change.removed {

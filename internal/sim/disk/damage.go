@@ -8,10 +8,11 @@ import (
 // Written lists the offsets of the file's durable blocks that are not all zeros: the places where damage can matter.
 func (d *Disk) Written(name string) (offsets []int64) {
 	if f := d.files[name]; f != nil {
-		next := int64(0)
+		next, block := int64(0), [blockBytes]byte{}
 		for _, part := range f.durable.pieces {
 			for next = max(next, blockAt(part.at)); next < part.end(); next += blockBytes {
-				if used(f.durable.block(next)) > 0 {
+				clear(block[:])
+				if f.durable.fill(block[:], next); block != [blockBytes]byte{} {
 					offsets = append(offsets, next)
 				}
 			}

@@ -82,8 +82,8 @@ func (d *Disk) find(name string) (*file, error) {
 
 // Used is how many bytes the files take.
 func (d *Disk) Used() (total int64) {
-	for _, name := range d.Names() {
-		total += d.files[name].visible.size
+	for _, f := range d.files {
+		total += f.visible.size
 	}
 	return total
 }
@@ -324,4 +324,8 @@ func (d *Disk) Unsynced(name string) (total int64) {
 	return total
 }
 
-func sortedKeys[V any](table map[string]V) []string { return slices.Sorted(maps.Keys(table)) }
+func sortedKeys[V any](table map[string]V) []string {
+	keys := slices.AppendSeq(make([]string, 0, len(table)), maps.Keys(table))
+	slices.Sort(keys)
+	return keys
+}

@@ -110,7 +110,7 @@ func (s *Site) AddArchive() {
 // scratch lends memory to the jobs that keep nothing of what they read, which between them read the most.
 func (s *Site) scratch() *disk.Scratch {
 	t := s.running
-	if t == nil || t.job.Kind != store.JobScrub && t.job.Kind != store.JobArchive {
+	if t == nil || t.job.Kind != store.JobScrub && t.job.Kind != store.JobArchive && t.job.Kind != store.JobFill {
 		return nil
 	}
 	if last := len(s.spareScratches) - 1; t.scratch == nil && last >= 0 {
