@@ -1,34 +1,64 @@
 package sim
 
 import (
+	"maps"
+
 	"tideline/internal/replica"
 	"tideline/internal/sim/failure"
 	"tideline/internal/wire"
 )
 
-// credits is how many more bytes each of a replica's reads has asked for. Sending more breaks no rule of order, but it
-// is how a slow reader would come to fill a replica's memory.
+// credits is how many more bytes each of a replica's open reads has asked for. Sending more, or sending to a read that
+// has ended, breaks no rule of order. But it is how slow and departed readers would come to fill a replica's memory.
 type credits map[request]int
 
-// note takes in a message that passes either way. A read may overdraw with one message, and must then wait.
-func (c credits) note(connection replica.Connection, message wire.Message) {
-	switch message := message.(type) {
+// check judges a round. It does not know which of the round's events each reply came before, so it gives the credit
+// first and ends the reads last.
+func (c credits) check(events []replica.Event, replies []replica.ToClient) {
+	for _, event := range events {
+		if from, isClient := event.(replica.FromClient); isClient {
+			c.grant(from)
+		}
+	}
+	for _, reply := range replies {
+		c.spend(reply)
+	}
+	for _, event := range events {
+		switch event := event.(type) {
+		case replica.FromClient:
+			if cancel, cancels := event.Message.(*wire.Cancel); cancels {
+				delete(c, request{event.Connection, cancel.ID})
+			}
+		case replica.ClientGone:
+			maps.DeleteFunc(c, func(key request, _ int) bool { return key.connection == event.Connection })
+		}
+	}
+}
+
+func (c credits) grant(from replica.FromClient) {
+	switch message := from.Message.(type) {
 	case *wire.ReadRequest:
-		c[request{connection, message.ID}] = max(int(message.Credit), 1)
+		c[request{from.Connection, message.ID}] = max(int(message.Credit), 1)
 	case *wire.Credit:
-		if left, open := c[request{connection, message.ID}]; open {
-			c[request{connection, message.ID}] = left + int(message.Bytes)
+		if left, open := c[request{from.Connection, message.ID}]; open {
+			c[request{from.Connection, message.ID}] = left + int(message.Bytes)
 		}
-	case *wire.Cancel:
-		delete(c, request{connection, message.ID})
+	}
+}
+
+// spend lets a read overdraw with one message. It must then wait.
+func (c credits) spend(reply replica.ToClient) {
+	switch message := reply.Message.(type) {
+	case *wire.Result:
+		delete(c, request{reply.Connection, message.ID})
 	case *wire.Entries:
-		key := request{connection, message.ID}
-		if left, open := c[key]; open && left <= 0 {
+		key := request{reply.Connection, message.ID}
+		if left, open := c[key]; !open {
+			failure.Raise(failure.WithinCredit, "read %d has ended, and is sent %d bytes", key.id, message.Size())
+		} else if left <= 0 {
 			failure.Raise(failure.WithinCredit, "read %d has a credit of %d bytes, and is sent %d", key.id, left, message.Size())
-		} else if open {
-			c[key] = left - message.Size()
 		}
-		if message.Done() {
+		if c[key] -= message.Size(); message.Done() {
 			delete(c, key)
 		}
 	}

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"time"
+
 	"tideline/internal/replica"
+	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/wire"
@@ -18,18 +21,55 @@ func (w *world) firstSource() (source place.Set) {
 	return source
 }
 
+// relayRun is what is known of a relay's present process.
+type relayRun struct {
+	boot     wire.Boot
+	owed     wire.Position // Where the log ended when it started.
+	beaconAt time.Duration // When it last heard one, by its own clock.
+	// When it last had a read confirmed, by an answer that was meant for this run.
+	confirmed   bool
+	confirmedAt conduct.Moment
+}
+
 // checkRelay judges a relay's round. A relay promises the replicas nothing, so only what it tells readers matters. The
 // clients judge that as they do a replica's, and the ledger sees that no commit or vote rests on a relay.
-func (w *world) checkRelay(n *node, before *wire.Status, effects *replica.Effects) {
+func (w *world) checkRelay(n *node, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	if before == nil {
-		n.owed, n.promises = w.ledger.End(), promises{scarred: n.scarred}
+		n.relayRun, n.promises = relayRun{owed: w.ledger.End()}, promises{scarred: n.scarred}
 	}
+	w.followRelay(n, events, effects)
 	w.ledger.Believes(n.Place, n.Status.Commit, 0, false)
-	if n.Status.Standing == wire.Proven && n.Status.Commit < n.owed && !w.ledger.Forked() {
-		failure.Raise(failure.Admitted, "relay %v answers readers at %v, and the log ended at %v when it started",
-			n.Place, n.Status.Commit, n.owed)
+	if n.Status.Standing == wire.Proven && (n.Status.Commit < n.owed || !n.confirmed) && !w.ledger.Forked() {
+		failure.Raise(failure.Admitted, "relay %v answers readers at %v, and the log ended at %v when it started; confirmed: %t",
+			n.Place, n.Status.Commit, n.owed, n.confirmed)
+	}
+	// Readers stay with a relay for as long as it names a leader.
+	if silence := n.Clock.Steady() - n.beaconAt; n.Status.Leader != 0 && silence > w.plan.Replica.Timing.Patience {
+		failure.Raise(failure.Candid, "relay %v has had no beacon for %v", n.Place, silence)
 	}
 	for _, out := range effects.ToClients {
+		if q, asked := n.asked[request{out.Connection, wire.ReplyID(out.Message)}]; asked && q.at > n.confirmedAt {
+			switch out.Message.(type) {
+			case *wire.Entries, *wire.End:
+				failure.Raise(failure.Confirmed, "relay %v gave a %T, and no source has answered it since", n.Place, out.Message)
+			}
+		}
 		w.checkReply(n, out)
+	}
+}
+
+func (w *world) followRelay(n *node, events []replica.Event, effects *replica.Effects) {
+	for _, event := range events {
+		if from, isPeer := event.(replica.FromPeer); isPeer && from.Envelope.ToBoot == n.boot {
+			switch from.Envelope.Body.(type) {
+			case *wire.Beacon:
+				n.beaconAt = n.Clock.Steady()
+			case *wire.ReadAnswer:
+				n.confirmed, n.confirmedAt = true, w.conduct.Now()
+			}
+		}
+	}
+	if len(effects.ToPeers) > 0 {
+		n.boot = effects.ToPeers[0].FromBoot
 	}
 }

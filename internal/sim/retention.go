@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/wire"
 )
 
@@ -29,6 +30,16 @@ func (w *world) checkRetained(n *node, before *wire.Status) {
 	}
 }
 
+// hoards allows for a few files that jobs were still making when their segments were dropped. They go at the next drop.
+func (n *node) hoards(dropped wire.Segment) bool {
+	const strays = 36 // One for each filler, and a few.
+	files := slices.DeleteFunc(n.Disk.Names(), func(name string) bool {
+		segment, isSegment := ledger.SegmentOf(name)
+		return !isSegment || segment >= dropped
+	})
+	return n.Status == nil || n.Status.FirstLocal < dropped || len(files) > strays
+}
+
 // expectUpkeep waits for the work on old segments that is due now. The archive need only gain one, since with tiny
 // segments it may have hundreds to catch up on.
 func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
@@ -36,7 +47,7 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.retainedFrom(end)
 	dropped := min(retained, max(w.ledger.Archived(), w.ledger.Deleted()))
 	undone := func() string {
-		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })
+		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.hoards(dropped) })
 		switch {
 		case config.HasArchive && w.ledger.Archived() < archived:
 			return fmt.Sprintf("segment %d is not archived", archived-1)

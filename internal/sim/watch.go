@@ -44,7 +44,6 @@ type question struct {
 // Asked implements machine.Watcher.
 func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
 	asked, q := w.nodes[m.Place].asked, question{at: w.conduct.Now()}
-	w.nodes[m.Place].credits.note(connection, message)
 	switch message := message.(type) {
 	case *wire.AppendRequest:
 		q.appends, q.content = true, ledger.ContentOf(&message.Append)
@@ -72,9 +71,11 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 	}
+	n.credits.check(events, effects.ToClients)
+	n.noteFlush(effects.Jobs)
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
-		w.checkRelay(n, before, effects)
+		w.checkRelay(n, before, events, effects)
 		return
 	}
 	acknowledges := false
@@ -117,7 +118,6 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 }
 
 func (w *world) checkReply(n *node, out replica.ToClient) {
-	n.credits.note(out.Connection, out.Message)
 	key, current := request{connection: out.Connection}, true
 	switch message := out.Message.(type) {
 	case *wire.Result:
@@ -179,6 +179,10 @@ func (n *node) mustBeProven() {
 // Operated implements machine.Watcher.
 func (w *world) Operated(m *machine.Machine, job string, operation disk.Operation) {
 	w.ledger.Operated(m.Place, operation)
+	if operation.Verb == disk.Reuse && m.Disk.MayShareFile() {
+		failure.Raise(failure.Recoverable, "replica %v could be left with two segments in one file, after %v", m.Place, operation)
+	}
+	w.checkBacklog(w.nodes[m.Place], job, operation)
 	w.followDamage(w.nodes[m.Place], job, operation)
 	w.rehearseSometimes(w.nodes[m.Place], job, operation)
 }

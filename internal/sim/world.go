@@ -57,9 +57,10 @@ type node struct {
 	wanted  bool   // Its supervisor restarts it if it exits.
 	fate    string // Why it has stopped for good, if it has.
 	led     wire.Term
-	owed    wire.Position        // Where the log ended when a relay's process started.
+	flushed int                  // Bytes of the log that its latest flush has written.
 	asked   map[request]question // What it has not yet answered.
 	credits credits
+	relayRun
 	harms
 	promises
 }

@@ -57,6 +57,18 @@ func (d *Disk) AfterCrash(seed uint64) *Disk {
 	return copied
 }
 
+// MayShareFile reports whether a power loss could leave one file under two names, by keeping only the later of two
+// changes to its name.
+func (d *Disk) MayShareFile() bool {
+	for i, later := range d.unsynced {
+		renamed := func(earlier link) bool { return earlier.file == later.file && earlier.formerly != "" }
+		if later.formerly != "" && slices.ContainsFunc(d.unsynced[:i], renamed) {
+			return true
+		}
+	}
+	return false
+}
+
 // LoseUnsynced is the power loss in which nothing unsynced survives.
 func (d *Disk) LoseUnsynced() { d.cutPower(func() severity { return severity{} }) }
 

@@ -49,6 +49,8 @@ const (
 	Delivered        Check = "a reader that follows the log gets all of it"
 	WithinCredit     Check = "a reader is sent only what it has asked for"
 	Shares           Check = "a replica turns a fetch away only if it lacks the frames or is busy"
+	Bounded          Check = "what waits for a disk is bounded"
+	Candid           Check = "a relay that hears from no source names no leader"
 	Retained         Check = "old segments are archived, deleted and dropped as the operator asked"
 	Expected         Check = "the plan's expectations hold"
 )

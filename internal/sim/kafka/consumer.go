@@ -27,6 +27,7 @@ type consumer struct {
 	bookmarks   [partitions]int64 // What it knows to be committed.
 	heartbeatAt time.Duration
 	source      place.Place // The follower that it was steered to, if any.
+	appetite    int32       // The limit of a fetch. It stays until one brings something, since a real client's never grows.
 }
 
 // coordinate sends a request to the leader, and deals with the codes that every request about a group can get.
@@ -108,29 +109,39 @@ func (c *consumer) sync(joined *kmsg.JoinGroupResponse) {
 
 // resume finds where the group had got to.
 func (c *consumer) resume() {
-	began, request := c.now(), &kmsg.OffsetFetchRequest{
-		Version: 5,
-		Group:   groupName,
-		Topics:  []kmsg.OffsetFetchRequestTopic{{Topic: topic}},
-	}
+	request, judge := c.askBookmarks()
+	codeOf := func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode }
+	coordinate(c, request, c.timeout(), c.resume, codeOf, func(response *kmsg.OffsetFetchResponse) {
+		judge(response)
+		for _, part := range response.Topics[0].Partitions {
+			c.positions[part.Partition] = max(0, part.Offset)
+		}
+		c.bookmarks = c.positions
+		c.step()
+	})
+}
+
+// watchBookmarks asks any broker, as a monitor with an old idea of the coordinator would.
+func (c *consumer) watchBookmarks() {
+	request, judge := c.askBookmarks()
+	send(c.client, c.anyBroker(), request, c.readTimeout(), func(response *kmsg.OffsetFetchResponse) {
+		if c.later(c.step); response != nil && response.ErrorCode == protocol.None {
+			judge(response)
+		}
+	})
+}
+
+func (c *consumer) askBookmarks() (request *kmsg.OffsetFetchRequest, judge func(*kmsg.OffsetFetchResponse)) {
+	asked, began := kmsg.OffsetFetchRequestTopic{Topic: topic}, c.now()
 	for partition := range int32(partitions) {
-		request.Topics[0].Partitions = append(request.Topics[0].Partitions, partition)
+		asked.Partitions = append(asked.Partitions, partition)
 	}
-	coordinate(
-		c,
-		request,
-		c.timeout(),
-		c.resume,
-		func(response *kmsg.OffsetFetchResponse) protocol.Code { return response.ErrorCode },
-		func(response *kmsg.OffsetFetchResponse) {
-			for _, part := range response.Topics[0].Partitions {
-				c.fetchedCommit(int(part.Partition), protocol.Text(part.Metadata), part.Offset, began)
-				c.positions[part.Partition] = max(0, part.Offset)
-			}
-			c.bookmarks = c.positions
-			c.step()
-		},
-	)
+	request = &kmsg.OffsetFetchRequest{Version: 5, Group: groupName, Topics: []kmsg.OffsetFetchRequestTopic{asked}}
+	return request, func(response *kmsg.OffsetFetchResponse) {
+		for _, part := range response.Topics[0].Partitions {
+			c.fetchedCommit(int(part.Partition), protocol.Text(part.Metadata), part.Offset, began)
+		}
+	}
 }
 
 func (c *consumer) step() {
@@ -144,7 +155,7 @@ func (c *consumer) step() {
 		c.id, c.owned = "", nil
 		c.join()
 	case c.random.OneIn(100) && !c.Paused():
-		c.Timeline.After(2*session, c.step)
+		c.Timeline.After(2*session, c.wake)
 	case len(c.owned) == 0 || c.now() >= c.heartbeatAt:
 		c.heartbeatAt = c.now() + session/4
 		request := &kmsg.HeartbeatRequest{Version: 3, Group: groupName, MemberID: c.id, Generation: c.generation}
@@ -160,8 +171,18 @@ func (c *consumer) step() {
 		c.withLeader(func() { c.commit(int(c.owned[0])) })
 	case c.random.OneIn(8):
 		c.listOffset(c.random.Below(partitions), -1, func(int64) {})
+	case c.random.OneIn(12):
+		c.watchBookmarks()
 	default:
 		c.withLeader(c.fetch)
+	}
+}
+
+// wake ends a stall. Once the clients have fallen quiet, any member but the first may turn out to have died instead.
+// No return of its own then makes the group share out its partitions.
+func (c *consumer) wake() {
+	if !c.Paused() || c == c.consumers[0] || c.random.OneIn(2) {
+		c.step()
 	}
 }
 
@@ -209,9 +230,9 @@ func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
 	})
 }
 
-// appetite is mostly a few bytes, to try the limits of a fetch, and so slower than the producers. Once the faults are
-// over it is steady, so that the time which the group then takes is the cluster's and not the model's.
-func (c *consumer) appetite() int32 {
+// drawAppetite is mostly a few bytes, to try the limits of a fetch, and so slower than the producers. Once the faults
+// are over it is steady, so that the time which the group then takes is the cluster's and not the model's.
+func (c *consumer) drawAppetite() int32 {
 	const most = 64 << 10
 	if c.Paused() {
 		return most
@@ -220,17 +241,15 @@ func (c *consumer) appetite() int32 {
 }
 
 func (c *consumer) fetch() {
-	request := &kmsg.FetchRequest{
-		Version:       11,
-		MaxWaitMillis: 100,
-		MinBytes:      1,
-		MaxBytes:      c.appetite(),
+	if c.appetite == 0 {
+		c.appetite = c.drawAppetite()
 	}
+	request := &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: c.appetite}
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{
 			Partition: int32(partition), FetchOffset: c.positions[partition],
-			PartitionMaxBytes: c.appetite(),
+			PartitionMaxBytes: c.drawAppetite(),
 		})
 	}
 	// A consumer's idea of the leader can be so old that it names a replica that is far behind. Once the faults are
@@ -243,6 +262,9 @@ func (c *consumer) fetch() {
 		from = c.leader
 	}
 	send(c.client, from, request, c.readTimeout()+100*time.Millisecond, func(response *kmsg.FetchResponse) {
+		if response != nil && c.withinLimits(request, response) > 0 {
+			c.appetite = 0
+		}
 		if response == nil {
 			c.source, c.leader = 0, 0
 		} else if at := slices.IndexFunc(response.Topics[0].Partitions, c.receive); at >= 0 {
@@ -261,6 +283,10 @@ func (c *consumer) receive(part kmsg.FetchResponseTopicPartition) (reset bool) {
 	case protocol.None:
 		if *position = c.fetched(int(part.Partition), *position, part.RecordBatches); part.PreferredReadReplica > 0 {
 			c.source = place.Of(wire.NodeID(part.PreferredReadReplica))
+		}
+		if len(part.RecordBatches) > 0 && part.HighWatermark < *position || part.HighWatermark > c.end(int(part.Partition)) {
+			c.wrong("%s has read partition %d to %d, and is told that it ends at %d", c.name, part.Partition, *position,
+				part.HighWatermark)
 		}
 	case protocol.NotLeaderOrFollower:
 		c.source, c.leader = 0, 0

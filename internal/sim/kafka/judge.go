@@ -2,9 +2,12 @@ package kafka
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/sim/timeline"
@@ -125,6 +128,21 @@ func (j *judge) fetched(partition int, position int64, data []byte) int64 {
 	}
 	j.delivered[partition] = max(j.delivered[partition], position)
 	return position
+}
+
+// withinLimits checks that only a first batch, which comes alone, exceeds what a fetch asked for. It returns the size.
+func (j *judge) withinLimits(request *kmsg.FetchRequest, response *kmsg.FetchResponse) (total int) {
+	const lengthAt, lengthEnd = 8, 12 // In a batch's header.
+	for i, part := range response.Topics[0].Partitions {
+		data := part.RecordBatches
+		room := min(int(request.MaxBytes)-total, int(request.Topics[0].Partitions[i].PartitionMaxBytes))
+		alone := total == 0 && len(data) >= lengthEnd && len(data) == lengthEnd+int(binary.BigEndian.Uint32(data[lengthAt:]))
+		if len(data) > max(room, 0) && !alone {
+			j.wrong("a fetch had room for %d bytes of partition %d, and brought %d", room, part.Partition, len(data))
+		}
+		total += len(data)
+	}
+	return total
 }
 
 func (j *judge) assigned(c *consumer) {

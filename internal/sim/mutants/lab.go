@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -62,10 +63,13 @@ type run struct {
 func (l *lab) run(ctx context.Context, probe, area string, seed int) (outcome run, err error) {
 	defer l.occupy()()
 	command := exec.CommandContext(ctx, probe, "-seed", strconv.Itoa(seed), fmt.Sprint("-kafka=", area == "kafka"))
-	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), os.Stderr
+	var trouble strings.Builder
+	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400"), &trouble
 	output, err := command.Output()
-	if err != nil {
-		return outcome, fmt.Errorf("seed %d: %w", seed, err)
+	if line, _, _ := strings.Cut(trouble.String(), "\n"); strings.Contains(trouble.String(), "fatal error: stack overflow") {
+		return run{failure: &failure.Failure{Check: failure.NoPanic, Evidence: line}}, nil // No process can recover from it.
+	} else if err != nil {
+		return outcome, fmt.Errorf("seed %d: %w\n%s", seed, err, &trouble)
 	}
 	outcome.cost = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	return outcome, json.Unmarshal(output, &outcome.failure)
