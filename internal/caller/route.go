@@ -249,13 +249,14 @@ func findTry(tries []try, id wire.RequestID) (at int, found bool) {
 }
 
 // answeredBy finds the try in flight that a result answers. A late success counts for the try that took its place, or
-// else a way to the leader that is slower than forwardAfter would never yield one.
+// else a way to the leader that is slower than forwardAfter would never yield one. So does the news that the ID is
+// retired, which holds for every try.
 func (r *route) answeredBy(p *peer, result *wire.Result) (at int, found bool) {
 	tries := r.tries.items()
 	if at, found = findTry(tries, result.ID); found {
 		return at, p == r.peer && tries[at].call != nil
 	}
-	if old, late := findTry(r.givenUp, result.ID); late && result.Code.Saved() {
+	if old, late := findTry(r.givenUp, result.ID); late && (result.Code.Saved() || result.Code == wire.ClientRetired) {
 		at = slices.IndexFunc(tries, func(t try) bool { return t.call == r.givenUp[old].call })
 		return at, at >= 0
 	}
