@@ -77,6 +77,7 @@ type Node struct {
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
 	stalledSince time.Duration // The same, or if that is later, when a leader last served.
+	comparedAt   time.Duration // When it first looked for a better log than a candidate's, if that is since the stall began.
 
 	outbox   []*wire.Envelope
 	held     []*wire.Envelope // Waiting for the hard state to be durable.

@@ -71,15 +71,17 @@ func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
 }
 
 // awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
-// Each gets one turn in a stall: a grace period, from when it is first needed and could win. One that cannot win in that
-// time is as good as unreachable, and must not block the rest.
+// All such share one grace period in a stall, from when they could first win. One that comes late has at least half of one.
+// One that cannot win in that time is as good as unreachable, and must not block the rest.
 func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) (awaits bool) {
+	n.comparedAt = n.firstInStall(n.comparedAt)
+	sharedEnd := max(n.comparedAt, n.quorateSince+n.config.Grace) + n.config.Grace
 	for _, p := range n.peers {
 		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) {
 			continue
 		}
 		p.awaitedAt = n.firstInStall(p.awaitedAt)
-		if p.pulse.Last.Compare(last) > 0 && n.now < max(p.awaitedAt, n.quorateSince+n.config.Grace)+n.config.Grace {
+		if p.pulse.Last.Compare(last) > 0 && n.now < max(sharedEnd, p.awaitedAt+n.config.Grace/2) {
 			n.board.Trace(notice.BetterLogAwaited)
 			awaits = true
 		}
