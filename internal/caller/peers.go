@@ -144,7 +144,7 @@ func (c *Caller) search(step time.Duration) {
 	mayDial := c.mayDial()
 	for _, p := range c.peers {
 		available := !p.asking && !c.aside(p) && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
-		if available && (oldest == nil || c.searchTurn(p) < c.searchTurn(oldest)) {
+		if available && (oldest == nil || p.askedAt < oldest.askedAt) {
 			oldest = p
 		}
 	}
@@ -153,30 +153,26 @@ func (c *Caller) search(step time.Duration) {
 	}
 }
 
-// searchTurn puts off the addresses that a connected replica does not list as members. Once most of the seeds have been
-// replaced, the search would otherwise take seconds to come round to the few that matter. An isolated replica
-// has no say, since its list may be so old that it leaves out every one of those.
-func (c *Caller) searchTurn(p *peer) time.Duration {
-	isListed := func(member wire.Member) bool { return member.Addr == p.addr || member.ID == p.node }
-	omits := func(other *peer) bool {
-		return other.view != nil && !other.view.Isolated && other.welcome != nil && len(other.welcome.Members) > 0 &&
-			!slices.ContainsFunc(other.welcome.Members, isListed)
-	}
-	if p.link == 0 && !p.node.IsRelay() && slices.ContainsFunc(c.peers, omits) {
-		return p.askedAt + 5*hangUpAfter
-	}
-	return p.askedAt
-}
-
-// mayDial lets the search widen slowly, since one replica that answers is nearly always enough.
+// mayDial lets the search widen slowly, since one replica that answers is nearly always enough. With more addresses than
+// usual it slows down less, so as to reach them all in about the same time. Most may be of machines that are long gone, and
+// no replica can be trusted to say which, since its list of members may be stale.
 func (c *Caller) mayDial() bool {
-	open, newest := time.Duration(0), longAgo
+	const usual = 5
+	var open, addresses time.Duration
+	newest := longAgo
 	for _, p := range c.peers {
 		if p.link != 0 {
 			open, newest = open+1, max(newest, p.dialledAt)
 		}
+		if !c.aside(p) {
+			addresses++
+		}
 	}
-	return c.now >= newest+open*dialGap
+	gap := open * dialGap
+	if addresses > usual {
+		gap = max(dialGap, gap*usual*(usual-1)/(addresses*(addresses-1)))
+	}
+	return c.now >= newest+gap
 }
 
 // stepSince is the search's step for something that has had no replica to use since then.

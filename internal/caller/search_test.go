@@ -2,7 +2,6 @@ package caller
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -68,12 +67,13 @@ func timeToResume(t *testing.T, seed uint64) time.Duration {
 	return w.now - healedAt
 }
 
-// TestSearchAmongOldAddresses gives a client many addresses that are no longer members'. Replica 1 answers, and knows no
-// leader. Replica 2 is down when it is first called, and then leads.
+// TestSearchAmongOldAddresses gives a client ten addresses, most of them silent. Replica 1 knows no leader. Replica 2 is
+// down when it is first called, and then leads.
 func TestSearchAmongOldAddresses(t *testing.T) {
 	for name, first := range map[string]pretendReplica{
-		"a member says which are not worth calling": {omits: []wire.NodeID{4, 5, 6, 7, 8, 9, 10}},
-		"a stale replica hides no newer member":     {omits: []wire.NodeID{2}, view: wire.Pong{Isolated: true}},
+		"a member answers":        {state: "up", omits: []wire.NodeID{4, 5, 6, 7, 8, 9, 10}},
+		"a stale replica answers": {state: "up", omits: []wire.NodeID{2}},
+		"nobody answers":          {state: "silent"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(100) {
@@ -87,10 +87,10 @@ func TestSearchAmongOldAddresses(t *testing.T) {
 
 func findsReplicaTwo(first pretendReplica, seed uint64) (found bool) {
 	replicas, seeds := map[wire.NodeID]*pretendReplica{}, []string{}
-	for node := range max(5, slices.Max(first.omits)) {
+	for node := range wire.NodeID(10) {
 		replicas[node+1], seeds = &pretendReplica{state: "down", cluster: 7}, append(seeds, addrOf(node+1))
 	}
-	first.state, first.cluster, replicas[1] = "up", 7, &first
+	first.cluster, replicas[1] = 7, &first
 	w := newWorld(Config{Seeds: seeds}, seed)
 	w.replicas, w.sent = replicas, func(send Send) { found = found || w.links[send.Link] == 2 }
 	w.caller.Submit(0, &Call{Request: appendOf("a", 0)})

@@ -172,17 +172,6 @@ func (n *Node) InTouch() []wire.NodeID {
 	return ids
 }
 
-// Isolated reports whether this replica is out of touch with too many of its voters to be sure that they still are such.
-func (n *Node) Isolated() bool {
-	count := 0
-	for _, member := range n.log.Membership().Members {
-		if p := n.find(member.ID); !member.Learner && (member.ID == n.config.ID || p != nil && n.inTouch(p)) {
-			count++
-		}
-	}
-	return count < majority(len(n.log.seats))
-}
-
 func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
 
 func (n *Node) pulsedLately(p *peer) bool { return n.now-p.pulsedAt < 7*n.config.Heartbeat/2 }

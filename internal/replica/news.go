@@ -19,7 +19,7 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 	r.send(connection, &wire.Pong{
 		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, Successor: r.node.Successor(),
 		Reading: r.node.Standing() == wire.Proven, Behind: r.node.Behind(),
-		Crowded: r.crowded(r.sessions[connection]), Isolated: r.node.Isolated(),
+		Crowded: r.crowded(r.sessions[connection]),
 	})
 }
 

@@ -71,7 +71,6 @@ type Pong struct {
 	Reading    bool   // Whether the replica answers readers.
 	Behind     bool   // Its copy has not been keeping up with the leader's.
 	Crowded    bool   // This relay has more than its share of readers, and asks this one to try another.
-	Isolated   bool   // It is out of touch with most of the voters that it knows of, who may all have been replaced.
 }
 
 func (l *Login) Fields(c *Codec) {
@@ -116,5 +115,4 @@ func (p *Pong) Fields(c *Codec) {
 	c.Bool(&p.Reading)
 	c.Bool(&p.Behind)
 	c.Bool(&p.Crowded)
-	c.Bool(&p.Isolated)
 }
