@@ -11,7 +11,8 @@ import (
 
 // session is a client's connection that has said Hello.
 type session struct {
-	reader *feed.Reader
+	reader   *feed.Reader
+	openedAt time.Duration
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
 	// told is its latest Welcome.
@@ -28,7 +29,7 @@ type session struct {
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
-		s = &session{reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
+		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
 		r.sessions[connection] = s
 		r.greet(connection, message)
 		return
@@ -47,7 +48,9 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 	switch request := message.(type) {
 	case wire.Write:
-		r.enqueue(origin{connection: connection}, request)
+		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) {
+			r.enqueue(from, request)
+		}
 	case *wire.ReadRequest:
 		r.feed.Open(s.reader, request)
 	case *wire.Credit:

@@ -64,6 +64,22 @@ func (r *Replica) enqueue(from origin, request wire.Write) {
 	waiting.push(w)
 }
 
+// answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
+// time and sends all again. While a busy leader takes longer than that, it would never hear that anything was saved.
+// Only young connections pay for the look-up.
+func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool {
+	const youth = time.Second
+	appending, ok := request.(*wire.AppendRequest)
+	if !ok || !appending.ToTopic || r.now-s.openedAt > youth || appending.Check() != nil || r.node.Standing() != wire.Proven {
+		return false
+	}
+	result, held := r.state.Holds(appending)
+	if held {
+		r.answer(write{origin: from, request: request}, result)
+	}
+	return held
+}
+
 func (r *Replica) answer(w write, result wire.Result) {
 	route := w.request.Routing()
 	result.ID, result.Advice = route.ID, cmp.Or(result.Advice, r.crowd.advice)

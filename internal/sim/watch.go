@@ -34,6 +34,7 @@ type request struct {
 type question struct {
 	at       conduct.Moment
 	appends  bool
+	toTopic  bool
 	content  ledger.Content
 	client   string
 	sequence wire.Sequence
@@ -47,6 +48,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 	switch message := message.(type) {
 	case *wire.AppendRequest:
 		q.appends, q.content = true, ledger.ContentOf(&message.Append)
+		q.toTopic = message.ToTopic
 		q.client, q.sequence, q.digest = message.Client, message.Sequence, message.Digest()
 		asked[request{connection, message.ID}] = q
 	case *wire.ClientRequest:
@@ -122,6 +124,9 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 	switch message := out.Message.(type) {
 	case *wire.Result:
 		key.id, current = message.ID, slices.Contains(restOnTheLog, message.Code)
+		if n.asked[key].toTopic && message.Code == wire.Duplicate {
+			current = false // Any replica may say this of a committed batch, and the ledger checks that it is one.
+		}
 		w.checkClientRecord(n, n.asked[key], message)
 		if q := n.asked[key]; q.appends && message.Code.Saved() && !w.speaksOfAnother(q, message) {
 			w.ledger.Acknowledged(n.Place, q.content, message)

@@ -115,6 +115,19 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result 
 	return wire.Result{Code: wire.Duplicate}
 }
 
+// Holds reports whether a producer's batch has been committed already, and if so gives its result.
+func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held bool) {
+	part := request.Batches[0]
+	mark, marked := part.Batch.Producer()
+	if !marked {
+		return result, false
+	}
+	if sender := s.producers.get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
+		result = sender.judge(mark, part)
+	}
+	return result, result.Code == wire.Duplicate
+}
+
 // produced is a batch whose producer's row has yet to be changed.
 type produced struct {
 	key   string
