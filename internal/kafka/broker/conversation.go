@@ -3,7 +3,7 @@
 //
 // Responses must leave in the order of their requests. Kafka gets that by working on one request at a time, which
 // limits a producer to one batch for each commit. Here a produce begins as soon as it arrives, and only its response
-// waits. Any other request begins when it is the oldest.
+// waits. So does a request for latest offsets that has only its like before it. Any other begins when it is the oldest.
 package broker
 
 import (
@@ -21,6 +21,8 @@ import (
 const (
 	// maxExchanges bounds how far a connection is read ahead.
 	maxExchanges = 256
+	// manyPartitions is more than a request may name and still count as small.
+	manyPartitions = 32
 	// patience bounds the wait for a replica that does not answer, as when its disk hangs.
 	patience = 30 * time.Second
 	// Never is the WakeAt of a conversation that waits for no time.
@@ -109,7 +111,6 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 // Laborious reports whether a request, however small, may take far longer to serve than to read: it has batches
 // expanded or encoded anew, or makes each fetch a walk over many partitions.
 func Laborious(request protocol.Request) bool {
-	const manyPartitions = 32
 	switch request := request.Body.(type) {
 	case *kmsg.ProduceRequest:
 		return slices.ContainsFunc(request.Topics, func(topic kmsg.ProduceRequestTopic) bool {
@@ -143,14 +144,15 @@ func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
 	c.unbegun++
-	c.beginProduces()
+	c.beginEarly()
 }
 
-// beginProduces lets no produce overtake an earlier request's beginning.
-func (c *Conversation) beginProduces() {
+// beginEarly lets no request overtake an earlier one's beginning.
+func (c *Conversation) beginEarly() {
 	for c.unbegun > 0 {
-		x := c.exchanges[len(c.exchanges)-c.unbegun]
-		if _, isProduce := x.Body.(*kmsg.ProduceRequest); !isProduce {
+		at := len(c.exchanges) - c.unbegun
+		x := c.exchanges[at]
+		if _, isProduce := x.Body.(*kmsg.ProduceRequest); !isProduce && !(at > 0 && asksEnds(x) && asksEnds(c.exchanges[at-1])) {
 			return
 		}
 		c.begin(x)
@@ -244,7 +246,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		x := c.exchanges[0]
 		if !x.begun {
 			c.begin(x)
-			c.beginProduces()
+			c.beginEarly()
 		}
 		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
 		if x.awaited > 0 {

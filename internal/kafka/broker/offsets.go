@@ -42,6 +42,19 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 	})
 }
 
+// asksEnds reports whether a request is for the latest offsets of so few partitions that hundreds of it may be open.
+func asksEnds(x *exchange) bool {
+	request, ok := x.Body.(*kmsg.ListOffsetsRequest)
+	if !ok || Laborious(x.Request) {
+		return false
+	}
+	size := len(request.Topics)
+	for _, topic := range request.Topics {
+		size += len(topic.Partitions) + len(topic.Topic)/wire.MaxNameBytes
+	}
+	return size <= 2*manyPartitions
+}
+
 // search reads one batch to find the first offset that is as late as a time, or that retention has not deleted.
 func (c *Conversation) search(
 	x *exchange, view *wire.TopicView, at partition, time int64, part *kmsg.ListOffsetsResponseTopicPartition,
