@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -36,43 +35,46 @@ func InArchive(archive Archive, history wire.History) Medium {
 var ErrOwnCopy = errors.New("this replica's own copy")
 
 // Upload makes sure that the archive holds a sealed, committed segment, by reading the object back. It leaves a good
-// object alone, since writing it again could only harm it.
-func Upload(devices Devices, history wire.History, segment wire.Segment, sizeHint, chunkBytes int) error {
-	object := make([]byte, 0, sizeHint)
-	for rest := WholeSegment(segment); rest.From < rest.To; {
-		frames, err := OnDisk(devices.Disk).Frames(history, rest, chunkBytes)
+// object alone, since writing it again could only harm it. The frames that end the segment may be given from memory.
+func Upload(devices Devices, history wire.History, segment wire.Segment, cached []wire.Frame, chunkBytes int) error {
+	rest := WholeSegment(segment)
+	if len(cached) > 0 {
+		rest.To = cached[0].Start()
+	}
+	var frames []wire.Frame
+	for ; rest.From < rest.To; rest.From = frames[len(frames)-1].End() {
+		more, err := OnDisk(devices.Disk).Frames(history, rest, chunkBytes)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrOwnCopy, err)
 		}
-		for _, part := range slotParts(frames, unsigned) {
-			object = append(object, part...)
-		}
-		rest.From = frames[len(frames)-1].End()
+		frames = append(frames, more...)
 	}
-	return PutVerified(devices.Archive, ArchiveName(history, segment), object, chunkBytes)
+	object := slotParts(append(frames, cached...), unsigned)
+	return PutVerified(devices.Archive, ArchiveName(history, segment), chunkBytes, object...)
 }
 
 // PutVerified stores an object unless the archive has it already, and reads it back.
-func PutVerified(archive Archive, name string, object []byte, chunkBytes int) error {
+func PutVerified(archive Archive, name string, chunkBytes int, object ...[]byte) error {
 	err := compare(archive, name, object, chunkBytes)
 	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
-		if err = archive.Put(name, object); err == nil {
+		if err = archive.Put(name, object...); err == nil {
 			err = compare(archive, name, object, chunkBytes)
 		}
 	}
 	return err
 }
 
-func compare(archive Archive, name string, object []byte, chunkBytes int) error {
-	for at := 0; at < len(object); at += chunkBytes {
-		want := object[at:min(at+chunkBytes, len(object))]
-		got, err := orEmpty(archive.Get(name, int64(at), len(want)))
+func compare(archive Archive, name string, object Parts, chunkBytes int) error {
+	at := int64(0)
+	for want := range object.Steps(func() int { return chunkBytes }) {
+		got, err := orEmpty(archive.Get(name, at, want.Bytes()))
 		if err != nil {
 			return err
 		}
-		if !bytes.Equal(got, want) {
+		if !want.Equal(got) {
 			return fmt.Errorf("%w: the archive's %s reads back differently", ErrDamaged, name)
 		}
+		at += int64(len(got))
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ func TestAReadFindsASegmentThatWasDroppedAfterItBegan(t *testing.T) {
 	r := writeSlowly(t)
 	devices, frame := store.Devices{Disk: r.disk, Archive: disk.NewArchive(1)}, r.log[0]
 	reader := &store.Reader{Devices: devices, History: historyOf(r.log)}
-	r.must(store.Upload(devices, reader.History, 0, 0, segmentBytes))
+	r.must(store.Upload(devices, reader.History, 0, nil, segmentBytes))
 	r.must(r.disk.Remove(store.SegmentName(0)))
 	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
 	if pieces, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame); err != nil || !bytes.Equal(pieces[0], frame) {

@@ -41,8 +41,8 @@ type Disk interface {
 // Archive is a store of whole objects that all replicas share. It may be slow, down, or return wrong bytes.
 // Names contain slashes. Jobs call it concurrently.
 type Archive interface {
-	// Put stores an object durably and atomically, replacing any of that name.
-	Put(name string, data []byte) error
+	// Put stores the parts as one object, durably and atomically, replacing any of that name.
+	Put(name string, parts ...[]byte) error
 	// Get reads part of an object, as Disk.Read does.
 	Get(name string, offset int64, length int) ([]byte, error)
 	// List names the objects that start with the prefix, in order.

@@ -148,7 +148,11 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a := &u.archiving
 	a.uploading = append(a.uploading, segment)
-	history, fileBytes, chunkBytes := u.State.History, u.config.FileBytes, 4*u.config.ChunkBytes
+	history, chunkBytes := u.State.History, 4*u.config.ChunkBytes
+	var cached []wire.Frame // Usually nearly all of it, which spares the disk a third of an upload's traffic.
+	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; at = cached[len(cached)-1].End() {
+		cached = append(cached, u.Node.Log().FrameAt(at))
+	}
 	var snapshot *state.Snapshot
 	if u.stateGoesWith(segment) {
 		snapshot = u.State.Freeze()
@@ -157,11 +161,11 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		if snapshot != nil {
 			end := snapshot.Mark.End
 			name := store.StateName(history.ReignEnding(end).Cluster, (end - 1).Segment())
-			if err := store.PutVerified(devices.Archive, name, snapshot.Encode(), chunkBytes); err != nil {
+			if err := store.PutVerified(devices.Archive, name, chunkBytes, snapshot.Encode()); err != nil {
 				return segment, err
 			}
 		}
-		return segment, store.Upload(devices, history, segment, fileBytes, chunkBytes)
+		return segment, store.Upload(devices, history, segment, cached, chunkBytes)
 	}, func(_ wire.Segment, err error) {
 		a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
 		switch {

@@ -110,7 +110,7 @@ func TestSilentBucketIsDown(t *testing.T) {
 
 type hung chan struct{}
 
-func (h hung) Put(string, []byte) error               { <-h; return nil }
+func (h hung) Put(string, ...[]byte) error            { <-h; return nil }
 func (h hung) Get(string, int64, int) ([]byte, error) { <-h; return nil, nil }
 func (h hung) List(string) ([]string, error)          { <-h; return nil, nil }
 

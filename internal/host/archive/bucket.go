@@ -52,7 +52,8 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 	return &bucket{client: *client, name: settings.Bucket, prefix: prefix, patience: patience}, nil
 }
 
-func (b *bucket) Put(name string, data []byte) error {
+func (b *bucket) Put(name string, parts ...[]byte) error {
+	data := slices.Concat(parts...)
 	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(len(data)))
 	defer cancel()
 	// One request, because an upload in parts that is interrupted leaves them behind.

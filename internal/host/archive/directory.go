@@ -35,7 +35,7 @@ func (d directory) locate(name string) (string, error) {
 	return filepath.Join(d.root, name), nil
 }
 
-func (d directory) Put(name string, data []byte) error {
+func (d directory) Put(name string, parts ...[]byte) error {
 	target, err := d.locate(name)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func (d directory) Put(name string, data []byte) error {
 	}
 	partial := filepath.Join(parent, partialPrefix+rand.Text())
 	defer os.Remove(partial)
-	if err := disk.ObjectsIn(d.root, d.dataDir).Write(partial, data); err != nil {
+	if err := disk.ObjectsIn(d.root, d.dataDir).Write(partial, parts); err != nil {
 		return disk.Classify(err)
 	}
 	if err := os.Rename(partial, target); err != nil {

@@ -22,8 +22,8 @@ func withTimeouts(archive store.Archive, patience patience) store.Archive {
 	return impatient{archive, patience, make(chan struct{}, maxCalls)}
 }
 
-func (i impatient) Put(name string, data []byte) error {
-	_, err := await(i, len(data), func() (any, error) { return nil, i.archive.Put(name, data) })
+func (i impatient) Put(name string, parts ...[]byte) error {
+	_, err := await(i, store.Parts(parts).Bytes(), func() (any, error) { return nil, i.archive.Put(name, parts...) })
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -81,11 +82,8 @@ func (f *file) appendZeros(size int64) error {
 	return f.handle.Truncate(size)
 }
 
-func (f *file) write(offset int64, parts [][]byte) error {
-	total := 0
-	for _, part := range parts {
-		total += len(part)
-	}
+func (f *file) write(offset int64, parts store.Parts) error {
+	total := parts.Bytes()
 	if offset%wire.BlockBytes != 0 || total%wire.BlockBytes != 0 {
 		return fmt.Errorf("%s: a write of %d bytes at %d is not of whole blocks", f.handle.Name(), total, offset)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func ObjectsIn(root, logDirectory string) Objects {
 }
 
 // Write makes a new file whose content is durable.
-func (o Objects) Write(path string, data []byte) error {
+func (o Objects) Write(path string, data store.Parts) error {
 	var f file
 	if err := f.open(path, os.O_CREATE|os.O_EXCL, true); err != nil {
 		return err
@@ -28,14 +29,14 @@ func (o Objects) Write(path string, data []byte) error {
 	return errors.Join(o.fill(&f, data), f.handle.Close())
 }
 
-func (o Objects) fill(f *file, data []byte) error {
+func (o Objects) fill(f *file, data store.Parts) error {
 	at, steps := int64(0), o.stride(gentleWrites)
-	for len(data) > 0 {
-		step := data[:min(len(data), steps.next())]
-		if err := f.write(at, [][]byte{step, make([]byte, wire.WholeBlocks(len(step))-len(step))}); err != nil {
+	for step := range data.Steps(steps.next) {
+		size := step.Bytes()
+		if err := f.write(at, append(step, make([]byte, wire.WholeBlocks(size)-size))); err != nil {
 			return err
 		}
-		at, data = at+int64(len(step)), data[len(step):]
+		at += int64(size)
 	}
 	if err := f.handle.Truncate(at); err != nil {
 		return err

@@ -26,7 +26,8 @@ func NewArchive(seed uint64) *Archive {
 }
 
 // Put implements store.Archive.
-func (a *Archive) Put(name string, data []byte) error {
+func (a *Archive) Put(name string, parts ...[]byte) error {
+	data := slices.Concat(parts...)
 	operation := Operation{Verb: Put, Name: name, Length: len(data)}
 	failure := a.before(operation)
 	defer a.after(operation)
@@ -37,7 +38,7 @@ func (a *Archive) Put(name string, data []byte) error {
 		return failure
 	}
 	if failure == nil || a.random.IntN(2) == 0 {
-		a.objects[name] = slices.Clone(data)
+		a.objects[name] = data
 	}
 	return failure
 }
