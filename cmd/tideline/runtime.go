@@ -11,7 +11,7 @@ import (
 // tuneRuntime suits Go's runtime to a replica, unless the operator has set its usual variables.
 func tuneRuntime(prewarm bool) {
 	// A replica keeps only a few threads busy. Each further processor is one more to wake, for work or for a collection.
-	const enoughProcessors = 12
+	const enoughProcessors = 16
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > enoughProcessors {
 		runtime.GOMAXPROCS(enoughProcessors)
 	}

@@ -22,7 +22,7 @@ import (
 
 const (
 	// One Advance sends only so many messages, and about one chunk, so that readers cannot hold up the log.
-	turnMessages = 64
+	turnMessages = 16
 	// Reads that are keeping up take turns. This many fit in the longest pause, and that bounds the rate of messages until
 	// there are more, while a few readers hardly wait at all.
 	turnsPerPause, leastTurns = 256, 16

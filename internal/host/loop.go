@@ -63,11 +63,17 @@ func (l *loop) run(ctx context.Context) error {
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	for pacer := (poll.Pacer{Period: turnPeriod}); ; {
-		fromClients := l.stepEvents()
-		effects := l.replica.Flush(l.now())
-		l.carryOut(effects)
+		fromClients := l.stepClients()
+		effects := l.turn()
+		// Work that was put off is done while further clients gather, but never keeps the disk or a peer waiting.
+		for until := l.now().Steady + turnPeriod; effects.Halt == nil && effects.WakeAt <= l.now().Steady && l.now().Steady < until; {
+			effects = l.turn()
+		}
 		if effects.Halt != nil {
 			return effects.Halt
+		}
+		if effects.WakeAt <= l.now().Steady && ctx.Err() == nil {
+			continue
 		}
 		pacer.Rest(fromClients)
 		alarm.Reset(effects.WakeAt - time.Since(l.began))
@@ -85,10 +91,18 @@ func (l *loop) now() replica.Now {
 	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
 }
 
-// stepEvents returns how many came from clients.
-func (l *loop) stepEvents() int {
-	l.urgent = l.inbox.urgent.Take(l.urgent)
-	l.data = l.inbox.data.Take(l.data)
+// turn takes in what the peers and the jobs have brought, and carries out all effects.
+func (l *loop) turn() *replica.Effects {
+	l.urgent, l.data = l.inbox.urgent.Take(l.urgent), l.inbox.data.Take(l.data)
+	l.step(l.urgent)
+	l.step(l.data)
+	effects := l.replica.Flush(l.now())
+	l.carryOut(effects)
+	return effects
+}
+
+// stepClients returns how many events it took.
+func (l *loop) stepClients() int {
 	leftOver := l.stepped < len(l.clients)
 	if !leftOver {
 		l.clients, l.stepped = l.inbox.clients.Take(l.clients), 0
@@ -98,15 +112,16 @@ func (l *loop) stepEvents() int {
 	if leftOver || l.stepped < len(l.clients) {
 		l.inbox.bell.Ring() // There is more, or there may be: this turn did not look in the clients' queue.
 	}
-
-	now := l.now()
-	for _, events := range [...][]replica.Event{l.urgent, l.data, clients} {
-		for at, event := range events {
-			foresee(events[at:])
-			l.replica.Step(now, event)
-		}
-	}
+	l.step(clients)
 	return len(clients)
+}
+
+func (l *loop) step(events []replica.Event) {
+	now := l.now()
+	for at, event := range events {
+		foresee(events[at:])
+		l.replica.Step(now, event)
+	}
 }
 
 // foresee prefetches what the replica will look at in appends that are a little further on.

@@ -84,6 +84,9 @@ func (l *Log) Uncommitted() (frames, bytes int) {
 	return len(l.frames) - l.search(l.commit.End), l.bytesFrom(l.commit.End)
 }
 
+// BytesBetween is the size of the cached frames between two of their boundaries.
+func (l *Log) BytesBetween(from, to wire.Position) int { return l.bytesFrom(from) - l.bytesFrom(to) }
+
 // Evict drops the oldest frames that end by limit, for as long as the cache is larger than keepBytes.
 func (l *Log) Evict(limit wire.Position, keepBytes int) {
 	limit = min(limit, l.commit.End)

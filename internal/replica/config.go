@@ -53,6 +53,7 @@ type Limits struct {
 	CacheBytes       int // Recent log kept in memory. A follower further behind joins by snapshot.
 	QueueBytes       int // Requests waiting for the leader. Beyond this they are refused as busy.
 	CrowdedBursts    int // With more packets of writes a second than this, clients are advised to go through followers.
+	SliceBytes       int // Log that is applied at a stretch while writes may be waiting.
 	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
 	ServedFetches    int // Requests for old log that are read at once. Relays may take half of them.
@@ -88,6 +89,7 @@ func DefaultLimits() Limits {
 		CacheBytes:       64 << 20,
 		QueueBytes:       128 << 20,
 		CrowdedBursts:    20_000,
+		SliceBytes:       32 << 10,
 		CheckpointBytes:  128 << 20,
 		ChunkBytes:       1 << 20,
 		ServedFetches:    8,

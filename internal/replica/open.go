@@ -72,7 +72,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.feed = feed.New(feed.Config{
 		ChunkBytes: limits.ChunkBytes, Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
-	r.apply()
+	r.applyAll()
 	r.reportConditions(0)
 	return r, nil
 }

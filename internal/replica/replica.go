@@ -46,6 +46,7 @@ type Replica struct {
 	sessions  map[Connection]*session
 	announced news
 	writes    writes
+	applying  applying
 	forwards  forwards
 	crowd     crowd
 	reach     reach
@@ -63,7 +64,11 @@ func (r *Replica) Step(now Now, event Event) {
 	if r.halt != nil {
 		return
 	}
-	r.setTime(now)
+	if r.setTime(now); onWritePath(event) {
+		r.applying.pressed = true
+	} else {
+		r.applyAll()
+	}
 	switch event := event.(type) {
 	case FromPeer:
 		r.fromPeer(event.Envelope)
@@ -98,8 +103,6 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 	default:
 		r.upkeep.Receive(envelope)
 	}
-	// At once, so that no later event of the batch sees a state that is behind the commit position.
-	r.apply()
 }
 
 // Flush does the work that is best done once for many events, and returns all effects since the last Flush.
@@ -111,12 +114,13 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.store.AcceptVerdict()
 		}
 		r.node.Advance()
-		r.apply()
+		current := r.applySome()
 		r.advanceWrites()
 		r.advanceHandovers()
-		r.announceLeader()
-		r.feed.Advance()
-		r.upkeep.Advance()
+		if r.announceLeader(); current {
+			r.feed.Advance()
+			r.upkeep.Advance()
+		}
 		r.advanceLeaving()
 		r.store.Advance(r.now)
 		r.checkHalt()
@@ -134,8 +138,8 @@ func (r *Replica) Flush(now Now) *Effects {
 
 // wakeAt polls every timer at half the heartbeat's interval. Only readers need finer timing.
 func (r *Replica) wakeAt() time.Duration {
-	if r.node.ReadsReady() != r.writes.readsSeen {
-		return r.now // A lone voter confirms reads as it emits.
+	if r.lags() || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
+		return r.now
 	}
 	return r.feed.WakeAt(r.now + r.config.Timing.Heartbeat/2)
 }
@@ -158,17 +162,6 @@ func (r *Replica) reportConditions(wall int64) {
 		DiskSlow: waited > timeout/3, DiskHung: waited > 4*timeout,
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
 		Backlog: r.now-r.writes.emptyAt > timeout, WarningTime: r.warningTime(),
-	}
-}
-
-func (r *Replica) apply() {
-	for log := r.node.Log(); r.state.Mark.End < log.Commit().End; {
-		frame := log.FrameAt(r.state.Mark.End)
-		r.state.Apply(frame, r.feed.Grew)
-		r.upkeep.Applied(frame)
-		if frame.Entries() > 0 {
-			r.feed.Grew("")
-		}
 	}
 }
 
@@ -219,7 +212,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
 		Relays:  r.node.Relays(),
-		Entries: r.state.Entries(), Commit: r.state.Mark.End, Durable: r.store.Durable(),
+		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,

@@ -78,6 +78,7 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 	}
 	if r.now >= w.choresAt {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
+		r.applyAll()
 		commands = append(commands, w.planner.Expiries()...)
 	}
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
@@ -114,7 +115,7 @@ func (r *Replica) finishRounds() {
 	w.readsSeen = r.node.ReadsReady()
 	for len(w.rounds) > 0 {
 		done := w.rounds[0]
-		if done.mark.End > r.state.Mark.End || !log.Passes(done.mark) ||
+		if done.mark.End > log.Commit().End || !log.Passes(done.mark) ||
 			done.ticket != 0 && (done.ticket > w.readsSeen || r.node.Term() != w.term) {
 			return
 		}
@@ -122,13 +123,23 @@ func (r *Replica) finishRounds() {
 		for _, d := range done.decided {
 			if d.Retry {
 				request := d.request.(*wire.AppendRequest)
+				r.applyAll()
 				d.Result = r.state.Recall(request.Client, request.Sequence)
 			}
 			r.answer(d.write, d.Result)
 		}
-		for _, command := range done.commands {
+		w.answered = append(w.answered, done)
+		r.settleRounds()
+	}
+}
+
+// settleRounds has the planner forget what the state now knows.
+func (r *Replica) settleRounds() {
+	for w := &r.writes; len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End; {
+		for _, command := range w.answered[0].commands {
 			w.planner.Settle(command)
 		}
+		w.answered[0], w.answered = nil, w.answered[1:]
 	}
 }
 
@@ -145,5 +156,5 @@ func (r *Replica) abandonRounds() {
 			}
 		}
 	}
-	r.writes.rounds, r.writes.planner = nil, nil
+	r.writes.rounds, r.writes.answered, r.writes.planner = nil, nil, nil
 }

@@ -17,6 +17,7 @@ type writes struct {
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
 	term      wire.Term
 	rounds    []*round
+	answered  []*round      // Committed, but not yet applied.
 	decidedAt time.Duration // When a write was last decided.
 	emptyAt   time.Duration // When the queue was last empty.
 
@@ -102,6 +103,7 @@ func (r *Replica) advanceWrites() {
 		r.abandonRounds()
 	}
 	if w.planner == nil && r.node.Accepting() {
+		r.applyAll()
 		limits := r.config.Limits
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,

@@ -171,5 +171,6 @@ func drawLimits(r *chance.Stream) replica.Limits {
 	}
 	limits.TwoCopiesBytes, limits.OneCopyBytes = block*chance.Scale(r, 1, 8), block*chance.Scale(r, 1, 32)
 	limits.SendingBytes, limits.CrowdedBursts = block*chance.Scale(r, 4, 256), chance.Scale(r, 4, 2000)
+	limits.SliceBytes = chance.Scale(r, block/2, 16*block)
 	return limits
 }
