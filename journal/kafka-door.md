@@ -96,5 +96,4 @@ was when.
 | when the leader's producers all fall silent, hand over | It misses a new producer and a partial cut, and cannot tell a cut from a client that has died. |
 | always | Every producer would pay a hop, and no tool could find the leader. |
 
-So the client asks, by an ID that ends in `.roaming`. None of the others was built. A producer without that ID still breaks
-promise 5 in this fault.
+So at first the client had to ask, by an ID that ended in `.roaming`. [kafka-stand-in.md](kafka-stand-in.md) replaced that.
