@@ -69,9 +69,12 @@ func (f *follower) noteService(heartbeat *wire.Heartbeat) {
 // A poor link alone is put up with, for it may pass. But not while writes pile up behind it, nor in a leader that came
 // with it, for then the clients have waited already. Such a leader won because it had the best log, and has shared that.
 func (f *follower) failing() bool {
-	late := f.now-f.servedAt > f.config.lateAfter()+f.Conditions.CatchUpTime
 	hampered := !f.sound(f.enrol(f.leader)) && (f.backlog || !f.wasSound)
-	return (late || hampered) && !f.excused() && f.couldDoBetter()
+	return (f.late() || hampered) && !f.excused() && f.couldDoBetter()
+}
+
+func (f *follower) late() bool {
+	return f.now-f.servedAt > f.config.lateAfter()+f.Conditions.CatchUpTime
 }
 
 func (n *Node) couldDoBetter() bool { return !n.Conditions.DiskFull && n.majorityAmong(n.sound) }
@@ -95,6 +98,13 @@ func (n *Node) loyal() bool {
 		return role.leader != 0 && !role.gone && n.now-role.heardAt < n.config.Patience && role.strain < n.config.tolerance()
 	}
 	return false
+}
+
+// defendsLeader keeps a replica that merely cannot hear a live leader from deposing it. But a follower that only excuses a
+// late leader takes part in an election that a majority has agreed to. If it has restarted, the winner may need to count it.
+func (n *Node) defendsLeader(request *wire.VoteRequest) bool {
+	f, following := n.role.(*follower)
+	return n.loyal() && !request.Transfer && (request.Trial || !following || !f.late())
 }
 
 // challenge stands against a leader that may be alive. It begins with a trial, so it disturbs nobody unless it can win.

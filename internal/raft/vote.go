@@ -4,8 +4,7 @@ import "tideline/internal/wire"
 
 func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
-	// Loyalty to a live leader keeps a replica that merely cannot hear it from deposing it.
-	if n.loyal() && !request.Transfer || !n.mayVote() || n.Conditions.DiskHung {
+	if n.defendsLeader(request) || !n.mayVote() || n.Conditions.DiskHung {
 		if request.Trial {
 			n.send(from, ballot)
 		}
