@@ -1,11 +1,13 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"tideline/internal/audit"
 	"tideline/internal/config"
 	"tideline/internal/local"
+	"tideline/internal/local/localtest"
 	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -119,11 +122,14 @@ func TestBadArchiveCostsOnlyTime(t *testing.T) {
 			load.resumes()
 
 			var failure error
-			for entry, err := range load.client(client.Config{Timeout: 2 * time.Second}).Read(patient(t), client.Query{}) {
-				if failure = err; err == nil {
-					t.Fatalf("entry %d was read from an archive that cannot have given it", entry.Index)
+			eventually(t, "a replica tells a reader something", func() bool {
+				for entry, err := range load.client(client.Config{Timeout: 2 * time.Second}).Read(patient(t), client.Query{}) {
+					if failure = err; err == nil {
+						t.Fatalf("entry %d was read from an archive that cannot have given it", entry.Index)
+					}
 				}
-			}
+				return !unanswered(failure)
+			})
 			if !errors.Is(failure, client.ErrUnavailable) || !strings.Contains(failure.Error(), "archive") {
 				t.Errorf("the reader should be told that the archive is the trouble, but got: %v", failure)
 			}
@@ -150,6 +156,13 @@ func TestScrubMendsTheArchive(t *testing.T) {
 	eventually(t, "the object is put right", func() bool { return !scribbled(object) })
 }
 
+// unanswered reports a call that ran out of time before any replica said what was wrong, as a brief one can on a busy
+// machine. That is true, and says nothing either way of what a replica would have answered.
+func unanswered(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) && errors.Is(err, client.ErrUnavailable) &&
+		regexp.MustCompile(`has not answered|no replica (has answered|is ready)|no leader was found`).MatchString(err.Error())
+}
+
 func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {
 	load := startCluster(t).startLoad()
 	for _, node := range load.Nodes() {
@@ -158,7 +171,7 @@ func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {
 	probe, refusal := load.bystander("probe", client.Config{Timeout: 2 * time.Second}), error(nil)
 	eventually(t, "an append is refused", func() bool {
 		_, _, refusal = probe.try(0, 500_000)
-		return errors.Is(refusal, client.ErrRefused)
+		return errors.Is(refusal, client.ErrRefused) && !unanswered(refusal)
 	})
 	if !errors.Is(refusal, client.ErrDiskFull) {
 		t.Errorf("the refusal does not blame the disks: %v", refusal)
@@ -170,9 +183,12 @@ func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {
 	old := load.leader()
 	old.Kill()
 	load.leader()
-	load.command("x\n", "append", "--stream", "s", "--timeout", "2s").fails(3, "full")
+	refused := load.command("x\n", "append", "--stream", "s", "--timeout", localtest.Patience.String())
+	if refused.fails(3, "full"); strings.Contains(refused.errors, "timed out") {
+		t.Errorf("the append should be refused without a wait, but: %s", refused.errors)
+	}
 	read := audit.NewRead("reader of full disks", nil, 0)
-	for entry, err := range probe.Read(patient(t), client.Query{Linearizable: true}) {
+	for entry, err := range load.client(client.Config{}).Read(patient(t), client.Query{Linearizable: true}) {
 		must(t, err)
 		read.Deliver(audited(entry))
 	}
