@@ -160,7 +160,7 @@ func TestScrubMendsTheArchive(t *testing.T) {
 // machine. That is true, and says nothing either way of what a replica would have answered.
 func unanswered(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) && errors.Is(err, client.ErrUnavailable) &&
-		regexp.MustCompile(`has not answered|no replica (has answered|is ready)|no leader was found`).MatchString(err.Error())
+		regexp.MustCompile(`(leader|replica \d+) has not answered|no replica (has|is)|no leader was found`).MatchString(err.Error())
 }
 
 func TestFullDisksRefuseAppendsAndGoOn(t *testing.T) {

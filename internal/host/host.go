@@ -59,7 +59,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		return err
 	}
 	defer machine.close()
-	core, err := replica.Open(settings.Replica(), machine.devices.Disk, freshSeed())
+	core, err := replica.Open(settings.Replica(), machine.devices.prompt.Disk, freshSeed())
 	if err != nil {
 		return fmt.Errorf("%s: %w", settings.DataDir, err)
 	}

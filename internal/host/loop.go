@@ -7,7 +7,6 @@ import (
 	"tideline/internal/host/peer"
 	"tideline/internal/prefetch"
 	"tideline/internal/replica"
-	"tideline/internal/store"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/queue"
 	"tideline/internal/wire"
@@ -47,7 +46,7 @@ func (i inbox) shut() {
 type loop struct {
 	replica *replica.Replica
 	inbox   inbox
-	devices store.Devices
+	devices devices
 	mesh    *peer.Mesh
 	courier *courier
 	notices *noticeLog
@@ -147,7 +146,7 @@ func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
 func (l *loop) carryOut(effects *replica.Effects) {
 	for _, job := range effects.Jobs {
 		go func() {
-			job.Run(l.devices)
+			job.Run(l.devices.forJob(job.Kind))
 			l.inbox.urgent.Put(0, replica.JobDone{Job: job})
 		}()
 	}

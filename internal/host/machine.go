@@ -7,15 +7,12 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 
 	"tideline/internal/config"
-	"tideline/internal/host/archive"
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
 	"tideline/internal/host/peer"
 	"tideline/internal/security"
-	"tideline/internal/store"
 	"tideline/internal/transport/gate"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/socket"
@@ -27,7 +24,7 @@ var pollers = poll.NewGroup(6)
 
 // machine is what a replica holds of the operating system.
 type machine struct {
-	devices        store.Devices
+	devices        devices
 	network        socket.Network
 	crowds         socket.Network    // The same network, for the port that has thousands of connections.
 	kafkaCrowds    socket.Network    // And for the other such port.
@@ -53,8 +50,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		return err
 	}
 	m.undo = append(m.undo, directory.Close)
-	m.devices.Disk, m.devices.Together = directory, together
-	if m.devices.Archive, err = archive.Open(settings.Archive, settings.DataDir); err != nil {
+	if m.devices, err = openDevices(directory, settings); err != nil {
 		return err
 	}
 	if m.keyring, err = security.Open(settings); err != nil {
@@ -113,7 +109,8 @@ func (m *machine) exposeToFaults(address string) error {
 		return err
 	}
 	injector := new(fault.Injector)
-	m.network, m.devices.Disk = injector.Network(m.network), injector.Disk(m.devices.Disk)
+	m.network = injector.Network(m.network)
+	m.devices.prompt.Disk, m.devices.yielding.Disk = injector.Disk(m.devices.prompt.Disk), injector.Disk(m.devices.yielding.Disk)
 	m.crowds = injector.Network(m.crowds)
 	m.kafkaCrowds = injector.KafkaNetwork(m.crowds)
 	go http.Serve(listener, injector)
@@ -136,12 +133,4 @@ func (m *machine) close() {
 	for _, undo := range slices.Backward(m.undo) {
 		undo()
 	}
-}
-
-func together(count int, task func(int)) {
-	var tasks sync.WaitGroup
-	for i := range count {
-		tasks.Go(func() { task(i) })
-	}
-	tasks.Wait()
 }

@@ -32,7 +32,7 @@ func openExisting(path string) (*disk.Disk, error) {
 
 // SalvageArchive is rescue.FromArchive for the configured cluster.
 func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
-	shared, err := archive.Open(settings.Archive, settings.DataDir)
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
 
 // SalvageSurvivors is rescue.FromSurvivors for the configured replica and other directories. None may be in use.
 func SalvageSurvivors(settings config.Config, others []string, setAside func(wire.Frame)) (*rescue.Salvage, error) {
-	shared, err := archive.Open(settings.Archive, settings.DataDir)
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
 	if err != nil {
 		return nil, err
 	}

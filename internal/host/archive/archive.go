@@ -8,16 +8,17 @@ import (
 	"time"
 
 	"tideline/internal/config"
+	"tideline/internal/host/disk"
 	"tideline/internal/store"
 )
 
 // Open returns the configured archive, or nil if there is none. It does not touch the archive, which may be down.
-func Open(settings config.Archive, dataDir string) (store.Archive, error) {
+func Open(settings config.Archive, objects disk.Objects) (store.Archive, error) {
 	switch {
 	case settings.S3 != nil:
 		return openBucket(*settings.S3, defaultPatience)
 	case settings.Dir != "":
-		return withTimeouts(directory{root: settings.Dir, dataDir: dataDir}, defaultPatience), nil
+		return withTimeouts(directory{root: settings.Dir, objects: objects}, defaultPatience), nil
 	}
 	return nil, nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"tideline/internal/config"
+	"tideline/internal/host/disk"
 	"tideline/internal/store"
 )
 
@@ -40,7 +41,7 @@ func TestArchivesKeepTheContract(t *testing.T) {
 		"s3":        {S3: serveBucket(t, gofakes3.New(backend).Server())},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archive, err := Open(settings, t.TempDir())
+			archive, err := Open(settings, disk.ObjectsBeside(t.TempDir(), disk.NewTurnstile()))
 			must(t, err)
 			checkReads(t, archive)
 			checkListing(t, archive)

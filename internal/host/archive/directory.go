@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,15 +21,19 @@ const partialPrefix = ".partial-"
 // directory is an archive on a file system that all replicas share.
 type directory struct {
 	root    string
-	dataDir string // The replica's own, which may be on the same device.
+	objects disk.Objects
 }
 
-// locate never creates the root. If it is missing then most likely the shared file system is not mounted, and a copy
-// made in its place would be on this machine alone.
-func (d directory) locate(name string) (string, error) {
+// checkMounted never creates the root. If it is missing then most likely the shared file system is not mounted, and a
+// copy made in its place would be on this machine alone.
+func (d directory) checkMounted() error {
 	if _, err := os.Stat(d.root); err != nil {
-		return "", fmt.Errorf("the archive's directory must be created or mounted: %v", err)
+		return fmt.Errorf("the archive's directory must be created or mounted: %v", err)
 	}
+	return nil
+}
+
+func (d directory) locate(name string) (string, error) {
 	if !filepath.IsLocal(name) {
 		return "", fmt.Errorf("%q is not a name within the archive", name)
 	}
@@ -37,7 +42,7 @@ func (d directory) locate(name string) (string, error) {
 
 func (d directory) Put(name string, parts ...[]byte) error {
 	target, err := d.locate(name)
-	if err != nil {
+	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return err
 	}
 	parent := filepath.Dir(target)
@@ -46,7 +51,7 @@ func (d directory) Put(name string, parts ...[]byte) error {
 	}
 	partial := filepath.Join(parent, partialPrefix+rand.Text())
 	defer os.Remove(partial)
-	if err := disk.ObjectsIn(d.root, d.dataDir).Write(partial, parts); err != nil {
+	if err := d.objects.Write(partial, parts); err != nil {
 		return disk.Classify(err)
 	}
 	if err := os.Rename(partial, target); err != nil {
@@ -65,17 +70,21 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := disk.ObjectsIn(d.root, d.dataDir).Read(target, offset, length)
+	data, err := d.objects.Read(target, offset, length)
+	if err != nil {
+		err = cmp.Or(d.checkMounted(), err)
+	}
 	return data, disk.Classify(err)
 }
 
 func (d directory) List(prefix string) ([]string, error) {
 	top := path.Dir(prefix + "x")
-	if _, err := d.locate(top); err != nil {
+	_, err := d.locate(top)
+	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return nil, err
 	}
 	var names []string
-	err := fs.WalkDir(os.DirFS(d.root), top, func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(os.DirFS(d.root), top, func(name string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}

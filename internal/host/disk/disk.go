@@ -89,9 +89,13 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 }
 
 // Read implements store.Disk.
-func (d *Disk) Read(name string, offset int64, length int) (data []byte, err error) {
+func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
+	return d.read(name, offset, length, gentleReads)
+}
+
+func (d *Disk) read(name string, offset int64, length int, steps stride) (data []byte, err error) {
 	err = d.files.use(name, 0, func(f *file) error {
-		if data, err = f.read(offset, length, gentleReads); errors.Is(err, syscall.EIO) {
+		if data, err = f.read(offset, length, steps); errors.Is(err, syscall.EIO) {
 			return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
 		}
 		return err

@@ -215,3 +215,34 @@ func BenchmarkWriteAndSync(b *testing.B) {
 		}
 	}
 }
+
+func TestYieldingWritesAndReadsTheSameBytes(t *testing.T) {
+	directory, err := Open(t.TempDir(), true)
+	must(t, err)
+	defer directory.Close()
+	turnstile := NewTurnstile()
+	patient, want := directory.Yielding(turnstile), make([]byte, 3*turnBytes+wire.BlockBytes)
+	rand.NewChaCha8([32]byte{}).Read(want)
+	must(t, patient.Allocate("file", 0))
+	must(t, patient.Write("file", wire.BlockBytes, want[:24], nil, want[24:turnBytes], want[turnBytes:]))
+	got, err := patient.Read("file", wire.BlockBytes+1, 2*len(want))
+	if must(t, err); !bytes.Equal(got, want[1:]) {
+		t.Errorf("%d bytes came back of %d, or not the same", len(got), len(want)-1)
+	}
+
+	// The log itself waits for no turn, and nor does the renaming that it might queue behind.
+	for range turnstilePlaces {
+		turnstile.places <- struct{}{}
+	}
+	waiting := make(chan error)
+	go func() { waiting <- patient.Write("file", 0, want) }()
+	must(t, directory.Allocate("old", wire.BlockBytes))
+	must(t, directory.Reuse("old", "new"))
+	must(t, directory.Write("file", 0, want))
+	select {
+	case <-waiting:
+		t.Fatal("a write did not wait its turn")
+	case <-turnstile.places:
+		must(t, <-waiting)
+	}
+}

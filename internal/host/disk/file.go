@@ -124,9 +124,11 @@ func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
 		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), steps.next())))]
 		var count int
 		// File.ReadAt would follow a short read with another, at an offset that direct I/O may reject.
-		err := f.control("read", func(descriptor int) (err error) {
-			count, err = syscall.Pread(descriptor, blocks, at)
-			return err
+		err := steps.turnstile.pass(func() error {
+			return f.control("read", func(descriptor int) (err error) {
+				count, err = syscall.Pread(descriptor, blocks, at)
+				return err
+			})
 		})
 		if err != nil {
 			return nil, err

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"syscall"
 
@@ -11,13 +12,22 @@ import (
 
 // Objects reads and writes whole files outside a replica's directory, bypassing the cache where it can.
 type Objects struct {
-	gently bool
+	logDevice uint64
+	turnstile *Turnstile
 }
 
-// ObjectsIn is for files beneath root. They yield to the log if its directory is on the same device.
-func ObjectsIn(root, logDirectory string) Objects {
-	var ours, logs syscall.Stat_t
-	return Objects{gently: syscall.Stat(root, &ours) == nil && syscall.Stat(logDirectory, &logs) == nil && ours.Dev == logs.Dev}
+// ObjectsBeside is for files that yield to the log in a directory, if they turn out to be on its device. Their reads
+// then also go through the turnstile, unless that is nil.
+func ObjectsBeside(logDirectory string, turnstile *Turnstile) Objects {
+	info, _ := os.Stat(logDirectory)
+	return Objects{deviceOf(info), turnstile}
+}
+
+func deviceOf(info fs.FileInfo) uint64 {
+	if info == nil {
+		return 0
+	}
+	return uint64(info.Sys().(*syscall.Stat_t).Dev)
 }
 
 // Write makes a new file whose content is durable.
@@ -30,7 +40,7 @@ func (o Objects) Write(path string, data store.Parts) error {
 }
 
 func (o Objects) fill(f *file, data store.Parts) error {
-	at, steps := int64(0), o.stride(gentleWrites)
+	at, steps := int64(0), o.stride(f, gentleWrites)
 	for step := range data.Steps(steps.next) {
 		size := step.Bytes()
 		if err := f.write(at, append(step, make([]byte, wire.WholeBlocks(size)-size))); err != nil {
@@ -53,12 +63,16 @@ func (o Objects) Read(path string, offset int64, length int) ([]byte, error) {
 	defer handle.Close()
 	f := file{handle: handle}
 	_ = f.control("bypass the cache of", bypassCache) // Otherwise the read goes through it.
-	return f.read(offset, length, o.stride(gentleReads))
+	steps := gentleReads
+	if o.turnstile != nil {
+		steps = o.turnstile.stride()
+	}
+	return f.read(offset, length, o.stride(&f, steps))
 }
 
-func (o Objects) stride(gentle stride) stride {
-	if o.gently {
+func (o Objects) stride(f *file, gentle stride) stride {
+	if info, _ := f.handle.Stat(); deviceOf(info) == o.logDevice {
 		return gentle
 	}
-	return stride{leastBytes: largeBytes}
+	return fullSpeed
 }

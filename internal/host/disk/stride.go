@@ -12,12 +12,14 @@ import (
 type stride struct {
 	leastBytes  int
 	bytesPerSec int64
-	held        bool // It goes no faster than that rate either.
+	held        bool       // It goes no faster than that rate either.
+	turnstile   *Turnstile // Each step waits its turn there, unless it is nil.
 
 	began time.Time // The last step.
 }
 
 var (
+	fullSpeed   = stride{leastBytes: largeBytes}
 	gentleReads = stride{leastBytes: 256 << 10, bytesPerSec: 500e6}
 	// A write to new blocks is the slowest kind. Three uploads at this rate are well ahead of Harrowgate's load.
 	gentleWrites = stride{leastBytes: 128 << 10, bytesPerSec: 150e6, held: true}
