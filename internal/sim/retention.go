@@ -30,16 +30,6 @@ func (w *world) checkRetained(n *node, before *wire.Status) {
 	}
 }
 
-// hoards allows for a few files that jobs were still making when their segments were dropped. They go at the next drop.
-func (n *node) hoards(dropped wire.Segment) bool {
-	const strays = 36 // One for each filler, and a few.
-	files := slices.DeleteFunc(n.Disk.Names(), func(name string) bool {
-		segment, isSegment := ledger.SegmentOf(name)
-		return !isSegment || segment >= dropped
-	})
-	return n.Status == nil || n.Status.FirstLocal < dropped || len(files) > strays
-}
-
 // expectUpkeep waits for the work on old segments that is due now. The archive need only gain one, since with tiny
 // segments it may have hundreds to catch up on.
 func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
@@ -47,7 +37,7 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.retainedFrom(end)
 	dropped := min(retained, max(w.ledger.Archived(), w.ledger.Deleted()))
 	undone := func() string {
-		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.hoards(dropped) })
+		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })
 		switch {
 		case config.HasArchive && w.ledger.Archived() < archived:
 			return fmt.Sprintf("segment %d is not archived", archived-1)
@@ -63,6 +53,26 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	for ; undone() != "" && !w.ledger.Forked(); w.runFor(lookEvery) {
 		if w.now() > deadline {
 			failure.Raise(failure.Retained, "%s by %v\n%s", undone(), deadline, w.describe())
+		}
+	}
+	w.expectRemoval(dropped, lookEvery)
+}
+
+// expectRemoval looks at the disks themselves. It allows for files that jobs were still making when their segments were
+// dropped, which go at the next drop.
+func (w *world) expectRemoval(dropped wire.Segment, lookEvery time.Duration) {
+	const strays = 36 // One for each filler, and a few.
+	hoards := func(n *node) bool {
+		return len(slices.DeleteFunc(n.Disk.Names(), func(name string) bool {
+			segment, isSegment := ledger.SegmentOf(name)
+			return !isSegment || segment >= dropped
+		})) > strays
+	}
+	for deadline := w.now() + 4*patience; !w.ledger.Forked(); w.runFor(lookEvery) {
+		if hoarders := w.those(w.ledger.Voters(), hoards); hoarders == 0 {
+			return
+		} else if w.now() > deadline {
+			failure.Raise(failure.Retained, "{%v} have dropped the segments before %d, and keep their files", hoarders, dropped)
 		}
 	}
 }

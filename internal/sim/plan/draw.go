@@ -30,6 +30,7 @@ func Draw(seed uint64) *Plan {
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
 		d.note = "Faults."
 		d.weather()
+		d.upsetRelay()
 		for range chance.Scale(d.random, 3, 16) {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()

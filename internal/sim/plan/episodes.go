@@ -55,9 +55,13 @@ func (d *drawing) length() time.Duration {
 
 func (d *drawing) one() Target {
 	if d.Relays > 0 && d.random.OneIn(3) {
-		return chance.Pick(d.random, Source, Target(strconv.Itoa(int(wire.FirstRelay)+d.random.Below(d.Relays))))
+		return chance.Pick(d.random, Source, d.relay())
 	}
 	return Target(strconv.Itoa(chance.Between(d.random, 1, d.Replicas+d.changes/2)))
+}
+
+func (d *drawing) relay() Target {
+	return Target(strconv.Itoa(int(wire.FirstRelay) + d.random.Below(d.Relays)))
 }
 
 func (d *drawing) some() Target { return d.victim + "," + d.one() }

@@ -82,13 +82,13 @@ func (d *drawing) rivals() {
 	}
 }
 
+// moment is long enough for some messages to gather, and too short for anyone to be missed.
+const moment = 60 * time.Millisecond
+
 // linger holds messages back until whoever they are for has restarted, or has lost its place and won it again.
 func (d *drawing) linger() {
-	const moment = 60 * time.Millisecond
 	if d.random.OneIn(2) {
-		d.add(Step{Verb: Stall, Who: chance.Pick(d.random, All, d.one()), Whom: d.victim, For: 3 * moment})
-		d.wait(moment)
-		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.victim, For: time.Millisecond})
+		d.outliveMessages()
 		return
 	}
 	d.add(Step{Verb: AwaitMessage, What: "Replicate", Time: d.pace}, Step{Verb: Stall, Who: Other, Whom: It, For: 4 * moment})
@@ -98,6 +98,22 @@ func (d *drawing) linger() {
 		d.add(Step{Verb: HandOver, Who: successor})
 		d.wait(moment)
 	}
+}
+
+// upsetRelay aims one story at a relay, if there is any. Few seeds have relays, and few of their faults would pick one.
+func (d *drawing) upsetRelay() {
+	if d.Relays > 0 {
+		d.victim = d.relay()
+		hang := func() { d.add(Step{Verb: HangDisk, Who: d.victim, For: time.Second + d.length()}) }
+		chance.Pick(d.random, d.outliveMessages, hang, d.isolate, d.stopOne)()
+	}
+}
+
+// outliveMessages restarts the victim while messages to it are held back.
+func (d *drawing) outliveMessages() {
+	d.add(Step{Verb: Stall, Who: chance.Pick(d.random, All, d.one()), Whom: d.victim, For: 3 * moment})
+	d.wait(moment)
+	d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.victim, For: time.Millisecond})
 }
 
 // oversleep freezes a leader that holds frames which nobody else has. It wakes to all the news in one round.

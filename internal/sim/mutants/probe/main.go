@@ -16,7 +16,7 @@ import (
 )
 
 // stuckAfter is when a seed is taken to be in an endless loop. It is processor time, which a busy machine hardly
-// stretches, and about ten times what the longest seeds take.
+// stretches, and six times what the longest of 800 seeds took.
 const stuckAfter = 40 * time.Second
 
 func main() {
