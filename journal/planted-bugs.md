@@ -52,6 +52,7 @@ checks, so this flatters the simulator.
 | second | 25 | 13, within 60 |
 | third | 20 | 16, within 100, and 15 of those within 2 |
 | fourth, below | 83 | 40, within 150 |
+| fifth, below | 25 | 7, within 120 |
 
 ## The fourth set
 
@@ -88,7 +89,32 @@ term. Four cost only time: forwards ignored after a restart, a lost read query n
 a damaged state in the archive. Three say nothing false: a deposed leader that calls a retry not written, a reply that
 does not wait for a cut, and a snapshot of an earlier term acknowledged in this one.
 
-Each set showed whole classes to be unchecked, so a fifth probably would too.
+## The fifth set
+
+It was aimed at the code with the fewest planted bugs: relays, frames passed on, deputies, the reuse of files, the feed
+and the Kafka door. Its author had read the checks, and looked for what they would miss. **Only 7 of 25 were caught,** one
+of those by a stack overflow that the hunt took for an error of its own. Twelve of the 18 survivors are now caught.
+
+| survivors | what was missing | seeds afterwards |
+| --- | --- | --- |
+| `cancel-ignored`, `reads-outlive-connection` | Entries for a read that had ended were simply not counted. Credit is now followed for the Kafka door's reads too. | 1, 4 |
+| `relay-always-current`, `relay-takes-old-mail` | The rules of conduct left relays out. | 9, 833 |
+| `relay-takes-old-mail` again, `relay-ignores-room` (masked) | Few faults picked a relay. Each round now aims one story at one. And nothing looked at how much waits for a disk. | 47, 22 |
+| `dropped-files-stay` | The check took the replica's word for what it had dropped. | 5 |
+| `reuse-name-unsynced` | It needs a leap, a power loss and a second reuse. Now the step is checked: no file has two unsynced changes of name. | 397 |
+| `fetch-over-limit`, `watermark-behind-records` | Only a fetch's records were judged. | 1 |
+| `large-batch-withheld`, `silent-member-stays`, `stale-committed-offset` | The model's consumers were too obliging. They raised their limits, always came back, and asked only the leader. | 1 to 8 |
+
+**Six survive 120 seeds, and I judge that they break no promise.** That is an argument, not a measurement.
+
+- Three cost only time, since a timer finds another way: a source that misses a relay's restart, a relay that does not
+  ask again for lost frames, and a client that leaves its deputy with tries on their way. Nothing holds a relay or a
+  reader to a deadline while faults last, so a worse bug of this kind could survive too.
+- Three meet a second defence. Early frames are not matched against the log, but a leader sends them only to a follower
+  that has matched. A follower ignores its room, but the leader's window counts only what is synced. A blank file is
+  begun without a sync of the directory, but its name comes back only until the next segment is prepared.
+
+Each set showed whole classes to be unchecked, so a sixth probably would too.
 
 ## Bugs that were taken off the list
 

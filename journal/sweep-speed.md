@@ -33,12 +33,44 @@ The profile is flat, and two thirds of it is production code, so no one function
   | a process for each core, each with that allowance | 208,000 | 5% | |
 
   The limit was as good, but would thrash on a run that keeps more. Separate processes win because threads share the
-  allocator's lists and hand each other cold memory. That takes only a range of seeds for each and `tideline sim sum`,
-  so the command does not do it itself. On an 8-core VM it gave 278,000 against 239,000.
+  allocator's lists and hand each other cold memory. On an 8-core VM they gave 278,000 against 239,000. At first that was left to a script.
 - **Profile-guided builds** gave 4 percent on one machine and lost 6 on the other. Not kept.
 
 An 8-core VM then swept 14,000 seeds of 74,000 events in 386 s: 4.5 seeds a core-second.
 
+## A second try, with every trace kept as it was
+
+A seed still cost half a core-second on a full 32-core VM. The aim was half of that, with the same trace hash.
+`tideline sim --seeds 1..400`, three times each in turn, on an otherwise idle machine:
+
+| | core-seconds | of those, in the kernel | seconds | events a core-second |
+| --- | --- | --- | --- | ---: |
+| threads (`ee37135`) | 204, 202, 201 | 27, 24, 25 | 9.3, 9.3, 9.6 | 182,000 |
+| processes, and the disk's changes (`f923269`) | 132, 141, 130 | 8, 8, 8 | 7.3, 6.8, 7.2 | 275,000 |
+
+**That is 1.5 times, not 2.** So short a sweep ends by waiting for its longest seed, which can take 6 s.
+
+- **The command now starts a process for each worker,** and hands it plans through a pipe. That is nearly all of the gain.
+  It also makes a stack overflow fail one seed instead of the sweep, and lets a seed that loops be killed.
+- **Less memory traffic in the disk model:** a rehearsal's copy takes one allocation for its files, a search starts from
+  the end of a file, and fills read into memory that is used again. It allocates 7 percent fewer bytes. One run on all
+  cores gained 4 percent, which is about the noise.
+
+Charging the runtime's work to whoever called it, the profile of one process is: the codec 22 percent, the disk model 22,
+the rest of the production code 26, time and the network 8, and the ledger, conduct and the audit together 5. Checksums
+are 3 percent, the trace hash 1, and porcupine too little to show. No function has over 5. A seed allocates about 150 MB
+in 750,000 pieces, and much of the time is misses in the cache. So there is no factor of two in the simulator's own code:
+it would have to come from the codec, or from shorter runs.
+
+| not kept | core-seconds, against the same seeds without it | why not |
+| --- | --- | --- |
+| huge pages | 142 in the program against 150 to 182, but 139 in the kernel against 9 | Their first touch is that slow on this VM. A sweep of hours might gain a little. |
+| an allowance of 150 MiB, or of 16, for 48 | 179 and 192, against 184 | Within the noise, for three times the memory. |
+| a profile-guided build | 128 and 112, against 126, 129 and 130 | Not repeatable. |
+| `GOEXPERIMENT=nogreenteagc` | 131 and 130, against the same | Nothing. |
+| `GOEXPERIMENT=sizespecializedmalloc` | 129, against the same | Nothing. |
+
 ## Wrong guesses
 
+- That three build options each gave 16 percent. They did against one run of the plain build, which was the slow one.
 - That the slowest planted bugs needed many seeds. They waited for cores, and each batch of seeds for its longest.
