@@ -3,6 +3,7 @@ package poll
 import (
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -12,7 +13,6 @@ type Group struct {
 
 	mutex   sync.Mutex
 	pollers []*poller
-	next    int
 }
 
 // NewGroup makes a group with as many pollers as suit this machine, up to a limit.
@@ -38,6 +38,16 @@ func (g *Group) choose() *poller {
 		}
 		return p
 	}
-	g.next++
-	return g.pollers[g.next%len(g.pollers)]
+	// A few connections may be heavy ones, so they are spread. Many are kept together, since a poller with little to do
+	// is woken for each message.
+	const few, enoughForOne = 64, 400
+	total := 0
+	for _, p := range g.pollers {
+		total += p.load()
+	}
+	candidates := g.pollers
+	if total >= few {
+		candidates = candidates[:min(len(candidates), 2+total/enoughForOne)]
+	}
+	return slices.MinFunc(candidates, func(a, b *poller) int { return a.load() - b.load() })
 }

@@ -1,10 +1,13 @@
 package poll
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// roundPeriod is how long a busy poller or chore lets work gather.
-	roundPeriod = 400 * time.Microsecond
+	roundPeriod = 250 * time.Microsecond
 	// A loop is busy while it handles busyCount things in each busyWindow.
 	busyWindow = 2 * time.Millisecond
 	busyCount  = 16
@@ -26,7 +29,7 @@ type Pacer struct {
 func (p *Pacer) Rest(handled int) {
 	now := time.Now()
 	if p.count += handled; now.Sub(p.windowAt) >= busyWindow {
-		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
+		p.setBusy(p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow))
 		p.windowAt, p.count = now, 0
 	}
 	if left := p.Period - now.Sub(p.roundAt); p.busy && left > shortestNap {
@@ -34,4 +37,18 @@ func (p *Pacer) Rest(handled int) {
 		now = time.Now()
 	}
 	p.roundAt = now
+}
+
+// Close must be called before the loop's goroutine goes on to anything else.
+func (p *Pacer) Close() { p.setBusy(false) }
+
+// setBusy keeps a busy loop on one thread, which the kernel then keeps on one core, with its memory in the cache. A quiet
+// loop is woken sooner without that.
+func (p *Pacer) setBusy(busy bool) {
+	if busy && !p.busy {
+		runtime.LockOSThread()
+	} else if p.busy && !busy {
+		runtime.UnlockOSThread()
+	}
+	p.busy = busy
 }

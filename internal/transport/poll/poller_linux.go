@@ -77,6 +77,12 @@ func (p *poller) adopt(connection *net.TCPConn) net.Conn {
 	return c
 }
 
+func (p *poller) load() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.conns)
+}
+
 func (p *poller) release(descriptor int) error {
 	p.mutex.Lock()
 	delete(p.conns, int32(descriptor))

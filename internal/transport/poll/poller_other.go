@@ -18,10 +18,12 @@ type poller struct {
 func startPoller() *poller                             { return nil }
 func (*poller) adopt(connection *net.TCPConn) net.Conn { return connection }
 func (*poller) schedule(*side)                         {}
-func (*poller) release(int) error                      { return errors.ErrUnsupported }
-func receive(int, []byte) (int, error)                 { return 0, errors.ErrUnsupported }
-func transmit(int, []byte) (int, error)                { return 0, errors.ErrUnsupported }
-func endTransmission(int, []byte) (int, error)         { return 0, errors.ErrUnsupported }
+func (*poller) load() int                              { return 0 }
+
+func (*poller) release(int) error              { return errors.ErrUnsupported }
+func receive(int, []byte) (int, error)         { return 0, errors.ErrUnsupported }
+func transmit(int, []byte) (int, error)        { return 0, errors.ErrUnsupported }
+func endTransmission(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
 // Nap sleeps for a short time.
 func Nap(length time.Duration) { time.Sleep(length) }
