@@ -9,6 +9,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/queue"
+	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 const clientEventsPerTurn = 1024
 
 // turnPeriod is the least time between turns while clients keep the replica busy.
-const turnPeriod = 250 * time.Microsecond
+const turnPeriod = 200 * time.Microsecond
 
 // inbox is where events wait for the replica, most pressing first.
 type inbox struct {
@@ -61,7 +62,9 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.shut()
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
-	for pacer := (poll.Pacer{Period: turnPeriod}); ; {
+	pacer := poll.Pacer{Period: turnPeriod}
+	defer pacer.Close()
+	for {
 		fromClients := l.stepClients()
 		effects := l.turn()
 		// Work that was put off is done while further clients gather, but never keeps the disk or a peer waiting.
@@ -159,6 +162,7 @@ func (l *loop) carryOut(effects *replica.Effects) {
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)
 	}
+	socket.Recycle(effects.Spent)
 	for _, posted := range effects.Notices {
 		l.notices.post(posted)
 	}

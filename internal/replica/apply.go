@@ -61,7 +61,8 @@ func (r *Replica) apply(bytes int) {
 		frame := r.node.Log().FrameAt(r.state.Mark.End)
 		r.state.Apply(frame, r.feed.Grew)
 		r.upkeep.Applied(frame)
-		if bytes -= frame.SlotBytes(); frame.Entries() > 0 {
+		bytes -= frame.SlotBytes()
+		if frame.Entries() > 0 {
 			r.feed.Grew("")
 		}
 	}

@@ -105,6 +105,7 @@ func DefaultLimits() Limits {
 func (l Limits) WithNetworkToSpare() Limits {
 	const never = 1 << 30
 	l.SendingBytes, l.TwoCopiesBytes, l.OneCopyBytes, l.CrowdedBursts = l.WindowBytes, 2*l.OneCopyBytes, never, never
+	l.FramesInFlight *= 3
 	return l
 }
 

@@ -63,6 +63,8 @@ type Effects struct {
 	ToClients []ToClient
 	Jobs      []*store.Job
 	Notices   []notice.Notice
+	// Spent are appends that the replica has done with, so their memory may be used again. Not every one is listed.
+	Spent []*wire.AppendRequest
 	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
 	// WakeAt is when to call Flush again if nothing else happens first.

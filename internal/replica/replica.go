@@ -126,8 +126,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.checkHalt()
 	}
 	changed := r.reviseDirectory()
-	r.effects = Effects{ToClients: r.replies, Members: changed, Halt: r.halt}
-	r.replies = r.replies[:0]
+	r.effects = Effects{ToClients: r.replies, Members: changed, Spent: r.writes.spent, Halt: r.halt}
+	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
 	if r.halt == nil {
 		r.effects.ToPeers, r.effects.Jobs = r.node.Emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"tideline/internal/notice"
 	"tideline/internal/raft"
 	"tideline/internal/state"
@@ -39,12 +37,12 @@ const maxRounds = 1024
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *Replica) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
-	next, entries, size := round{commands: r.chores(hasRoom)}, 0, 0
-	if w.queue.empty() && len(next.commands) == 0 {
+	chores, entries, size := r.chores(hasRoom), 0, 0
+	if w.queue.empty() && len(chores) == 0 {
 		return false
 	}
-	expected := min(w.queue.count, 1024)
-	next.decided, next.commands = make([]decided, 0, expected), slices.Grow(next.commands, expected)
+	next := w.newRound()
+	next.commands = append(next.commands, chores...)
 	for !w.queue.empty() && size < r.config.Limits.FrameBytes && r.node.Accepting() {
 		head := w.queue.pop()
 		size, w.decidedAt = size+head.size, r.now
@@ -62,9 +60,33 @@ func (r *Replica) sealRound() bool {
 		next.ticket = r.node.BeginRead()
 	}
 	next.mark = r.node.Log().Last()
-	sealed := next
-	w.rounds = append(w.rounds, &sealed)
+	w.rounds = append(w.rounds, next)
 	return true
+}
+
+func (w *writes) newRound() (fresh *round) {
+	last := len(w.spare) - 1
+	if last < 0 {
+		return new(round)
+	}
+	fresh, w.spare = w.spare[last], w.spare[:last]
+	return fresh
+}
+
+// retire gives up the memory of a round, and of its appends, to be used again.
+func (w *writes) retire(done *round) {
+	const maxSpareRounds = 64
+	for _, d := range done.decided {
+		if request, isAppend := d.request.(*wire.AppendRequest); isAppend {
+			w.spent = append(w.spent, request)
+		}
+	}
+	clear(done.commands)
+	clear(done.decided)
+	if len(w.spare) < maxSpareRounds {
+		*done = round{commands: done.commands[:0], decided: done.decided[:0]}
+		w.spare = append(w.spare, done)
+	}
 }
 
 // chores is the housekeeping that is due. Without room, only what can free some is done.
@@ -139,6 +161,7 @@ func (r *Replica) settleRounds() {
 		for _, command := range w.answered[0].commands {
 			w.planner.Settle(command)
 		}
+		w.retire(w.answered[0])
 		w.answered[0], w.answered = nil, w.answered[1:]
 	}
 }
@@ -156,5 +179,6 @@ func (r *Replica) abandonRounds() {
 			}
 		}
 	}
-	r.writes.rounds, r.writes.answered, r.writes.planner = nil, nil, nil
+	r.writes.answered = nil
+	r.writes.rounds, r.writes.planner = nil, nil
 }

@@ -17,7 +17,9 @@ type writes struct {
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
 	term      wire.Term
 	rounds    []*round
-	answered  []*round      // Committed, but not yet applied.
+	answered  []*round // Committed, but not yet applied.
+	spare     []*round
+	spent     []*wire.AppendRequest
 	decidedAt time.Duration // When a write was last decided.
 	emptyAt   time.Duration // When the queue was last empty.
 

@@ -40,6 +40,7 @@ type AppendRequest struct {
 
 	checked bool
 	refusal *Result
+	memory  []byte // See Refill.
 }
 
 // Condition requires that a stream's next offset is exactly this.

@@ -7,13 +7,14 @@ import (
 	"tideline/internal/wire"
 )
 
-// The sizes of buffer. Most reads are of one batch, and a transfer beyond the larger size is made in pieces.
+// The sizes of buffer. Most reads are of one batch, and a transfer beyond the largest is made in pieces.
 const (
-	smallBytes = 64 << 10
-	largeBytes = 4 << 20
+	smallBytes  = 64 << 10
+	mediumBytes = 512 << 10
+	largeBytes  = 4 << 20
 )
 
-var smallBuffers, largeBuffers sync.Pool
+var smallBuffers, mediumBuffers, largeBuffers sync.Pool
 
 // buffer is memory that starts on a block boundary, as direct I/O demands.
 type buffer struct {
@@ -24,8 +25,10 @@ type buffer struct {
 // borrow returns a buffer of at least this size, or else the largest that there is.
 func borrow(size int) *buffer {
 	home, capacity := &smallBuffers, smallBytes
-	if size > smallBytes {
+	if size > mediumBytes {
 		home, capacity = &largeBuffers, largeBytes
+	} else if size > smallBytes {
+		home, capacity = &mediumBuffers, mediumBytes
 	}
 	if used, ok := home.Get().(*buffer); ok {
 		return used

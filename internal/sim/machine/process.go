@@ -134,6 +134,12 @@ func (p *process) carryOut(effects *replica.Effects) {
 			p.schedule()
 		}
 	}
+	for _, request := range effects.Spent {
+		if !request.ToTopic && !m.site.Network.ByReference { // A real machine uses such memory again.
+			clear(request.Batches)
+			*request = wire.AppendRequest{}
+		}
+	}
 	for _, job := range effects.Jobs {
 		p.startTask(job.Kind.String(), job)
 	}

@@ -14,7 +14,7 @@ var spareBuffers [25]sync.Pool
 
 // Borrow returns an empty buffer with at least this capacity.
 func Borrow(capacity int) *Buffer {
-	power := bits.Len(uint(max(capacity, 1) - 1))
+	power := powerFor(capacity)
 	if power >= len(spareBuffers) {
 		return &Buffer{make([]byte, 0, capacity)}
 	}

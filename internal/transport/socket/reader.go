@@ -18,13 +18,14 @@ const (
 var busyBuffers = sync.Pool{New: func() any { return new([busyBytes]byte) }}
 
 // Reader decodes the messages on a connection. Each message gets memory of its own, so that whoever keeps one keeps
-// no more than its size.
+// no more than twice its size.
 type Reader struct {
 	source    io.Reader
 	allowance *Allowance
 	unread    []byte
 	busy      bool // Whether the last read would have filled the quiet buffer.
 	borrowed  *[busyBytes]byte
+	coder     wire.Coder
 	quiet     [quietBytes]byte
 }
 
@@ -93,11 +94,20 @@ func (r *Reader) Next() (wire.Message, error) {
 	if err != nil {
 		return nil, err
 	}
+	if length <= busyBytes {
+		if err := r.fill(length); err != nil {
+			return nil, err
+		}
+		if data := r.unread[:length]; wire.HoldsAppend(data) {
+			r.unread = r.unread[length:]
+			return refill(&r.coder, data)
+		}
+	}
 	data, err := r.Take(length)
 	if err != nil {
 		return nil, err
 	}
-	return wire.Decode(data)
+	return r.coder.Decode(data)
 }
 
 // Take returns the next bytes, in memory of their own.

@@ -84,3 +84,28 @@ func TestAnEmptyPromiseCostsLittle(t *testing.T) {
 		t.Error("a message came from nothing")
 	}
 }
+
+func TestRecycledAppendKeepsNothingOfItsLastUse(t *testing.T) {
+	first := &wire.AppendRequest{
+		Route:      wire.Route{ID: 1, Forward: true},
+		Append:     wire.Append{Client: "first", Sequence: 7, Owner: "ann", Batches: make([]wire.StreamBatch, 2)},
+		Conditions: []wire.Condition{{Stream: "s"}},
+	}
+	first.Batches[0].Batch, first.Batches[1].Batch = wire.NewBatch(wire.Record{}), wire.NewBatch(wire.Record{})
+	second := &wire.AppendRequest{Route: wire.Route{ID: 2}}
+	second.Batches = []wire.StreamBatch{{Stream: "s", Batch: wire.NewBatch(wire.Record{Value: []byte("v")})}}
+
+	var coder wire.Coder
+	reused := wire.NewRefillable(1 << 10)
+	for _, sent := range []*wire.AppendRequest{first, second, first} {
+		data := wire.Encode(nil, sent)
+		want := bytes.Clone(data)
+		err := coder.Refill(reused, data)
+		if clear(data); err != nil || !bytes.Equal(wire.Encode(nil, reused), want) {
+			t.Fatalf("got %+v and %v, want %+v", reused, err, sent)
+		}
+		if refused := reused.Check() != nil; refused != (sent == first) {
+			t.Fatalf("request %d got the verdict on another", sent.ID)
+		}
+	}
+}
