@@ -99,9 +99,9 @@ of those by a stack overflow that the hunt took for an error of its own. Twelve 
 | --- | --- | --- |
 | `cancel-ignored`, `reads-outlive-connection` | Entries for a read that had ended were simply not counted. Credit is now followed for the Kafka door's reads too. | 1, 4 |
 | `relay-always-current`, `relay-takes-old-mail` | The rules of conduct left relays out. | 9, 833 |
-| `relay-takes-old-mail` again, `relay-ignores-room` (masked) | Few faults picked a relay. Each round now aims one story at one. And nothing looked at how much waits for a disk. | 47, 22 |
+| `relay-takes-old-mail` again, `relay-ignores-room` (masked) | Few faults picked a relay. Each round now aims one story at one. And nothing looked at how much waits for a disk. | 47 and 22, and at a later commit 557 and 53 |
 | `dropped-files-stay` | The check took the replica's word for what it had dropped. | 5 |
-| `reuse-name-unsynced` | It needs a leap, a power loss and a second reuse. Now the step is checked: no file has two unsynced changes of name. | 397 |
+| `reuse-name-unsynced` | It needs a leap, a power loss and a second reuse. Now the step is checked: no file has two unsynced changes of name. | 397, and later 7 |
 | `fetch-over-limit`, `watermark-behind-records` | Only a fetch's records were judged. | 1 |
 | `large-batch-withheld`, `silent-member-stays`, `stale-committed-offset` | The model's consumers were too obliging. They raised their limits, always came back, and asked only the leader. | 1 to 8 |
 
