@@ -43,6 +43,18 @@ the cluster takes up to 4 s and the leader may be out of the client's reach. The
 delay. It found that a client would wait for ever on a try that a deposed leader had swallowed, if that replica then
 led again; a try is now given up when its term has passed.
 
+## More addresses than replicas
+
+Each silent address holds a link open for 2 s, and so slows the search. With ten addresses, most of machines long gone, a
+round took over 5 s, and the gone ones came first, since they had been asked longest ago.
+
+- `2419cf1` put off for 10 s any address that a connected replica did not list. A stale replica could then hide every member.
+- `ee37135` believed only a replica in touch with most of its voters. That did nothing for a client with no connection.
+- Now the gaps shrink as the addresses grow, to no less than 200 ms, so ten are reached in 2.4 s. It needs nobody's word.
+  The price is more dials in trouble, and only for a client that knows more than five addresses.
+
+`TestSearchAmongOldAddresses` has all three cases.
+
 ## A reader that outlived every address it knew
 
 Under the race detector, `TestReplaceEveryMember` once left a reader waiting for good. A client learned the members only

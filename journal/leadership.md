@@ -54,8 +54,8 @@ that this follower has lately seen. An overloaded leader and a distant one are e
 **A trial is no role** (`candidate.go`). It runs while the replica goes on following, or waits for late ballots. Against
 a live leader a log need only be as good as the voter's was 80 to 160 ms ago. The election itself compares exactly.
 
-**Turns** (`turns.go`). A voter remembers for 6.5 s who has had its vote or led it, and makes each wait 200 ms for every one
-ahead of it, least recently tried first. A candidate on a poor link waits at least 600 ms, and none waits over 800 ms.
+**Turns** (`turns.go`). A voter remembers for 6.5 s the last two that have had its vote or led it, and makes the latest wait
+400 ms and the other 200 ms. A candidate on a poor link waits 600 ms.
 
 A leader still resigns when it has no quorum or commits nothing. Followers do not wait for that.
 
@@ -70,13 +70,13 @@ By the three sound replicas' clocks, a leader is either replaced within 650 ms a
 | the grace period, and a better log's own | | 2.4 s |
 | first outsider: patience and an election | 0.8 s | 0.8 s |
 | second outsider, likewise | 0.8 s | 0.8 s |
-| waiting for turns | 0.8 s | within the above |
+| waiting for turns | 0.4 s | within the above |
 | the client finds the leader | 0.1 s | 0.1 s |
-| in all | 2.5 s | 4.2 to 4.7 s |
+| in all | 2.1 s | 4.2 to 4.7 s |
 
 A leader that is hidden from the clients adds the 0.5 to 0.9 s before they ask a follower to forward. This is a budget and
-not a proof. It can be overrun by outsiders that first show a better log late in the stall. Each gets 1.2 s of its own,
-because it may be the one intact holder, and safety comes first.
+not a proof. It can be overrun by outsiders that first show a better log late in the stall. Each gets 0.6 s of its own,
+because it may be the one intact holder. [A later entry](the-tail-of-promise-5.md) measures how near the sum is approached.
 
 ## What failed, and what was not built
 

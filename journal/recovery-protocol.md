@@ -64,10 +64,11 @@ flight has a live leader among them, who holds the frame. A forgotten vote has a
 is too high to grant. And having answered, each has left the old term and can finish nothing in it.
 
 **The grace period** is 1.2 s, counted by each voter from when it has had a majority in touch. A
-voter that has heard from a better log than the candidate's gives that replica a grace period of its own in which to
+voter that has heard from a better log than the candidate's gives that replica a second grace period in which to
 win. It does not wait longer, because promise 5 lets the other two replicas do anything, including being audible and
 useless. So "unreachable" means silent for 1.2 s, or unable to win an election in a further 1.2 s. At first that second
-period ran from the start of the stall. A review showed that a holder returning after a long stall then got none.
+period ran from the start of the stall. A review showed that a holder returning after a long stall then got none. One
+that is first heard late now has [at least 0.6 s](the-tail-of-promise-5.md).
 
 **Witnesses** turn most rollbacks into Lost disks before any of that matters. A leader records the (term, position) that
 each Proven replica has acknowledged, and replicas gossip and save these sightings. Within a term an acknowledged position
