@@ -183,7 +183,7 @@ func (f *follower) advance() {
 		f.vacantAt = f.now + f.config.ElectionTimeout
 		f.postpone()
 	case f.now < f.standAt || !f.mayStand():
-	case loyal || f.neglected() && f.Leader() != 0:
+	case loyal || f.neglected() && f.Leader() != 0 && !f.late(): // All see lateness, so an ordinary trial will do.
 		f.challenge(true, "neglects the writes that are passed on for clients that cannot reach it")
 	default:
 		f.challenge(false, "is not getting writes saved")
