@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/index"
 	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -46,13 +47,12 @@ type withheld struct{ store.Archive }
 func (withheld) Get(string, int64, int) ([]byte, error) { return nil, errNeedsArchive }
 
 func (f *Feed) serveCold() {
-	for _, l := range []*lane{&f.disk, &f.archive} {
-		for ; len(l.waiting) > 0 && (l.jobs < maxColdJobs || l.waiting[0].closed); l.waiting = l.waiting[1:] {
-			if !l.waiting[0].closed {
-				f.startCold(l.waiting[0], l)
-			}
-		}
+	if f.advanceConvoy(); f.convoy.moving() {
+		f.serveLane(&f.disk, jobsBesideConvoy)
+	} else {
+		f.serveLane(&f.disk, maxColdJobs)
 	}
+	f.serveLane(&f.archive, maxColdJobs)
 	v := &f.vigil
 	for ; len(v.watched) > 0; v.watched = v.watched[1:] {
 		silence := f.now - max(v.heardAt, v.watched[0].since)
@@ -64,12 +64,21 @@ func (f *Feed) serveCold() {
 	}
 }
 
+func (f *Feed) serveLane(l *lane, mostJobs int) {
+	for ; len(l.waiting) > 0 && (l.jobs < mostJobs || l.waiting[0].closed); l.waiting = l.waiting[1:] {
+		if !l.waiting[0].closed {
+			f.startCold(l.waiting[0], l)
+		}
+	}
+}
+
 // errand is one turn of a read in a lane. A first job looks in the index. If that finds more than one message's worth,
 // each message gets a job of its own, so that the device works on them together. All are within the read's credit, so
 // none is ever left waiting for its reader.
 type errand struct {
 	*read
 	lane    *lane
+	ride    stretch // If the lane is the convoy's.
 	began   time.Duration
 	results []*result // Of the messages that are yet to be sent, in order. Nil while the job runs.
 }
@@ -87,9 +96,11 @@ func (f *Feed) startCold(r *read, l *lane) {
 	pull, chunkBytes, source := f.plan(r, chunks), f.config.ChunkBytes, &tracker{old: r.trail}
 	if l == &f.archive {
 		pull.leastCost = pull.budget / (leastStride << r.stride)
+	} else if l == &f.convoy.lane {
+		e.ride, pull.end = f.convoy.stretch, f.convoy.stretch.to
 	}
 	var parcels []parcel
-	f.startJob(e, func(reader *store.Reader) (entries wire.Entries, err error) {
+	f.startJob(e, func(reader index.Source) (entries wire.Entries, err error) {
 		source.Source = reader
 		whole, err := pull.look(source)
 		if parcels = pull.split(whole, chunkBytes); err == nil && len(parcels) == 1 {
@@ -113,7 +124,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 
 func (f *Feed) startParcel(e *errand, own pull, one parcel, slot **result) {
 	own.workspace = workspace{}
-	f.startJob(e, func(reader *store.Reader) (wire.Entries, error) { return own.fetch(reader, one) }, func(done *result) {
+	f.startJob(e, func(reader index.Source) (wire.Entries, error) { return own.fetch(reader, one) }, func(done *result) {
 		for *slot = done; len(e.results) > 0 && e.results[0] != nil; {
 			first := e.results[0]
 			if e.results = e.results[1:]; len(e.results) > 0 && first.err == nil && !e.closed {
@@ -126,22 +137,33 @@ func (f *Feed) startParcel(e *errand, own pull, one parcel, slot **result) {
 	})
 }
 
-func (f *Feed) startJob(e *errand, run func(*store.Reader) (wire.Entries, error), then func(*result)) {
+func (f *Feed) startJob(e *errand, run func(index.Source) (wire.Entries, error), then func(*result)) {
 	e.lane.jobs++
-	reader, useArchive := f.archives.NewReader(), e.lane == &f.archive
-	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (wire.Entries, error) {
-		if reader.Devices = devices; devices.Archive != nil && !useArchive {
-			reader.Devices.Archive = withheld{}
-		}
-		return run(reader)
-	}, func(entries wire.Entries, err error) {
+	done, ride, useArchive := new(result), e.ride, e.lane == &f.archive
+	f.startRead(useArchive, func(reader *store.Reader) (err error) {
+		done.entries, err = run(riding{reader, ride})
+		return err
+	}, func(err error) {
 		e.lane.jobs--
-		f.board.Trace(notice.ReadFromDisk)
-		f.archives.Review(reader)
 		if v := &f.vigil; useArchive && err == nil {
 			v.heardAt, v.patience = f.now, max(4*(f.now-e.began), v.patience/2)
 		}
-		then(&result{entries, err})
+		done.err = err
+		then(done)
+	})
+}
+
+func (f *Feed) startRead(useArchive bool, run func(*store.Reader) error, then func(error)) {
+	reader := f.archives.NewReader()
+	store.Start(f.jobs, store.JobRead, func(devices store.Devices) (struct{}, error) {
+		if reader.Devices = devices; devices.Archive != nil && !useArchive {
+			reader.Devices.Archive = withheld{}
+		}
+		return struct{}{}, run(reader)
+	}, func(_ struct{}, err error) {
+		f.board.Trace(notice.ReadFromDisk)
+		f.archives.Review(reader)
+		then(err)
 	})
 }
 

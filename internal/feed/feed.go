@@ -3,8 +3,9 @@
 // A read is only a cursor and some credit, so a stalled reader holds no entries in memory. A commit just marks the
 // reads that it concerns. When a read's turn comes, one piece of code pulls its next entries through the stream index:
 // from the cache if they are there, and otherwise in a job, from the disk or the archive. A reader at the live tail and
-// one replaying last year differ in nothing else. Entries from the cache are not copied here but lent, as
-// [wire.Entries.Lend] describes, so a frame's memory must never be used again.
+// one replaying last year differ in nothing else, though a crowd that needs the disk shares its reads, as a convoy.
+// Entries from the cache are not copied here but lent, as [wire.Entries.Lend] describes, so a frame's memory must never
+// be used again.
 package feed
 
 import (
@@ -31,6 +32,8 @@ const (
 // Config is the feed's sizes and times.
 type Config struct {
 	ChunkBytes int
+	// ConvoyReads is how many reads must be waiting for the disk before they are served together.
+	ConvoyReads int
 	// Pause is the longest rest between messages to a read that is keeping up. It trades a little delay for far fewer
 	// messages when the log and the readers are busy, and costs nothing when they are not.
 	Pause time.Duration
@@ -67,6 +70,7 @@ type Feed struct {
 	workspace workspace
 
 	disk, archive lane
+	convoy        convoy
 	vigil         vigil
 }
 

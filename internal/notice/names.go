@@ -64,6 +64,7 @@ const (
 	SegmentArchived      Name = "archive.verified"
 	ArchiveFailed        Name = "archive.failed"
 	ArchiveDamaged       Name = "archive.damaged"
+	ConvoyFormed         Name = "read.convoy"
 	ReadFromDisk         Name = "read.from-disk"
 	ReadFromArchive      Name = "read.from-archive"
 )
@@ -84,5 +85,6 @@ func All() []Name {
 
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, ReadFromDisk, ReadFromArchive,
+		ConvoyFormed,
 	}
 }

@@ -56,6 +56,7 @@ type Limits struct {
 	SliceBytes       int // Log that is applied at a stretch while writes may be waiting.
 	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
 	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
+	ConvoyReads      int // With this many reads waiting for the disk, those that stand together share what is read.
 	ServedFetches    int // Requests for old log that are read at once. Relays may take half of them.
 	MissingRanges    int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
 	IndexFanout      int // Postings in one block of a stream's index.
@@ -92,6 +93,7 @@ func DefaultLimits() Limits {
 		SliceBytes:       32 << 10,
 		CheckpointBytes:  128 << 20,
 		ChunkBytes:       1 << 20,
+		ConvoyReads:      16,
 		ServedFetches:    8,
 		MissingRanges:    store.MaxRanges,
 		IndexFanout:      128,

@@ -70,7 +70,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Leapt: func() { r.feed.Leapt() },
 	})
 	r.feed = feed.New(feed.Config{
-		ChunkBytes: limits.ChunkBytes, Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
+		ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
+		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
 	r.applyAll()
 	r.reportConditions(0)

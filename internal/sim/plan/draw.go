@@ -127,6 +127,7 @@ func drawSettings(seed uint64) Settings {
 	s.Replica.Limits.ServedFetches = chance.Pick(scarce, 1, 2, 8, 8)
 	s.Replica.Limits.MissingRanges = chance.Pick(scarce, 1, 2, 3, store.MaxRanges, store.MaxRanges, store.MaxRanges)
 	s.Traffic.Miser = scarce.OneIn(8)
+	s.Replica.Limits.ConvoyReads = chance.Pick(chance.New(seed, "convoys", 0), 1, 2, 16)
 	s.Relays = chance.Pick(chance.New(seed, "relays", 0), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 4)
 	// A heavier load would make each seed longer without making it stranger.
 	const leastPausePerAppend = 5 * time.Millisecond

@@ -49,7 +49,7 @@ func Defaults() Settings {
 			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
 			SendingBytes: 64 << 10, TwoCopiesBytes: 8 << 10, OneCopyBytes: 32 << 10, CrowdedBursts: 2000,
-			ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10,
+			ConvoyReads: 16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10,
 		}},
 		Latency: 300 * time.Microsecond,
 		Speeds: machine.Speeds{
@@ -91,6 +91,7 @@ func (s *Settings) list() []setting {
 		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
 		{"two-copies-bytes", &limits.TwoCopiesBytes}, {"one-copy-bytes", &limits.OneCopyBytes},
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
+		{"convoy-reads", &limits.ConvoyReads},
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings},
 		{"issued-clients", &limits.IssuedClients}, {"crowded-bursts", &limits.CrowdedBursts}, {"sending-bytes", &limits.SendingBytes},
