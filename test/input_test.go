@@ -145,3 +145,32 @@ func TestServeExplainsWhyItCannotStart(t *testing.T) {
 	load.flows()
 	load.audit()
 }
+
+// Together the reads have credit for more than a session may hold, and the client takes nothing until they could have
+// used it all.
+func TestManyReplaysShareASlowConnection(t *testing.T) {
+	const replays, megabytes = 16, 6
+	c := startCluster(t)
+	log, node := c.client(client.Config{}), c.Node(1)
+	for range megabytes {
+		_, err := log.Append(patient(t), client.Record{Stream: "s", Value: make([]byte, client.MaxEntryBytes)})
+		must(t, err)
+	}
+	requests := slices.Clone(hello)
+	for id := range wire.RequestID(replays) {
+		requests = wire.Encode(requests, &wire.ReadRequest{ID: id + 1, Until: megabytes, Credit: 8 << 20})
+	}
+	reader := socket.NewReader(send(t, node.Config.Addr, requests), nil)
+	c.command("", "read", "--node", idOf(node), "--linearizable").done()
+	time.Sleep(500 * time.Millisecond)
+	for done := 0; done < replays; {
+		switch message, err := reader.Next(); message := message.(type) {
+		case *wire.Entries:
+			if message.Done() {
+				done++
+			}
+		case *wire.Result, nil:
+			t.Fatalf("after %d replays came %+v, %v", done, message, err)
+		}
+	}
+}

@@ -66,8 +66,8 @@ func (f *Feed) serveCold() {
 
 func (f *Feed) serveLane(l *lane, mostJobs int) {
 	for ; len(l.waiting) > 0 && (l.jobs < mostJobs || l.waiting[0].closed); l.waiting = l.waiting[1:] {
-		if !l.waiting[0].closed {
-			f.startCold(l.waiting[0], l)
+		if r := l.waiting[0]; l == &f.archive && !r.closed || f.keepsTurn(r) { // The vigil has its eye on the former.
+			f.startCold(r, l)
 		}
 	}
 }

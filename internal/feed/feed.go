@@ -147,13 +147,21 @@ func (f *Feed) stir(r *read) {
 
 // release takes a read that is in no queue, or has just left one, and queues it if it can send.
 func (f *Feed) release(r *read) {
-	if r.queued = r.behind && r.credit > 0 && !r.closed; r.queued {
+	if r.queued = r.behind && r.credit > 0 && !r.closed && !r.reader.clogged; r.queued {
 		f.ready = append(f.ready, r)
 	}
 }
 
+// keepsTurn reports whether a read that has just left a queue is still to be served.
+func (f *Feed) keepsTurn(r *read) bool {
+	if r.reader.clogged {
+		r.behind, r.queued = true, false
+	}
+	return !r.closed && !r.reader.clogged
+}
+
 func (f *Feed) serveFromCache(r *read) (bytes int) {
-	if r.closed {
+	if !f.keepsTurn(r) {
 		return 0
 	}
 	pull := f.plan(r, 1)

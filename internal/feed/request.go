@@ -18,10 +18,21 @@ type Reader struct {
 	reads []*read
 	// counted says that it is among Feed.readers: it has a read open, and has not just been asked to leave.
 	counted, dismissed bool
+	clogged            bool
 }
 
 // NewReader makes the reader for a connection.
 func NewReader(send func(wire.Message)) *Reader { return &Reader{send: send} }
+
+// SetClogged holds back a connection's reads, or lets them go on. Each has credit of its own, so only this bounds their sum.
+func (f *Feed) SetClogged(reader *Reader, clogged bool) {
+	reader.clogged = clogged
+	for _, r := range reader.reads {
+		if !r.queued {
+			f.release(r)
+		}
+	}
+}
 
 // read is one open ReadRequest.
 type read struct {

@@ -35,6 +35,13 @@ type FromClient struct {
 // ClientGone says that a connection has closed.
 type ClientGone struct{ Connection Connection }
 
+// ClientClogged says that a connection has begun, or ceased, to have more waiting to be sent than it should. Its reads
+// wait meanwhile, whatever their credit. A driver need never say so.
+type ClientClogged struct {
+	Connection Connection
+	Clogged    bool
+}
+
 // PeerGone is a hint that a replica's process has died: its machine refused a connection. It only saves time.
 type PeerGone struct{ Node wire.NodeID }
 
@@ -47,13 +54,14 @@ type JobDone struct{ Job *store.Job }
 // Shutdown asks the replica to hand over if it leads, finish its writes, and halt with ErrShutDown.
 type Shutdown struct{}
 
-func (FromPeer) isEvent()   {}
-func (FromClient) isEvent() {}
-func (ClientGone) isEvent() {}
-func (PeerGone) isEvent()   {}
-func (Superseded) isEvent() {}
-func (JobDone) isEvent()    {}
-func (Shutdown) isEvent()   {}
+func (FromPeer) isEvent()      {}
+func (FromClient) isEvent()    {}
+func (ClientGone) isEvent()    {}
+func (ClientClogged) isEvent() {}
+func (PeerGone) isEvent()      {}
+func (Superseded) isEvent()    {}
+func (JobDone) isEvent()       {}
+func (Shutdown) isEvent()      {}
 
 // Effects is what the replica wants done. Everything in it may be done at once, in any order, except that messages
 // for one connection or lane keep theirs. The slices are valid until the next Step or Flush; what they point to

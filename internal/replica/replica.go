@@ -76,6 +76,10 @@ func (r *Replica) Step(now Now, event Event) {
 		r.fromClient(event.Connection, event.Message)
 	case ClientGone:
 		r.endSession(event.Connection)
+	case ClientClogged:
+		if s := r.sessions[event.Connection]; s != nil {
+			r.feed.SetClogged(s.reader, event.Clogged)
+		}
 	case PeerGone:
 		r.node.PeerGone(event.Node)
 	case Superseded:

@@ -58,6 +58,13 @@ func (q *Queue[T]) Offer(bytes int, item T) bool {
 	return true
 }
 
+// Insist adds an item however full the queue is, and never waits. Something else must bound how often it is called.
+func (q *Queue[T]) Insist(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.add(0, item)
+}
+
 func (q *Queue[T]) add(bytes int, items ...T) {
 	if q.shut {
 		return

@@ -22,9 +22,9 @@ type Limits struct {
 	// A session is not read while it has more than Unanswered of writes waiting for their results, or while all
 	// together have more than AllUnanswered. One that stays within FairShare is not held up by the others.
 	Unanswered, AllUnanswered, FairShare int
-	// A session is not read while it has more than Backlog of replies that its client has not taken. Reads can go on
-	// producing them, as far as the client's credit goes, so it is ended beyond Unsent, or when it is beyond Backlog
-	// and all together are beyond AllUnsent.
+	// A session is not read while it has more than Backlog of replies that its client has not taken. Its reads go on
+	// producing them up to a quarter of Unsent. It is ended beyond Unsent, or when it is beyond Backlog and all together
+	// are beyond AllUnsent.
 	Backlog, Unsent, AllUnsent int
 }
 

@@ -36,6 +36,7 @@ type Session struct {
 	unsent     int  // The size of replies, and of those that the last Receive returned.
 	receiving  int  // The second of those parts.
 	dawdles    bool // The replies were there at the last recall.
+	clogged    bool // The replica has been told to hold back its reads.
 	ended      bool
 }
 
@@ -265,6 +266,11 @@ func (s *Session) addUnsent(bytes int) {
 	if bytes != 0 {
 		s.unsent += bytes
 		s.hub.unsent.Add(int64(bytes))
+	}
+	// The rest of the limit is for what is already on its way.
+	if limit := s.hub.limits.Unsent; !s.ended && (s.unsent > limit/4 && !s.clogged || s.unsent < limit/8 && s.clogged) {
+		s.clogged = !s.clogged
+		s.hub.inbox.Insist(replica.ClientClogged{Connection: s.connection, Clogged: s.clogged})
 	}
 }
 
