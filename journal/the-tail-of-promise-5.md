@@ -4,12 +4,12 @@
 
 ## The problem
 
-A million seeds missed promise 5 four times, for three different reasons, and no sweep that one machine can run would have
-found any of them. So the question was how to see the next such failure without running another million.
+A million seeds missed promise 5 four times, for three different reasons. That is one failure in hours of one machine's
+time. So the question was how to see the next such failure without running another million.
 
 ## A harder draw
 
-Nearly every resumption over 3 s had the same makings: a restarted replica in the majority, and outsiders well enough to
+Nearly all of the slowest runs had the same makings: a restarted replica in the majority, and outsiders well enough to
 stand for election. Plans of only that kind broke promise 5 twice in 3,000 seeds, where `--rescues` had not in 6,000. Half
 of its seeds are now drawn that way. The method was then to read the ten slowest runs, fix what they shared, and repeat.
 
