@@ -34,6 +34,11 @@ cost only a hop. It did not at first: franz-go opens with a request that is too 
 names, and the replica that had named itself refused its batches for ever. A refusal now asks the leader too, which would also
 mend a client whose address varies. Java, librdkafka, franz-go, sarama and kafkajs all accept a new leader in the same epoch.
 
+The trials' margin is the clients' own. librdkafka looks for timeouts only every second or two, and took up to 2.9 s, or 4.1 s
+once on two busy cores. sarama asks for metadata twice, and each time may pick the deaf broker and wait for it three times: about
+one trial in twelve takes 3.5 s in place of 2. Leaving that broker out of the list would spare it, but would take a group's
+coordinator from any client about which the leader had guessed wrongly.
+
 ## Pauses of 7 s under a steady leader
 
 The audit put these down to a run of elections. Its logs show that the longest began a second *after* one, and lasted while that

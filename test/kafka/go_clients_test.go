@@ -68,7 +68,7 @@ func saramaSettings() *sarama.Config {
 func (saramaClient) produce(_ context.Context, brokers []string, id, topic string, lines io.Reader) error {
 	settings := saramaSettings()
 	settings.ClientID = id
-	const timeout = 500 * time.Millisecond // It may wait for a silent broker four times over.
+	const timeout = 500 * time.Millisecond // It may wait for a silent broker seven times over.
 	settings.Net.DialTimeout, settings.Net.ReadTimeout, settings.Net.WriteTimeout = timeout, timeout, timeout
 	producer, err := sarama.NewSyncProducer(brokers, settings)
 	if err != nil {
