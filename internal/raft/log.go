@@ -62,10 +62,10 @@ func (l *Log) Membership() wire.Membership { return l.membership }
 // Passes reports whether the log passes through the mark.
 func (l *Log) Passes(mark wire.Mark) bool { return l.history.Passes(mark, l.Last().End) }
 
-// lastReigns is enough of the history for a voter to see where two logs part, unless that was long ago.
-func (l *Log) lastReigns() wire.History {
+// outline has enough of the history for a voter to see where two logs part, unless that was long ago.
+func (l *Log) outline() wire.Outline {
 	const most = 16
-	return slices.Clone(l.history[max(0, len(l.history)-most):])
+	return wire.Outline{Last: l.Last(), Commit: l.commit, Reigns: slices.Clone(l.history[max(0, len(l.history)-most):])}
 }
 
 // CacheStart is where the oldest frame in memory starts.

@@ -22,7 +22,7 @@ type poll struct {
 // canvass addresses every request at one instant, to the runs known at that instant, and never repeats one. A mandate
 // by all depends on that: it shows that all the runs that answer were alive together.
 func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
-	request.Last, request.Commit, request.Reigns = n.log.Last(), n.log.Commit(), n.log.lastReigns()
+	request.Outline = n.log.outline()
 	voters, learners := n.log.Membership().Voters(), decisiveLearners(n.log.Membership())
 	for _, id := range slices.Concat(voters, learners) {
 		if id != n.config.ID {
@@ -34,7 +34,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 		startedAt: n.now, askedAt: n.now,
 		votes: []vote{{
 			from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing,
-			granted: true, waited: !n.awaitsBetterLog(n.config.ID, request.Last),
+			granted: true, waited: !n.awaitsBetterLog(n.config.ID, &request.Outline),
 		}},
 	}
 }

@@ -123,7 +123,7 @@ func (n *Node) pulse() {
 		if due || p.owedPulse {
 			p.owedPulse = false
 			n.SendTo(p.id, p.boot, &wire.Pulse{
-				Last: n.log.Last(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
+				Outline: n.log.outline(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
 				Seats: uint64(len(n.log.seats)), SentAt: uint64(n.now), Echo: p.pulse.SentAt, Whole: n.whole(),
 				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
 			})

@@ -66,27 +66,42 @@ func (n *Node) mayVote() bool {
 }
 
 // hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.
-func (n *Node) hasWaited(candidate wire.NodeID, last wire.Mark) bool {
-	return !n.config.StrictRecovery && n.now-n.quorateSince >= n.config.Grace && !n.awaitsBetterLog(candidate, last)
+func (n *Node) hasWaited(candidate wire.NodeID, log *wire.Outline) bool {
+	return !n.config.StrictRecovery && n.now-n.quorateSince >= n.config.Grace && !n.awaitsBetterLog(candidate, log)
 }
 
 // awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
 // All such share one grace period in a stall, from when they could first win. One that comes late has at least half of one.
 // One that cannot win in that time is as good as unreachable, and must not block the rest.
-func (n *Node) awaitsBetterLog(candidate wire.NodeID, last wire.Mark) (awaits bool) {
+func (n *Node) awaitsBetterLog(candidate wire.NodeID, log *wire.Outline) bool {
 	n.comparedAt = n.firstInStall(n.comparedAt)
-	sharedEnd := max(n.comparedAt, n.quorateSince+n.config.Grace) + n.config.Grace
+	end := max(n.comparedAt, n.quorateSince+n.config.Grace) + n.config.Grace
+	var better []*peer
 	for _, p := range n.peers {
 		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) {
 			continue
 		}
-		p.awaitedAt = n.firstInStall(p.awaitedAt)
-		if p.pulse.Last.Compare(last) > 0 && n.now < max(sharedEnd, p.awaitedAt+n.config.Grace/2) {
-			n.board.Trace(notice.BetterLogAwaited)
-			awaits = true
+		if p.awaitedAt = n.firstInStall(p.awaitedAt); outranks(&p.pulse.Outline, log) {
+			better, end = append(better, p), max(end, p.awaitedAt+n.config.Grace/2)
 		}
 	}
-	return awaits
+	if len(better) == 0 || n.now >= end+n.laterTurns(better) {
+		return false
+	}
+	n.board.Trace(notice.BetterLogAwaited)
+	return true
+}
+
+// laterTurns is the time owed to those of the better logs that have had to wait for a still better one. The best may be
+// of no use, and the next the one intact holder, which must not be left to race against logs that lack its entries.
+func (n *Node) laterTurns(better []*peer) (owed time.Duration) {
+	for _, p := range better {
+		waits := func(other *peer) bool { return outranks(&other.pulse.Outline, &p.pulse.Outline) }
+		if n.sound(p) && slices.ContainsFunc(better, waits) {
+			owed += n.config.Grace / 3
+		}
+	}
+	return owed
 }
 
 // firstInStall is the moment if it lies within the present stall, and otherwise now.

@@ -10,7 +10,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		}
 		return
 	}
-	ballot.Waited = n.hasWaited(from.id, request.Last)
+	ballot.Waited = n.hasWaited(from.id, &request.Outline)
 	if !n.accepts(request) && n.now >= n.vacantAt {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
@@ -66,7 +66,7 @@ func (n *Node) accepts(request *wire.VoteRequest) bool {
 	switch last := request.Last; {
 	case n.hard.Standing == wire.Lost || self.Learner:
 		return true
-	case lacks(request, n.log.Commit()):
+	case request.Lacks(n.log.Commit()):
 		return false
 	default:
 		// Where this log parts from a committed one, the rest of it can never commit, whatever its term.
@@ -74,9 +74,12 @@ func (n *Node) accepts(request *wire.VoteRequest) bool {
 	}
 }
 
-// lacks reports whether a request shows that the candidate's log does not pass through a mark.
-func lacks(request *wire.VoteRequest, mark wire.Mark) bool {
-	return len(request.Reigns) > 0 && mark.End > request.Reigns[0].Start && !request.Reigns.Passes(mark, request.Last.End)
+// outranks is the same order, for two logs of which neither is this replica's.
+func outranks(one, other *wire.Outline) bool {
+	if overrules := other.Lacks(one.Commit); overrules != one.Lacks(other.Commit) {
+		return overrules
+	}
+	return one.Last.Compare(other.Last) > 0
 }
 
 // mandate is the ground on which an election is won.

@@ -4,7 +4,7 @@ package wire
 
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
-	Last      Mark     // The end of the sender's log.
+	Outline            // Of the sender's log.
 	Whole     Position // It has synced the committed log up to here, with no gap. 0 while it has any.
 	Seats     uint64   // How many votes there are, by that log.
 	SentAt    uint64   // By the sender's clock.
@@ -16,6 +16,18 @@ type Pulse struct {
 	Sightings []Sighting
 }
 
+// Outline is enough of a log to rank it against another.
+type Outline struct {
+	Last   Mark
+	Commit Mark    // How much of it its holder knows to be committed.
+	Reigns History // The last few.
+}
+
+// Lacks reports whether the outline shows that the log does not pass through a mark.
+func (o *Outline) Lacks(mark Mark) bool {
+	return len(o.Reigns) > 0 && mark.End > o.Reigns[0].Start && !o.Reigns.Passes(mark, o.Last.End)
+}
+
 // Sighting is evidence of how far a replica's disk once came: in Reached.Term it acknowledged Reached.End.
 type Sighting struct {
 	Node    NodeID
@@ -25,12 +37,10 @@ type Sighting struct {
 // VoteRequest asks for a vote in a term.
 type VoteRequest struct {
 	Term     Term
-	Last     Mark
-	Commit   Mark    // How much of the candidate's log it knows to be committed.
-	Reigns   History // The last few of that log.
-	Trial    bool    // A pre-vote: would you? It changes nothing.
-	Transfer bool    // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
-	Again    bool    // The candidate stood in the term before, and has not won.
+	Outline       // Of the candidate's log.
+	Trial    bool // A pre-vote: would you? It changes nothing.
+	Transfer bool // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
+	Again    bool // The candidate stood in the term before, and has not won.
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
@@ -113,8 +123,14 @@ type ReadAnswer struct {
 // Expel tells a replica to stop: it was removed, or else it holds committed entries that the cluster has lost.
 type Expel struct{ Removed bool }
 
+func (o *Outline) Fields(c *Codec) {
+	o.Last.Fields(c)
+	o.Commit.Fields(c)
+	List(c, (*[]Reign)(&o.Reigns))
+}
+
 func (p *Pulse) Fields(c *Codec) {
-	p.Last.Fields(c)
+	p.Outline.Fields(c)
 	Uint(c, &p.Whole)
 	Uint(c, &p.Seats)
 	Uint(c, &p.SentAt)
@@ -133,9 +149,7 @@ func (s *Sighting) Fields(c *Codec) {
 
 func (r *VoteRequest) Fields(c *Codec) {
 	Uint(c, &r.Term)
-	r.Last.Fields(c)
-	r.Commit.Fields(c)
-	List(c, (*[]Reign)(&r.Reigns))
+	r.Outline.Fields(c)
 	c.Bool(&r.Trial)
 	c.Bool(&r.Transfer)
 	c.Bool(&r.Again)

@@ -77,7 +77,8 @@ func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
 	}
 	request, asked := round.Heard[0].Body.(*wire.VoteRequest)
 	for other := range (place.Machines &^ place.SetOf(ballot.To) &^ m.ledger.Removed()).All() {
-		if p := &r.peers[other]; asked && !p.lost && round.Clock-p.pulsedAt < m.grace && p.last.Compare(request.Last) > 0 {
+		if p := &r.peers[other]; asked && !p.lost && round.Clock-p.pulsedAt < m.grace &&
+			p.last.Compare(request.Last) > 0 && !m.ledger.Overrules(request.Commit, p.last) {
 			failure.Raise(failure.Patient, "replica %v would settle for a log at %v, and has just heard of %v from replica %v",
 				r.place, request.Last, p.last, other)
 		}
