@@ -17,14 +17,16 @@ of 50 to 110, with warm download caches:
 clusters at once, `./test` took 14 minutes and three tests failed; one resumed after 5.4 s. `race` now runs one cluster for
 every two cores. That has not been measured.
 
-**Open.** Under the race detector and a load average over 100, `TestFullDisksRefuseAppendsAndGoOn` once ran out of its
-probe's 2 s, both for an append and for a read. Starvation is the likely cause, but that was not shown.
+**A test that asserted a speed.** Under the race detector and a load average over 100, `TestFullDisksRefuseAppendsAndGoOn` once
+ran out of its probe's 2 s. With 150 busy loops on its six cores it did so in 2 runs of 8: the append was refused, truthfully,
+as "the leader has not answered". Such a call is now made again, and the test passed 8 of 8 beside 100 such loops. The
+refusal that names the disks must instead come without any timeout.
 
 **The race step on 32 cores,** once relays and deputies had landed, failed twice: writers resumed after 5.6 to 8.9 s in four
 different tests. A third of the machine's working time was page faults, because the detector maps its records afresh for each
 large buffer. With `clear_shadow_mmap_threshold` raised, and no test changed, the longest was 1.7 s in one run.
 
-**Still open from those runs.** `TestFullDisksRefuseAppendsAndGoOn` failed in one, and its reason was not kept. A Kafka
+**Still open from those runs.** `TestFullDisksRefuseAppendsAndGoOn` failed in one, perhaps as above: its reason was not kept. A Kafka
 writer in `assay` once paused for 5.9 s, from before its first append. `TestReadersMoveToRelaysAndBack` once never saw its
 readers spread evenly. It counted a node's own sessions while a closing connection could be among them, and now takes the
 least of six counts, but that this was the cause has not been shown.

@@ -240,8 +240,6 @@ func (l lone) join(count uint64) {
 	log, err := client.New(client.Config{Addrs: l.cluster.Addrs()})
 	must(l, err)
 	defer log.Close()
-	// A change that is asked for in the instant of the first election is refused, since no voter is yet known to count.
-	until(l, l.node, "is proven", func(s *wire.Status) bool { return s.Standing == wire.Proven })
 	var joining time.Duration
 	for l.Loop() {
 		node, err := l.cluster.AddNode()

@@ -2,8 +2,8 @@ package disk
 
 import "tideline/internal/store"
 
-// With one place the device idles between steps. Three gave little more than two, and the log waited longer.
-const turnstilePlaces, turnBytes = 2, 256 << 10
+// With fewer places the device idles between steps, and one replay falls short of three times Harrowgate's rate.
+const turnstilePlaces, turnBytes = 3, 256 << 10
 
 // Turnstile lets work that can wait through to a device a few small steps at a time, however many jobs have some. The
 // log's next write waits behind all that the device has been given, so that must be little. The rate can still be high.
