@@ -34,6 +34,9 @@ func (f *Feed) SetClogged(reader *Reader, clogged bool) {
 	}
 }
 
+// Reading reports whether it has a read open.
+func (reader *Reader) Reading() bool { return len(reader.reads) > 0 }
+
 // read is one open ReadRequest.
 type read struct {
 	reader *Reader

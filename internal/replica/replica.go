@@ -43,15 +43,16 @@ type Replica struct {
 	started bool
 	now     time.Duration
 
-	sessions  map[Connection]*session
-	announced news
-	writes    writes
-	applying  applying
-	forwards  forwards
-	crowd     crowd
-	reach     reach
-	handovers []pendingHandover
-	leaving   *leaving
+	sessions      map[Connection]*session
+	announced     news
+	lagAnnounceAt time.Duration
+	writes        writes
+	applying      applying
+	forwards      forwards
+	crowd         crowd
+	reach         reach
+	handovers     []pendingHandover
+	leaving       *leaving
 
 	directory
 	effects Effects
@@ -121,7 +122,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		current := r.applySome()
 		r.advanceWrites()
 		r.advanceHandovers()
-		if r.announceLeader(); current {
+		r.announceLeader()
+		if r.announceLag(); current {
 			r.feed.Advance()
 			r.upkeep.Advance()
 		}

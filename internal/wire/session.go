@@ -69,7 +69,7 @@ type Pong struct {
 	LeaderAddr string
 	Successor  NodeID // Set by a leader that is about to hand over.
 	Reading    bool   // Whether the replica answers readers.
-	Behind     bool   // Its copy has not been keeping up with the leader's.
+	Behind     bool   // Its copy has not been keeping up with the leader's, or has a gap.
 	Crowded    bool   // This relay has more than its share of readers, and asks this one to try another.
 }
 
