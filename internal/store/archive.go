@@ -37,6 +37,11 @@ var ErrOwnCopy = errors.New("this replica's own copy")
 // Upload makes sure that the archive holds a sealed, committed segment, by reading the object back. It leaves a good
 // object alone, since writing it again could only harm it. The frames that end the segment may be given from memory.
 func Upload(devices Devices, history wire.History, segment wire.Segment, cached []wire.Frame, chunkBytes int) error {
+	for _, frame := range cached { // This copy will be the only one, and must not replace a good one.
+		if _, err := wire.ParseFrame(frame); err != nil {
+			return fmt.Errorf("a frame has changed in memory: %w", err)
+		}
+	}
 	rest := WholeSegment(segment)
 	if len(cached) > 0 {
 		rest.To = cached[0].Start()
