@@ -81,7 +81,7 @@ func (n *Node) awaitsBetterLog(candidate wire.NodeID, log *wire.Outline) bool {
 		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) {
 			continue
 		}
-		if p.awaitedAt = n.firstInStall(p.awaitedAt); outranks(&p.pulse.Outline, log) {
+		if p.awaitedAt = n.firstInStall(p.awaitedAt); p.pulse.Outranks(log) {
 			better, end = append(better, p), max(end, p.awaitedAt+n.config.Grace/2)
 		}
 	}
@@ -96,7 +96,7 @@ func (n *Node) awaitsBetterLog(candidate wire.NodeID, log *wire.Outline) bool {
 // of no use, and the next the one intact holder, which must not be left to race against logs that lack its entries.
 func (n *Node) laterTurns(better []*peer) (owed time.Duration) {
 	for _, p := range better {
-		waits := func(other *peer) bool { return outranks(&other.pulse.Outline, &p.pulse.Outline) }
+		waits := func(other *peer) bool { return other.pulse.Outranks(&p.pulse.Outline) }
 		if n.sound(p) && slices.ContainsFunc(better, waits) {
 			owed += n.config.Grace / 3
 		}

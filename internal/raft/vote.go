@@ -74,14 +74,6 @@ func (n *Node) accepts(request *wire.VoteRequest) bool {
 	}
 }
 
-// outranks is the same order, for two logs of which neither is this replica's.
-func outranks(one, other *wire.Outline) bool {
-	if overrules := other.Lacks(one.Commit); overrules != one.Lacks(other.Commit) {
-		return overrules
-	}
-	return one.Last.Compare(other.Last) > 0
-}
-
 // mandate is the ground on which an election is won.
 type mandate uint8
 

@@ -26,6 +26,7 @@ type Salvage struct {
 	// be kept in it.
 	Stranded int
 
+	commit   wire.Position // How far its own frames and disk say that it is committed.
 	setAside []wire.NodeID
 }
 

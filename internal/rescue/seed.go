@@ -16,6 +16,7 @@
 package rescue
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 2
+const SeedVersion = 3
 
 const checksumBytes = 4
 
@@ -41,6 +42,7 @@ type Seed struct {
 	Cluster wire.ClusterID
 	Dead    wire.ClusterID // The cluster that it carries on from.
 	state   []byte
+	commit  wire.Position
 	// setAside is the replicas whose stranded entries have been kept elsewhere, and so may be written over.
 	setAside []wire.NodeID
 }
@@ -51,6 +53,7 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.Uint(c, &s.Cluster)
 	wire.Uint(c, &s.Dead)
 	c.Bytes(&s.state)
+	wire.Uint(c, &s.commit)
 	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
 }
 
@@ -58,7 +61,8 @@ func (s *Seed) Fields(c *wire.Codec) {
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
 	return &Seed{
-		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(), setAside: s.setAside,
+		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
+		commit: s.commit, setAside: s.setAside,
 	}
 }
 
@@ -100,20 +104,40 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		slices.ContainsFunc(members, func(member wire.Member) bool { return !slices.Contains(seeded.Members, member) }):
 		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
 	}
-	if err := s.checkNothingStranded(disk, first); err != nil {
+	survey, err := store.TakeSurvey(disk)
+	if err == nil && survey != nil && survey.Manifest.Cluster == s.Dead {
+		err = cmp.Or(s.checkNothingStranded(survivor{survey, disk}, first), s.checkNoBetter(survey, first))
+	}
+	if err != nil {
 		return err
 	}
 	return store.Succeed(disk, owner, s.Dead, first.Mark, s.state)
 }
 
-// checkNothingStranded protects a survivor that was passed over because damage made its log look short.
-func (s *Seed) checkNothingStranded(disk store.Disk, first *state.State) error {
-	survey, err := store.TakeSurvey(disk)
-	if err != nil || survey == nil || survey.Manifest.Cluster != s.Dead || slices.Contains(s.setAside, survey.Manifest.Node) {
+// checkNoBetter protects a survivor from which the seed should have been made.
+func (s *Seed) checkNoBetter(survey *store.Survey, first *state.State) error {
+	own, err := checkpointed(survey)
+	if err != nil {
 		return err
 	}
+	for _, frame := range survey.Frames {
+		own.Apply(frame, func(string) {})
+	}
+	if !outline(own, survey.Commit).Outranks(outline(first, s.commit)) {
+		return nil
+	}
+	return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
+		"seed here instead, with `tideline force-restart`, or empty the directory to give up what it holds",
+		survey.Last, first.Mark)
+}
+
+// checkNothingStranded protects a survivor that was passed over because damage made its log look short.
+func (s *Seed) checkNothingStranded(from survivor, first *state.State) error {
+	if slices.Contains(s.setAside, from.Manifest.Node) {
+		return nil
+	}
 	entries := 0
-	err = survivor{survey, disk}.stranded(first, func(frame wire.Frame) { entries += frame.Entries() })
+	err := from.stranded(first, func(frame wire.Frame) { entries += frame.Entries() })
 	if err != nil || entries == 0 {
 		return err
 	}

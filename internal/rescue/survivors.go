@@ -98,7 +98,7 @@ func followEach(survivors []survivor, start []byte) (best *Salvage, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if best == nil || found.State.Mark.Compare(best.State.Mark) > 0 {
+		if best == nil || outline(found.State, found.commit).Outranks(outline(best.State, best.commit)) {
 			best = found
 		}
 	}
@@ -107,6 +107,7 @@ func followEach(survivors []survivor, start []byte) (best *Salvage, err error) {
 
 func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 	commit, certain := wire.Position(0), log.Entries()
+	ownCommit := survivors[0].Commit // The others' may be that of another tail.
 	for _, s := range survivors {
 		commit = max(commit, s.Commit)
 	}
@@ -116,12 +117,20 @@ func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 			return false
 		}
 		log.Apply(frame, func(string) {})
+		ownCommit = max(ownCommit, frame.Commit())
 		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
 			certain, tail = tail[0].EndIndex(), tail[1:]
 		}
 		return true
 	})
-	return &Salvage{State: log, Uncertain: int(log.Entries() - certain)}, err
+	return &Salvage{State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End)}, err
+}
+
+// outline ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.
+func outline(log *state.State, commit wire.Position) *wire.Outline {
+	return &wire.Outline{
+		Last: log.Mark, Commit: wire.Mark{Term: log.History.ReignEnding(commit).Term, End: commit}, Reigns: log.History,
+	}
 }
 
 // walk goes through a range for as long as some survivor has a frame to accept, and returns where it stopped. The others

@@ -25,10 +25,6 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 	case survey.Manifest.Cluster != dead:
 		err = fmt.Errorf("the data directory belongs to cluster %v, and the seed comes from cluster %v",
 			survey.Manifest.Cluster, dead)
-	case survey.Last.Compare(mark) > 0:
-		err = fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
-			"seed here instead, with `tideline force-restart`, or empty the directory to give up what it holds",
-			survey.Last, mark)
 	default:
 		old = &survey.Manifest
 	}

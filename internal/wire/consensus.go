@@ -28,6 +28,14 @@ func (o *Outline) Lacks(mark Mark) bool {
 	return len(o.Reigns) > 0 && mark.End > o.Reigns[0].Start && !o.Reigns.Passes(mark, o.Last.End)
 }
 
+// Outranks reports whether this is the better log to go on from. What is known to be committed comes before terms.
+func (o *Outline) Outranks(other *Outline) bool {
+	if overrules := other.Lacks(o.Commit); overrules != o.Lacks(other.Commit) {
+		return overrules
+	}
+	return o.Last.Compare(other.Last) > 0
+}
+
 // Sighting is evidence of how far a replica's disk once came: in Reached.Term it acknowledged Reached.End.
 type Sighting struct {
 	Node    NodeID
