@@ -57,7 +57,8 @@ were too few to form a convoy, so one now goes on with a quarter of the number t
 
 Each read has 8 MiB of credit, and a session that held 64 MiB was ended. Sharing out the credit fails, because a reader
 at the tail keeps its share unused. So the session tells the replica when it holds 16 MiB, and its reads wait. The simulator's
-connections never clog, so only `TestManyReplaysShareASlowConnection` covers this.
+connections never clog, so only `TestManyReplaysShareASlowConnection` covers this. It failed at first, now and
+then: the news went in the clients' queue, and the replica lent 48 MiB more in the 250 µs before it looked there.
 
 ## A rebuild
 

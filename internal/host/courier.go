@@ -7,10 +7,15 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/transport/queue"
 	"tideline/internal/transport/session"
+	"tideline/internal/wire"
 )
 
 // fewMessages can be delivered in less time than it takes to wake a goroutine.
 const fewMessages = 16
+
+// heldEntryBytes is how far the replica may run ahead of the courier. Until a session has its entries it cannot say
+// that it is clogged, and the replica lends them far faster than a goroutine can be sure to wake.
+const heldEntryBytes = 16 << 20
 
 // courier takes the replica's messages to their sessions. With thousands of those, each is a few misses in the
 // processor's cache, which would take a quarter of the replica's own thread.
@@ -22,9 +27,8 @@ type courier struct {
 }
 
 func startCourier(ctx context.Context, hub *session.Hub) *courier {
-	const neverFull = 1 // Messages are put with no size, since clients' writes and credit already bound them.
 	c := &courier{hub: hub, bell: queue.NewBell()}
-	c.waiting = queue.New[replica.ToClient](neverFull, c.bell)
+	c.waiting = queue.New[replica.ToClient](heldEntryBytes, c.bell)
 	go c.run(ctx)
 	return c
 }
@@ -36,10 +40,17 @@ func (c *courier) send(messages []replica.ToClient) {
 		return
 	}
 	c.held.Add(int64(len(messages)))
-	c.waiting.Put(0, messages...)
+	bytes := 0 // The other messages are bounded by clients' writes.
+	for _, outgoing := range messages {
+		if entries, ok := outgoing.Message.(*wire.Entries); ok {
+			bytes += entries.Size()
+		}
+	}
+	c.waiting.Put(bytes, messages...)
 }
 
 func (c *courier) run(ctx context.Context) {
+	defer c.waiting.Shut()
 	for messages := []replica.ToClient(nil); ; {
 		if messages = c.waiting.Take(messages); len(messages) > 0 {
 			c.hub.Deliver(messages)

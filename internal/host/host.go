@@ -95,6 +95,7 @@ func connect(
 ) *loop {
 	inbox := newInbox()
 	hub := session.NewHub(session.DefaultLimits(), inbox.clients)
+	hub.Urgent = inbox.urgent
 	mesh := peer.NewMesh(ctx, peer.Options{
 		Cluster:     settings.Cluster,
 		Node:        settings.ID,

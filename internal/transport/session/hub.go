@@ -38,6 +38,9 @@ func DefaultLimits() Limits {
 
 // Hub holds all the sessions of one replica.
 type Hub struct {
+	// Urgent is for what the replica must hear before its next turn. It is the inbox, unless set before any session opens.
+	Urgent *queue.Queue[replica.Event]
+
 	limits Limits
 	inbox  *queue.Queue[replica.Event]
 
@@ -54,7 +57,7 @@ type Hub struct {
 
 // NewHub makes a hub that puts its sessions' events in the inbox.
 func NewHub(limits Limits, inbox *queue.Queue[replica.Event]) *Hub {
-	return &Hub{limits: limits, inbox: inbox, sessions: map[replica.Connection]*Session{}}
+	return &Hub{Urgent: inbox, limits: limits, inbox: inbox, sessions: map[replica.Connection]*Session{}}
 }
 
 // Open starts a session with a user's rights, which ends if the user's account changes. The function is called once,

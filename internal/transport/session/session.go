@@ -270,7 +270,7 @@ func (s *Session) addUnsent(bytes int) {
 	// The rest of the limit is for what is already on its way.
 	if limit := s.hub.limits.Unsent; !s.ended && (s.unsent > limit/4 && !s.clogged || s.unsent < limit/8 && s.clogged) {
 		s.clogged = !s.clogged
-		s.hub.inbox.Insist(replica.ClientClogged{Connection: s.connection, Clogged: s.clogged})
+		s.hub.Urgent.Insist(replica.ClientClogged{Connection: s.connection, Clogged: s.clogged})
 	}
 }
 
