@@ -52,6 +52,7 @@ func recordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
 	flags.IntVar(&load.DoorRate, "door-rate", 0, "use the HTTP and Kafka doors too, with so many Kafka appends a second")
+	flags.BoolVar(&load.OwnClientIDs, "own-client-ids", false, "give each Kafka producer a client.id of its own")
 	flags.StringVar(&authority, "ca", "", "the authority's certificate, for a cluster that has security")
 	flags.StringVar(&load.User, "user", "", "with --ca, a user with every right, whose password is TIDELINE_PASSWORD")
 	flags.StringVar(&load.Dir, "dir", "history", "where to write the history")

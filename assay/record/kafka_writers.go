@@ -31,9 +31,12 @@ var codecs = []kgo.CompressionCodec{kgo.NoCompression(), kgo.Lz4Compression(), k
 
 // produce is an idempotent producer. It keeps to one topic, since Kafka's clients keep no order across topics.
 func (a *actor) produce(ctx context.Context) {
-	stream := a.anyStream()
+	stream, clientID := a.anyStream(), "assay"
+	if a.OwnClientIDs {
+		clientID = fmt.Sprint("assay-", a.number)
+	}
 	kafka := a.kafkaClient(kgo.ProducerBatchCompression(codecs[int(a.number)%len(codecs)]), kgo.ProducerLinger(0),
-		kgo.ClientID("assay"), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
+		kgo.ClientID(clientID), kgo.ProducerOnDataLossDetected(func(topic string, _ int32) {
 			a.fail(fmt.Errorf("producer %d was told at %v that %s had lost its place", a.number, history.Now(), topic))
 		}))
 	var unfinished sync.WaitGroup // Flush does not wait for a record that was turned away before it was buffered.

@@ -29,6 +29,8 @@ type Load struct {
 	Reread    uint64 // How many of the last entries to read again from every replica at the end.
 	// DoorRate, unless it is zero, adds clients of the HTTP and Kafka doors. It is the Kafka producers' appends a second.
 	DoorRate int
+	// OwnClientIDs names each Kafka producer apart. Otherwise the log takes one machine's producers for one client.
+	OwnClientIDs bool
 	// Rest, unless it is zero, is for replicas that have little processor time. There is then only one client of each
 	// kind beside the pipelining writers, and those that would call again at once wait this long.
 	Rest time.Duration
