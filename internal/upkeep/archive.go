@@ -16,6 +16,8 @@ const (
 	maxUploads = 2
 	// orderPatience is how long one replica gets to upload a segment, in retries.
 	orderPatience = 300
+	// While more than backlogChunks are uncommitted, the uploads of up to mostPutOff segments can wait.
+	backlogChunks, mostPutOff = 4, 32
 	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
 	// take more than one byte there for each logPerStateByte of log.
 	leastStateStride, logPerStateByte = 16, 64
@@ -27,6 +29,8 @@ type archiving struct {
 	term   wire.Term
 	orders []*order // For consecutive segments.
 	turn   int
+	// pressedUntil is shortly after the last sign of a backlog.
+	pressedUntil time.Duration
 	// recorded is what this leader has proposed, which may not be committed yet.
 	recordedArchived, recordedDeleted wire.Segment
 
@@ -76,7 +80,7 @@ func (u *Upkeep) orderUploads() {
 	}
 	for u.config.HasArchive && len(a.orders) < maxOrders {
 		next := a.recordedArchived + wire.Segment(len(a.orders))
-		if next >= u.State.Mark.End.Segment() {
+		if next >= u.State.Mark.End.Segment() || u.uploadCanWait(next) {
 			break
 		}
 		a.orders = append(a.orders, &order{segment: next})
@@ -97,6 +101,19 @@ func (u *Upkeep) orderUploads() {
 		o.remindAt = u.now + u.config.Retry/4
 		u.sendOrder(o.to, o.segment)
 	}
+}
+
+// uploadCanWait leaves the disks and the network to a backlog of appends, for as long as the archive stays well ahead of
+// what the replicas want to drop.
+func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
+	if _, uncommitted := u.Node.Log().Uncommitted(); uncommitted > backlogChunks*u.config.ChunkBytes {
+		u.archiving.pressedUntil = u.now + u.config.Retry
+	}
+	slack := int64(mostPutOff)
+	if u.config.RetainBytes > 0 {
+		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
+	}
+	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
 }
 
 func (u *Upkeep) sendOrder(to wire.NodeID, segment wire.Segment) {
