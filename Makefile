@@ -48,13 +48,12 @@ lint:
 unit:
 	go test -timeout 30m ./...
 
-# The tests on real processes then run replicas that have the race detector too. Five of those starve on one core,
-# so there is one cluster for every two. By default the detector maps its records afresh for each large buffer, and the
-# page faults that follow took a third of a VM's working time.
+# The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
+# for each large buffer, and the page faults that follow took a third of a VM's working time.
 race: export GORACE += clear_shadow_mmap_threshold=134217728
 race:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -parallel $$((($(CORES) + 1) / 2)) -timeout 30m ./...
+	go test -race -short -timeout 30m ./...
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
