@@ -17,7 +17,7 @@ import (
 const clientEventsPerTurn = 1024
 
 // turnPeriod is the least time between turns while clients keep the replica busy.
-const turnPeriod = 200 * time.Microsecond
+const turnPeriod = 250 * time.Microsecond
 
 // inbox is where events wait for the replica, most pressing first.
 type inbox struct {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// roundPeriod is how long a busy poller or chore lets work gather.
-	roundPeriod = 250 * time.Microsecond
+	roundPeriod = 400 * time.Microsecond
 	// A loop is busy while it handles busyCount things in each busyWindow.
 	busyWindow = 2 * time.Millisecond
 	busyCount  = 16
