@@ -173,24 +173,41 @@ func (w *world) awaitWriters(lookEvery time.Duration) {
 }
 
 // awaitKafka shows that Kafka's clients are neither stuck nor crawling. Producers have the time of promise 5. The group
-// has longer, since it may have to sit out the sessions of several members.
+// has longer, since it may have to sit out the sessions of several members. The hopper need only keep moving.
 func (w *world) awaitKafka(lookEvery time.Duration) {
-	const longestStall, inAll = 30 * time.Second, time.Minute
-	began, movedAt, last := w.now(), w.now(), ""
-	for ; !w.ledger.Forked(); w.runFor(lookEvery) {
+	const inAll = time.Minute
+	w.kafka.StartHopper()
+	defer w.kafka.StopHopper()
+	var others, hopper progress
+	for began := w.now(); !w.ledger.Forked(); w.runFor(lookEvery) {
 		waiting, limit := w.kafka.Unanswered(), patience
 		if waiting == "" {
 			waiting, limit = w.kafka.Unread(), inAll
 		}
-		if waiting == "" {
+		switch hopping := w.kafka.UnreadByHopper(); {
+		case waiting == "" && hopping == "":
 			return
-		} else if waiting != last {
-			last, movedAt = waiting, w.now()
+		case hopper.stalled(hopping, w.now()):
+			waiting = hopping
+		case !others.stalled(waiting, w.now()) && (waiting == "" || w.now()-began <= limit):
+			continue
 		}
-		if w.now()-began > limit || w.now()-movedAt > longestStall {
-			failure.Raise(failure.Converges, "through the Kafka door, after %v %s\n%s", w.now()-began, waiting, w.describe())
-		}
+		failure.Raise(failure.Converges, "through the Kafka door, after %v %s\n%s", w.now()-began, waiting, w.describe())
 	}
+}
+
+// progress follows the description of what a client waits for, which changes as it moves and is "" once it is done.
+type progress struct {
+	last    string
+	movedAt time.Duration
+}
+
+func (p *progress) stalled(waiting string, now time.Duration) bool {
+	const longestStall = 30 * time.Second
+	if waiting != p.last {
+		p.last, p.movedAt = waiting, now
+	}
+	return waiting != "" && now-p.movedAt > longestStall
 }
 
 // readCopy begins again if the retention rule overtakes it.

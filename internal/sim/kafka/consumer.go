@@ -28,6 +28,7 @@ type consumer struct {
 	heartbeatAt time.Duration
 	source      place.Place // The follower that it was steered to, if any.
 	appetite    int32       // The limit of a fetch. It stays until one brings something, since a real client's never grows.
+	hops        bool        // It is no member of the group: see hopper.go.
 }
 
 // coordinate sends a request to the leader, and deals with the codes that every request about a group can get.
@@ -149,6 +150,8 @@ func (c *consumer) step() {
 		c.owned = append(c.owned[1:], c.owned[0]) // Clients take turns, since the first of a fetch is served first.
 	}
 	switch {
+	case c.hops:
+		c.hop()
 	case c.joining && c.random.OneIn(4):
 		c.join()
 	case c.instance != nil && c.random.OneIn(50) && !c.Paused():
@@ -230,11 +233,14 @@ func (c *consumer) listOffset(partition int, which int64, then func(int64)) {
 	})
 }
 
-// drawAppetite is mostly a few bytes, to try the limits of a fetch, and so slower than the producers. Once the faults
-// are over it is steady, so that the time which the group then takes is the cluster's and not the model's.
+// settled reports whether this is a member of the group, and the faults are over.
+func (c *consumer) settled() bool { return c.Paused() && !c.hops }
+
+// drawAppetite is mostly a few bytes, to try the limits of a fetch, and so slower than the producers. A settled
+// consumer's is steady, so that the time which the group takes is the cluster's and not the model's.
 func (c *consumer) drawAppetite() int32 {
 	const most = 64 << 10
-	if c.Paused() {
+	if c.settled() {
 		return most
 	}
 	return int32(chance.Scale(c.random, 1, most))
@@ -252,10 +258,10 @@ func (c *consumer) fetch() {
 			PartitionMaxBytes: c.drawAppetite(),
 		})
 	}
-	// A consumer's idea of the leader can be so old that it names a replica that is far behind. Once the faults are
-	// over it keeps to one, as real ones do, since each move throws away what the last had read ahead.
+	// A consumer's idea of the leader can be so old that it names a replica that is far behind. A settled consumer
+	// keeps to one, as real ones do, since each move throws away what the last had read ahead.
 	from := c.source
-	if !c.Paused() && c.random.OneIn(4) {
+	if !c.settled() && c.random.OneIn(4) {
 		from = c.anyBroker()
 	}
 	if from == 0 {
@@ -283,6 +289,9 @@ func (c *consumer) receive(part kmsg.FetchResponseTopicPartition) (reset bool) {
 	case protocol.None:
 		if *position = c.fetched(int(part.Partition), *position, part.RecordBatches); part.PreferredReadReplica > 0 {
 			c.source = place.Of(wire.NodeID(part.PreferredReadReplica))
+		}
+		if !c.hops {
+			c.delivered[part.Partition] = max(c.delivered[part.Partition], *position)
 		}
 		if len(part.RecordBatches) > 0 && part.HighWatermark < *position || part.HighWatermark > c.end(int(part.Partition)) {
 			c.wrong("%s has read partition %d to %d, and is told that it ends at %d", c.name, part.Partition, *position,

@@ -126,7 +126,6 @@ func (j *judge) fetched(partition int, position int64, data []byte) int64 {
 		}
 		data, position = data[len(log[at].Batch):], endOf(log[at])
 	}
-	j.delivered[partition] = max(j.delivered[partition], position)
 	return position
 }
 

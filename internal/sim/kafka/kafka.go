@@ -41,6 +41,7 @@ type Clients struct {
 	machines         [place.Limit]*machine.Machine
 	producers        []*producer
 	consumers        []*consumer
+	hopper           *consumer // Nil unless one is reading.
 	judge
 }
 
