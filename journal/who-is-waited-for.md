@@ -26,3 +26,10 @@ For the second plan, a pulse now has the same outline of its log as a request fo
 Neither plan lost anything under 200 seeds. Over 6,000 seeds of `--rescues`, appends resumed in 2,674 ms at p99 and 4,175 ms at
 most before, and 2,678 and 4,175 ms after. A holder whose links are poor, or whose disk takes 0.2 s to save a vote, may still
 lose the race. The exception covers it: it was as good as unreachable.
+
+## The checker's excuse
+
+The simulator now refuses the excuse when a holder was within reach for the two grace periods before the election. Only its links
+with the quorum count: in the first plan the old leader's link to the holder is faulty, and that must not hide the loss. With the
+further 0.4 s taken out and `set may-lose true`, that plan passed all of seeds 1 to 100 before, with 49 losses excused. Now 48 fail,
+and one is still excused.

@@ -158,6 +158,7 @@ func (w *world) lasts(length time.Duration, undo func()) {
 	rescues, begun := w.rescues, &fault{func() {
 		event.Kind = trace.Mended
 		w.recorder.Record(&event, 0)
+		w.noteTroubles()
 		undo()
 	}}
 	w.ongoing = append(w.ongoing, begun)
@@ -208,6 +209,7 @@ func (w *world) mend(machines place.Set) {
 }
 
 func (w *world) revive(n *node) {
+	w.noteTrouble(n)
 	n.Mend()
 	w.start(n)
 }

@@ -80,6 +80,9 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		w.checkRelay(n, before, events, effects)
 		return
 	}
+	if w.noteTrouble(n); before == nil {
+		n.troubledAt = w.now()
+	}
 	acknowledges := false
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {

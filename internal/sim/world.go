@@ -54,12 +54,13 @@ type world struct {
 // node is a machine and what the world remembers about it.
 type node struct {
 	*machine.Machine
-	wanted  bool   // Its supervisor restarts it if it exits.
-	fate    string // Why it has stopped for good, if it has.
-	led     wire.Term
-	flushed int                  // Bytes of the log that its latest flush has written.
-	asked   map[request]question // What it has not yet answered.
-	credits credits
+	wanted     bool   // Its supervisor restarts it if it exits.
+	fate       string // Why it has stopped for good, if it has.
+	led        wire.Term
+	flushed    int                  // Bytes of the log that its latest flush has written.
+	asked      map[request]question // What it has not yet answered.
+	credits    credits
+	troubledAt time.Duration // When it was last seen unfit to stand for election.
 	relayRun
 	harms
 	promises
@@ -83,7 +84,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		rules.Archive = w.site.Archive.Archive
 	}
 	w.ledger = ledger.New(rules, w.recorder)
-	w.ledger.OnFork = w.endHistory
+	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
 	w.conduct = conduct.New(w.ledger, p.Replica.Timing.Grace, p.Replica.Timing.ElectionTimeout)
 	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
 

@@ -12,14 +12,17 @@ import (
 
 // excuses tracks the one case that no protocol can win: a rollback that nobody can witness, while every intact holder
 // is out of reach. A frame's loss is excused only if a leader was elected without it, later in time or in term,
-// by an unconfirmed quorum that really held a rolled-back disk.
+// by an unconfirmed quorum that really held a rolled-back disk, and had no such holder within reach.
 type excuses struct {
 	bets    []*sealed // The frames that record an unconfirmed term.
 	tainted []*sealed // Those that can excuse a loss.
 	forked  bool
+	refusal string // Why the latest bet that passed over a holder excuses nothing.
 
 	// OnFork is called as a loss is excused, while the ledger still holds the history that clients were shown.
 	OnFork func()
+	// InReach names the intact replicas that have had the time and the means to win these voters' election instead.
+	InReach func(voters place.Set) place.Set
 }
 
 func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
@@ -28,9 +31,27 @@ func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
 	}
 	l.bets = append(l.bets, frame)
 	// A later record follows an election by the proven, which can have lost nothing.
-	if frame == frame.opening && voters&l.RolledBack != 0 {
+	if frame == frame.opening && voters&l.RolledBack != 0 && !l.passedOverHolder(frame, voters) {
 		l.tainted = append(l.tainted, frame)
 	}
+}
+
+// passedOverHolder reports whether an election's log lacks a committed frame that a voter within its reach holds.
+func (l *Ledger) passedOverHolder(election *sealed, voters place.Set) bool {
+	inReach := l.InReach(voters) & election.voters
+	for _, frame := range slices.Backward(l.committed) {
+		if election.extends(frame) {
+			break
+		}
+		for holder := range inReach.All() {
+			if l.holds(holder, frame) {
+				l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v held the frame %v, within reach of {%v}",
+					election.Term(), holder, frame.Mark(), voters)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // UnconfirmedBy reports whether a leader has recorded, by a position in its log, that its term is unconfirmed.

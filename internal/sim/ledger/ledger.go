@@ -234,6 +234,6 @@ func (l *Ledger) IsAlone(replica place.Place) bool {
 // fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.
 func (l *Ledger) fail(check failure.Check, format string, arguments ...any) {
 	if !l.forked {
-		failure.Raise(check, format, arguments...)
+		failure.Raise(check, format+"%s", append(arguments, l.refusal)...)
 	}
 }

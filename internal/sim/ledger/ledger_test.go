@@ -19,13 +19,14 @@ const segment = "0000000000.segment"
 // cluster is three disks that a test writes by hand, as good or bad replicas would.
 type cluster struct {
 	*ledger.Ledger
-	disks [4]*disk.Disk
+	disks   [4]*disk.Disk
+	inReach place.Set
 }
 
 func newCluster(strict bool) *cluster {
 	rules := ledger.Rules{Founders: place.SetOf[place.Place](1, 2, 3), StrictRecovery: strict}
 	c := &cluster{Ledger: ledger.New(rules, trace.NewRecorder(new(timeline.Timeline), nil))}
-	c.OnFork = func() {}
+	c.OnFork, c.InReach = func() {}, func(place.Set) place.Set { return c.inReach }
 	for where := range rules.Founders.All() {
 		d := disk.New(0)
 		must(d.Allocate(segment, 0), d.SyncDirectory())
@@ -108,6 +109,14 @@ func TestEachCheckFires(t *testing.T) {
 		"loss excused":           {story: func(c *cluster) { c.forget(place.SetOf[place.Place](2)) }, want: passes},
 		"loss with no rollback":  {story: func(c *cluster) { c.forget(0) }, want: failure.OneFrame},
 		"rollback not in quorum": {story: func(c *cluster) { c.forget(place.SetOf[place.Place](1)) }, want: failure.OneFrame},
+		"holder in reach": {
+			story: func(c *cluster) { c.inReach = place.SetOf[place.Place](1); c.forget(place.SetOf[place.Place](2)) },
+			want:  failure.OneFrame,
+		},
+		"no holder in reach": {
+			story: func(c *cluster) { c.inReach = place.SetOf[place.Place](3); c.forget(place.SetOf[place.Place](2)) },
+			want:  passes,
+		},
 		"loss under strict": {
 			strict: true, story: func(c *cluster) { c.forget(place.SetOf[place.Place](2)) }, want: failure.StrictWaits,
 		},

@@ -39,6 +39,11 @@ func (m *Machine) FillDisk(full bool) {
 	}
 }
 
+// Troubled reports whether no replica is open, or there is anything that Mend would end.
+func (m *Machine) Troubled() bool {
+	return !m.Listening() || m.process.frozen || m.trouble != diskTrouble{} || m.Disk.Capacity != 0 || m.Clock.drift != 0
+}
+
 // Mend ends everything that is wrong with the machine's behaviour.
 func (m *Machine) Mend() {
 	m.trouble = diskTrouble{}

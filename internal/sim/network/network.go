@@ -60,7 +60,8 @@ type link struct {
 	random   *chance.Stream
 	earlier  map[string][]packet // By kind, for echoes.
 	lanes    [wire.LaneCount]pipe
-	arrive   func(packet) // At the end of a lane.
+	arrive   func(packet)  // At the end of a lane.
+	clearAt  time.Duration // When its last trouble had ended, and what that held up had arrived.
 }
 
 // New returns a network without trouble, in which a message typically takes the latency.

@@ -25,6 +25,7 @@ type Trouble struct {
 
 // conditions is the sum of the troubles on one link.
 type conditions struct {
+	troubled                               bool
 	cut, stalled                           bool
 	filtered                               []string
 	lose, garble, duplicate, reorder, echo int
@@ -50,10 +51,31 @@ func (n *Network) Protect(places place.Set) {
 	n.update()
 }
 
+// ClearSince reports whether the links between one place and some others have had no trouble, either way, since a time.
+func (n *Network) ClearSince(since time.Duration, one place.Place, others place.Set) bool {
+	for other := range others.All() {
+		for _, l := range []*link{n.link(one, other), n.link(other, one)} {
+			if l.troubled || l.clearAt > since {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (n *Network) noteTrouble(l *link) {
+	if l.troubled {
+		for lane := range l.lanes {
+			l.clearAt = max(l.clearAt, n.timeline.Now(), l.lanes[lane].lastAt)
+		}
+	}
+}
+
 func (n *Network) update() {
 	for from := range n.links {
 		for _, l := range n.links[from] {
 			if l != nil {
+				n.noteTrouble(l)
 				l.conditions = n.conditionsOf(l.from, l.to)
 			}
 		}
@@ -72,7 +94,7 @@ func (n *Network) conditionsOf(from, to place.Place) (c conditions) {
 		c.cut, c.stalled, c.delay = c.cut || t.Cut, c.stalled || t.Stalled, max(c.delay, t.Delay)
 		c.lose, c.garble = max(c.lose, t.Lose), max(c.garble, t.Garble)
 		c.duplicate, c.reorder = max(c.duplicate, t.Duplicate), max(c.reorder, t.Reorder)
-		c.echo = max(c.echo, t.Echo)
+		c.troubled, c.echo = true, max(c.echo, t.Echo)
 		c.bytesPerSecond = max(c.bytesPerSecond, t.BytesPerSecond)
 		if t.Filter != "" {
 			c.filtered = append(c.filtered, t.Filter)
