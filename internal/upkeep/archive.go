@@ -17,7 +17,7 @@ const (
 	// orderPatience is how long one replica gets to upload a segment, in retries.
 	orderPatience = 300
 	// While more than backlogChunks are uncommitted, the uploads of up to mostPutOff segments can wait.
-	backlogChunks, mostPutOff = 4, 32
+	backlogChunks, mostPutOff = 16, 32
 	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
 	// take more than one byte there for each logPerStateByte of log.
 	leastStateStride, logPerStateByte = 16, 64
