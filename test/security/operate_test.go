@@ -41,7 +41,12 @@ func TestChangesToUsersReachOpenConnections(t *testing.T) {
 	if result := bob.result(); !strings.Contains(result.Detail, "account has changed") {
 		t.Errorf("his connection ended with %+v", result)
 	}
-	c.awaitLogs("users=2")
+	for _, node := range c.Nodes() { // One may also have seen two users earlier, while they were being added.
+		c.eventually(node.String()+" has dropped him", func() bool {
+			log := node.Log()
+			return strings.HasPrefix(log[strings.LastIndex(log, "users="):], "users=2 ")
+		})
+	}
 	c.expect("his return", errorOf(c.as("bob", "").End(c.ctx)), client.ErrUnauthenticated)
 
 	localtest.Must(t, os.WriteFile(filepath.Join(c.dir, security.UsersFile), []byte("[broken"), 0o600))
