@@ -51,4 +51,4 @@ now a dozen hand-offs between threads, each waiting for a processor or for the n
 time slices showed nothing, but that trial met a host which took five cores from the VM.
 
 Not tried: having the pollers lay requests out as a frame, so that this thread copies nothing; and reusing the requests'
-memory, which is half of the garbage.
+memory, which is half of the garbage. (That was done later: see [where-an-append-waits.md](where-an-append-waits.md).)

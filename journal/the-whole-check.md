@@ -14,8 +14,8 @@ of 50 to 110, with warm download caches:
 | 0.5 min | 2 min | 4 min | 4.5 min | 3 min | 1.5 min |
 
 **On two shared cores** `unit` took 9 minutes, and its tests on real processes passed. Under the race detector, with two
-clusters at once, `./test` took 14 minutes and three tests failed; one resumed after 5.4 s. `race` now runs one cluster for
-every two cores. That has not been measured.
+clusters at once, `./test` took 14 minutes and three tests failed; one resumed after 5.4 s. `race` then ran one cluster for
+every two cores, until a review found that less strict. It is back at one for each core, and has not been run on two since.
 
 **A test that asserted a speed.** Under the race detector and a load average over 100, `TestFullDisksRefuseAppendsAndGoOn` once
 ran out of its probe's 2 s. With 150 busy loops on its six cores it did so in 2 runs of 8: the append was refused, truthfully,
