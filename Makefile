@@ -6,7 +6,7 @@
 .NOTPARALLEL:
 
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -27,7 +27,8 @@ tools: client-tools browser-tools deploy-tools
 
 client-tools:
 	@test/need 'javac -version' default-jdk-headless 'mvn -version' maven 'python3 -m pip --version' python3-pip \
-		'npm --version' npm 'kcat -V' kcat 'curl --version' curl 'bash --version' bash
+		'npm --version' npm 'kcat -V' kcat 'curl --version' curl 'bash --version' bash \
+		'haproxy -v || /usr/sbin/haproxy -v' haproxy
 	test/kafka/clients/install
 
 browser-tools:
@@ -83,8 +84,16 @@ clients: client-tools
 
 # Runs each fuzz test for FUZZTIME. The script says how to share them out among machines that have no Go.
 FUZZTIME ?= 10s
-fuzz: fuzzers
+fuzz: fuzzers cost
 	test/fuzz/run bin/fuzz $(FUZZTIME)
+
+# Searches each door for requests that cost far more than their bytes, from a fresh seed. See test/cost.
+cost:
+	go build -cover -covermode=atomic -coverpkg=tideline/... -o bin/cost-search ./test/cost/search
+	mkdir -p bin/cost-counters
+	for door in native kafka http; do \
+		GOCOVERDIR=bin/cost-counters bin/cost-search -door $$door -seed $$(date +%s) -mutations 600 -time $(FUZZTIME) || exit; \
+	done
 
 fuzzers:
 	test/fuzz/run build bin/fuzz

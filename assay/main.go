@@ -51,6 +51,7 @@ func recordCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&load.Addrs, "addr", nil, "replicas to start from")
+	flags.StringSliceVar(&load.RelayAddrs, "relay-addr", nil, "add writers that can reach only these relays")
 	flags.IntVar(&load.DoorRate, "door-rate", 0, "use the HTTP and Kafka doors too, with so many Kafka appends a second")
 	flags.BoolVar(&load.OwnClientIDs, "own-client-ids", false, "give each Kafka producer a client.id of its own")
 	flags.StringVar(&authority, "ca", "", "the authority's certificate, for a cluster that has security")

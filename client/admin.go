@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"tideline/internal/caller"
 	"tideline/internal/wire"
@@ -44,16 +45,30 @@ type Member struct {
 	Replaces int
 }
 
+// ChangeOption modifies AddMember or RemoveMember.
+type ChangeOption int
+
+// MayForkIfOldDisksReturn allows growth that is otherwise refused, because disks from when the cluster was smaller could
+// start as a cluster of their own. The caller must see to it that no removed replica starts again, and that no disk is
+// rolled back to before the call.
+const MayForkIfOldDisksReturn ChangeOption = 1
+
 // AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which
 // Status shows. Repeating the call does no harm.
-func (c *Client) AddMember(ctx context.Context, m Member) error {
-	return c.do(ctx, &caller.Call{Request: &wire.MemberRequest{Add: wire.Member{
+func (c *Client) AddMember(ctx context.Context, m Member, options ...ChangeOption) error {
+	learner := wire.Member{
 		ID: wire.NodeID(m.ID), Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP,
 		Learner: true, Replaces: wire.NodeID(m.Replaces),
-	}}})
+	}
+	return c.changeMembers(ctx, &wire.MemberRequest{Add: learner}, options)
 }
 
 // RemoveMember removes a replica for good. Its ID can never be used again.
-func (c *Client) RemoveMember(ctx context.Context, id int) error {
-	return c.do(ctx, &caller.Call{Request: &wire.MemberRequest{Remove: wire.NodeID(id)}})
+func (c *Client) RemoveMember(ctx context.Context, id int, options ...ChangeOption) error {
+	return c.changeMembers(ctx, &wire.MemberRequest{Remove: wire.NodeID(id)}, options)
+}
+
+func (c *Client) changeMembers(ctx context.Context, request *wire.MemberRequest, options []ChangeOption) error {
+	request.MayFork = slices.Contains(options, MayForkIfOldDisksReturn)
+	return c.do(ctx, &caller.Call{Request: request})
 }

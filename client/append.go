@@ -29,8 +29,12 @@ type Batch struct {
 	Records []Record
 	// If lists conditions that must all hold. Otherwise the append is refused with ErrConditionFailed.
 	If []Condition
-	// Sequence, unless it is zero, numbers the append under Config.ClientID: from 1, without gaps. A number that has
-	// been saved is answered as saved again, whatever the records are. A client gives it to every append or to none.
+	// Sequence, unless it is zero, numbers the append under Config.ClientID: from 1, without gaps. A client gives it to
+	// every append or to none.
+	//
+	// A number is saved once. To send it again with the same streams, keys, values and headers gives the first Receipt,
+	// marked as a Repeat; times and conditions may differ. To send it with anything else is ErrSequenceConflict, for as
+	// long as the log remembers the append (see Config.Remember).
 	Sequence uint64
 }
 
@@ -44,8 +48,11 @@ type Condition struct {
 type Receipt struct {
 	Index  uint64 // Of the first record, in the whole log. The others follow it without a gap.
 	Offset uint64 // Of the first record, in its stream.
-	// Forgotten marks the repeat of an append that was saved too long ago for the log to remember where.
-	// Index and Offset then mean nothing.
+	// Repeat says that the log already held the append when the answered try arrived. It was saved by an earlier call,
+	// by another process with the same client ID, or by an earlier try of this call whose answer was lost.
+	Repeat bool
+	// Forgotten marks a Repeat of an append that was saved too long ago for the log to remember. Index and Offset then
+	// mean nothing, and the contents were not compared.
 	Forgotten bool
 
 	ClientID string
@@ -74,6 +81,7 @@ func receiptOf(outcome *caller.Outcome) Receipt {
 	return Receipt{
 		Index:     uint64(outcome.Result.Index),
 		Offset:    uint64(outcome.Result.Offset),
+		Repeat:    outcome.Result.Repeat,
 		Forgotten: outcome.Result.Code == wire.Duplicate,
 		ClientID:  outcome.Client,
 		Sequence:  uint64(outcome.Sequence),

@@ -29,6 +29,9 @@ type Config struct {
 	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
 	TLS            *tls.Config
 	User, Password string
+	// AvoidRelays keeps the client from any relay that is not in Addrs. A relay sees the password of whoever logs in
+	// there, so set this for a user whose rights are worth more than a relay is guarded.
+	AvoidRelays bool
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first live one that answers.
@@ -46,7 +49,8 @@ type Config struct {
 
 	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.
 	BufferBytes int
-	// ReadAheadBytes bounds what each read fetches before it is asked for. The default is 8 MiB.
+	// ReadAheadBytes bounds what each read fetches before it is asked for. By default that is 8 MiB, and grows to as
+	// much as 64 MiB if the read's rate and the round trip call for it.
 	ReadAheadBytes int
 	// QuickCallbacks promises that Submit's callbacks never block and never call the client. They may then run on the
 	// goroutine that reads the network, which saves a goroutine's waking for each.
@@ -90,12 +94,13 @@ func (config *Config) check() error {
 // Client is a connection to a cluster. It is safe for use by many goroutines, and cheap enough to have thousands of:
 // an idle one has no timer, and one socket for appends or one for reads.
 type Client struct {
-	dial    func(ctx context.Context, addr string) (net.Conn, error)
-	timeout time.Duration
-	quick   bool
-	born    time.Time
-	sockets sync.WaitGroup // The goroutines of all links.
-	turn    chan struct{}  // Held by the append that is next to get room.
+	dial        func(ctx context.Context, addr string) (net.Conn, error)
+	timeout     time.Duration
+	quick       bool
+	avoidRelays bool
+	born        time.Time
+	sockets     sync.WaitGroup // The goroutines of all links.
+	turn        chan struct{}  // Held by the append that is next to get room.
 
 	mu     sync.Mutex
 	caller *caller.Caller
@@ -123,20 +128,23 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		dial:    config.Dial,
-		timeout: cmp.Or(config.Timeout, DefaultTimeout),
-		born:    time.Now(),
-		quick:   config.QuickCallbacks,
-		turn:    make(chan struct{}, 1),
-		links:   map[caller.Link]*link{},
-		wakeAt:  caller.Never,
+		dial:        config.Dial,
+		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
+		born:        time.Now(),
+		quick:       config.QuickCallbacks,
+		avoidRelays: config.AvoidRelays,
+		turn:        make(chan struct{}, 1),
+		links:       map[caller.Link]*link{},
+		wakeAt:      caller.Never,
 		caller: caller.New(caller.Config{
-			Seeds:       slices.Clone(config.Addrs),
-			Cluster:     cluster,
-			ClientID:    config.ClientID,
-			Keep:        config.Remember,
-			BufferBytes: config.BufferBytes,
-			WindowBytes: config.ReadAheadBytes,
+			Seeds:        slices.Clone(config.Addrs),
+			Cluster:      cluster,
+			ClientID:     config.ClientID,
+			Keep:         config.Remember,
+			BufferBytes:  config.BufferBytes,
+			WindowBytes:  config.ReadAheadBytes,
+			LendsEntries: true,
+			Witness:      true,
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {

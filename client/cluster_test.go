@@ -110,6 +110,21 @@ func TestRefusalsSayWhatHappened(t *testing.T) {
 	wantError(t, err, client.ErrRefused, client.ErrWrongCluster)
 }
 
+func TestTwoProcessesWithOneClientID(t *testing.T) {
+	cluster, ctx := localtest.Start(t, local.Options{}), t.Context()
+	config := client.Config{Addrs: cluster.Addrs(), ClientID: "billing"}
+	old, replacement := patientClient(t, config), patientClient(t, config)
+	invoice := func(text string, at int64) client.Batch {
+		return client.Batch{Sequence: 1, Records: []client.Record{{Stream: "s", Value: []byte(text), Time: time.UnixMilli(at)}}}
+	}
+	first := must(old.AppendBatch(ctx, invoice("17", 1)))
+	if again := must(replacement.AppendBatch(ctx, invoice("17", 2))); !again.Repeat || again.Index != first.Index {
+		t.Errorf("%+v was repeated as %+v", first, again)
+	}
+	_, err := replacement.AppendBatch(ctx, invoice("18", 1))
+	wantError(t, err, client.ErrRefused, client.ErrSequenceConflict)
+}
+
 // TestFaultsCostNoEntry keeps a pipeline and a subscription going while each replica in turn fails, so that both the
 // leader and the subscription's replica are hit.
 func TestFaultsCostNoEntry(t *testing.T) {

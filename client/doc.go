@@ -21,6 +21,11 @@
 //
 // To make even that safe, and across restarts too, name a [Config.ClientID] and give each [Batch] a Sequence.
 //
+// # Witnesses
+//
+// A client keeps a proof of the latest commit that it was told of, and shows it to the replicas. After a disk has been rolled
+// back, that keeps them from resuming without those entries. If they already have, calls fail with [ErrWrongCluster].
+//
 // # Speed
 //
 // [Client.Append] waits for its answer. [Client.Submit] does not, and keeps its appends in order. Either way, appends

@@ -34,6 +34,12 @@ var (
 	ErrUnsafe          = errors.New("the cluster cannot do that safely now")
 	ErrUnauthenticated = errors.New("the cluster does not accept the user and password")
 	ErrDenied          = errors.New("the user has no right to do that")
+	// ErrOverQuota means that the call would give the user more streams, client IDs or other lasting state than it may
+	// have. Appends to streams that exist, under an ID that exists, are never refused for this.
+	ErrOverQuota = errors.New("the user is over a quota")
+	// ErrSequenceConflict means that Batch.Sequence has already been saved with other contents, most likely by another
+	// process that has the same client ID.
+	ErrSequenceConflict = errors.New("the sequence number was saved with other contents")
 	// ErrStranded means that an append under a named client ID has an unknown outcome that retrying cannot settle, or
 	// that another process is using the ID. This client will number no more appends. Find out what was saved, with
 	// LastSequence or by reading, and go on with a new Client.
@@ -92,19 +98,21 @@ func (e *Error) Is(target error) bool {
 }
 
 var reasons = map[wire.Code]error{
-	wire.DiskFull:        ErrDiskFull,
-	wire.ConditionFailed: ErrConditionFailed,
-	wire.SequenceGap:     ErrSequenceGap,
-	wire.ClientRetired:   ErrClientRetired,
-	wire.TooLarge:        ErrTooLarge,
-	wire.Invalid:         ErrInvalid,
-	wire.BeyondEnd:       ErrBeyondEnd,
-	wire.Gone:            ErrGone,
-	wire.WrongCluster:    ErrWrongCluster,
-	wire.WrongVersion:    ErrWrongVersion,
-	wire.Unauthenticated: ErrUnauthenticated,
-	wire.Denied:          ErrDenied,
-	wire.Unsafe:          ErrUnsafe,
+	wire.DiskFull:         ErrDiskFull,
+	wire.ConditionFailed:  ErrConditionFailed,
+	wire.SequenceGap:      ErrSequenceGap,
+	wire.SequenceConflict: ErrSequenceConflict,
+	wire.OverQuota:        ErrOverQuota,
+	wire.ClientRetired:    ErrClientRetired,
+	wire.TooLarge:         ErrTooLarge,
+	wire.Invalid:          ErrInvalid,
+	wire.BeyondEnd:        ErrBeyondEnd,
+	wire.Gone:             ErrGone,
+	wire.WrongCluster:     ErrWrongCluster,
+	wire.WrongVersion:     ErrWrongVersion,
+	wire.Unauthenticated:  ErrUnauthenticated,
+	wire.Denied:           ErrDenied,
+	wire.Unsafe:           ErrUnsafe,
 }
 
 // failure is nil for a call that succeeded. The context explains a cancellation.

@@ -156,6 +156,9 @@ func (l *link) receive(messages []wire.Message) {
 			if result, lent := message.(*wire.Result); lent && result.Code != wire.OK {
 				message = new(*result)
 			}
+			if welcome, ok := message.(*wire.Welcome); ok && l.client.avoidRelays {
+				welcome.Relays = nil
+			}
 			l.client.caller.Received(now, l.id, message)
 		}
 	})

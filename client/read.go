@@ -31,7 +31,8 @@ type Query struct {
 	// Linearizable includes every append that was acknowledged before the read began. Otherwise the replica may be a
 	// little behind, or far behind if it is cut off and no other can be reached.
 	Linearizable bool
-	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers.
+	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers or the
+	// relays, leave one that is slow, and read from several at once if the read is a heavy one.
 	Node int
 }
 
@@ -49,6 +50,7 @@ func AtIndex(index uint64) Start { return Start{true, wire.FromIndex, index} }
 func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset} }
 
 // AtTime starts with the first append by which some entry's time had reached t. The query names one stream, or none.
+// With none, an entry that is dated more than an hour after it was saved counts as of when it was saved.
 func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(max(t.UnixMilli(), 0))} }
 
 // AtEnd starts after the latest entry.
@@ -123,6 +125,15 @@ func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
 
 // deliver takes a message that is only lent, and reports whether the caller now has credit to grant.
 func (r *Reader) deliver(message *wire.Entries) (creditDue bool) {
+	for piece := range message.Pieces {
+		if r.deliverPiece(piece) {
+			creditDue = true
+		}
+	}
+	return creditDue
+}
+
+func (r *Reader) deliverPiece(message *wire.Entries) (creditDue bool) {
 	if r.visitor != nil {
 		r.show(message)
 		return r.client.caller.Consumed(&r.call, len(message.Data))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,9 @@ type Status struct {
 	Nodes   []Node // The members in order of ID, and then the relays.
 }
 
+// ErrRelayAvoided is the Err of a relay that was not asked, because of Config.AvoidRelays.
+var ErrRelayAvoided = errors.New("the relay was not asked, since it would see the password")
+
 // Node is a member or a relay, and what it said.
 type Node struct {
 	Member
@@ -117,6 +121,10 @@ func (c *Client) askMembers(ctx context.Context, members []Member, asked map[int
 	}
 	var asking sync.WaitGroup
 	for i := range nodes {
+		if c.avoidRelays && wire.NodeID(nodes[i].ID).IsRelay() {
+			nodes[i].Err = ErrRelayAvoided
+			continue
+		}
 		asking.Go(func() { nodes[i].Status, nodes[i].Err = c.ReplicaStatus(ctx, nodes[i].ID) })
 	}
 	asking.Wait()

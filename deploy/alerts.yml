@@ -32,6 +32,18 @@ groups:
         annotations:
           summary: "{{ $labels.job }} resumed without hearing from every replica. If a disk was rolled back, entries may be lost."
 
+      - alert: TidelineEntriesLost
+        expr: tideline_notices_total{notice="recovery.forked"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has met committed entries that the cluster has lost. See 'A forked replica' in the runbook."
+
+      - alert: TidelineEntriesSetAside
+        expr: tideline_notices_total{notice="recovery.set-aside"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has set aside entries that an unconfirmed election replaced. Check whether any was acknowledged."
+
       - alert: TidelineReplicaDown
         expr: up{job=~"tideline.*"} == 0
         for: 2m

@@ -42,6 +42,8 @@ tests:
       - {series: 'tideline_term{job="tideline",instance="b"}', values: 1x60 2+1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="disk.damage-found"}', values: 0x60 1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="archive.failed"}', values: 0x60 1+1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="recovery.forked"}', values: 0x60 1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="recovery.set-aside"}', values: 0x60 1x29}
       - {series: 'tideline_unconfirmed_resumes{job="tideline",instance="b"}', values: 2x60 _x3 0 3x25}
       - {series: 'tideline_append_wait_seconds_bucket{job="tideline",le="0.064"}', values: 0+100x60 6050+50x29}
       - {series: 'tideline_append_wait_seconds_bucket{job="tideline",le="0.256"}', values: 0+100x90}
@@ -58,5 +60,7 @@ tests:
           - {labels: '{alertname="TidelineArchiveFailing"}', value: 1}
           - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
           - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}
+          - {labels: '{alertname="TidelineEntriesLost"}', value: 1}
+          - {labels: '{alertname="TidelineEntriesSetAside"}', value: 1}
           - {labels: '{alertname="TidelineSlowAppends"}', value: 1}
           - {labels: '{alertname="TidelineCertificateExpiring"}', value: 1}

@@ -5,7 +5,7 @@
 ## The problem
 
 After a majority lost power under 100,000 appends a second, the audit saw three of 225 steady writers get nothing saved
-for 5.1 to 6.4 s while the others were served (docs/first-audit.md, finding 1). The leader already served connections in turn,
+for 5.1 to 6.4 s while the others were served (first-audit.md, finding 1). The leader already served connections in turn,
 so the trouble had to lie before its queue.
 
 We made it happen on one machine. In a private network namespace, `tc` held what clients send to 64 Mbit/s, behind a
@@ -44,7 +44,7 @@ send it all again. Going round a silent leader hid the gaps here, but tripled th
   17% slower than with no window. One client with 4,000 in flight showed no clear difference. With 200 ms, three pairs
   gave 230, 264 and 252 thousand a second against 280, 267 and 251: no clear difference, but too noisy to rule out a small one.
 
-On real VMs the audit's round then passed, with a longest gap of 3.8 s (docs/first-audit.md, "The developers' repeat").
+On real VMs the audit's round then passed, with a longest gap of 3.8 s (first-audit.md, "The developers' repeat").
 
 ## What can find it again
 
@@ -52,3 +52,33 @@ The scripts `window.txt` and `after_an_outage.txt` in internal/caller/testdata p
 start from windows as small as 256 bytes, so it checks that the window is safe and never sticks. It cannot find the
 starvation itself, which takes a queue that many connections share and overflow, TCP's back-off, and megabytes of backlog
 in each of a hundred clients.
+
+## Later: the least window is too small when the leader is slow
+
+Under the race detector on a busy machine, `TestReplaceEveryMember` once found that appends resumed only after 7.7 s. The
+nodes' logs show a handover of 10 ms, and then no election and no warning. They do not show what the clients did, so the
+cause below is inferred: it gives the same symptom.
+
+The first guess was a write lost in the handover, but 60 repeats of that replacement all resumed within a second. The
+symptom came back with slow disks, and with too few cores. A temporary print showed each writer with 64 appends queued and
+5 to 8 in flight, and answers that took 0.6 to 1.5 s. The delay was not of the client's making, but it held the window at
+its least. Appends were being saved all along, and a new one waited about ten round trips behind the backlog.
+
+Each cell is the time until all six writers had saved a new append, after the leader was replaced. The machine was shared,
+and the cores were not reserved, so the last column is rough.
+
+| client | the old members' disks slowed by 300 ms | eight clusters on three cores, longest |
+| --- | --- | --- |
+| from 8 KiB | 6.1 to 8.6 s (4 times) | 4.7 s, and 24 s in another run |
+| from 8 KiB, and accepting a longer path 16 times sooner | 2.4 to 6.8 s (6) | 7.6 s |
+| from 32 KiB | 1.8 to 3.0 s (6) | 4.5 s |
+
+A least window of 32 KiB has a price, shown in the first table: behind a congested link it gave up more tries. With it
+`slow-proxy-after-an-outage` failed 2 of 41 seeds.
+
+Each result says how long the write spent at the leader, so we also tried 32 KiB only when that explains the delay ("Let a client keep more
+in flight when it is the leader that is slow"). A script of a backlog of 65 appends then saved them all in 5 s, where it had saved 30, and the scenarios
+passed. But `--kafka` seed 897 failed, which we did not explain, and a review found that nothing tested the new window's upper bound. Neither change was kept that day.
+
+2027-01-05. The failing seed's shrunken plan fails without the change too, so that fault is older. The second change is now in, with a
+script for its upper bound (`window.txt`). It does nothing for a starved client or proxy.

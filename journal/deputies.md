@@ -1,6 +1,6 @@
 # A crowded leader has clients write through followers
 
-2027-01-04
+2027-01-04. Since replaced: see [ordering-by-reference.md](ordering-by-reference.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Warning clients of a handover
 
-2027-01-04
+2027-01-04. A client now stays with its node when the leader changes: see [writers-choose-by-latency.md](writers-choose-by-latency.md).
 
 ## The problem
 

@@ -60,3 +60,9 @@ On the busy machine, with one partition and no fsync:
 On a quiet machine whose memory had been touched beforehand, the first row gave 335,000 to 368,000. Kafka writes through the
 page cache, and these VMs are slow to supply fresh memory, so a comparison on a cold one would have flattered us. The five
 VMs' memory was not touched beforehand.
+
+## Where the rest of the time may go
+
+2027-01-05. On separate machines the door's p99 was 3.2 times the native one. That has not been traced there. `BenchmarkAppend` in package `state` shows two costs that
+only Kafka's producers have, both from their million rows: an append takes 2.8 µs of the leader's thread and not 1.3, and a checkpoint has 44 MiB and not under 1. Most
+of the extra time goes to loading a row into the cache, and writing back the one that it evicts. Streams' rows are changed where they lie, and producers' could be too.

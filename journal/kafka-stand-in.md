@@ -1,6 +1,6 @@
 # Promise 5 for Kafka's producers
 
-2027-01-04
+2027-01-04. The stand-in has since been replaced: see [kafka-steering.md](kafka-steering.md).
 
 The second audit saw Kafka producers break promise 5 in two ways, and then `TestClientKcat` failed once with a fatal error.
 

@@ -1,6 +1,6 @@
 # Followers pass frames on
 
-2027-01-04
+2027-01-04. Since replaced: see [ordering-by-reference.md](ordering-by-reference.md).
 
 ## The problem
 

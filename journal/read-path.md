@@ -27,7 +27,8 @@ unless it is nearly all of its frames anyway.
 
 **The rest between messages** was 20 ms for everyone. Reads now take turns, 2 ms apart for a few and 30 ms for 256 or more.
 The cost is in messages, not bytes, so the wait is spent only where it saves something. With 3,000 readers, delivery's p99
-is about 28 ms above the appends'.
+is about 28 ms above the appends'. The longest rest has since been cut to 18 ms, for a target of 25 ms. In the simulated rack that took
+Harrowgate's delivery p99 from 35 ms to 23 ms.
 
 ## Replay
 

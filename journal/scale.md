@@ -83,6 +83,8 @@ such a reader must split the archived indexes among several reads if it is to ca
 
 ## A million streams and a million client IDs
 
+The tables have since been replaced: see [many-streams.md](many-streams.md).
+
 The state is 66 MB encoded. These were measured with the VM otherwise idle.
 
 | | rows made at once | rows left packed |

@@ -41,7 +41,7 @@ together they need a small read for every entry that is appended, which no disk 
 
 1. **A larger cache** only moves the cliff, and a replica is already near its 1 GiB. Not built.
 2. **Serve the nearest reader first.** The rest fall further behind meanwhile, each more than the last. Not built.
-3. **A convoy.** Read 16 MiB of the log whole, where the crowd is thickest, and serve from it all who stand there. Kept.
+3. **A convoy.** Read 16 MiB of the log whole, where the crowd is thickest, and serve from it all who stand there. Kept. (Since reworked: [starved-readers.md](starved-readers.md).)
 
 | readers that came level | no turnstile | turnstile | and convoys |
 | --- | --- | --- | --- |

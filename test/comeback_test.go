@@ -253,7 +253,9 @@ func TestSurvivorFarBehind(t *testing.T) {
 
 	load.command("", "handover", "--to", idOf(straggler)).done()
 	again, err := load.client(client.Config{ClientID: "billing"}).AppendBatch(t.Context(), batch)
-	if err != nil || again != first {
+	repeat := first
+	repeat.Repeat = true
+	if err != nil || again != repeat {
 		t.Errorf("the first try gave %+v, and the retry %+v and %v", first, again, err)
 	}
 	_, _, err = load.bystander("retired", client.Config{ClientID: "gone"}).try(1, 10)

@@ -92,6 +92,9 @@ func TestRestoreFromTheArchiveTwice(t *testing.T) {
 			must(t, node.Wipe())
 		}
 
+		if kept == 0 { // The likeliest mistake: to found the same cluster again.
+			run(t, "", "found", "--config", c.Node(1).ConfigPath).fails(1, "tideline restore")
+		}
 		restored := c.salvage(c.Node(1), "restore")
 		c.refound(restored, c.Nodes()...)
 		fresh := c.client(client.Config{})

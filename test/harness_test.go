@@ -25,7 +25,6 @@ type cluster struct {
 func startCluster(t *testing.T, changes ...func(*config.Config)) cluster {
 	t.Parallel()
 	return cluster{localtest.Start(t, local.Options{Configure: func(settings *config.Config) {
-		settings.SpareLeader = new(true) // As on separate machines.
 		settings.SegmentMB = 2
 		for _, change := range changes {
 			change(settings)

@@ -40,6 +40,7 @@ func TestHTTPAppendsAndReadsOnAnyReplica(t *testing.T) {
 		"stream=a/b&stream=invoices":                   "\xff\x00\n\n",
 		"from=4&until=99":                              "y\n\n\n",
 		"stream=orders&from_time=2099-01-01T00:00:00Z": "\n",
+		"from_time=2099-01-01T00:00:00Z":               "",
 		"from_end=true":                                "",
 		"until=0":                                      "",
 	} {
@@ -70,9 +71,11 @@ func TestHTTPClientIDsAndConditions(t *testing.T) {
 		}
 		for sequence := 1; sequence <= wire.MinKeep+1; sequence++ {
 			first := send(follower, sequence, fmt.Sprint("&if_next_offset=", sequence-1)).is(200, `"index"`)
-			send(c.Node(5), sequence, "").is(200, first.body)
+			place := strings.TrimSuffix(strings.TrimRight(first.body, "}\n"), `,"repeat":true`)
+			send(c.Node(5), sequence, "").is(200, place+`,"repeat":true}`)
+			send(c.Node(5), sequence, "&key=other").is(409, `"outcome":"refused"`, `"reason":"sequence_conflict"`)
 		}
-		send(follower, 1, "").is(200, `{"outcome":"saved"}`)
+		send(follower, 1, "").is(200, `{"outcome":"saved","repeat":true}`)
 		send(follower, 9, "").is(409, `"reason":"sequence_gap"`, `"last_sequence":6`)
 		send(follower, 7, "&if_next_offset=0").is(412, `"next_offset":6`)
 		a.call(follower, "GET /v1/clients/"+id, "").is(200, `"last_sequence":6`)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tideline/client"
+	"tideline/internal/config"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
@@ -67,8 +68,9 @@ func TestARelayOutlivesItsSourcesAndItsDisk(t *testing.T) {
 }
 
 func TestReadersMoveToRelaysAndBack(t *testing.T) {
-	c := startCluster(t)
-	const count = 24
+	t.Parallel()
+	const replicas, count = 3, 48 // A local cluster has too few ports for the relays that would outweigh four followers.
+	c := cluster{localtest.Start(t, local.Options{Replicas: replicas, Configure: func(settings *config.Config) { settings.SegmentMB = 2 }}), t}
 	// A node's own sessions are its doors', and the one that asks. The connection that saw it settle may not have closed yet.
 	own := sessionsAt(t, c.Node(1))
 	for _, node := range c.Nodes() {
@@ -89,7 +91,7 @@ func TestReadersMoveToRelaysAndBack(t *testing.T) {
 		}
 	}
 	deliver("from followers")
-	relays := c.addRelays(4)
+	relays := c.addRelays((replicas - 1) * wire.FollowerWeight) // The fewest that take all readers.
 	eventually(t, "the readers are spread evenly over the relays alone", func() bool {
 		atRelays, most := 0, 0
 		for _, relay := range relays {

@@ -246,7 +246,8 @@ func (l lone) join(count uint64) {
 		must(l, err)
 		must(l, node.Start())
 		began := time.Now()
-		must(l, log.AddMember(l.Context(), client.Member{ID: int(node.ID()), Addr: node.Config.Addr, Peer: node.Config.Peer}))
+		member := client.Member{ID: int(node.ID()), Addr: node.Config.Addr, Peer: node.Config.Peer}
+		must(l, log.AddMember(l.Context(), member, client.MayForkIfOldDisksReturn))
 		until(l, node, "has the state", func(s *wire.Status) bool { return s.Streams >= count && s.Clients >= count })
 		joining += time.Since(began)
 		until(l, node, "votes", func(s *wire.Status) bool { return s.Role == wire.Follower && s.Standing == wire.Proven })

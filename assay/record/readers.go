@@ -111,7 +111,7 @@ func (a *actor) read(ctx context.Context, timeout time.Duration, stream uint16, 
 		Linearizable: query.Linearizable, Began: history.Now(), From: from, Position: from}
 	reader, err := a.log.open(ctx, from, query)
 	if err == nil {
-		err = a.drain(ctx, reader, &read)
+		err = a.drain(ctx, reader, &read, query.Follow)
 	}
 	read.Finished = err == nil && query.Until == 0
 	if failure, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrBeyondEnd) {
@@ -124,7 +124,7 @@ func (a *actor) read(ctx context.Context, timeout time.Duration, stream uint16, 
 	return max(from, read.Position), err
 }
 
-func (a *actor) drain(ctx context.Context, reader reader, read *history.Read) error {
+func (a *actor) drain(ctx context.Context, reader reader, read *history.Read, follows bool) error {
 	defer reader.Close()
 	for {
 		entry, err := reader.Next(ctx)
@@ -139,6 +139,9 @@ func (a *actor) drain(ctx context.Context, reader reader, read *history.Read) er
 			read.Position = entry.Index + 1
 			a.file.Read(*read)
 			read.From, read.Entries = read.Position, read.Entries[:0]
+			if follows {
+				read.Began = history.Now() // So the history shows how far the reader lagged.
+			}
 		}
 	}
 }

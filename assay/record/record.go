@@ -31,6 +31,9 @@ type Load struct {
 	DoorRate int
 	// OwnClientIDs names each Kafka producer apart. Otherwise the log takes one machine's producers for one client.
 	OwnClientIDs bool
+	// RelayAddrs, if there are any, adds pipelining writers that can reach only these. They are held to promise 5, so
+	// the faults must leave one of them sound.
+	RelayAddrs []string
 	// Rest, unless it is zero, is for replicas that have little processor time. There is then only one client of each
 	// kind beside the pipelining writers, and those that would call again at once wait this long.
 	Rest time.Duration
@@ -44,6 +47,7 @@ const (
 	retriers         = 4
 	fencers          = 2
 	probers          = 6
+	relayWriters     = 8
 	patience         = time.Minute // For what has no promised deadline, once the faults have ended.
 	breath           = 10 * time.Millisecond
 )
@@ -133,6 +137,14 @@ func Run(writing context.Context, load Load) error {
 	if load.DoorRate > 0 && r.awaitMembers(writing) {
 		r.start(writing, &busy, history.HTTP, r.thinned(append(common, webRoles...))...)
 		r.start(writing, &busy, history.Kafka, r.thinned(kafkaRoles)...)
+		r.start(writing, &busy, history.HTTP, writers(1, (*actor).contend))
+	}
+	if load.Rest == 0 {
+		r.start(writing, &busy, history.Native, writers(2, (*actor).contend))
+		r.start(writing, &busy, history.Native, heavyRoles...)
+	}
+	if len(load.RelayAddrs) > 0 {
+		r.start(writing, &busy, history.Native, writers(relayWriters, (*actor).pipelineThroughRelays))
 	}
 	busy.Wait()
 

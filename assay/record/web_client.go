@@ -30,6 +30,7 @@ type answer struct {
 	Outcome, Reason string
 	Index           *uint64
 	Offset          uint64
+	Repeat          bool
 	NextOffset      uint64 `json:"next_offset"`
 	LastSequence    uint64 `json:"last_sequence"`
 	Entries         []webEntry
@@ -73,7 +74,8 @@ func (e webEntry) entry() client.Entry {
 
 // failure puts an answer that is not a success in the terms of the Go client.
 func (a answer) failure(status int) error {
-	reasons := map[string]error{"condition_failed": client.ErrConditionFailed, "beyond_the_end": client.ErrBeyondEnd}
+	reasons := map[string]error{"condition_failed": client.ErrConditionFailed, "beyond_the_end": client.ErrBeyondEnd,
+		"sequence_conflict": client.ErrSequenceConflict}
 	switch {
 	case a.Outcome == "" || a.Outcome == "unknown" && status == http.StatusGatewayTimeout:
 		return client.ErrUnknown
@@ -163,9 +165,9 @@ func (w webClient) appendAt(ctx context.Context, replica client.Member, batch cl
 	case got.Outcome != "saved":
 		return client.Receipt{}, fmt.Errorf("the outcome %q came with the status 200", got.Outcome)
 	case got.Index == nil:
-		return client.Receipt{Forgotten: true}, nil
+		return client.Receipt{Forgotten: true, Repeat: got.Repeat}, nil
 	}
-	return client.Receipt{Index: *got.Index, Offset: got.Offset}, nil
+	return client.Receipt{Index: *got.Index, Offset: got.Offset, Repeat: got.Repeat}, nil
 }
 
 func (w webClient) LastSequence(ctx context.Context, clientID string) (uint64, error) {

@@ -28,7 +28,9 @@ The first line that fails stops the input. The exit code is 4 if the outcome of 
 if any was refused. Should a line be saved after one that was not, "refused" or "unknown" keeps that one's place.
 
 With --client-id and --seq the lines are numbered, and running the same command again is safe: no number is saved
-twice. A line that was saved too long ago for the log to remember its index prints "saved".`,
+twice. A repeated line prints its first index, and standard error says how many lines were repeats. A line whose number
+was saved with other contents is refused. One that was saved too long ago for the log to remember prints "saved", and
+is not compared.`,
 		Example: `  echo '{"order": 17}' | tideline append --addr 127.0.0.1:7100 --stream orders
   tideline append --addr 127.0.0.1:7100 --stream orders --client-id import-2027 --seq 1 < orders.jsonl`,
 		Args: cobra.NoArgs,
@@ -44,7 +46,9 @@ twice. A line that was saved too long ago for the log to remember its index prin
 			}
 			return cluster.with(func(log *client.Client) error {
 				lines := &lineAppender{log: log, stream: stream, firstSequence: firstSequence}
-				return lines.run(command.Context(), command.InOrStdin(), command.OutOrStdout())
+				err := lines.run(command.Context(), command.InOrStdin(), command.OutOrStdout())
+				lines.reportRepeats(command.ErrOrStderr())
+				return err
 			})
 		},
 	}
@@ -62,14 +66,16 @@ type lineAppender struct {
 	firstSequence uint64
 	stop          context.CancelCauseFunc
 
-	mutex   sync.Mutex
-	output  *bufio.Writer
-	lines   int            // How many have been submitted.
-	waiting []*lineOutcome // From the first that is not printed.
-	held    []byte         // The places of failed lines, printed only if a saved one follows.
-	saved   int
-	unknown int
-	failure error // The first unknown outcome, or else the first refusal.
+	mutex      sync.Mutex
+	output     *bufio.Writer
+	lines      int            // How many have been submitted.
+	waiting    []*lineOutcome // From the first that is not printed.
+	held       []byte         // The places of failed lines, printed only if a saved one follows.
+	saved      int
+	repeats    int // Of the saved, those that the log already held,
+	uncompared int // and of those, the ones that it no longer remembered.
+	unknown    int
+	failure    error // The first unknown outcome, or else the first refusal.
 }
 
 type lineOutcome struct {
@@ -162,10 +168,27 @@ func (a *lineAppender) print(outcome *lineOutcome) {
 	a.saved++
 	a.output.Write(a.held)
 	a.held = nil
+	if outcome.receipt.Repeat {
+		a.repeats++
+	}
 	if outcome.receipt.Forgotten {
+		a.uncompared++
 		fmt.Fprintln(a.output, "saved")
 	} else {
 		fmt.Fprintln(a.output, outcome.receipt.Index)
+	}
+}
+
+// reportRepeats is silent unless the user chose the numbers. Otherwise a repeat is only the client's own retry.
+func (a *lineAppender) reportRepeats(diagnostics io.Writer) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.firstSequence == 0 || a.repeats == 0 {
+		return
+	}
+	fmt.Fprintf(diagnostics, "repeat: %d of %d lines had already been saved, and were not added again.\n", a.repeats, a.lines)
+	if a.uncompared > 0 {
+		fmt.Fprintf(diagnostics, "%d of them were saved too long ago for their contents to be compared.\n", a.uncompared)
 	}
 }
 

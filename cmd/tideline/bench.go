@@ -52,6 +52,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.svgPath, "svg", "", "also write those charts alone to this file")
 	flags.Uint64Var(&b.Seed, "seed", 0, "repeat an earlier run's data and arrivals (default: new ones)")
 	flags.StringVar(&b.Dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
+	flags.StringVar(&b.ArchiveDir, "archive-dir", "", "where to make the run's archive, if not beside the replicas' data")
 	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the load generator's own CPU profile to this file")
 	return command

@@ -100,7 +100,8 @@ func TestAppendAndRead(t *testing.T) {
 
 	// Numbered lines are saved once however often they are sent, and unnumbered ones go on from the last.
 	sh.prints("x\ny\n", "append --stream c --client-id job --seq 1", "4\n5\n")
-	sh.prints("x\ny\nz\n", "append --stream c --client-id job --seq 1", "4\n5\n6\n")
+	sh.ends("x\ny\nz\n", "append --stream c --client-id job --seq 1", "4\n5\n6\n", 0, "repeat: 2 of 3 lines")
+	sh.ends("other\n", "append --stream c --client-id job --seq 1", "", exitRefused, "with other contents")
 	sh.prints("w\n", "append --stream c --client-id job", "7\n")
 	sh.ends("v\nu\n", "append --stream c --client-id job --seq 9", "", exitRefused, "use --seq 5")
 	sh.prints("", "read --linearizable --stream c", "x\ny\nz\nw\n")

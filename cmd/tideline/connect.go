@@ -14,12 +14,14 @@ import (
 type connection struct {
 	config client.Config
 	credentials
+	trustRelays bool
 }
 
 func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (required)")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
 	c.credentials.addFlags(command)
+	command.Flags().BoolVar(&c.trustRelays, "relays", false, "with security, log in at relays too, which shows them the password")
 }
 
 // with runs some work with a client, and gives its error an exit code and advice.
@@ -35,6 +37,7 @@ func (c *connection) with(work func(*client.Client) error) error {
 		return err
 	}
 	c.config.TLS, c.config.User, c.config.Password = proof.TLS, proof.User, proof.Password
+	c.config.AvoidRelays = proof.Password != "" && !c.trustRelays
 	log, err := client.New(c.config)
 	if err != nil {
 		return exitError{exitUsage, err}

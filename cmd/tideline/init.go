@@ -54,17 +54,26 @@ which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP cli
 
 func newAddHostCommand() *cobra.Command {
 	var s setup
-	var relay bool
+	var relay, gateway bool
 	command := &cobra.Command{
 		Use:     "add-host HOST[:PORT] [--relay] [--dir D]",
 		Short:   "Write the configuration and certificate of one more replica or relay, where init wrote the others",
 		Example: "  tideline add-host 10.0.0.6\n  tideline add-host 10.0.1.1 --relay",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, hosts []string) error {
-			return s.addHost(hosts[0], relay, command.OutOrStdout())
+			first := wire.NodeID(1)
+			switch {
+			case gateway:
+				first = wire.FirstGateway
+			case relay:
+				first = wire.FirstRelay
+			}
+			return s.addHost(hosts[0], first, command.OutOrStdout())
 		},
 	}
 	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
+	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
+	command.MarkFlagsMutuallyExclusive("relay", "gateway")
 	s.addFlags(command)
 	return command
 }
@@ -192,17 +201,20 @@ func (s *setup) placement(members ...config.Member) (advice, home string) {
 	return advice, home
 }
 
-// addHost takes the next ID after all that the directory has seen, and the other settings from the newest replica.
-func (s *setup) addHost(host string, relay bool, out io.Writer) error {
+// addHost takes the next ID of the same kind as the first, and the other settings from the newest replica.
+func (s *setup) addHost(host string, first wire.NodeID, out io.Writer) error {
 	paths, _ := filepath.Glob(filepath.Join(s.dir, "node-*.toml"))
 	var known []config.Config
-	nextRelay := wire.FirstRelay
+	id := first
 	for _, path := range paths {
 		settings, err := config.LoadAsWritten(path)
 		if err != nil {
 			return err
 		}
-		if nextRelay = max(nextRelay, settings.ID+1); !settings.ID.IsRelay() {
+		if settings.ID.IsRelay() == first.IsRelay() && settings.ID.IsGateway() == first.IsGateway() {
+			id = max(id, settings.ID+1)
+		}
+		if !settings.ID.IsRelay() {
 			known = append(known, settings)
 		}
 	}
@@ -210,13 +222,13 @@ func (s *setup) addHost(host string, relay bool, out io.Writer) error {
 		return usageErrorf("%s has no replica's configuration: give the --dir that 'tideline init' wrote", s.dir)
 	}
 	slices.SortFunc(known, func(a, b config.Config) int { return cmp.Compare(b.ID, a.ID) })
-	common, id := known[0], known[0].ID+1
-	if relay {
-		id = nextRelay
-	}
+	common := known[0]
 	member, err := memberOn(host, id)
 	if err != nil {
 		return err
+	}
+	if id.IsGateway() {
+		member.Kafka = ""
 	}
 	common.Members = nil
 	taken := map[string]bool{member.Addr: true} // A replacement may have the address of the replica that it replaces.
@@ -237,6 +249,9 @@ func (s *setup) explainHost(member config.Member, clusterAddr string, out io.Wri
      tideline member add --addr %s --config %s/%s.toml`, clusterAddr, s.dir, nodeName(member.ID))
 	if member.ID.IsRelay() {
 		kind, last = "relay", "That is all. It finds a source, and readers find it."
+	}
+	if member.ID.IsGateway() {
+		kind, last = "gateway", "That is all. It finds the leader, and writers find it."
 	}
 	_, err := fmt.Fprintf(out, `Wrote the files of %s %d.
 

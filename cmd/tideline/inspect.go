@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"tideline/client"
 	"tideline/internal/host"
 	"tideline/internal/rescue"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -30,12 +32,17 @@ It exits with 1 if anything that was synced is damaged. A torn tail is not damag
 replica knows of and was filling in.
 
 With --entries it prints each entry that it can read as 'tideline read --json' does, with "committed" added, and the
-report goes to standard error.`,
+report goes to standard error.
+
+Given a file that ends in .set-aside in place of a directory, it prints that file's entries. The replica may be running.`,
 		Example: `  tideline inspect /var/lib/tideline
   tideline inspect /var/lib/tideline --entries --from 1000 > saved.jsonl`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			out, buffer := command.OutOrStdout(), bufio.NewWriter(command.OutOrStdout())
+			if strings.HasSuffix(arguments[0], store.SetAsideSuffix) {
+				return errors.Join(printSetAside(buffer, arguments[0], from), buffer.Flush())
+			}
 			if entries {
 				out = command.ErrOrStderr()
 			} else if command.Flags().Changed("from") {
@@ -60,6 +67,16 @@ report goes to standard error.`,
 	command.Flags().BoolVar(&entries, "entries", false, "print the entries, one JSON object a line")
 	command.Flags().Uint64Var(&from, "from", 0, "the index of the first entry to print")
 	return command
+}
+
+func printSetAside(out io.Writer, file string, from uint64) error {
+	frames, damage := host.ReadSetAside(file)
+	for _, frame := range frames {
+		if err := printFrame(out, frame, false, from); err != nil {
+			return err
+		}
+	}
+	return damage
 }
 
 func printFrame(out io.Writer, frame wire.Frame, committed bool, from uint64) (failure error) {
@@ -107,6 +124,7 @@ type inspection struct {
 	History    []string               `json:"history"`
 	Segments   []rescue.SegmentReport `json:"segments"`
 	Gaps       []string               `json:"gaps"`
+	SetAside   []string               `json:"set_aside"`
 	Damage     []string               `json:"damage"`
 }
 
@@ -115,6 +133,7 @@ func inspectionOf(r *rescue.Report) inspection {
 		Empty: r.Manifest == nil, Members: []wire.NodeID{}, Copied: r.Copied, LastTerm: r.Last.Term, End: r.Last.End.String(),
 		Entries: r.Entries, Committed: r.Committed, Archived: r.Archived, TornTail: r.Torn, History: []string{},
 		Segments: append([]rescue.SegmentReport{}, r.Segments...), Gaps: []string{}, Damage: append([]string{}, r.Damage...),
+		SetAside: append([]string{}, r.SetAside...),
 	}
 	if m := r.Manifest; m != nil {
 		i.Cluster, i.Node, i.Standing, i.Term, i.Vote = m.Cluster, m.Node, m.Hard.Standing.String(), m.Hard.Term, m.Hard.Vote
@@ -164,6 +183,7 @@ func printInspection(out io.Writer, report *rescue.Report, asJSON bool) error {
 	if i.TornTail {
 		rows("torn tail", "unsynced bytes follow the log, and the replica will cut them off")
 	}
+	rows("set aside", i.SetAside...)
 	rows("gap", i.Gaps...)
 	rows("DAMAGE", i.Damage...)
 	if len(i.Damage) == 0 {

@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newCertifyCommand(),
 		newUserCommand(),
 		newServeCommand(),
+		newWatchdogCommand(),
 		newFoundCommand(),
 		newInspectCommand(),
 		newRestoreCommand(),

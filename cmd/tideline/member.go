@@ -45,8 +45,24 @@ It joins as a learner, and the leader gives it a vote once it has caught up.`,
 	return command
 }
 
+// changeFlags are the flags of every change of members.
+type changeFlags struct{ mayFork bool }
+
+func (f *changeFlags) add(command *cobra.Command) {
+	command.Flags().BoolVar(&f.mayFork, "may-fork-if-old-disks-return", false,
+		"allow growth that is safe only if no removed replica starts again, and no disk is rolled back to before now")
+}
+
+func (f *changeFlags) options() []client.ChangeOption {
+	if f.mayFork {
+		return []client.ChangeOption{client.MayForkIfOldDisksReturn}
+	}
+	return nil
+}
+
 func newMemberRemoveCommand() *cobra.Command {
 	var cluster connection
+	var change changeFlags
 	command := &cobra.Command{
 		Use:     "remove ID --addr A,B",
 		Short:   "Remove a replica for good, unless that would lose the majority",
@@ -58,7 +74,7 @@ func newMemberRemoveCommand() *cobra.Command {
 				return err
 			}
 			return cluster.with(func(log *client.Client) error {
-				if err := log.RemoveMember(command.Context(), id); err != nil {
+				if err := log.RemoveMember(command.Context(), id, change.options()...); err != nil {
 					return err
 				}
 				_, err := fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
@@ -67,6 +83,7 @@ func newMemberRemoveCommand() *cobra.Command {
 		},
 	}
 	cluster.addFlags(command, "how long the change may take")
+	change.add(command)
 	return command
 }
 
@@ -83,6 +100,8 @@ func withJoining(command *cobra.Command) *cobra.Command {
 	var cluster connection
 	var path string
 	var noWait bool
+	var change changeFlags
+	change.add(command)
 	cluster.addFlags(command, "how long joining as a learner may take; catching up has no limit")
 	command.Flags().StringVar(&path, "config", "", "the new replica's configuration file (required)")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is a learner")
@@ -105,7 +124,7 @@ func withJoining(command *cobra.Command) *cobra.Command {
 		cluster.config.Cluster = joiner.Cluster.String()
 		return cluster.with(func(log *client.Client) error {
 			ctx, state := command.Context(), "is a member"
-			err := log.AddMember(ctx, member)
+			err := log.AddMember(ctx, member, change.options()...)
 			if err == nil && !noWait {
 				state, err = "votes", awaitVote(ctx, log, member.ID, command.ErrOrStderr())
 			}

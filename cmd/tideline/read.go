@@ -43,6 +43,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			if command.Flags().Changed("from") {
 				query.From = client.AtIndex(from)
 			}
+			cluster.trustRelays = cluster.trustRelays || wire.NodeID(query.Node).IsRelay() // To name one is to choose it.
 			return cluster.with(func(log *client.Client) error {
 				ctx := command.Context()
 				err := printEntries(ctx, log, query, cluster.config.Timeout, command.OutOrStdout(), asJSON)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"tideline/internal/config"
 	"tideline/internal/host"
+	"tideline/internal/host/disk"
 	"tideline/internal/rescue"
 	"tideline/internal/wire"
 )
@@ -111,7 +113,7 @@ func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage,
 
 // writeNew never replaces a file: replicas may have been founded from a seed, and entries set aside are nowhere else.
 func writeNew(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func writeNew(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(buffer), buffer.Flush(), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return disk.SyncPath(filepath.Dir(path))
 }
 
 func describeLoss(out io.Writer, salvage *rescue.Salvage) {

@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/config"
 	"tideline/internal/host"
+	"tideline/internal/host/watchdog"
 )
 
 func newServeCommand() *cobra.Command {
@@ -18,9 +19,23 @@ func newServeCommand() *cobra.Command {
 			"To make a new cluster, see 'tideline found'.",
 		Example: "  tideline serve --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) error {
-		tuneRuntime(settings.Prewarm)
-		return host.Serve(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		tuneRuntime(log)
+		return host.Serve(command.Context(), settings, log)
 	})
+}
+
+func newWatchdogCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     watchdog.Command,
+		Short:   "Reset a frozen replica's Kafka connections ('tideline serve' starts this itself)",
+		Example: "  tideline watchdog",
+		Hidden:  true,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return watchdog.Run(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+		},
+	}
 }
 
 // withConfig completes a command that acts on one replica's configuration file.

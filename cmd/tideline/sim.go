@@ -26,6 +26,7 @@ type simFlags struct {
 	workers, stopAfter    int
 	html, keep            string
 	shrink                time.Duration
+	workload              workloadFlags
 }
 
 func newSimCommand() *cobra.Command {
@@ -35,11 +36,13 @@ func newSimCommand() *cobra.Command {
 		Short: "Try to break the promises in a deterministic simulation",
 		Long: "Runs a whole cluster and its clients in virtual time, under faults, and checks every promise.\n" +
 			"A seed draws a plan, and a plan always gives the same run. Exits 1 on a broken promise.\n\n" +
+			"With --workload it measures instead: it runs a benchmark on modelled machines, as docs/sizing.md explains.\n\n" +
 			"Scenarios are hand-written plans:\n  " + strings.Join(scenario.Names(), "\n  "),
 		Example: "  tideline sim --seeds 1..1000\n" +
 			"  tideline sim --seed 7 --trace\n" +
 			"  tideline sim --scenario unwinnable --html unwinnable.html\n" +
-			"  tideline sim --seed 7 --plan > my.plan && tideline sim --scenario my.plan",
+			"  tideline sim --seed 7 --plan > my.plan && tideline sim --scenario my.plan\n" +
+			"  tideline sim --workload workloads/harrowgate.toml --profile zones --relays 4 --seconds 3 --warmup 1",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.run(command) },
 	}
@@ -59,8 +62,12 @@ func newSimCommand() *cobra.Command {
 		"how long to spend shrinking the first failure; 0 for not at all, which is the default with --json or --trace")
 	set.StringVar(&flags.keep, "keep", filepath.Join(os.TempDir(), "tideline-sim"),
 		"the `folder` for a failure's shrunken plan and its page")
+	flags.workload.addTo(command)
 	command.AddCommand(newExploreCommand(), newSumCommand(), newWorkerCommand())
-	command.MarkFlagsOneRequired("seed", "seeds", "scenario")
+	command.MarkFlagsOneRequired("seed", "seeds", "scenario", "workload")
+	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "plan"} {
+		command.MarkFlagsMutuallyExclusive("workload", other)
+	}
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
 		{"kafka", "scenario"}, {"rescues", "scenario"}, {"rescues", "kafka"},
@@ -84,6 +91,14 @@ func newWorkerCommand() *cobra.Command {
 }
 
 func (f *simFlags) run(command *cobra.Command) error {
+	if f.workload.path != "" {
+		return f.runWorkload(command)
+	}
+	for _, name := range workloadOnlyFlags {
+		if command.Flags().Changed(name) {
+			return exitError{exitUsage, fmt.Errorf("--%s needs --workload", name)}
+		}
+	}
 	options, err := f.options()
 	if err != nil {
 		return exitError{exitUsage, err}

@@ -59,6 +59,8 @@ func printStatus(output io.Writer, status client.Status) error {
 		if s := node.Status; s != nil {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
 				node.ID, node.Addr, s.Role, s.Standing, s.Term, s.Entries, notesOn(node))
+		} else if errors.Is(node.Err, client.ErrRelayAvoided) {
+			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
 		} else {
 			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
 		}
@@ -68,7 +70,9 @@ func printStatus(output io.Writer, status client.Status) error {
 
 func notesOn(node client.Node) string {
 	var notes []string
-	if node.Status.Source != 0 {
+	if wire.NodeID(node.ID).IsGateway() {
+		notes = append(notes, "gateway: keeps no log")
+	} else if node.Status.Source != 0 {
 		notes = append(notes, fmt.Sprintf("follows %d", node.Status.Source))
 	}
 	if node.Status.Leader == 0 && isRelay(node) {
@@ -144,6 +148,9 @@ func statusAsJSON(status client.Status) statusJSON {
 			}
 		} else {
 			row.Error = node.Err.Error()
+		}
+		if errors.Is(node.Err, client.ErrRelayAvoided) {
+			row.Role = wire.Relay.String()
 		}
 		object.Nodes = append(object.Nodes, row)
 	}

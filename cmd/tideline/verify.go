@@ -83,7 +83,10 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	if err != nil {
 		return nil, err
 	}
-	holders := slices.Concat(status.Members, status.Relays)
+	holders := status.Members
+	if !settings.AvoidRelays {
+		holders = slices.Concat(status.Members, status.Relays)
+	}
 	copies := make([]verify.Copy, len(holders))
 	var asking sync.WaitGroup
 	for i, member := range holders {

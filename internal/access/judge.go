@@ -68,7 +68,6 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}
-	case *wire.ReachRequest:
 	case *wire.HandoverRequest, *wire.MemberRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
@@ -100,29 +99,32 @@ func lacksToUse(user, client string) string {
 	return ""
 }
 
-// Own returns a request that has passed Judge, with its IDs made the user's own. It copies a request whose client ID
-// it changes, so that a door which sends one twice still names the same ID.
+// Own returns a request that has passed Judge, marked as the user's and with its IDs made the user's own. It copies a
+// request whose client ID it changes, so that a door which sends one twice still names the same ID. Without security the
+// user is "", which only erases any owner that the client claimed.
 func Own(user string, message wire.Message) wire.Message {
 	switch request := message.(type) {
+	case *wire.Hello:
+		request.SetUser(user)
 	case *wire.AppendRequest:
-		if request.Owner = ""; request.ToTopic {
-			request.Owner = user
-		}
-		if request.Client != "" && !wire.IsIssued(request.Client) {
+		request.Owner = user
+		if user != "" && isNamed(request.Client) {
 			owned := *request
 			owned.Client = wire.WithOwner(request.Client, user)
 			return &owned
 		}
 	case *wire.ClientRequest:
 		owned := *request
-		if request.Action == wire.OpenID {
-			owned.Client = user
-		} else if request.Client != "" && !wire.IsIssued(request.Client) {
+		owned.Owner = user
+		if isNamed(request.Client) {
 			owned.Client = wire.WithOwner(request.Client, user)
 		}
 		return &owned
-	case *wire.ReachRequest:
-		return &wire.ReachRequest{Route: request.Route, Client: wire.WithOwner(request.Client, user)}
+	case *wire.TopicRequest:
+		request.Owner = user
 	}
 	return message
 }
+
+// isNamed reports whether a client ID is one that its user chose.
+func isNamed(client string) bool { return client != "" && !wire.IsIssued(client) }

@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ import (
 	"tideline/internal/bench/report"
 	"tideline/internal/bench/score"
 	"tideline/internal/bench/workload"
+	"tideline/internal/config"
 	"tideline/internal/local"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
@@ -66,8 +68,10 @@ type Options struct {
 	// StartAt, if set, is when the measured time is to begin, so that such faults can be timed.
 	StartAt time.Time
 	// Dir is where the run makes its directory. The default is the system's temporary one.
-	Dir  string
-	Keep bool // Leave that directory behind.
+	Dir string
+	// ArchiveDir, if set, is where it makes another for the archive, which may then be on a device of its own.
+	ArchiveDir string
+	Keep       bool // Leave those directories behind.
 	// Binary is the program that replicas run. The default is this one.
 	Binary   string
 	Progress io.Writer
@@ -82,6 +86,12 @@ func (o *Options) Check() error {
 	}
 	if o.Relays > 0 && len(o.Addrs) > 0 {
 		return errors.New("--relays is for a cluster that the run starts: with --addr, it uses the relays that it finds")
+	}
+	if o.ArchiveDir != "" && len(o.Addrs) > 0 {
+		return errors.New("--archive-dir is for a cluster that the run starts: with --addr, it keeps its own archive")
+	}
+	if needed := o.Workload.RelaysNeeded(); o.Relays < needed && len(o.Addrs) == 0 {
+		return fmt.Errorf("the workload's faults are done to relays: give --relays %d or more", needed)
 	}
 	if split := o.Part.count() > 1; split != (o.Meet != "") || split && len(o.Addrs) == 0 {
 		return errors.New("a split run needs --part, --meet and --addr")
@@ -136,6 +146,17 @@ func (r *run) start(ctx context.Context, abort context.CancelCauseFunc, options 
 	}
 	defer dir.remove()
 	r.dir = dir.path
+	if options.ArchiveDir != "" {
+		archive, err := newScratch(options.ArchiveDir, options.Keep)
+		if err != nil {
+			return err
+		}
+		defer archive.remove()
+		r.archiveDir, err = filepath.Abs(archive.path)
+		if err != nil {
+			return err
+		}
+	}
 	r.setProgress(func() string { return "waiting for the other parts" })
 	if err := r.meeting.gather(ctx, abort, options.Meet, options.hello()); err != nil {
 		return err
@@ -211,6 +232,8 @@ func (r *run) startCluster(ctx context.Context, abort context.CancelCauseFunc, o
 	cluster, err := local.Open(local.Options{
 		Dir: r.dir, Binary: options.Binary, Secure: options.TLS, Relays: options.Relays,
 		Prewarm: true, RetainMB: int64(math.Ceil(r.workload.RetainMB)), Faults: len(r.workload.Faults) > 0,
+		SlowNetworks: r.workload.Does(workload.SlowNetwork),
+		Configure:    func(settings *config.Config) { settings.Archive.Dir = cmp.Or(r.archiveDir, settings.Archive.Dir) },
 		Died: func(id wire.NodeID, err error) {
 			abort(errors.Join(fmt.Errorf("replica %d ended though no fault was done to it", id), err))
 		},

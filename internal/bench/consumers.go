@@ -22,6 +22,7 @@ type consumerGroup struct {
 	name                     string
 	consumers                []*consumer
 	deliveries, linearizable score.Series
+	catchUps                 score.Series
 }
 
 // consumer is one reader that follows the log.
@@ -58,7 +59,7 @@ const deskReaders, deskBytesPerSecond = 600, 250e6
 func (r *run) deskCount(spec *workload.Consumers) int {
 	var bytes float64
 	for _, g := range r.workload.Producers {
-		bytes += g.PeakRate() * (g.MeanEntryBytes() + 2*entryOverheadBytes)
+		bytes += g.PeakRate() * (g.MeanEntryBytes() + 2*workload.EntryOverheadBytes)
 	}
 	if !spec.PicksBusy() && !spec.Replays() && spec.StreamCount() > 0 {
 		bytes *= float64(spec.StreamCount()) / float64(len(r.streams))
@@ -158,6 +159,25 @@ func (c *consumer) consume(ctx, producing context.Context) error {
 	}
 	c.read.Reach(end)
 	return nil
+}
+
+// timeCatchUp measures how long a replay takes to come level: until it gets to where the log ended within levelWithin of
+// asking. One that is not level when the load ends counts as never.
+func (c *consumer) timeCatchUp(producing context.Context) {
+	const levelWithin, lookEvery = 200 * time.Millisecond, 20 * time.Millisecond
+	r := c.run
+	sample := score.Sample{Due: max(r.now(), r.measured.From), Count: 1, Failed: true}
+	for sample.Failed && r.sleepUntil(producing, r.now()+lookEvery) {
+		askedAt := r.now()
+		_, matching, err := c.sightEnd(producing)
+		for err == nil && c.taken.Load() < matching {
+			r.sleepUntil(producing, r.now()+lookEvery)
+			err = producing.Err()
+		}
+		sample.Failed = err != nil || r.now()-askedAt > levelWithin
+	}
+	sample.Done = max(r.now(), sample.Due)
+	c.group.catchUps.Add(sample)
 }
 
 // take reads until it has had this many entries in all, or the context ends.

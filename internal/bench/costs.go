@@ -25,6 +25,7 @@ func (r *run) measureCosts(ctx context.Context) {
 		defer pprof.StopCPUProfile()
 	}
 	before, collected := r.usages(ctx), collections()
+	writesBefore := r.logWrites(ctx)
 	r.sleepUntil(ctx, r.measured.Until)
 	r.costs, r.collected = make(costs), collections()-collected
 	for id, after := range r.usages(ctx) {
@@ -36,21 +37,15 @@ func (r *run) measureCosts(ctx context.Context) {
 			PeakMiB: float64(max(before[id].PeakBytes, after.PeakBytes)) / (1 << 20),
 		}
 	}
+	r.logWriteP99 = majorityWriteP99(writesBefore, r.logWrites(ctx))
 }
 
-// awaitIdle lets the run's own replicas finish touching their memory, which takes each a core for several seconds.
-func (r *run) awaitIdle(ctx context.Context) {
-	const glance = 300 * time.Millisecond
-	r.setProgress(func() string { return "waiting for the replicas to warm their memory" })
-	for busy, deadline := r.processes != nil, r.now()+patience/2; busy && r.now() < deadline; {
-		before := r.usages(ctx)
-		if busy = false; !r.sleepUntil(ctx, r.now()+glance) {
-			return
-		}
-		for id, after := range r.usages(ctx) {
-			busy = busy || id != generator && after.CPU-before[id].CPU > glance/3
-		}
+func (r *run) logWrites(ctx context.Context) map[wire.NodeID]logWrites {
+	system, isNative := r.system.(*native)
+	if !isNative || !r.part.first() {
+		return nil
 	}
+	return system.logWrites(ctx)
 }
 
 func (r *run) usages(ctx context.Context) map[wire.NodeID]local.Usage {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tideline/internal/bench/workload"
+	hostfault "tideline/internal/host/fault"
 	"tideline/internal/local"
 	"tideline/internal/wire"
 )
@@ -26,6 +27,7 @@ type fault struct {
 	undoing time.Duration // Just before it was undone,
 	undone  time.Duration // and just after.
 	failure error         // Why it did not happen.
+	feeders sync.Map      // For each node that it starves, the function that ends that.
 }
 
 // injector does the faults. They may overlap, so it knows which replicas are already out of action.
@@ -69,7 +71,7 @@ func (in *injector) copyDisks(ctx context.Context) error {
 	if !in.run.sleepUntil(ctx, in.run.measured.From) {
 		return nil
 	}
-	return in.each(in.run.system.Replicas(), func(node *local.Node) error { return node.CopyData(in.copyOf(node)) })
+	return in.each(in.run.holders(), func(node *local.Node) error { return node.CopyData(in.copyOf(node)) })
 }
 
 func (in *injector) copyOf(node *local.Node) string {
@@ -155,26 +157,23 @@ func (in *injector) aim(f *fault) bool {
 	if in.down[leader] {
 		leader = 0
 	}
-	followers := slices.DeleteFunc(slices.Clone(in.run.system.Replicas()), func(id wire.NodeID) bool {
-		return id == leader || in.down[id]
-	})
-	f.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
-	wanted := map[workload.Target]int{
-		workload.Follower: 1, workload.TwoFollowers: 2, workload.LeaderAndFollower: 1, workload.All: len(followers),
-	}[f.Target]
-	onlyFollowers := f.Target == workload.Follower || f.Target == workload.TwoFollowers
-	if len(followers) < wanted || leader == 0 && !onlyFollowers && f.Target != workload.All {
+	unfit := func(id wire.NodeID) bool { return id == leader || in.down[id] }
+	candidates := workload.Candidates{
+		Leader:    leader,
+		Followers: slices.DeleteFunc(slices.Clone(in.run.system.Replicas()), unfit),
+		Relays:    slices.DeleteFunc(slices.Clone(in.run.relays), unfit),
+	}
+	targets, found := f.Target.Choose(candidates, f.random)
+	if !found {
 		return false
 	}
-	if f.targets = followers[:wanted:wanted]; leader != 0 && !onlyFollowers {
-		f.targets = append([]wire.NodeID{leader}, f.targets...)
-	}
+	f.targets = targets
 	in.markDown(f, true)
 	return true
 }
 
 func (in *injector) markDown(f *fault, down bool) {
-	if f.Do != workload.Handover && f.Do != workload.SlowDisk {
+	if f.TakesDown() {
 		for _, id := range f.targets {
 			in.down[id] = down
 		}
@@ -183,11 +182,7 @@ func (in *injector) markDown(f *fault, down bool) {
 
 // handOver gives leadership to a targeted follower, or else lets the leader choose.
 func (in *injector) handOver(ctx context.Context, f *fault) error {
-	var to wire.NodeID
-	if len(f.targets) > 0 && f.Target != workload.Leader && f.Target != workload.All {
-		to = f.targets[len(f.targets)-1]
-	}
-	return in.run.system.Handover(ctx, to)
+	return in.run.system.Handover(ctx, f.Successor(f.targets))
 }
 
 func (in *injector) do(f *fault, node *local.Node) error {
@@ -202,22 +197,36 @@ func (in *injector) do(f *fault, node *local.Node) error {
 		return node.RestoreData(in.copyOf(node))
 	case workload.SlowDisk:
 		return node.SlowDisk(time.Duration(f.FsyncMS * float64(time.Millisecond)))
+	case workload.SlowNetwork:
+		return node.SlowNetwork(hostfault.Slowness{Delay: f.Delay(), Loss: f.LossPercent / 100, BytesPerSecond: f.BytesPerSecond()})
+	case workload.SlowCPU:
+		feed, err := node.Starve(f.StarvedTime(), workload.StarvePeriod)
+		if err == nil {
+			f.feeders.Store(node, feed)
+		}
+		return err
 	}
 	node.Kill()
 	return nil
 }
 
 func undo(f *fault, node *local.Node) error {
+	if f.Slows() && !node.Running() {
+		return nil // Another fault killed it, and it will come back at full speed.
+	}
 	switch f.Do {
 	case workload.Pause:
 		return node.Resume()
 	case workload.Isolate:
 		return node.Heal()
 	case workload.SlowDisk:
-		if !node.Running() { // Another fault killed it, and it will come back at full speed.
-			return nil
-		}
 		return node.SlowDisk(0)
+	case workload.SlowNetwork:
+		return node.SlowNetwork(hostfault.Slowness{})
+	case workload.SlowCPU:
+		feed, _ := f.feeders.Load(node)
+		feed.(func())()
+		return nil
 	}
 	return node.Start()
 }

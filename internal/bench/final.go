@@ -27,7 +27,7 @@ func (r *run) audit(ctx context.Context) (audit.Verdict, error) {
 	}
 	if r.processes != nil { // Nobody can say when another's cluster had a majority.
 		whole := audit.Span{From: r.started, Until: r.now()}
-		r.history.Connected = connectedSpans(r.system.Replicas(), r.injector.outages(), whole)
+		r.history.Connected = audit.ConnectedSpans(r.system.Replicas(), r.injector.outages(), whole)
 	}
 	if r.peer != nil {
 		return r.auditByOffset(ctx, histories)

@@ -39,7 +39,9 @@ func dialNative(ctx context.Context, addrs []string, proof socket.Credentials) (
 		n.replicas = append(n.replicas, wire.NodeID(member.ID))
 	}
 	for _, relay := range status.Relays {
-		n.relays = append(n.relays, wire.NodeID(relay.ID))
+		if id := wire.NodeID(relay.ID); !id.IsGateway() { // A gateway has no copy to audit.
+			n.relays = append(n.relays, id)
+		}
 	}
 	for _, holder := range slices.Concat(status.Members, status.Relays) {
 		n.httpDoors[wire.NodeID(holder.ID)] = holder.HTTP

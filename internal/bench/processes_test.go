@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -40,6 +41,10 @@ func passes(t *testing.T, workload string, flags ...string) (result report.Repor
 		t.Fatal(err)
 	}
 	copies := 5
+	if at := slices.Index(flags, "--relays"); at >= 0 {
+		relays, _ := strconv.Atoi(flags[at+1])
+		copies += relays
+	}
 	if slices.Contains(flags, "--kafka") {
 		copies = 1 // That protocol cannot name a replica.
 	}
@@ -62,9 +67,35 @@ func passes(t *testing.T, workload string, flags ...string) (result report.Repor
 
 func TestSmoke(t *testing.T) { passes(t, "../../workloads/smoke.toml") }
 
+func TestAnArchiveElsewhereIsUsedAndTheLogsWritesAreTimed(t *testing.T) {
+	archive := t.TempDir()
+	run, dir := command(t, "../../workloads/smoke.toml", "--archive-dir", archive, "--keep")
+	output, err := run.CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "writes of the log") {
+		t.Fatalf("%v: %s", err, output)
+	}
+	configs, _ := filepath.Glob(filepath.Join(dir, "*", "node-1.toml"))
+	if len(configs) != 1 {
+		t.Fatalf("the run kept %v", configs)
+	}
+	if text, _ := os.ReadFile(configs[0]); !strings.Contains(string(text), archive) {
+		t.Errorf("the replica's archive is not in %s:\n%s", archive, text)
+	}
+}
+
 func TestGroupsLargeEnoughForPollers(t *testing.T) { passes(t, "testdata/crowd.toml") }
 
 func TestEveryFault(t *testing.T) { passes(t, "testdata/every-fault.toml") }
+
+// This asks that appends were slow, which no busy machine can spoil. Each crosses the delay at least three times: to
+// other voters, back from them, and to the client.
+func TestEveryWayOfBeingSlow(t *testing.T) {
+	result := passes(t, "testdata/slow-machines.toml", "--relays", "2")
+	const delay, tenthsIntoTheFault = 30, 15
+	if p50 := result.Timeline.Appends[tenthsIntoTheFault].P50; !(p50 >= 3*delay) {
+		t.Errorf("with every voter's network delayed by %d ms, the median append took %v", delay, p50)
+	}
+}
 
 func TestEveryFaultWithTLS(t *testing.T) {
 	if !passes(t, "testdata/every-fault.toml", "--tls").TLS {

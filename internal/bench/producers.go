@@ -72,23 +72,13 @@ func (r *run) newProducerGroup(number int, spec *workload.Producers) *producerGr
 		s.chore = poll.NewChore(s.pollers)
 		for rank := first; rank < spec.Count; rank += count {
 			p := &producer{name: fmt.Sprintf("producer %d.%d", number, rank+1)}
-			p.bufferBytes = bufferBytes(spec, workload.Zipf(spec.Zipf, rank)/total)
+			p.bufferBytes = spec.BufferBytes(workload.Zipf(spec.Zipf, rank) / total)
 			s.connect(p)
 			s.producers = append(s.producers, p)
 		}
 		g.shards = append(g.shards, s)
 	}
 	return g
-}
-
-// bufferBytes is how much a producer with this share of its group's rate keeps unanswered: a second's worth at its peak,
-// up to the Go client's default. The rest wait their turn as mere times. As entries they would take gigabytes of fresh
-// memory in a stall, which is slow enough to prolong it.
-func bufferBytes(spec *workload.Producers, share float64) int {
-	if spec.InFlight > 0 {
-		return math.MaxInt
-	}
-	return int(min(max(spec.PeakRate()*share*(spec.MeanEntryBytes()+entryOverheadBytes), 64<<10), 16<<20))
 }
 
 func (s *shard) connect(p *producer) {

@@ -32,14 +32,15 @@ const (
 type run struct {
 	clock
 	*console
-	workload  *workload.Workload
-	system    System
-	peer      Peer // Not nil if that is the system.
-	relays    []wire.NodeID
-	processes *local.Cluster // Nil if the cluster is somebody else's.
-	dir       string
-	seed      uint64
-	seeds     *rand.Rand
+	workload   *workload.Workload
+	system     System
+	peer       Peer // Not nil if that is the system.
+	relays     []wire.NodeID
+	processes  *local.Cluster // Nil if the cluster is somebody else's.
+	dir        string
+	archiveDir string // Empty if the archive is in dir.
+	seed       uint64
+	seeds      *rand.Rand
 
 	part         Part
 	meeting      meeting
@@ -61,6 +62,8 @@ type run struct {
 	costs     costs
 	collected uint64 // The generator's garbage collections in the measured time.
 	profile   io.Writer
+
+	logWriteP99 score.Milliseconds
 
 	started  time.Duration // When the warm-up began.
 	measured audit.Span
@@ -192,7 +195,6 @@ func (r *run) load(ctx context.Context) error {
 
 // setUp does what comes before the warm-up. Clients connect a few at a time, as those of a running business did.
 func (r *run) setUp(ctx context.Context) error {
-	r.awaitIdle(ctx)
 	r.awaitFormatting(ctx)
 	var greetings, openings []func(context.Context) error
 	for _, g := range r.producers {
@@ -259,7 +261,7 @@ func (r *run) awaitStart(ctx context.Context) error {
 func (r *run) series() score.Group {
 	all := append(r.appends(), &r.lateness)
 	for _, g := range r.consumers {
-		all = append(all, &g.deliveries, &g.linearizable)
+		all = append(all, &g.deliveries, &g.linearizable, &g.catchUps)
 	}
 	return all
 }
@@ -290,6 +292,9 @@ func (c *consumer) work(ctx, producing context.Context) error {
 	defer cancel()
 	if c.group.Linearizable > 0 {
 		reads.Go(func() { c.readLinearizably(ctx) })
+	}
+	if c.group.Replays() && c.run.peer == nil {
+		reads.Go(func() { c.timeCatchUp(producing) })
 	}
 	if err := c.consume(ctx, producing); err != nil {
 		return err

@@ -65,8 +65,6 @@ const (
 	// mostInARound keeps a shard that has fallen behind reading its answers.
 	mostInARound       = 1024
 	prefillWindowBytes = 4 << 20
-	// entryOverheadBytes is about what a client holds for an entry besides its value.
-	entryOverheadBytes = 64
 )
 
 func newShard(r *run, g *producerGroup) *shard {
@@ -194,7 +192,7 @@ func (s *shard) send(p *producer, next arrival, entries int) {
 		c.writer.Add(stream, &records[i], due)
 		used += size
 	}
-	bytes := used + entries*entryOverheadBytes
+	bytes := used + entries*workload.EntryOverheadBytes
 	c.bytes, s.bytes = c.bytes+bytes, s.bytes+bytes
 	awaited := s.newReply()
 	awaited.connection, awaited.id, awaited.bytes, awaited.due = c, id, bytes, due

@@ -6,8 +6,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// appends is the pipeline. The log takes a client's numbers only in order, and answers a number that it has seen as
-// saved, whatever the request holds. Three rules follow:
+// appends is the pipeline. The log takes a client's numbers only in order, and saves each of them only once.
+// Three rules follow:
 //
 //  1. After any answer but success, nothing is sent until every try is answered or lost. Then the pipeline regroups.
 //  2. A refused append frees its number, and those behind it move up, provided that none of their tries is in doubt.
@@ -19,6 +19,9 @@ import (
 //
 // Numbers that the user chose are never changed, so only the first rule applies to them.
 type appends struct {
+	// probe is scratch space for checking an append. A local variable would be garbage, once for every append.
+	probe wire.AppendRequest
+
 	queue    queue[*Call] // In the order submitted. The first is unsettled.
 	sent     int          // How many at the front have been sent since the last regrouping.
 	inFlight int
@@ -69,7 +72,9 @@ func (c *Caller) submitAppend(call *Call) {
 // checkAppend refuses here what the leader would, since a refusal in mid-pipeline is costly.
 func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 	a, wanted := &c.appends, byCaller
-	probe := wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions}
+	probe := &a.probe
+	*probe = wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions}
+	defer func() { *probe = wire.AppendRequest{} }()
 	if request.Sequence != 0 {
 		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence
 	} else if c.config.Unnumbered {

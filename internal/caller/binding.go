@@ -40,7 +40,7 @@ func (c *Caller) bind() bool {
 	if b.final || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.view != nil }) {
 		return true // With no view there is nowhere to send a call, and the calls drive the search.
 	}
-	if b.final = c.config.Tethered || c.latestTerm() != 0; b.final {
+	if b.final = c.config.OnlySeed || c.latestTerm() != 0; b.final {
 		return true
 	}
 	awaited := false

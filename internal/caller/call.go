@@ -93,7 +93,9 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 		call.result, outcome.Result = *outcome.Result, &call.result
 	}
 	call.Outcome = outcome
-	c.effects.Done = append(c.effects.Done, call)
+	if isStripe := call.query != nil && call.query.stripe != nil; !isStripe {
+		c.effects.Done = append(c.effects.Done, call)
+	}
 }
 
 // fail is the only place that tells refused from unknown. A nil result stands for the latest obstacle.
@@ -117,9 +119,4 @@ func (c *Caller) fail(call *Call, cause Cause, result *wire.Result) {
 func onlyAsks(request wire.Message) bool {
 	client, ok := request.(*wire.ClientRequest)
 	return ok && client.Action == wire.LastSequence
-}
-
-// passing reports whether a code calls for another try, and so is kept from the user while time remains.
-func passing(code wire.Code) bool {
-	return code == wire.Unknown || code == wire.NotLeader || code == wire.Busy || code == wire.Unavailable
 }

@@ -18,12 +18,18 @@ type Config struct {
 	Keep        int            // The least number of latest results that the log should remember.
 	BufferBytes int            // Appends that may be unsettled at once: see HasRoom.
 	FlightBytes int            // Appends that may be in flight however slow the answers are: see window.go.
-	WindowBytes int            // Entries that one read may have delivered but not consumed.
+	WindowBytes int            // Entries that one read may have asked for and not consumed. Zero follows the path.
+	StripeRate  int            // Bytes a second beyond which a read is spread over more nodes: see striping.go.
 
-	// Tethered keeps to the only seed, which forwards writes if it does not lead. It is for a door on that replica.
-	Tethered bool
+	// OnlySeed keeps to the only seed, and learns no other address. It is for a door on that node.
+	OnlySeed bool
 	// Unnumbered sends appends without a client ID. One that is in doubt cannot be sent again, and ends as Unknown.
 	Unnumbered bool
+	// Witness keeps the latest proof of a commit that the client was told of, and shows it in every ping. Replicas that lack
+	// that commit then do not resume. Those that already have turn the client away, so a door does not set this.
+	Witness bool
+	// LendsEntries says that the driver keeps nothing of a Delivery after its next call, so the memory can be used again.
+	LendsEntries bool
 }
 
 // The defaults for a Config.
@@ -31,6 +37,8 @@ const (
 	DefaultBufferBytes = 16 << 20
 	DefaultFlightBytes = 8 << 10
 	DefaultWindowBytes = 8 << 20
+	// MaxWindowBytes is as far as a read's window grows by itself, on a path with a long round trip.
+	MaxWindowBytes = 64 << 20
 )
 
 // Link names a connection. The caller numbers them from 1 and never reuses a number.
@@ -69,6 +77,7 @@ type Delivery struct {
 type Caller struct {
 	config Config
 	random *rand.Rand
+	salt   uint64 // Gives this client its own order of nodes for writes.
 	now    time.Duration
 
 	effects Effects
@@ -79,18 +88,23 @@ type Caller struct {
 	lastRequest wire.RequestID
 	nextExpiry  time.Duration // No write times out before this.
 
-	binding    binding
-	peers      []*peer // In this client's own order of preference.
-	searchedAt time.Duration
+	binding          binding
+	proof            wire.CommitProof // See Config.Witness.
+	peers            []*peer          // In this client's own order of preference.
+	searchedAt       time.Duration
+	relaysSearchedAt time.Duration
 
-	writer    bool        // It has had something to write, so it cares who leads.
-	successor wire.NodeID // Newly heard to be about to lead.
-	route     route
-	appends   appends
-	errands   []*Call // Writes other than appends.
+	writer  bool // It has had something to write, so it cares who leads.
+	route   route
+	appends appends
+	errands []*Call // Writes other than appends.
 
-	source  source
-	queries []*Call // Reads, and end and status requests.
+	source      source
+	lag         lagWatch
+	fixedWindow bool    // The user has chosen the size of reads' windows.
+	queries     []*Call // Reads, and end and status requests.
+
+	stripeBuffers stripeBuffers
 }
 
 // New makes a caller that has no connection yet. All of its randomness comes from the seed.
@@ -98,9 +112,14 @@ func New(config Config, seed [2]uint64) *Caller {
 	assert.That(len(config.Seeds) > 0, "a client knows at least one address")
 	config.BufferBytes = cmp.Or(config.BufferBytes, DefaultBufferBytes)
 	config.FlightBytes = cmp.Or(config.FlightBytes, DefaultFlightBytes)
+	config.StripeRate = cmp.Or(config.StripeRate, DefaultStripeRate)
+	fixedWindow := config.WindowBytes != 0
 	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
 	c.appends.client, c.binding.final = config.ClientID, config.Cluster != 0
+	c.fixedWindow = fixedWindow
+	c.lag = lagWatch{least: Never, formerLeast: Never}
+	c.salt = seed[0] ^ seed[1]<<1
 	for _, addr := range config.Seeds {
 		c.learn(0, addr)
 	}
@@ -124,7 +143,7 @@ func (c *Caller) Submit(now time.Duration, call *Call) {
 	case wire.Write:
 		c.errands = append(c.errands, call)
 	default:
-		call.query = &queryState{patience: replyWithin}
+		call.query = &queryState{patience: replyWithin, window: c.config.WindowBytes}
 		c.queries = append(c.queries, call)
 		return
 	}
@@ -158,6 +177,8 @@ func (c *Caller) Received(now time.Duration, link Link, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Welcome:
 		c.welcomed(p, message)
+	case *wire.Committed:
+		c.proved(p, message.Proof)
 	case *wire.Pong:
 		c.ponged(p, message)
 	case *wire.Result:
@@ -206,7 +227,6 @@ func (c *Caller) Flush(now time.Duration) *Effects {
 		c.dropSilentLinks()
 		c.expireQueries()
 		if c.bind() {
-			c.meetSuccessor()
 			c.flushWrites()
 			c.flushQueries()
 		}
@@ -223,6 +243,7 @@ func (c *Caller) begin(now time.Duration) {
 		e := &c.effects
 		e.Dials, e.Sends, e.Closes = emptied(e.Dials), emptied(e.Sends), emptied(e.Closes)
 		e.Deliveries, e.Done = emptied(e.Deliveries), emptied(e.Done)
+		c.stripeBuffers.reclaim()
 	}
 }
 
@@ -255,6 +276,7 @@ func (c *Caller) abort(call *Call, cause Cause, result *wire.Result) {
 	}
 	c.fail(call, cause, result)
 	if call.query != nil {
+		c.stopStriping(call)
 		c.withdraw(call)
 	} else if _, isAppend := call.Request.(*wire.AppendRequest); isAppend && !call.write.inDoubt {
 		c.settle(call)

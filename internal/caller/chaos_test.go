@@ -98,14 +98,15 @@ func (h *hostileLog) misbehave() {
 	}
 }
 
-// answer decides the oldest try, or any that is forwarded, with the given trouble if the protocol permits it.
+// answer decides a try, with the given trouble if the protocol permits it. It is usually the oldest, but tries that go
+// through a proxy can overtake each other.
 func (h *hostileLog) answer(trouble wire.Code) {
 	if len(h.pending) == 0 {
 		return
 	}
-	at := h.random.IntN(len(h.pending))
-	if !h.pending[at].Message.(wire.Write).Routing().Forward {
-		at = 0
+	at := 0
+	if h.random.IntN(4) == 0 {
+		at = h.random.IntN(len(h.pending))
 	}
 	send := h.pending[at]
 	h.pending = slices.Delete(h.pending, at, at+1)

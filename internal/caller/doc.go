@@ -13,9 +13,10 @@
 // # Finding a replica
 //
 // Each connection opens with a Hello and a Ping, and the Pong is that replica's view: its term, who leads, whether it
-// serves readers. Writes go to a replica that claims to lead, unless some view names a leader of a later term
-// (route.go), or through a follower while the leader is crowded (deputy.go). Reads go to the best-ranked replica in an
+// serves readers. Writes go to any node that is in touch with the latest leader, and move when that node is slow
+// (steer.go). Reads go to the best-ranked replica in an
 // order that each client shuffles for itself (source.go), and relays have places in that order too (relays.go).
+// A reader leaves a node that is slow (lag.go), and spreads a read that one connection cannot carry over several (striping.go).
 //
 // While either is unsatisfied, the client searches: it refreshes its oldest view at each step, without waiting for
 // the steps before, so that silent replicas cost little (peers.go). Connections that nothing uses are then closed.

@@ -1,6 +1,8 @@
 package caller
 
 import (
+	"cmp"
+
 	"tideline/internal/assert"
 	"tideline/internal/wire"
 )
@@ -9,17 +11,29 @@ import (
 func (c *Caller) sendErrands() {
 	for _, call := range c.errands {
 		if !call.write.inFlight && !call.ended() {
-			c.sendTry(call, copyErrand(call.Request))
+			c.sendTry(call, c.copyErrand(call))
 		}
 	}
 }
 
-func copyErrand(request wire.Message) wire.Write {
-	switch request := request.(type) {
+// operating reports whether a change of members or a handover is waiting. With security no relay may pass those on.
+func (c *Caller) operating() bool {
+	for _, call := range c.errands {
+		if _, aboutClientID := call.Request.(*wire.ClientRequest); !aboutClientID && !call.ended() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Caller) copyErrand(call *Call) wire.Write {
+	switch request := call.Request.(type) {
 	case *wire.ClientRequest:
 		return new(*request)
 	case *wire.HandoverRequest:
-		return new(*request)
+		// Every try names the term of the first, so that a retry does not move leadership a second time.
+		call.write.firstTerm = cmp.Or(call.write.firstTerm, c.route.peer.view.Term)
+		return &wire.HandoverRequest{To: request.To, Term: call.write.firstTerm}
 	case *wire.MemberRequest:
 		return new(*request)
 	}

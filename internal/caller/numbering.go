@@ -117,9 +117,13 @@ func (c *Caller) renumber() {
 // ID is gone, appends that were saved are missing, or somebody else has used the number. That may be an earlier
 // process under the same name, whose last appends were still in flight when this one asked where to go on.
 func unexpected(call *Call, result *wire.Result) bool {
-	return result.Code == wire.ClientRetired || result.Code == wire.SequenceGap ||
-		(result.Code == wire.Duplicate && !call.write.inDoubt) ||
-		(result.Digest != 0 && result.Digest != call.Request.(*wire.AppendRequest).Digest())
+	switch result.Code {
+	case wire.ClientRetired, wire.SequenceGap, wire.SequenceConflict:
+		return true
+	}
+	// No earlier try of this call can have saved it, so whatever the log holds is someone else's, however alike.
+	isRepeat := result.Repeat || result.Code == wire.Duplicate
+	return isRepeat && !call.write.inDoubt
 }
 
 // spend gives up the ID after an unexpected answer. An append that is not in doubt waits for the next ID, if any.

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -25,10 +26,23 @@ type peer struct {
 	usedAt    time.Duration
 	dialledAt time.Duration
 
-	failure      string        // Why the last link broke, until another one works.
+	failure      string // Why the last link broke, until another one works.
+	failedAt     time.Duration
 	redialAfter  time.Duration // Zero while it works.
 	rejection    *wire.Result  // Set if that was because of its cluster or version, or the client's credentials.
 	demotedUntil time.Duration
+
+	viewAt         time.Duration
+	roundTrip      time.Duration // Of the latest ping.
+	leastRoundTrip time.Duration // Of any ping, or 0.
+	// These judge the node as a source for reads: see lag.go.
+	lag, lagAt time.Duration
+	slowUntil  time.Duration
+	lateUntil  time.Duration // It has held up a striped read: see striping.go.
+	// These order the nodes for writes: see steer.go.
+	writeRank          uint64
+	avoidUntil, leftAt time.Duration
+	avoidLeaderFor     time.Duration
 }
 
 func (p *peer) leads() bool { return p.view != nil && p.view.Leader == p.node }
@@ -73,17 +87,47 @@ func (c *Caller) connectedTo(node wire.NodeID) *peer {
 
 // learn notes a replica's address. A new one takes a random place in the order, which is what spreads readers.
 func (c *Caller) learn(node wire.NodeID, addr string) {
-	known := c.config.Tethered && len(c.peers) > 0
+	if at := slices.IndexFunc(c.peers, func(p *peer) bool { return p.addr == addr }); at >= 0 && c.peers[at].link == 0 {
+		c.identify(c.peers[at], node)
+	}
+	known := c.config.OnlySeed && len(c.peers) > 0
 	for _, p := range c.peers {
-		if p.addr == addr && p.link == 0 {
-			p.node = node
-		}
 		known = known || p.addr == addr || (p.link != 0 && p.node == node)
 	}
 	if !known && addr != "" {
-		fresh := &peer{addr: addr, node: node, askedAt: longAgo, demotedUntil: longAgo}
+		fresh := &peer{addr: addr, askedAt: longAgo, demotedUntil: longAgo, avoidUntil: longAgo, writeRank: c.writeRank(addr)}
+		fresh.lagAt, fresh.slowUntil, fresh.lateUntil = longAgo, longAgo, longAgo
 		c.peers = slices.Insert(c.peers, c.random.IntN(len(c.peers)+1), fresh)
+		c.identify(fresh, node)
 	}
+}
+
+// identify notes which node is at an address. One that turns out to be a relay draws its place in the order again, with the
+// lesser weight of a relay: it goes before each peer with a chance of its own weight in that of all who remain.
+func (c *Caller) identify(p *peer, node wire.NodeID) {
+	newRelay := node.IsRelay() && !p.node.IsRelay()
+	p.node = node
+	if !newRelay {
+		return
+	}
+	remaining := 0
+	for _, other := range c.peers {
+		remaining += c.weight(other)
+	}
+	c.peers = slices.DeleteFunc(c.peers, func(other *peer) bool { return other == p })
+	at := 0
+	for ; at < len(c.peers) && c.random.IntN(remaining) >= c.weight(p); at++ {
+		remaining -= c.weight(c.peers[at])
+	}
+	c.peers = slices.Insert(c.peers, at, p)
+}
+
+// weight is the same for all once gateways take the writes, since a relay's link is then as free as a follower's.
+func (c *Caller) weight(p *peer) int {
+	if p.node.IsRelay() || c.source.onlyGateways {
+		return 1
+	}
+	return wire.FollowerWeight
 }
 
 // passOver moves a peer to the end of the order.
@@ -99,6 +143,9 @@ func (c *Caller) visit(p *peer) {
 		return
 	}
 	if p.link == 0 {
+		if !slices.Contains(c.peers, p) {
+			return // The node has left the cluster since it was chosen. Nothing would close a connection to it.
+		}
 		c.lastLink++
 		p.link, p.dialledAt = c.lastLink, c.now
 		c.effects.Dials = append(c.effects.Dials, Dial{p.link, p.addr})
@@ -109,18 +156,7 @@ func (c *Caller) visit(p *peer) {
 
 func (c *Caller) ping(p *peer) {
 	p.asking, p.askedAt, p.watched = true, c.now, c.writer
-	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.writer})
-}
-
-// meetSuccessor connects to the replica that is about to lead. Thousands of clients would otherwise all dial it at once,
-// while their writes wait.
-func (c *Caller) meetSuccessor() {
-	for _, p := range c.peers {
-		if c.successor != 0 && p.node == c.successor {
-			c.visit(p)
-		}
-	}
-	c.successor = 0
+	c.send(p, &wire.Ping{ID: c.newRequestID(), Watch: c.writer, Witness: c.config.Witness, Proof: c.proof})
 }
 
 func (p *peer) restsUntil() time.Duration { return p.askedAt + max(quickStep, p.redialAfter) }
@@ -133,7 +169,16 @@ func (c *Caller) watch(p *peer) {
 	}
 }
 
-// search visits the replica that was asked longest ago, at most once a step.
+// triedAt is when the last attempt to reach it began, or if that failed, when it ended. So an address that refused at once
+// gets its next turn before those that were silent for seconds.
+func (p *peer) triedAt() time.Duration {
+	if p.failure == "" {
+		return p.askedAt
+	}
+	return p.failedAt
+}
+
+// search visits the replica that was tried longest ago, at most once a step.
 func (c *Caller) search(step time.Duration) {
 	if !c.due(c.searchedAt + step) {
 		return
@@ -144,7 +189,7 @@ func (c *Caller) search(step time.Duration) {
 	mayDial := c.mayDial()
 	for _, p := range c.peers {
 		available := !p.asking && !c.aside(p) && (p.link != 0 || mayDial) && c.now >= p.restsUntil()
-		if available && (oldest == nil || p.askedAt < oldest.askedAt) {
+		if available && (oldest == nil || p.triedAt() < oldest.triedAt()) {
 			oldest = p
 		}
 	}
@@ -187,7 +232,8 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 	if !c.accepts(p, welcome) {
 		return
 	}
-	p.node, p.welcome = welcome.Node, welcome
+	c.identify(p, welcome.Node)
+	p.welcome = welcome
 	for _, member := range welcome.Members {
 		c.learn(member.ID, member.Addr)
 	}
@@ -205,19 +251,22 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 }
 
 func (c *Caller) ponged(p *peer, pong *wire.Pong) {
-	if pong.Leader != 0 && pong.Term > c.latestTerm() {
-		c.route.outdated = true
-		for _, winner := range c.peers {
-			if winner.node == pong.Leader {
-				winner.redialAfter = 0 // It has won an election, so it is worth a call however often it failed before.
-			}
-		}
+	c.dropFalseProof(p, pong)
+	c.leaveIfCrowded(p, pong)
+	if pong.Lossy && !c.avoids(p) {
+		c.avoid(p)
+		c.route.rethinkAt = c.now
 	}
-	c.leaveIfBusy(p, pong)
+	if p.asking && pong.ID != 0 {
+		p.roundTrip = c.now - p.askedAt
+		p.leastRoundTrip = min(p.roundTrip, cmp.Or(p.leastRoundTrip, Never))
+	}
 	p.view, p.asking = pong, false
-	if c.writer && pong.Successor != 0 {
-		c.successor = pong.Successor
+	p.viewAt = c.now
+	if pong.UseProxy { // Only a result clears it, since an idle node may be out of date.
+		c.setUseProxy(true)
 	}
+	c.noteClock(p, pong.Clock)
 	p.failure, p.rejection, p.redialAfter = "", nil, 0
 	if pong.Leader != 0 {
 		c.learn(pong.Leader, pong.LeaderAddr)
@@ -251,6 +300,7 @@ func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 func (c *Caller) lose(p *peer, reason string) {
 	c.hangUp(p)
 	p.failure, p.rejection = "no connection: "+reason, nil
+	p.failedAt = c.now
 	p.redialAfter = min(max(2*p.redialAfter, firstRedial), longestRedial)
 }
 

@@ -27,6 +27,11 @@ type queryState struct {
 	until    wire.Index
 	credit   int // What the replica may still send.
 	held     int // Delivered, and not yet consumed.
+	window   int // The most that those two may come to.
+	meter    meter
+
+	striping *striping // Set while the read is striped. It is then with no replica itself.
+	stripe   *stripe   // Set if this is one stripe of another read.
 }
 
 func (c *Caller) expireQueries() {
@@ -41,7 +46,10 @@ func (c *Caller) expireQueries() {
 func (c *Caller) flushQueries() {
 	if slices.ContainsFunc(c.queries, usesSource) {
 		c.chooseSource()
-		c.preferRelay()
+		c.heedSource()
+		c.preferEarlier()
+		c.watchLag()
+		c.advanceStriping()
 	} else {
 		c.source.seeking = false
 	}
@@ -83,6 +91,10 @@ func usesSource(call *Call) bool {
 // targetOf is the replica that should have the query, or nil while one is being looked for.
 func (c *Caller) targetOf(call *Call) *peer {
 	switch {
+	case call.query.striping != nil:
+		return nil
+	case call.query.stripe != nil:
+		return c.stripeTarget(call.query.stripe)
 	case usesSource(call):
 		return c.source.peer
 	case call.query.peer != nil:
@@ -171,7 +183,7 @@ func (c *Caller) queryRefused(p *peer, result *wire.Result) {
 		return
 	}
 	c.detach(call)
-	if !passing(result.Code) {
+	if !result.Code.Retriable() {
 		c.fail(call, Answered, result)
 		return
 	}

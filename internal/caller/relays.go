@@ -2,6 +2,7 @@ package caller
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/wire"
 )
@@ -16,8 +17,16 @@ func (c *Caller) learnRelays(welcome *wire.Welcome) {
 		return old.node.IsRelay() && old.link == 0 && !c.isSeed(old) &&
 			!slices.ContainsFunc(welcome.Relays, func(relay wire.Member) bool { return relay.Addr == old.addr })
 	})
+	replicas, gateways := len(welcome.Members), 0
+	for _, relay := range welcome.Relays {
+		if relay.ID.IsGateway() {
+			gateways++
+		}
+	}
+	c.source.sparing = wire.SparesReplicas(replicas, len(welcome.Relays))
+	c.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
+	c.source.sparingReads = wire.RelaysTakeAllReaders(replicas, len(welcome.Relays)-gateways)
 	c.addRelays(welcome)
-	c.source.sparing = wire.SparesReplicas(len(welcome.Members), len(welcome.Relays))
 }
 
 func (c *Caller) addRelays(welcome *wire.Welcome) {
@@ -28,51 +37,66 @@ func (c *Caller) addRelays(welcome *wire.Welcome) {
 
 func (c *Caller) isSeed(p *peer) bool { return slices.Contains(c.config.Seeds, p.addr) }
 
-// aside reports whether a peer is only for reading from. A search that called on dozens of those would be slow.
+// searchRelays dials the relay that was asked longest ago, once writes have been stuck for a while. A relay may be all that
+// this client can reach. It has its own pace, so that many relays do not slow the search for a replica.
+func (c *Caller) searchRelays() {
+	if !c.due(c.route.progressAt + quickFor) {
+		return
+	}
+	var oldest *peer
+	var relays time.Duration
+	for _, p := range c.peers {
+		if !p.node.IsRelay() {
+			continue
+		}
+		relays++
+		if p.link == 0 && c.due(p.restsUntil()) && (oldest == nil || p.askedAt < oldest.askedAt) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return
+	}
+	step := min(dialGap, hangUpAfter/relays)
+	if c.due(c.relaysSearchedAt + step) {
+		c.relaysSearchedAt = c.now
+		c.visit(oldest)
+		c.due(c.now + step)
+	}
+}
+
+// aside reports whether a peer is left out of the search for a replica, which would be slow if it called on dozens of relays.
 func (c *Caller) aside(p *peer) bool { return p.node.IsRelay() && p.link == 0 && !c.isSeed(p) }
 
-// spared reports whether a peer is a replica, and there are relays enough.
-func (c *Caller) spared(p *peer) bool { return c.source.sparing && !p.node.IsRelay() }
+// spared reports whether others are there to take the writes in a peer's place: enough gateways, or else enough relays.
+func (c *Caller) spared(p *peer) bool {
+	if c.source.onlyGateways {
+		return !p.node.IsGateway()
+	}
+	return c.source.sparing && !p.node.IsRelay()
+}
 
-// preferRelay moves to the first fit relay in this client's order, unless its source comes before that and is as good.
-// It calls on one relay at a time, and reading goes on meanwhile.
-func (c *Caller) preferRelay() {
-	// Of all the lists of relays, only the source's is kept up to date, since only the source is pinged.
+// sparedReads is the same for reads, which a gateway never takes.
+func (c *Caller) sparedReads(p *peer) bool {
+	return p.node.IsGateway() || c.source.sparingReads && !p.node.IsRelay()
+}
+
+// heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.
+func (c *Caller) heedSource() {
 	if s := &c.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
 		c.learnRelays(s.peer.welcome)
-	}
-	for _, p := range c.peers {
-		switch {
-		case p == c.source.peer && c.rank(p) == following && !c.spared(p):
-			return
-		case !p.node.IsRelay():
-		case c.rank(p) == following:
-			c.source.peer = p
-			return
-		case p.view != nil && !c.due(p.askedAt+pingWhenStale), !c.due(p.demotedUntil):
-		case p.failure != "" && !c.due(p.askedAt+demoteFor):
-		default:
-			if c.visit(p); p.view == nil && !c.due(p.askedAt+suspectAfter) {
-				return
-			}
-		}
 	}
 }
 
 // hopesForRelay keeps a reader off the replicas for a moment. Otherwise a relay's hiccup would send them its whole load.
 func (c *Caller) hopesForRelay() bool {
-	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.node.IsRelay() && p.failure == "" }) &&
-		!c.due(c.source.since+quickFor)
+	mayServe := func(p *peer) bool { return p.node.IsRelay() && !p.node.IsGateway() && p.failure == "" }
+	return slices.ContainsFunc(c.peers, mayServe) && !c.due(c.source.since+quickFor)
 }
 
-// leaveIfBusy passes over a relay that asks for it, or that is too weak for its share: a Pong waits behind the entries,
-// so a late one shows a queue. Only some readers leave for that, since the rest may then be served in time, and since
-// moving wastes what was on its way.
-func (c *Caller) leaveIfBusy(p *peer, pong *wire.Pong) {
-	if p != c.source.peer || !p.node.IsRelay() {
-		return
-	}
-	if pong.Crowded || p.asking && c.now-p.askedAt > queuedAfter && c.random.IntN(4) == 0 {
+// leaveIfCrowded passes over a relay that has more than its share of readers, and asks this one to go.
+func (c *Caller) leaveIfCrowded(p *peer, pong *wire.Pong) {
+	if p == c.source.peer && p.node.IsRelay() && pong.Crowded {
 		c.passOver(p)
 	}
 }

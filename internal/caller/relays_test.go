@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,15 +35,19 @@ func reading(seed uint64, relays wire.NodeID) (w *world, source func() wire.Node
 }
 
 func TestReadersSpreadOverFollowersAndRelays(t *testing.T) {
-	for relays, sources := range map[wire.NodeID]int{2: 4 + 2, 8: 8} {
-		const each = 100
+	const each = 100
+	for relays, followerWeight := range map[wire.NodeID]int{2: wire.FollowerWeight, 8: wire.FollowerWeight, 16: 0} {
 		counts := map[wire.NodeID]int{}
-		for seed := range uint64(each * sources) {
+		for seed := range uint64(each * (4*followerWeight + int(relays))) {
 			_, source := reading(seed, relays)
 			counts[source()]++
 		}
-		for node, count := range counts {
-			if len(counts) != sources || node <= 1 || count < each*6/10 || count > each*14/10 {
+		shares := map[wire.NodeID]int{1: 0, 2: followerWeight, 3: followerWeight, 4: followerWeight, 5: followerWeight}
+		for i := range relays {
+			shares[wire.FirstRelay+i] = 1
+		}
+		for node, share := range shares {
+			if count := counts[node]; count < each*share*6/10 || count > each*share*14/10 {
 				t.Fatalf("with %d relays the readers went to %v", relays, counts)
 			}
 		}
@@ -50,13 +55,13 @@ func TestReadersSpreadOverFollowersAndRelays(t *testing.T) {
 }
 
 func TestAReaderLeavesALaggingRelayAndReturns(t *testing.T) {
-	w, source := reading(1, 4)
+	w, source := reading(1, 16)
 	first := source()
 	w.replicas[first].view.Leader = 0
 	if second := source(); second == first || !second.IsRelay() {
 		t.Fatalf("it went from relay %d to %d", first, second)
 	}
-	for i := range wire.NodeID(4) {
+	for i := range wire.NodeID(16) {
 		w.replicas[wire.FirstRelay+i].state = "down"
 		w.cut(wire.FirstRelay + i)
 	}
@@ -70,11 +75,35 @@ func TestAReaderLeavesALaggingRelayAndReturns(t *testing.T) {
 }
 
 func TestAReaderLeavesACrowdedRelayForGood(t *testing.T) {
-	w, source := reading(1, 4)
+	w, source := reading(1, 16)
 	first := source()
 	w.replicas[first].view.Crowded = true
 	second := source()
 	if w.replicas[first].view.Crowded = false; second == first || !second.IsRelay() || source() != second {
 		t.Fatalf("it went from relay %d to %d, and then to %d", first, second, source())
+	}
+}
+
+func TestGatewaysTakeTheWritersAndLeaveTheRelaysToReaders(t *testing.T) {
+	const clients = 600
+	readers, writers := map[wire.NodeID]int{}, map[wire.NodeID]int{}
+	for seed := range uint64(clients) {
+		w, source := reading(seed, 2)
+		for i := range wire.NodeID(4) {
+			w.replicas[wire.FirstGateway+i] = &pretendReplica{state: "up", cluster: 7, view: wire.Pong{Term: 1, Leader: 1}}
+		}
+		readers[source()]++
+		if slices.ContainsFunc(w.connected(), wire.NodeID.IsGateway) {
+			t.Fatalf("seed %d: a reader is connected to %v", seed, w.connected())
+		}
+		writers[w.caller.firstNode(func(p *peer) bool { return p.node != 1 }).node]++
+	}
+	for _, node := range []wire.NodeID{2, 3, 4, 5, wire.FirstRelay, wire.FirstRelay + 1} {
+		if readers[node] < clients/6*6/10 {
+			t.Fatalf("the readers went to %v", readers)
+		}
+	}
+	if len(writers) != 4 || writers[wire.FirstGateway] == 0 {
+		t.Errorf("apart from the leader, the writers would first try %v", writers)
 	}
 }

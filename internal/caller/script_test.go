@@ -16,14 +16,14 @@ import (
 
 // TestScripts plays the stories in testdata. A line that starts with ">" is a command, and the indented lines after
 // it are what the caller did, with the time in milliseconds. In commands, N is a list of replicas such as 1,2.
+// For writes, the client's own order of the replicas is always 1, 2, 3, 4, 5.
 //
 //	client [id= seeds=N buffer= ...]              starts again, with replica 1 leading
 //	up|down|silent|cut N                          changes what replicas do, or breaks their connections
-//	view N [term= leader= reading= cluster=]      changes what they say
+//	view N [term= leader= latency= cluster= ...]  changes what they say
 //	news N                                        has them say it unasked
 //	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
-//	announce CALL                                 the replica that has its latest try gives its view unasked
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
 func TestScripts(t *testing.T) {
 	golden.Run(t, func(_ *testing.T, script string) string { return play(script) })
@@ -78,6 +78,23 @@ func (s *script) number(key string, otherwise int) int {
 	return otherwise
 }
 
+func (s *script) span(key string) time.Duration {
+	span, _ := time.ParseDuration(s.options[key])
+	return span
+}
+
+// rankInOrder gives the client the order for writes in which the stories are easiest to read: 1, 2, 3, 4, 5.
+func (s *script) rankInOrder() {
+	c := s.caller
+	byRank := func(a, b wire.NodeID) int { return cmp.Compare(c.writeRank(addrOf(a)), c.writeRank(addrOf(b))) }
+	for !slices.IsSortedFunc([]wire.NodeID{1, 2, 3, 4, 5}, byRank) {
+		c.salt++
+	}
+	for _, p := range c.peers {
+		p.writeRank = c.writeRank(p.addr)
+	}
+}
+
 func nodesIn(list string) (nodes []wire.NodeID) {
 	for word := range strings.SplitSeq(list, ",") {
 		node, _ := strconv.Atoi(word)
@@ -98,10 +115,6 @@ func (s *script) run(verb, subject, object string) {
 		s.submit(verb, subject)
 	case "answer":
 		s.answer(subject, object)
-	case "announce":
-		view := s.replicas[s.links[s.tries[subject].link]].view
-		view.LeaderAddr = addrOf(view.Leader)
-		s.caller.Received(s.now, s.tries[subject].link, &view)
 	case "entries":
 		s.caller.Received(s.now, s.tries[subject].link, &wire.Entries{
 			ID: s.tries[subject].id, From: wire.Index(s.number("from", 0)), Next: wire.Index(s.number("next", 0)),
@@ -129,11 +142,12 @@ func (s *script) run(verb, subject, object string) {
 func (s *script) begin() {
 	config := Config{ClientID: s.options["id"], BufferBytes: s.number("buffer", 0), WindowBytes: s.number("window", 1000)}
 	config.FlightBytes = s.number("flight", 0)
-	config.Tethered, config.Unnumbered = s.number("tethered", 0) == 1, s.number("unnumbered", 0) == 1
+	config.OnlySeed, config.Unnumbered = s.number("only-seed", 0) == 1, s.number("unnumbered", 0) == 1
 	for _, node := range nodesIn(cmp.Or(s.options["seeds"], "1")) {
 		config.Seeds = append(config.Seeds, addrOf(node))
 	}
 	s.world, s.calls, s.tries = newWorld(config, 1), map[string]*Call{}, map[string]attempt{}
+	s.rankInOrder()
 	s.sent, s.done = s.showSend, s.showDone
 	s.delivered = func(d Delivery) { s.say("%s gets [%d, %d)", d.Call.Tag, d.Entries.From, d.Entries.Next) }
 }
@@ -144,8 +158,12 @@ func (s *script) change(verb string, node wire.NodeID) {
 	case "view":
 		view.Term = wire.Term(s.number("term", int(view.Term)))
 		view.Leader = wire.NodeID(s.number("leader", int(view.Leader)))
-		view.Successor, view.Behind = wire.NodeID(s.number("successor", 0)), s.number("behind", 0) == 1
+		view.Behind = s.number("behind", 0) == 1
+		view.WriteLatency = cmp.Or(s.span("latency"), view.WriteLatency)
 		view.Reading = s.number("reading", 1) == 1
+		if value, given := s.options["use-proxy"]; given {
+			view.UseProxy = value == "1"
+		}
 		replica.cluster = wire.ClusterID(s.number("cluster", int(replica.cluster)))
 	case "news":
 		for _, link := range slices.Sorted(maps.Keys(s.links)) {
@@ -185,9 +203,12 @@ func (s *script) submit(verb, name string) {
 func (s *script) answer(name, code string) {
 	result := &wire.Result{
 		ID: s.tries[name].id, Client: s.options["client"], Sequence: wire.Sequence(s.number("last", 0)),
-		Leader: wire.NodeID(s.number("leader", 0)), Digest: uint32(s.number("digest", 0)),
+		Leader: wire.NodeID(s.number("leader", 0)), Repeat: s.number("repeat", 0) == 1,
 	}
-	result.Advice = map[string]wire.Advice{"round": wire.GoRound, "direct": wire.ComeDirectly}[s.options["advice"]]
+	result.LeaderTime = s.span("at-leader")
+	if node, connected := s.links[s.tries[name].link]; connected {
+		result.UseProxy = s.replicas[node].view.UseProxy
+	}
 	result.LeaderAddr = addrOf(result.Leader)
 	for result.Code.String() != strings.ReplaceAll(code, "-", " ") {
 		if result.Code++; result.Code == wire.OK {
@@ -225,12 +246,7 @@ func (s *script) showSend(send Send) {
 		text = "cancel"
 	}
 	if write, ok := send.Message.(wire.Write); ok {
-		if id = write.Routing().ID; write.Routing().Forward {
-			text += ", to forward"
-		}
-		if write.Routing().ByChoice {
-			text += " by choice"
-		}
+		id = write.Routing().ID
 	}
 	s.tries["earlier-"+name], s.tries[name] = s.tries[name], attempt{send.Link, id}
 	s.say("to %d: %s", s.links[send.Link], text)

@@ -2,6 +2,7 @@ package caller
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,7 @@ func timeToResume(t *testing.T, seed uint64) time.Duration {
 		}
 		for ; len(tries) > 0; tries = tries[1:] {
 			link, route := tries[0].Link, tries[0].Message.(wire.Write).Routing()
-			if to := w.links[link]; w.answers(link) && (to == leader || good[to] && route.Forward) {
+			if to := w.links[link]; w.answers(link) && (to == leader || good[to]) {
 				w.caller.Received(w.now, link, &wire.Result{ID: route.ID, Client: "~1"})
 				w.settle()
 			}
@@ -133,5 +134,31 @@ func TestAStalledClientBlamesNoReplica(t *testing.T) {
 	w.settle()
 	if effects := w.caller.Flush(time.Minute); len(effects.Closes) > 0 {
 		t.Error("it hung up without giving itself time to read the answer")
+	}
+}
+
+// TestSearchReturnsSoonToAnAddressThatRefused has one node of nine in reach, which is restarting when it is first called.
+// The client must not first call again on all those that it has just found silent.
+func TestSearchReturnsSoonToAnAddressThatRefused(t *testing.T) {
+	for seed := range uint64(100) {
+		replicas, seeds := map[wire.NodeID]*pretendReplica{}, []string{}
+		for node := wire.NodeID(1); node <= 9; node++ {
+			replicas[node] = &pretendReplica{state: "silent", cluster: 7, view: wire.Pong{Term: 1, Leader: 1}}
+			seeds = append(seeds, addrOf(node))
+		}
+		replicas[1].state = "down"
+		w, found := newWorld(Config{Seeds: seeds}, seed), false
+		w.replicas = replicas
+		w.sent = func(Send) { found = true }
+		w.caller.Submit(0, &Call{Request: appendOf("a", 0)})
+		w.settle()
+		for !slices.ContainsFunc(w.caller.peers, func(p *peer) bool { return p.addr == addrOf(1) && p.failure != "" }) {
+			w.wait(10 * time.Millisecond)
+		}
+		replicas[1].state = "up"
+		w.wait(2500 * time.Millisecond)
+		if !found {
+			t.Fatalf("seed %d: it has not called again by %v", seed, w.now)
+		}
 	}
 }

@@ -8,11 +8,14 @@ import (
 
 // source is the replica or relay that answers this client's reads, unless they name one.
 type source struct {
-	peer    *peer
-	seeking bool
-	since   time.Duration
-	heeded  *wire.Welcome // Where the list of relays came from.
-	sparing bool          // There are relays enough to leave the replicas alone.
+	peer         *peer
+	seeking      bool
+	since        time.Duration
+	heeded       *wire.Welcome // Where the list of relays came from.
+	lastLate     *peer         // The node that most recently held up a striped read.
+	sparing      bool          // There are relays enough to take all writes,
+	sparingReads bool          // and all reads.
+	onlyGateways bool          // There are gateways enough to take all writes.
 }
 
 // rank is how good a replica is to read from.
@@ -37,7 +40,7 @@ func (c *Caller) rank(p *peer) rank {
 		return demoted
 	case p.leads():
 		return leading
-	case p.view.Behind:
+	case p.view.Behind || c.now < p.slowUntil:
 		return behind
 	}
 	return following
@@ -60,7 +63,7 @@ func (c *Caller) chooseSource() {
 	}
 	best := s.peer
 	for _, p := range c.peers {
-		if c.rank(p) > c.rank(best) && !(c.spared(p) && c.hopesForRelay()) {
+		if c.rank(p) > c.rank(best) && !(c.sparedReads(p) && c.hopesForRelay()) {
 			best = p
 		}
 	}
@@ -77,11 +80,48 @@ func (c *Caller) chooseSource() {
 	}
 }
 
+// mayBecomeSource reports whether nothing that is known speaks against reading from a node.
+func (c *Caller) mayBecomeSource(p *peer) bool {
+	failedLately := p.failure != "" && c.now < p.askedAt+demoteFor
+	silent := p.asking && c.due(p.silentSince()+suspectAfter)
+	avoided := c.now < max(p.demotedUntil, p.slowUntil)
+	return !failedLately && !silent && !avoided && !c.sparedReads(p) && !c.saidToLead(p)
+}
+
+// preferEarlier moves to the first fit node in this client's order, unless its source comes before that and is as good.
+// That is how readers find relays, and how they spread out again over nodes that have recovered. It calls on one node at a
+// time, and reading goes on meanwhile.
+func (c *Caller) preferEarlier() {
+	s := &c.source
+	content := c.rank(s.peer) == following && !c.sparedReads(s.peer)
+	for _, p := range c.peers {
+		if p == s.peer && content {
+			return
+		}
+		// Without a good source, chooseSource is looking among the replicas, at a pace that suits a cluster in trouble.
+		if p == s.peer || !content && !p.node.IsRelay() || !c.mayBecomeSource(p) {
+			continue
+		}
+		fresh := p.view != nil && c.now < p.viewAt+pingWhenStale
+		switch {
+		case !fresh:
+			c.visit(p)
+			return
+		case c.rank(p) != following:
+		case content && c.isLaterThanSource(p):
+			p.slowUntil = c.now + c.jittered(demoteFor)
+		default:
+			s.peer = p
+			return
+		}
+	}
+}
+
 // favourite is the first replica in this client's order that is not known to be down or to lead. The present
 // source, which is being left, does not count.
 func (c *Caller) favourite() *peer {
 	for _, p := range c.peers {
-		if p != c.source.peer && p.failure == "" && !c.saidToLead(p) && !c.spared(p) {
+		if p != c.source.peer && p.failure == "" && c.now >= p.slowUntil && !c.saidToLead(p) && !c.sparedReads(p) {
 			return p
 		}
 	}
@@ -102,6 +142,7 @@ func (c *Caller) demote(p *peer) {
 	p.demotedUntil = c.now + demoteFor
 	c.passOver(p)
 	if c.source.peer == p {
-		c.source = source{sparing: c.source.sparing}
+		c.source.peer = nil
+		c.source.seeking = false
 	}
 }

@@ -31,12 +31,26 @@ const (
 	// lateAfter is how late a Flush must be to show that the client's own machine has stalled.
 	lateAfter = 50 * time.Millisecond
 
-	// stallAfter is how long writes may make no progress before other replicas are asked who leads.
-	stallAfter = 250 * time.Millisecond
-	// forwardAfter is how long before a follower is asked to forward them, and before its silence counts as a loss.
-	forwardAfter = 500 * time.Millisecond
-	// deputyPatience is how long they stay with a deputy that seems well. It is enough to replace a frozen leader.
-	deputyPatience = time.Second
+	// Writes have stalled when they make no progress for twice their usual latency, within these bounds.
+	shortestStall, longestStall = 250 * time.Millisecond, 600 * time.Millisecond
+	// A route that adds more than mostUsualOverhead to writes is compared with others, however long its round trip.
+	mostUsualOverhead = 20 * time.Millisecond
+	// A client that takes longer than slowLeaderLink to reach the leader compares proxies with it. Less may be only a busy machine.
+	slowLeaderLink = 50 * time.Millisecond
+	// leastGain is the least improvement in latency that is worth moving to another node for.
+	leastGain = 3 * time.Millisecond
+	// viewLife is how long a node's report of its latency is believed.
+	viewLife = 400 * time.Millisecond
+	// drainFor is how long the tries on a slow node have to be answered, before they are sent again through another.
+	drainFor = 50 * time.Millisecond
+	// A node that was slow is avoided for between once and twice avoidSlowFor. One that was down or not ready is tried sooner.
+	avoidSlowFor, avoidUnreadyFor = 30 * time.Second, 5 * time.Second
+	// rethinkEvery is how often a writer looks for a node that comes earlier in its order.
+	rethinkEvery = time.Second
+	// learnEvery is how often a busy writer asks its node whether there are new relays.
+	learnEvery = 5 * time.Second
+	// toleranceHalfLife is how quickly a client forgets that other nodes were no faster.
+	toleranceHalfLife = 5 * time.Second
 	// toleratedQueue is how much longer than the quickest an answer may take before the window shrinks.
 	toleratedQueue = 200 * time.Millisecond
 	// The pause after a refusal doubles between these.
@@ -44,8 +58,28 @@ const (
 
 	// favouriteFor is how long a reader waits for the replica that it drew before it takes any other.
 	favouriteFor = 100 * time.Millisecond
-	// queuedAfter is how late a relay's Pong must be to show that it cannot send its readers their entries in time.
-	queuedAfter = 200 * time.Millisecond
+	// A reader moves to a node that is less late by leastLagGain or more. The chance that it does so in one round rises to
+	// certainty at sureLagGain. For urgentLagGain it does not wait for a second round.
+	leastLagGain, sureLagGain, urgentLagGain = 15 * time.Millisecond, 50 * time.Millisecond, 200 * time.Millisecond
+	// relayAllowance is not counted in a relay's lag. A relay is always a hop later, and readers that left it for that would
+	// load the followers, which every append waits for.
+	relayAllowance = 12 * time.Millisecond
+	// roundEvery is the time between the rounds of a comparison, and longestRound is how long a rival has to answer.
+	roundEvery, longestRound = 120 * time.Millisecond, time.Second
+	// The rest between comparisons that come to nothing doubles from roundEvery to longestLagBackoff.
+	longestLagBackoff = 3 * time.Second
+	// routineEvery is how often a reader compares its source with another though nothing has changed.
+	routineEvery = time.Minute
+	// These are the time constants of a reader's usual lag.
+	usualLagRisesIn, usualLagFallsIn = 8 * time.Second, time.Second
+	// The least lag is remembered for between once and twice lagPeriod, since clocks drift and are set.
+	lagPeriod = 10 * time.Second
+	// A node may hold up a striped read for at least shortestStripeTimeout. It is then left out for once to twice avoidLateFor.
+	shortestStripeTimeout, avoidLateFor = 40 * time.Millisecond, 5 * time.Second
+	// relaxStripeTimeoutEvery is how often that timeout is halved, while it does not expire.
+	relaxStripeTimeoutEvery = 2 * time.Second
+	// stripeWithin is how soon some stripe must finish, for a read to go on being striped.
+	stripeWithin = time.Second
 	// demoteFor is how long readers prefer other replicas to one that has turned them away.
 	demoteFor = 5 * time.Second
 	// replyWithin is how long a replica has for its first reply to a query. It doubles with each miss, up to a limit.

@@ -23,25 +23,37 @@ type window struct {
 }
 
 // windowOpen lets an append of any size go while there is any room. Unnumbered appends are not held back: they are
-// never sent twice, and one that was lost in forwarding would keep its room for ever.
+// never sent twice.
 func (c *Caller) windowOpen() bool {
 	w := &c.route.window
 	w.pressed = !c.config.Unnumbered && w.inFlight >= c.config.FlightBytes+w.earned
 	return !w.pressed
 }
 
-// saved adapts the window to how long an append of this size took.
-func (w *window) saved(size int, took time.Duration) {
-	if w.latest = max(took, 1); w.quickest == 0 || w.latest < w.quickest {
+// adaptWindow takes in how long an append of this size took to be saved, and how much of that it spent at the leader.
+func (c *Caller) adaptWindow(size int, took, atLeader time.Duration) {
+	w := &c.route.window
+	w.latest = max(took, 1)
+	if w.quickest == 0 || w.latest < w.quickest {
 		w.quickest = w.latest
 	}
-	switch queued := took - w.quickest; {
+	queued := took - w.quickest
+
+	// The smallest window is for a congested network. If it is the leader that is slow, as with slow disks, so small a window
+	// would only make a new append wait many round trips behind this client's backlog.
+	leastEarned := 0
+	networkIsClear := queued-atLeader <= toleratedQueue
+	if networkIsClear {
+		leastEarned = 3 * c.config.FlightBytes
+	}
+	switch {
 	case queued <= toleratedQueue && w.pressed:
 		w.earned += size
 	case queued <= toleratedQueue:
-	case w.earned > 0:
-		w.earned = max(w.earned-size/2, 0)
+	case w.earned > leastEarned:
+		w.earned = max(w.earned-size/2, leastEarned)
 	default:
+		w.earned = leastEarned
 		w.quickest += queued / 64 // Sending less has not helped, so perhaps the way itself has become longer.
 	}
 }

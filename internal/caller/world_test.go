@@ -24,12 +24,14 @@ type world struct {
 	sent      func(Send)
 	delivered func(Delivery)
 	done      func(*Call)
+	afterStep func() // If it is set, wait calls it after each Flush.
 }
 
 type pretendReplica struct {
 	state   string // "up", "down" (it refuses connections) or "silent".
 	cluster wire.ClusterID
 	view    wire.Pong
+	lag     time.Duration // How late its reading of the leader's clock is.
 	omits   []wire.NodeID // From its list of members.
 }
 
@@ -113,6 +115,7 @@ func (w *world) take(send Send) (reply wire.Message) {
 	case *wire.Ping:
 		w.pings++
 		pong := replica.view
+		pong.Clock = (time.Hour + w.now - replica.lag).Milliseconds()
 		pong.ID, pong.LeaderAddr = message.ID, addrOf(pong.Leader)
 		reply = &pong
 	default:
@@ -135,6 +138,9 @@ func (w *world) wait(span time.Duration) {
 	for w.wakeAt <= end {
 		w.now = w.wakeAt
 		w.settle()
+		if w.afterStep != nil {
+			w.afterStep()
+		}
 	}
 	w.now = end
 }

@@ -1,5 +1,5 @@
 // Package compression expands the records of a batch that a Kafka producer compressed. Tideline itself never
-// compresses: it stores what it is given.
+// compresses: it stores what it is given, unless a relay finds that too costly to check.
 //
 // Pure code may call this package, although the libraries beneath it pool their buffers. That is safe for as long as
 // Expand's result depends on its arguments alone and no goroutine outlives the call. Keep it so.

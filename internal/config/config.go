@@ -9,8 +9,10 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"time"
 
 	"tideline/internal/replica"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -26,22 +28,27 @@ type Config struct {
 	// Follow is the source that a relay prefers.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
-	StrictRecovery bool  `toml:"strict_recovery"`
-	RetainMB       int64 `toml:"retain_mb"`
-	DeleteOld      bool  `toml:"delete_old"`
-	SegmentMB      int64 `toml:"segment_mb,omitempty"`
-	DirectIO       bool  `toml:"direct_io"`
-	Prewarm        bool  `toml:"prewarm"`
-	CreateTopics   bool  `toml:"create_topics"`
-	// SpareLeader has followers take on some of the leader's traffic. Unset, they do unless it listens on loopback.
-	SpareLeader *bool `toml:"spare_leader,omitempty"`
+	StrictRecovery bool `toml:"strict_recovery"`
+	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
+	ProofKeyGeneration uint32 `toml:"proof_key_generation,omitempty"`
+	// RoundTripMS is the least round trip that the timers allow for. Elections measure it too, and follow a longer one.
+	RoundTripMS  int64 `toml:"round_trip_ms,omitempty"`
+	RetainMB     int64 `toml:"retain_mb"`
+	DeleteOld    bool  `toml:"delete_old"`
+	SegmentMB    int64 `toml:"segment_mb,omitempty"`
+	DirectIO     bool  `toml:"direct_io"`
+	Prewarm      bool  `toml:"prewarm"`
+	CreateTopics bool  `toml:"create_topics"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 
 	// Insecure allows a replica without Security to listen beyond loopback.
-	Insecure bool      `toml:"insecure,omitempty"`
-	Security *Security `toml:"security,omitempty"`
-	Limits   Limits    `toml:"limits"`
+	Insecure bool `toml:"insecure,omitempty"`
+	// HTTPHosts are more names by which HTTP clients may call a replica without Security.
+	HTTPHosts []string  `toml:"http_hosts,omitempty"`
+	Security  *Security `toml:"security,omitempty"`
+	Limits    Limits    `toml:"limits"`
+	Quotas    Quotas    `toml:"quotas,omitempty"`
 
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
@@ -79,6 +86,8 @@ type S3 struct {
 type Testing struct {
 	// FaultAddr is a loopback address at which anyone may cut the replica off or break its disk.
 	FaultAddr string `toml:"fault_addr,omitempty"`
+	// SlowNetwork lets those faults slow the network too. Every connection then has goroutines in place of a poller.
+	SlowNetwork bool `toml:"slow_network,omitempty"`
 }
 
 const (
@@ -137,25 +146,25 @@ func (c Config) Listening(address string) string {
 // Replica is the part of the configuration that the pure core needs.
 func (c Config) Replica() replica.Config {
 	config := replica.Config{
-		Cluster:        c.Cluster,
-		Node:           c.ID,
-		Self:           c.Wire(),
-		Follow:         c.Follow,
-		StrictRecovery: c.StrictRecovery,
-		HasArchive:     c.Archive != Archive{},
-		RetainBytes:    c.RetainMB * mebibyte,
-		Format:         c.Prewarm,
-		DeleteOld:      c.DeleteOld,
-		Limits:         replica.DefaultLimits(),
-		Timing:         replica.DefaultTiming(),
+		Cluster:            c.Cluster,
+		Node:               c.ID,
+		Self:               c.Wire(),
+		Follow:             c.Follow,
+		StrictRecovery:     c.StrictRecovery,
+		ProofKeyGeneration: c.ProofKeyGeneration,
+		HasArchive:         c.Archive != Archive{},
+		RetainBytes:        c.RetainMB * mebibyte,
+		Format:             c.Prewarm && !c.ID.IsGateway(),
+		DeleteOld:          c.DeleteOld,
+		Quotas:             c.Quotas.resolve(),
+		Limits:             replica.DefaultLimits(),
+		Timing:             replica.DefaultTiming(),
 	}
+	config.Timing.Timers = timing.For(time.Duration(c.RoundTripMS) * time.Millisecond)
 	for _, member := range c.Members {
 		if member.ID != c.ID {
 			config.Seeds = append(config.Seeds, member.ID)
 		}
-	}
-	if spare := c.SpareLeader; spare != nil && !*spare || spare == nil && c.listensOnlyOnLoopback() {
-		config.Limits = config.Limits.WithNetworkToSpare()
 	}
 	switch {
 	case c.SegmentMB > 0:
@@ -178,6 +187,11 @@ func (c Config) Check() error {
 	case c.Follow != 0 && (!c.ID.IsRelay() || c.Follow >= c.ID):
 		return fmt.Errorf("follow is for a relay, whose id is from %d, and names a replica or a relay with a lower id",
 			wire.FirstRelay)
+	case c.ID.IsGateway() && c.Kafka != "":
+		return fmt.Errorf("an id from %d makes this a gateway, which keeps no log and so cannot answer Kafka's clients: "+
+			"remove the key kafka, or give a relay an id from %d", wire.FirstGateway, wire.FirstRelay)
+	case c.RoundTripMS < 0 || c.RoundTripMS > timing.MaxRoundTrip.Milliseconds():
+		return fmt.Errorf("round_trip_ms is from 0 to %d, not %d", timing.MaxRoundTrip.Milliseconds(), c.RoundTripMS)
 	case c.RetainMB < 0 || c.RetainMB > largestRetainMB:
 		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
 	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
@@ -190,7 +204,7 @@ func (c Config) Check() error {
 		return errors.New("retain_mb needs an [archive] to move older entries to, or delete_old = true to lose them")
 	}
 	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check(),
-		c.checkSecurity(), c.Limits.check())
+		c.checkSecurity(), c.Limits.check(), c.Quotas.check())
 }
 
 func (c Config) checkMembers() error {

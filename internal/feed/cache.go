@@ -13,9 +13,21 @@ import (
 var errNotCached = errors.New("not in the cache")
 
 // cache is the index.Source of the frames that are still in memory. They were verified on their way in.
-type cache struct{ log *raft.Log }
+type cache struct {
+	log  *raft.Log
+	work int // Of decoding the blocks of the index that have been fetched.
+}
 
-func (c cache) Fetch(pointers []index.Pointer, _ index.Check) ([][]byte, error) {
+// blockWork is about what it costs to decode one block of the index. A busy stream's blocks are hundreds of times the usual size.
+func blockWork(block index.Pointer) int {
+	const leastWork, bytesPerWork = 64, 32
+	return max(leastWork, int(block.Length)/bytesPerWork)
+}
+
+func (c *cache) Fetch(pointers []index.Pointer, _ index.Check) ([][]byte, error) {
+	if pointers[0].LeadsToBlock() {
+		c.work += blockWork(pointers[0])
+	}
 	pieces := make([][]byte, len(pointers))
 	var frame wire.Frame
 	for i, p := range pointers {

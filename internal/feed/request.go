@@ -3,28 +3,35 @@ package feed
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"tideline/internal/raft"
 	"tideline/internal/wire"
 )
 
-const maxBarriers = 1 << 16
-
-// Reader is one connection's reads.
+// Reader is one connection's reads and queries.
 type Reader struct {
+	User string // Users take turns. It is empty without security.
+
 	send  func(wire.Message)
 	reads []*read
+	byID  map[wire.RequestID]*read
+
+	queries      []*query // Past their barriers, and answered in this order.
+	scheduled    bool     // It is in one of the Feed's queryQueues.
+	heldBytes    int
+	stripesTrail trail
+
 	// counted says that it is among Feed.readers: it has a read open, and has not just been asked to leave.
 	counted, dismissed bool
 	clogged            bool
+	closed             bool
 }
 
 // NewReader makes the reader for a connection.
 func NewReader(send func(wire.Message)) *Reader { return &Reader{send: send} }
 
-// SetClogged holds back a connection's reads, or lets them go on. Each has credit of its own, so only this bounds their sum.
+// SetClogged holds back a connection's reads and queries, or lets them go on. Each read has credit of its own, so only
+// this bounds their sum.
 func (f *Feed) SetClogged(reader *Reader, clogged bool) {
 	reader.clogged = clogged
 	for _, r := range reader.reads {
@@ -32,120 +39,102 @@ func (f *Feed) SetClogged(reader *Reader, clogged bool) {
 			f.release(r)
 		}
 	}
+	f.scheduleQueries(reader)
 }
 
 // Reading reports whether it has a read open.
 func (reader *Reader) Reading() bool { return len(reader.reads) > 0 }
 
+func (reader *Reader) add(r *read) {
+	if reader.byID == nil {
+		reader.byID = make(map[wire.RequestID]*read)
+	}
+	reader.byID[r.id] = r
+	r.slot = len(reader.reads)
+	reader.reads = append(reader.reads, r)
+}
+
+func (reader *Reader) remove(r *read) {
+	delete(reader.byID, r.id)
+	last := len(reader.reads) - 1
+	moved := reader.reads[last]
+	moved.slot = r.slot
+	reader.reads[r.slot] = moved
+	reader.reads[last] = nil
+	reader.reads = reader.reads[:last]
+}
+
+func (reader *Reader) refuse(id wire.RequestID, refusal *wire.Result) {
+	refusal.ID = id
+	reader.send(refusal)
+}
+
 // read is one open ReadRequest.
 type read struct {
 	reader *Reader
 	id     wire.RequestID
+	slot   int // Its place in reader.reads.
+	bytes  int // The memory that is reserved for it.
 	cursor
 	credit       int64
 	older, newer *read
 
-	started    bool
-	told       wire.Index // The Next of the last message. The cursor moves on silently over other streams' entries.
-	plannedEnd wire.Index // The end of the log when its entries were last pulled.
-	behind     bool       // It may have something to send.
-	queued     bool       // It is waiting for something other than entries or credit.
-	closed     bool
-	restUntil  time.Duration
-	trail      trail
-	stride     int // How often its turns in the archive have doubled.
+	subscriptions []subscription
+	active        []*subscription // Those whose streams may have entries for it. The rest are parked.
+
+	started      bool
+	told         wire.Index // The Next of the last message. The cursor moves on silently over other streams' entries.
+	plannedEnd   wire.Index // The end of the log when its entries were last pulled.
+	queued       bool       // It is waiting for something other than entries or credit.
+	round        uint64     // Its place in that queue: see fairOrder.
+	closed       bool
+	backlogged   bool // Its last pull did not reach the end of the log.
+	restUntil    time.Duration
+	waitingSince time.Duration // When it joined a lane.
+	usage        usage
+	trail        trail
+	stride       int // How often its turns in the archive have doubled.
+	archiveTurns int // How many of those have ended.
 }
 
-// awaited is the streams whose growth concerns the read. One with an end must see that end pass, whatever brings it.
-func (r *read) awaited() []string {
-	if r.until != wire.Forever {
-		return []string{""}
-	}
-	return r.streams
-}
+// firstStream is the only stream of a read that starts from an offset or a time. The empty name is the whole log.
+func (r *read) firstStream() string { return r.subscriptions[0].stream }
 
-// barrier holds a request back until this replica has every append that was acknowledged before it arrived.
-type barrier struct {
-	ticket   raft.ReadTicket
-	deadline time.Duration
-	then     func(refusal *wire.Result)
-}
-
-// whenCurrent calls then with nil once the request may be answered, or else with a refusal.
-func (f *Feed) whenCurrent(linearizable bool, then func(refusal *wire.Result)) {
-	switch {
-	case f.node.Standing() != wire.Proven:
-		then(&wire.Result{Code: wire.Unavailable, Detail: "this replica has not caught up since it started"})
-	case !linearizable:
-		then(nil)
-	case len(f.barriers) >= maxBarriers:
-		then(&wire.Result{Code: wire.Busy, Detail: "too many linearizable reads are waiting"})
-	default:
-		f.barriers = append(f.barriers, barrier{f.node.BeginRead(), f.now + f.config.Patience, then})
-	}
-}
-
-func (f *Feed) passBarriers() {
-	for ready := f.node.ReadsReady(); len(f.barriers) > 0; {
-		b := f.barriers[0]
-		if b.ticket > ready && b.deadline > f.now {
-			return
-		}
-		if f.barriers = f.barriers[1:]; b.ticket <= ready {
-			b.then(nil)
-		} else {
-			b.then(&wire.Result{Code: wire.Unavailable, Detail: "this replica cannot confirm with a majority that it is current"})
-		}
-	}
-}
-
-// End answers an EndRequest.
-func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
-	if err := checkStreams(request.Streams); err != nil {
-		reader.send(&wire.Result{ID: request.ID, Code: wire.Invalid, Detail: err.Error()})
-		return
-	}
-	f.whenCurrent(request.Linearizable, func(refusal *wire.Result) {
-		if refusal != nil {
-			refusal.ID = request.ID
-			reader.send(refusal)
-			return
-		}
-		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
-		for _, stream := range request.Streams {
-			end.Offsets = append(end.Offsets, f.state.Stream(stream).End.Offset)
-		}
-		reader.send(end)
-	})
+// standsIn reports whether the read's next index is known, and is in [from, to).
+func (r *read) standsIn(from, to wire.Index) bool {
+	return r.origin == wire.FromIndex && from <= wire.Index(r.from) && wire.Index(r.from) < to
 }
 
 // Open begins a read.
 func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 	if err := reader.check(request); err != nil {
-		reader.send(&wire.Result{ID: request.ID, Code: wire.Invalid, Detail: err.Error()})
+		reader.refuse(request.ID, &wire.Result{Code: wire.Invalid, Detail: err.Error()})
 		return
 	}
-	streams := []string{""}
-	if len(request.Streams) > 0 {
-		slices.Sort(request.Streams)
-		streams = slices.Compact(request.Streams)
+	bytes := Footprint(request)
+	if refusal := f.reserve(reader, bytes); refusal != nil {
+		reader.refuse(request.ID, refusal)
+		return
 	}
 	r := &read{
-		reader: reader, id: request.ID, credit: max(1, int64(request.Credit)), queued: true,
-		cursor: cursor{streams: streams, origin: request.Origin, from: request.From, until: request.Until},
+		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true,
+		cursor: cursor{
+			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
+		},
 	}
-	reader.reads = append(reader.reads, r)
+	r.subscriptions = newSubscriptions(r, request.Streams)
+	reader.add(r)
 	f.recount(reader)
 	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
 	// time, and a read that began at the end of a stale copy would be given entries from long before it.
-	unreached := r.origin == wire.FromTime && f.state.Stream(streams[0]).End.Time < int64(r.from)
-	f.whenCurrent(request.Linearizable || f.beyondEnd(r) || unreached, func(refusal *wire.Result) {
+	unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
+	f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached, func(refusal *wire.Result) {
 		switch {
 		case r.closed:
 		case refusal != nil:
 			f.fail(r, refusal)
 		case f.beyondEnd(r):
-			f.fail(r, &wire.Result{Code: wire.BeyondEnd, Index: f.state.Entries(), Offset: f.state.Stream(streams[0]).End.Offset,
+			f.fail(r, &wire.Result{Code: wire.BeyondEnd, Index: f.state.Entries(), Offset: f.state.Stream(r.firstStream()).End.Offset,
 				Detail: fmt.Sprintf("the read starts at %d, which is beyond the end: the log has %d entries", r.from, f.state.Entries())})
 		default:
 			f.begin(r)
@@ -161,21 +150,21 @@ func (f *Feed) begin(r *read) {
 	if r.until == 0 {
 		r.until = end
 	}
-	f.listen(r)
-	r.behind = true
+	f.subscribe(r)
+	f.expectUsage(r)
 	f.release(r)
 }
 
 func (f *Feed) beyondEnd(r *read) bool {
-	return r.origin == wire.FromIndex && wire.Index(r.from) > f.state.Entries() ||
-		r.origin == wire.FromOffset && wire.Offset(r.from) > f.state.Stream(r.streams[0]).End.Offset
+	return r.origin == wire.FromIndex && !r.stripe && wire.Index(r.from) > f.state.Entries() ||
+		r.origin == wire.FromOffset && wire.Offset(r.from) > f.state.Stream(r.firstStream()).End.Offset
 }
 
 func (reader *Reader) check(request *wire.ReadRequest) error {
 	switch streams := len(request.Streams); {
 	case len(reader.reads) >= wire.MaxOpenReads:
 		return fmt.Errorf("a connection has at most %d reads open", wire.MaxOpenReads)
-	case reader.find(request.ID) != nil:
+	case reader.byID[request.ID] != nil:
 		return errors.New("a read with this request ID is open")
 	case request.Origin > wire.FromOldest:
 		return errors.New("the read has an unknown origin")
@@ -199,18 +188,9 @@ func checkStreams(streams []string) error {
 	return nil
 }
 
-func (reader *Reader) find(id wire.RequestID) *read {
-	for _, r := range reader.reads {
-		if r.id == id {
-			return r
-		}
-	}
-	return nil
-}
-
 // Credit lets a read send more.
 func (f *Feed) Credit(reader *Reader, credit *wire.Credit) {
-	if r := reader.find(credit.ID); r != nil {
+	if r := reader.byID[credit.ID]; r != nil {
 		if r.credit += int64(credit.Bytes); !r.queued {
 			f.release(r)
 		}
@@ -219,13 +199,19 @@ func (f *Feed) Credit(reader *Reader, credit *wire.Credit) {
 
 // Cancel ends a read.
 func (f *Feed) Cancel(reader *Reader, id wire.RequestID) {
-	if r := reader.find(id); r != nil {
+	if r := reader.byID[id]; r != nil {
 		f.close(r)
 	}
 }
 
-// Close ends all of a reader's reads.
+// Close ends all of a reader's reads and queries.
 func (f *Feed) Close(reader *Reader) {
+	reader.closed = true
+	for _, q := range reader.queries {
+		f.free(reader, q.bytes)
+	}
+	reader.queries = nil
+	f.keepTrail(reader, &reader.stripesTrail, nil)
 	for len(reader.reads) > 0 {
 		f.close(reader.reads[0])
 	}

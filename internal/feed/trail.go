@@ -20,31 +20,11 @@ type trailBlock struct {
 	data []byte // Verified.
 }
 
-// tracker is an index.Source that follows an old trail where it can, and leaves a new one.
-type tracker struct {
-	index.Source
-	old, fresh trail
-}
-
-func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
-	if len(pointers) != 1 || !pointers[0].LeadsToBlock() {
-		return t.Source.Fetch(pointers, check)
+func (t trail) size() (bytes int) {
+	for _, block := range t {
+		bytes += len(block.data)
 	}
-	wanted := trailBlock{at: pointers[0].At}
-	if wanted.data = t.fresh.find(wanted.at); wanted.data != nil {
-		return [][]byte{wanted.data}, nil
-	}
-	if wanted.data = t.old.find(wanted.at); wanted.data == nil {
-		pieces, err := t.Source.Fetch(pointers, check)
-		if err != nil {
-			return nil, err
-		}
-		wanted.data = slices.Clone(pieces[0]) // The piece may be part of something much larger.
-	}
-	if len(t.fresh) < longestTrail {
-		t.fresh = append(t.fresh, wanted)
-	}
-	return [][]byte{wanted.data}, nil
+	return bytes
 }
 
 func (t trail) find(at wire.Position) []byte {
@@ -54,4 +34,81 @@ func (t trail) find(at wire.Position) []byte {
 		}
 	}
 	return nil
+}
+
+// ownTrail is where a read's trail is kept. A connection's stripes share one, since each ends after a job or two.
+func (r *read) ownTrail() *trail {
+	if r.stripe {
+		return &r.reader.stripesTrail
+	}
+	return &r.trail
+}
+
+// keepTrail replaces a trail. A trail only saves time, so it is dropped when memory is short.
+func (f *Feed) keepTrail(reader *Reader, kept *trail, fresh trail) {
+	f.free(reader, kept.size())
+	*kept = nil
+	if f.hasSpare(reader, fresh.size()) {
+		f.hold(reader, fresh.size())
+		*kept = fresh
+	}
+}
+
+// tracker is one job's index.Source. It reads no index block twice, nor any that is on an old trail, and leaves a new trail.
+type tracker struct {
+	index.Source
+	old, fresh trail
+	blocks     map[wire.Position][]byte // All that it has read, up to maxTrackedBlocks.
+}
+
+const maxTrackedBlocks = 4096
+
+func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
+	if !pointers[0].LeadsToBlock() {
+		return t.Source.Fetch(pointers, check)
+	}
+	pieces := make([][]byte, len(pointers))
+	var missing []index.Pointer
+	for i, p := range pointers {
+		pieces[i] = t.find(p.At)
+		if pieces[i] == nil {
+			missing = append(missing, p)
+		}
+	}
+	var fetched [][]byte
+	if len(missing) > 0 {
+		var err error
+		fetched, err = t.Source.Fetch(missing, check)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for i, p := range pointers {
+		if pieces[i] == nil {
+			pieces[i] = slices.Clone(fetched[0]) // The piece may be part of something much larger.
+			fetched = fetched[1:]
+		}
+		t.remember(trailBlock{p.At, pieces[i]})
+	}
+	return pieces, nil
+}
+
+func (t *tracker) find(at wire.Position) []byte {
+	if data := t.blocks[at]; data != nil {
+		return data
+	}
+	return t.old.find(at)
+}
+
+func (t *tracker) remember(block trailBlock) {
+	if t.blocks[block.at] != nil || len(t.blocks) == maxTrackedBlocks {
+		return
+	}
+	if t.blocks == nil {
+		t.blocks = make(map[wire.Position][]byte)
+	}
+	t.blocks[block.at] = block.data
+	if len(t.fresh) < longestTrail {
+		t.fresh = append(t.fresh, block)
+	}
 }

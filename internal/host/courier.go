@@ -6,7 +6,6 @@ import (
 
 	"tideline/internal/replica"
 	"tideline/internal/transport/queue"
-	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 
@@ -17,16 +16,23 @@ const fewMessages = 16
 // that it is clogged, and the replica lends them far faster than a goroutine can be sure to wake.
 const heldEntryBytes = 16 << 20
 
+// messageBytes is what any message counts toward that. It keeps the courier within some 16,000 messages of the replica,
+// or a flood of pings could queue a second's worth of pongs ahead of an append's result.
+const messageBytes = 1 << 10
+
 // courier takes the replica's messages to their sessions. With thousands of those, each is a few misses in the
 // processor's cache, which would take a quarter of the replica's own thread.
 type courier struct {
-	hub     *session.Hub
+	hub     deliverer
 	bell    queue.Bell
 	waiting *queue.Queue[replica.ToClient]
 	held    atomic.Int64 // Messages that are waiting or being delivered.
 }
 
-func startCourier(ctx context.Context, hub *session.Hub) *courier {
+// deliverer is a session.Hub.
+type deliverer interface{ Deliver([]replica.ToClient) }
+
+func startCourier(ctx context.Context, hub deliverer) *courier {
 	c := &courier{hub: hub, bell: queue.NewBell()}
 	c.waiting = queue.New[replica.ToClient](heldEntryBytes, c.bell)
 	go c.run(ctx)
@@ -40,7 +46,7 @@ func (c *courier) send(messages []replica.ToClient) {
 		return
 	}
 	c.held.Add(int64(len(messages)))
-	bytes := 0 // The other messages are bounded by clients' writes.
+	bytes := messageBytes * len(messages)
 	for _, outgoing := range messages {
 		if entries, ok := outgoing.Message.(*wire.Entries); ok {
 			bytes += entries.Size()

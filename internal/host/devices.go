@@ -9,25 +9,51 @@ import (
 	"tideline/internal/store"
 )
 
-// devices is two ways to the same disk and archive.
-type devices struct{ prompt, yielding store.Devices }
-
-func openDevices(directory *disk.Disk, settings config.Config) (d devices, err error) {
-	turnstile := disk.NewTurnstile()
-	d.prompt = store.Devices{Disk: directory, Together: together}
-	d.yielding = store.Devices{Disk: directory.Yielding(turnstile), Together: together}
-	if d.prompt.Archive, err = archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, nil)); err != nil {
-		return d, err
-	}
-	d.yielding.Archive, err = archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, turnstile))
-	return d, err
+// devices is the ways to the same disk and archive. They differ in what they wait for.
+type devices struct {
+	prompt, paced              store.Devices
+	catchUp, archiving, replay store.Devices
 }
 
-// forJob holds back the work that readers and laggards can ask for without limit. The rest keeps pace with the log, and
-// would fall behind it if it had to queue with them.
-func (d devices) forJob(kind store.JobKind) store.Devices {
-	if kind == store.JobRead || kind == store.JobFill {
-		return d.yielding
+func openDevices(directory *disk.Disk, settings config.Config) (d devices, err error) {
+	turnstile := new(disk.Turnstile)
+	open := func(way store.Disk, lane disk.Lane) (store.Devices, error) {
+		objects, err := archive.Open(settings.Archive, disk.ObjectsBeside(settings.DataDir, lane))
+		return store.Devices{Disk: way, Archive: objects, Together: together}, err
+	}
+	d.paced = store.Devices{Disk: directory.Paced()}
+	d.prompt, err = open(directory.ForLog(turnstile), disk.Lane{})
+	if err != nil {
+		return d, err
+	}
+	for priority, way := range []*store.Devices{disk.CatchUp: &d.catchUp, disk.Archiving: &d.archiving, disk.Replay: &d.replay} {
+		lane := turnstile.Lane(disk.Priority(priority))
+		*way, err = open(directory.Yielding(lane), lane)
+		if err != nil {
+			return d, err
+		}
+	}
+	return d, nil
+}
+
+// wrapDisk puts something in front of every way to the disk.
+func (d *devices) wrapDisk(wrap func(store.Disk) store.Disk) {
+	for _, way := range []*store.Devices{&d.prompt, &d.paced, &d.catchUp, &d.archiving, &d.replay} {
+		way.Disk = wrap(way.Disk)
+	}
+}
+
+// forJob holds back all work that can wait for the log.
+func (d *devices) forJob(kind store.JobKind) store.Devices {
+	switch kind {
+	case store.JobFill, store.JobFetch:
+		return d.catchUp
+	case store.JobArchive:
+		return d.archiving
+	case store.JobRead, store.JobScrub:
+		return d.replay
+	case store.JobCheckpoint:
+		return d.paced
 	}
 	return d.prompt
 }

@@ -5,9 +5,9 @@
 //	                              ├─ inbox ─ loop ┤
 //	replica ─────────── peer ─────┘               └── peer; courier ── session
 //
-// One goroutine, the loop, owns the replica and never blocks on anything else. Decoding, verifying and encoding are
-// done by each connection's goroutines, or for a quiet client by a poller. Each job has a goroutine too, and the
-// courier has one for crowds of replies. Between them are queues bounded in bytes.
+// The loop runs the replica in turns, which never block. One goroutine at a time takes a turn: usually the one that brought
+// an event (turns.go). Decoding, verifying and encoding are done by each connection's goroutines, or for a quiet client by a
+// poller. Each job has a goroutine too, and the courier has one for crowds of replies. Between them are queues bounded in bytes.
 package host
 
 import (
@@ -25,7 +25,6 @@ import (
 	"tideline/internal/host/peer"
 	"tideline/internal/kafka"
 	"tideline/internal/kafka/broker"
-	"tideline/internal/monitor"
 	"tideline/internal/replica"
 	"tideline/internal/transport/session"
 	"tideline/internal/web"
@@ -40,6 +39,9 @@ const (
 
 // Found prepares the configured directory as one of a new cluster's first members.
 func Found(settings config.Config) error {
+	if err := checkArchiveUnused(settings); err != nil {
+		return fmt.Errorf("%s was left as it is: %w", settings.DataDir, err)
+	}
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
 	if err != nil {
 		return err
@@ -59,7 +61,9 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		return err
 	}
 	defer machine.close()
-	core, err := replica.Open(settings.Replica(), machine.devices.prompt.Disk, freshSeed())
+	replicaConfig := settings.Replica()
+	replicaConfig.Secret = rand.Text()
+	core, err := replica.Open(replicaConfig, machine.devices.prompt.Disk, freshSeed())
 	if err != nil {
 		return fmt.Errorf("%s: %w", settings.DataDir, err)
 	}
@@ -73,7 +77,11 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	// Connections outlive ctx, because a replica needs them to shut down well.
 	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
-	owner := connect(serving, core, machine, settings, log)
+	owner, err := newLoop(core, machine)
+	if err != nil {
+		return err
+	}
+	connect(serving, owner, machine, settings, log)
 	defer context.AfterFunc(ctx, func() {
 		time.AfterFunc(shutdownLimit, func() { stop(fmt.Errorf("gave up shutting down after %v", shutdownLimit)) })
 		owner.inbox.urgent.Put(0, replica.Shutdown{})
@@ -90,25 +98,29 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 }
 
 // connect puts the replica's doors and peers around it.
-func connect(
-	ctx context.Context, core *replica.Replica, machine *machine, settings config.Config, log *slog.Logger,
-) *loop {
-	inbox := newInbox()
-	hub := session.NewHub(session.DefaultLimits(), inbox.clients)
+func connect(ctx context.Context, owner *loop, machine *machine, settings config.Config, log *slog.Logger) {
+	inbox := owner.inbox
+	hub := session.NewHub(sessionLimits(settings.Quotas), inbox.clients)
 	hub.Urgent = inbox.urgent
+	hub.OnRelay = settings.ID.IsRelay()
 	mesh := peer.NewMesh(ctx, peer.Options{
 		Cluster:     settings.Cluster,
 		Node:        settings.ID,
 		Address:     settings.Peer,
-		Forebears:   core.Forebears(),
+		Forebears:   owner.replica.Forebears(),
 		WindowBytes: settings.Replica().Limits.WindowBytes,
 		Network:     machine.network,
 		Keyring:     machine.keyring,
 		Urgent:      inbox.urgent,
 		Data:        inbox.data,
+		Arrived:     owner.turns.attend,
 		Log:         log,
 	})
 	mesh.Learn(settings.WireMembers())
+	owner.mesh = mesh
+	owner.courier = startCourier(ctx, hub)
+	owner.notices = startNoticeLog(log, owner.monitor)
+
 	if machine.keyring != nil {
 		go machine.keyring.Watch(ctx, log)
 	}
@@ -116,23 +128,17 @@ func connect(
 	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)
 	if machine.kafka != nil {
 		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics, TopicPartitions: settings.TopicPartitions}
-		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, brokers, log)
+		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
+		if settings.DeleteOld {
+			brokers.DeleteBeyondBytes = settings.Replica().RetainBytes
+		}
+		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, kafka.Config{Broker: brokers, GroupBytes: settings.Quotas.GroupMemoryMB << 20}, log)
 	}
-	watcher := monitor.New()
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
-			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: watcher, Log: log,
-			Idle: settings.Limits.Idle(),
+			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
+			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...),
 		})
-	}
-	return &loop{
-		replica: core,
-		inbox:   inbox,
-		devices: machine.devices,
-		mesh:    mesh,
-		courier: startCourier(ctx, hub),
-		notices: startNoticeLog(log, watcher),
-		began:   time.Now(),
 	}
 }
 

@@ -5,26 +5,24 @@ import (
 	"time"
 
 	"tideline/internal/host/peer"
+	"tideline/internal/host/watchdog"
+	"tideline/internal/monitor"
 	"tideline/internal/prefetch"
 	"tideline/internal/replica"
+	"tideline/internal/store"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
-
-// clientEventsPerTurn bounds how long clients can keep the replica from its peers and its disk.
-const clientEventsPerTurn = 1024
-
-// turnPeriod is the least time between turns while clients keep the replica busy.
-const turnPeriod = 250 * time.Microsecond
 
 // inbox is where events wait for the replica, most pressing first.
 type inbox struct {
 	bell    queue.Bell
 	urgent  *queue.Queue[replica.Event] // Control envelopes, finished jobs and the like.
 	data    *queue.Queue[replica.Event] // The other envelopes.
-	clients *queue.Queue[replica.Event]
+	clients *session.Inbox
 }
 
 func newInbox() inbox {
@@ -33,7 +31,7 @@ func newInbox() inbox {
 		bell:    bell,
 		urgent:  queue.New[replica.Event](1<<20, bell),
 		data:    queue.New[replica.Event](8<<20, bell),
-		clients: queue.New[replica.Event](4<<20, bell),
+		clients: session.NewInbox(bell),
 	}
 }
 
@@ -43,45 +41,53 @@ func (i inbox) shut() {
 	i.clients.Shut()
 }
 
-// loop is the goroutine that owns the replica. It waits for nothing but the next event.
+// loop runs the replica, one turn at a time. A turn takes in the waiting events and starts their effects. It never blocks.
 type loop struct {
-	replica *replica.Replica
-	inbox   inbox
-	devices devices
-	mesh    *peer.Mesh
-	courier *courier
-	notices *noticeLog
-	began   time.Time
+	turns     turns
+	inbox     inbox
+	devices   devices
+	mesh      *peer.Mesh
+	fallbacks *watchdog.Fallbacks
+	monitor   *monitor.Monitor
+	began     time.Time
+	halted    chan error
 
+	// Only a turn may use the rest.
+	replica               *replica.Replica
+	courier               *courier
+	notices               *noticeLog
+	alarm                 *poll.Alarm
+	alarmAt               time.Duration
+	hasHalted             bool
 	urgent, data, clients []replica.Event // What was last taken from the inbox.
-	stepped               int             // How many of clients are done.
 }
 
-// run returns why the replica halted, or why the context ended.
+func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
+	l := &loop{
+		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
+		began: time.Now(), halted: make(chan error, 1),
+	}
+	l.turns.turn = l.turn
+	l.turns.bell = l.inbox.bell
+	var err error
+	l.alarm, err = poll.NewAlarm(l.turns.attend)
+	return l, err
+}
+
+// run takes the turns that nobody else does. It returns why the replica halted, or why the context ended.
 func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.shut()
-	alarm := time.NewTimer(0)
-	defer alarm.Stop()
-	pacer := poll.Pacer{Period: turnPeriod}
-	defer pacer.Close()
+	defer l.alarm.Close()
+	defer l.turns.stop()
 	for {
-		fromClients := l.stepClients()
-		effects := l.turn()
-		// Work that was put off is done while further clients gather, but never keeps the disk or a peer waiting.
-		for until := l.now().Steady + turnPeriod; effects.Halt == nil && effects.WakeAt <= l.now().Steady && l.now().Steady < until; {
-			effects = l.turn()
-		}
-		if effects.Halt != nil {
-			return effects.Halt
-		}
-		if effects.WakeAt <= l.now().Steady && ctx.Err() == nil {
+		more := l.turns.try()
+		if more && ctx.Err() == nil {
 			continue
 		}
-		pacer.Rest(fromClients)
-		alarm.Reset(effects.WakeAt - time.Since(l.began))
 		select {
 		case <-l.inbox.bell:
-		case <-alarm.C:
+		case halt := <-l.halted:
+			return halt
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -93,29 +99,39 @@ func (l *loop) now() replica.Now {
 	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
 }
 
-// turn takes in what the peers and the jobs have brought, and carries out all effects.
-func (l *loop) turn() *replica.Effects {
-	l.urgent, l.data = l.inbox.urgent.Take(l.urgent), l.inbox.data.Take(l.data)
+func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
+	if l.hasHalted {
+		return nil, false
+	}
+	l.clients = l.inbox.clients.Take(l.clients)
+	l.step(l.clients)
+	l.urgent = l.inbox.urgent.Take(l.urgent)
+	l.data = l.inbox.data.Take(l.data)
 	l.step(l.urgent)
 	l.step(l.data)
 	effects := l.replica.Flush(l.now())
-	l.carryOut(effects)
-	return effects
+	unflushed = l.carryOut(effects)
+	if effects.Halt != nil {
+		l.hasHalted = true
+		l.halted <- effects.Halt
+		return unflushed, false
+	}
+	now := l.now().Steady
+	if effects.WakeAt <= now {
+		return unflushed, true
+	}
+	l.setAlarm(now, effects.WakeAt)
+	return unflushed, false
 }
 
-// stepClients returns how many events it took.
-func (l *loop) stepClients() int {
-	leftOver := l.stepped < len(l.clients)
-	if !leftOver {
-		l.clients, l.stepped = l.inbox.clients.Take(l.clients), 0
+func (l *loop) setAlarm(now, wakeAt time.Duration) {
+	// Under load nearly every turn would move the alarm a little later. To let it ring early costs less.
+	const earliness = time.Millisecond
+	goodEnough := l.alarmAt > now && l.alarmAt <= wakeAt && wakeAt-l.alarmAt < earliness
+	if !goodEnough {
+		l.alarmAt = wakeAt
+		l.alarm.Set(wakeAt - now)
 	}
-	clients := l.clients[l.stepped:min(len(l.clients), l.stepped+clientEventsPerTurn)]
-	l.stepped += len(clients)
-	if leftOver || l.stepped < len(l.clients) {
-		l.inbox.bell.Ring() // There is more, or there may be: this turn did not look in the clients' queue.
-	}
-	l.step(clients)
-	return len(clients)
 }
 
 func (l *loop) step(events []replica.Event) {
@@ -146,19 +162,15 @@ func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
 }
 
 // carryOut starts with what appends are waiting for: the disk and the peers.
-func (l *loop) carryOut(effects *replica.Effects) {
+func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	for _, job := range effects.Jobs {
-		go func() {
-			job.Run(l.devices.forJob(job.Kind))
-			l.inbox.urgent.Put(0, replica.JobDone{Job: job})
-		}()
+		go l.runJob(job)
 	}
 	if effects.Members != nil {
 		l.mesh.Learn(effects.Members)
+		l.fallbacks.Learn(effects.Members)
 	}
-	for _, envelope := range effects.ToPeers {
-		l.mesh.Send(envelope)
-	}
+	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)
 	}
@@ -166,4 +178,14 @@ func (l *loop) carryOut(effects *replica.Effects) {
 	for _, posted := range effects.Notices {
 		l.notices.post(posted)
 	}
+	return unflushed
+}
+
+func (l *loop) runJob(job *store.Job) {
+	began := time.Now()
+	job.Run(l.devices.forJob(job.Kind))
+	if job.Kind == store.JobFlush {
+		l.monitor.TimeLogWrite(time.Since(began))
+	}
+	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
 }

@@ -12,6 +12,7 @@ import (
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
 	"tideline/internal/host/peer"
+	"tideline/internal/host/watchdog"
 	"tideline/internal/security"
 	"tideline/internal/transport/gate"
 	"tideline/internal/transport/poll"
@@ -26,8 +27,9 @@ var pollers = poll.NewGroup(6)
 type machine struct {
 	devices        devices
 	network        socket.Network
-	crowds         socket.Network    // The same network, for the port that has thousands of connections.
-	kafkaCrowds    socket.Network    // And for the other such port.
+	crowds         socket.Network // The same network, for the port that has thousands of connections.
+	kafkaCrowds    socket.Network // And for the other such port.
+	fallbacks      *watchdog.Fallbacks
 	keyring        *security.Keyring // Nil without security.
 	clients, peers net.Listener
 	kafka, web     net.Listener // Nil if the replica has no such door.
@@ -35,7 +37,9 @@ type machine struct {
 }
 
 func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
-	m := &machine{network: socket.TCP{}, crowds: socket.TCP{Pollers: pollers}, kafkaCrowds: socket.TCP{Pollers: pollers}}
+	polled := socket.TCP{Pollers: pollers}
+	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings)}
+	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
 	if err := m.acquire(settings, log); err != nil {
 		m.close()
 		return nil, err
@@ -58,12 +62,13 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
-		if err := m.exposeToFaults(address); err != nil {
+		if err := m.exposeToFaults(settings.Testing, log); err != nil {
 			return err
 		}
 	}
 	door := gate.Options{
 		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
+		PerUser: settings.ConnectionsPerUser(), Users: gate.NewUserQuota(settings.NodeConnectionsPerUser()),
 	}
 	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: peer.MaxConnections, Log: log}
 	if m.clients, err = m.guard(m.crowds, settings.Listening(settings.Addr), door); err != nil {
@@ -103,16 +108,21 @@ func (m *machine) listen(network socket.Network, address string) (net.Listener, 
 	return listener, err
 }
 
-func (m *machine) exposeToFaults(address string) error {
-	listener, err := m.listen(m.network, address)
+func (m *machine) exposeToFaults(testing config.Testing, log *slog.Logger) error {
+	listener, err := m.listen(m.network, testing.FaultAddr)
 	if err != nil {
 		return err
 	}
 	injector := new(fault.Injector)
+	if testing.SlowNetwork {
+		m.network = injector.SlowNetwork(m.network)
+		m.crowds = m.network
+		m.kafkaCrowds = injector.SlowNetwork(watchdog.Network{Log: log, Fallbacks: m.fallbacks})
+	}
 	m.network = injector.Network(m.network)
-	m.devices.prompt.Disk, m.devices.yielding.Disk = injector.Disk(m.devices.prompt.Disk), injector.Disk(m.devices.yielding.Disk)
+	m.devices.wrapDisk(injector.Disk)
 	m.crowds = injector.Network(m.crowds)
-	m.kafkaCrowds = injector.KafkaNetwork(m.crowds)
+	m.kafkaCrowds = injector.KafkaNetwork(injector.Network(m.kafkaCrowds))
 	go http.Serve(listener, injector)
 	return nil
 }

@@ -23,11 +23,28 @@ func Inspect(path string, visit func(frame wire.Frame, committed bool) error) (*
 	return rescue.Inspect(directory, visit)
 }
 
+// ReadSetAside returns the frames in a file that a replica has set aside. The replica may be running.
+func ReadSetAside(file string) ([]wire.Frame, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return store.ParseSetAside(data)
+}
+
 func openExisting(path string) (*disk.Disk, error) {
 	if _, err := os.Stat(path); err != nil {
 		return nil, err
 	}
 	return disk.Open(path, true)
+}
+
+func checkArchiveUnused(settings config.Config) error {
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err != nil || shared == nil {
+		return err
+	}
+	return store.CheckArchiveUnused(shared, settings.Cluster)
 }
 
 // SalvageArchive is rescue.FromArchive for the configured cluster.

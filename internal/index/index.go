@@ -73,22 +73,56 @@ func (p *Place) Fields(c *wire.Codec) {
 }
 
 // codePointers codes each pointer as its difference from the one before, which is about a third of its size in memory.
+// It is written out field by field, because an append to a quiet stream decodes and encodes that stream's pointers.
 func codePointers(c *wire.Codec, pointers *[]Pointer) {
-	var last Pointer
-	wire.Each(c, pointers, func(c *wire.Codec, p *Pointer) {
-		step := Place{p.End.Index - last.End.Index, p.End.Offset - last.End.Offset, p.End.Time - last.End.Time}
-		distance := p.At - last.At
-		step.Fields(c)
+	if c.Decoding() {
+		*pointers = decodePointers(c, (*pointers)[:0])
+		return
+	}
+	c.Count(len(*pointers))
+	last := new(Pointer)
+	for i := range *pointers {
+		p := &(*pointers)[i]
+		indexStep, offsetStep := p.End.Index-last.End.Index, p.End.Offset-last.End.Offset
+		timeStep, distance := p.End.Time-last.End.Time, p.At-last.At
+		wire.Uint(c, &indexStep)
+		wire.Uint(c, &offsetStep)
+		wire.Int(c, &timeStep)
 		wire.Uint(c, &distance)
 		wire.Uint(c, &p.Length)
 		wire.Uint(c, &p.Digest)
 		wire.Uint(c, &p.Count)
-		if c.Decoding() {
-			p.End = Place{last.End.Index + step.Index, last.End.Offset + step.Offset, last.End.Time + step.Time}
-			p.At = last.At + distance
-		}
-		last = *p
-	})
+		last = p
+	}
+}
+
+// decodePointers leaves room for one more, which is usually about to be added.
+func decodePointers(c *wire.Codec, pointers []Pointer) []Pointer {
+	const leastPointerBytes = 7
+	count := c.Count(0)
+	c.Require(count <= len(c.Rest())/leastPointerBytes)
+	if c.Failed() || count == 0 {
+		return pointers
+	}
+	if cap(pointers) < count {
+		pointers = make([]Pointer, 0, count+1)
+	}
+	pointers = pointers[:count]
+	last := new(Pointer)
+	for i := range pointers {
+		p := &pointers[i]
+		p.End.Fields(c)
+		wire.Uint(c, &p.At)
+		wire.Uint(c, &p.Length)
+		wire.Uint(c, &p.Digest)
+		wire.Uint(c, &p.Count)
+		p.End.Index += last.End.Index
+		p.End.Offset += last.End.Offset
+		p.End.Time += last.End.Time
+		p.At += last.At
+		last = p
+	}
+	return pointers
 }
 
 // In is what the pointer leads to within the frame that holds it.

@@ -44,8 +44,13 @@ func (t *Tree) Loose() int { return len(t.loose) }
 // Add records the stream's next entries: count of them from an index on, lying in length bytes at a position.
 func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32) {
 	assert.That(first >= t.End.Index && count > 0, "a stream's entries are added in the log's order")
-	t.End = Place{first + wire.Index(count), t.End.Offset + wire.Offset(count), max(t.End.Time, maxTime)}
+	t.End = t.End.after(first, count, maxTime)
 	t.loose = append(t.loose, Pointer{End: t.End, At: at, Length: uint32(length), Digest: digest, Count: uint32(count)})
+}
+
+// after is where a stream that ends here will end with some more entries.
+func (p Place) after(first wire.Index, count int, maxTime int64) Place {
+	return Place{first + wire.Index(count), p.Offset + wire.Offset(count), max(p.Time, maxTime)}
 }
 
 // adoptedRoots is how many roots the next block takes as its children.
@@ -73,6 +78,7 @@ func (t *Tree) Absorb(data []byte, at wire.Position) {
 // Walk describes a pass over a stream's pointers, in order.
 type Walk struct {
 	Source Source
+	Blocks *BlockCache // May be nil.
 	// Wanted says whether what ends at a place reaches past the start of the walk. Once true it must stay true.
 	Wanted func(Place) bool
 	// Floor is where the log begins, if its start has been deleted. Gone is called for anything wanted below it, and
@@ -118,6 +124,9 @@ func (w *Walk) step(p Pointer, follow func(Pointer) (bool, error)) (more bool, e
 func (w *Walk) visit(p Pointer) (bool, error) { return w.Visit(p), nil }
 
 func (w *Walk) descend(p Pointer) (more bool, err error) {
+	if cached, found := w.Blocks.get(p); found {
+		return w.through(cached)
+	}
 	data, err := w.Source.Fetch([]Pointer{p}, isBlock)
 	if err != nil {
 		return false, err
@@ -126,5 +135,6 @@ func (w *Walk) descend(p Pointer) (more bool, err error) {
 	if err := wire.Unmarshal(data[0], &child); err != nil {
 		return false, err
 	}
+	w.Blocks.add(p, child)
 	return w.through(child)
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,11 @@ import (
 )
 
 const (
-	// A request over largeBytes must arrive within arrivalTimeout, because others may be waiting for its memory.
-	largeBytes     = 64 << 10
-	arrivalTimeout = 30 * time.Second
+	// A response over bulkyBytes, or a catalog that may give one, sets its connection apart.
+	bulkyBytes        = 2 << 20
+	bulkyCatalogBytes = 64 << 10
+	// pieceBytes is how much a connection that is apart writes at a time. What the kernel does not take is copied.
+	pieceBytes = 256 << 10
 	// partingTimeout is how long a client has to take the last responses before a hang-up.
 	partingTimeout = time.Second
 )
@@ -33,130 +36,98 @@ const (
 // Buffers are borrowed for the length of one write, so an idle connection has none.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// errMustWait stops a poller at a request that it may not take.
-var errMustWait = errors.New("the request must be waited for")
-
 // connection drives one conversation. Its reading side takes in requests, and its writing side takes in the replica's
 // replies and sends the responses. Whichever has an event takes a turn.
 //
 // Both sides are lent to a poller, which serves thousands of connections. At its first request that could keep that
-// busy, a connection is set apart on its own two goroutines for good.
+// busy, a connection is set apart on its own two goroutines for good. It then computes only as one of its user's
+// workers.
 type connection struct {
 	door    *door
 	socket  net.Conn
 	session *session.Session
+	// answerTo is how the coordinator finds the connection. A call may outlive that by half an hour, and must not keep it.
+	answerTo *atomic.Pointer[connection]
 
 	lent, own *poll.Duty // The writing side, before and after it is set apart.
 	apart     atomic.Bool
 	returned  chan struct{} // Closed once the poller has given that side back.
 	replies   []wire.Message
+	unhandled bool // The poller has left replies for the connection's own goroutine.
 	writing   []protocol.Response
 
-	mutex        sync.Mutex
-	eased        sync.Cond // Signalled whenever there may be room for a request.
-	conversation *broker.Conversation
-	responses    []protocol.Response // Not yet taken by the writing side.
-	alarm        *time.Timer
-	alarmAt      time.Duration
-	ended        bool
+	mutex                       sync.Mutex
+	eased                       sync.Cond // Signalled whenever there may be room for a request.
+	conversation                *broker.Conversation
+	responses                   []protocol.Response // Not yet taken by the writing side.
+	responseBytes, writingBytes int                 // Of those, and of the ones that it is sending.
+	held                        int                 // What the session was last told that the connection holds.
+	alarm                       *time.Timer
+	alarmAt                     time.Duration
+	ended                       bool
+	hungUp                      error
 }
 
 func (d *door) admit(client net.Conn) {
-	reader := socket.NewReader(client, d.allowance)
+	reader := socket.NewReader(client, nil) // A login is too short to need an allowance.
 	user, err := (&login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}).run()
 	if err == nil {
-		err = gate.Admit(client)
+		err = gate.AdmitUser(client, user.Name)
 	}
 	if err == nil {
-		d.converse(client, reader, user)
+		err = d.converse(client, reader, user)
 	} else if !errors.Is(err, io.EOF) {
 		gate.Complain(client, err)
+	}
+	if errors.Is(err, broker.ErrUnavailable) {
+		socket.Reset(client)
+		return
 	}
 	socket.Linger(client)
 }
 
-func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User) {
+// converse returns the reason if the conversation hung up.
+func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User) error {
 	c := &connection{
 		door: d, socket: client, alarmAt: broker.Never,
 		lent: poll.NewDuty(), own: poll.NewDuty(), returned: make(chan struct{}),
 	}
 	c.eased.L = &c.mutex
+	d.spareIDs.start()
 	c.session = d.hub.Open(user, func() {
 		client.SetReadDeadline(time.Now())
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
 	c.session.OnReply(c.ring)
+	c.session.ChargeReader(reader)
+	poll.ChargeTo(client, user.Name)
+	c.answerTo = new(atomic.Pointer[connection])
+	c.answerTo.Store(c)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
-	config.Host, _, _ = net.SplitHostPort(client.RemoteAddr().String())
-	config.StandIn = d.standIn
+	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
 	defer d.open.Add(-1)
 	c.conversation = broker.New(config)
-	c.alarm = time.AfterFunc(broker.Never, func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
+	c.alarm = time.AfterFunc(broker.Never, func() {
+		c.compute(func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
+	})
 
 	var writer sync.WaitGroup
 	writer.Go(c.writeResponses)
-	if err := c.readRequests(reader); errors.Is(err, protocol.ErrRefused) {
+	requests := intake{connection: c, reader: reader}
+	if err := requests.run(); errors.Is(err, protocol.ErrRefused) {
 		d.log.Warn("closing a Kafka connection", "client", client.RemoteAddr(), "error", err)
 	}
+	reader.Close()
 	c.session.End(nil)
 	writer.Wait()
+	c.answerTo.Store(nil)
 	c.alarm.Stop()
 	c.session.Close()
-}
-
-func (c *connection) readRequests(reader *socket.Reader) error {
-	var request protocol.Request
-	takeIn := func(now time.Duration) { c.conversation.FromClient(now, request) }
-	for {
-		err := errMustWait
-		if !c.apart.Load() {
-			poll.LendReads(c.socket, func() bool {
-				for request, err = c.read(reader, false); err == nil && !broker.Laborious(request); {
-					c.interject(takeIn)
-					request, err = c.read(reader, false)
-				}
-				return errors.Is(err, poll.ErrWouldBlock)
-			})
-		}
-		if errors.Is(err, errMustWait) {
-			request, err = c.read(reader, true)
-		}
-		if err != nil {
-			return err
-		}
-		if broker.Laborious(request) {
-			c.setApart()
-		}
-		c.interject(takeIn)
-	}
-}
-
-// read returns the next request once there is room for it.
-func (c *connection) read(reader *socket.Reader, mayWait bool) (protocol.Request, error) {
-	prefix, err := reader.Peek(protocol.PrefixBytes)
-	if err != nil {
-		return protocol.Request{}, err
-	}
-	length, err := protocol.RequestLength(prefix)
-	switch {
-	case err != nil:
-		return protocol.Request{}, err
-	case !mayWait && (length > largeBytes || !c.hasRoom(false) || !c.session.Admits(length)):
-		return protocol.Request{}, errMustWait
-	case mayWait && (!c.hasRoom(true) || !c.session.Wait(length)):
-		return protocol.Request{}, net.ErrClosed
-	case length > largeBytes:
-		c.setApart()
-		c.socket.SetReadDeadline(time.Now().Add(arrivalTimeout))
-		defer c.liftDeadline()
-	}
-	data, err := reader.Take(length)
-	if err != nil {
-		return protocol.Request{}, err
-	}
-	return protocol.Decode(data)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hungUp
 }
 
 // liftDeadline must not lift the one that the end of the session sets.
@@ -203,7 +174,7 @@ func (c *connection) writeResponses() {
 			return false
 		}
 		open = c.respond(c.lent)
-		return open
+		return open && !c.apart.Load()
 	})
 	if close(c.returned); open && c.apart.Load() {
 		c.own.Run(struct{ net.Conn }{c.socket}, func() bool { return c.respond(c.own) }) // This hides the poller.
@@ -216,26 +187,114 @@ func (c *connection) writeResponses() {
 	c.eased.Signal()
 }
 
-// respond reports whether the connection goes on.
+// respond reports whether the connection goes on. On a poller's thread it may set the connection apart instead.
 func (c *connection) respond(duty *poll.Duty) (open bool) {
+	onPoller := duty == c.lent
 	for open = true; open && !duty.Backlogged(); {
-		c.replies, open = c.session.Borrow(c.replies, math.MaxInt)
-		c.mutex.Lock()
-		if len(c.replies) > 0 {
-			c.turn(func(now time.Duration) {
-				for _, reply := range c.replies {
-					c.conversation.FromReplica(now, reply)
-				}
-			})
+		if !c.unhandled {
+			c.replies, open = c.session.Borrow(c.replies, math.MaxInt)
 		}
-		c.writing, c.responses = c.responses, c.writing[:0]
-		c.eased.Signal()
-		c.mutex.Unlock()
-		if open = c.write(c.writing) == nil && open; len(c.replies) == 0 {
+		c.unhandled = onPoller && slices.ContainsFunc(c.replies, isBulkyCatalog)
+		if c.unhandled {
+			c.apart.Store(true)
+			return true
+		}
+		var buffer *[]byte
+		var taken bool
+		if onPoller {
+			buffer, taken = c.nextResponses(bulkyBytes)
+		} else {
+			c.compute(func() { buffer, taken = c.nextResponses(math.MaxInt) })
+		}
+		if !taken {
+			c.apart.Store(true)
+			return true
+		}
+		if buffer != nil && c.write(buffer, onPoller) != nil {
+			return false
+		}
+		if buffer == nil && len(c.replies) == 0 {
 			break
 		}
 	}
 	return open
+}
+
+func isBulkyCatalog(reply wire.Message) bool {
+	catalog, ok := reply.(*wire.Catalog)
+	return ok && catalog.Size() > bulkyCatalogBytes
+}
+
+// nextResponses takes in the replies, and encodes the responses that are ready unless they exceed mostBytes. All that
+// was written before has gone by now. The buffer is nil if there is nothing to write.
+func (c *connection) nextResponses(mostBytes int) (buffer *[]byte, taken bool) {
+	c.mutex.Lock()
+	c.writingBytes = 0
+	if len(c.replies) > 0 {
+		c.turn(func(now time.Duration) {
+			for _, reply := range c.replies {
+				c.conversation.FromReplica(now, reply)
+			}
+		})
+	} else {
+		c.charge()
+	}
+	taken = c.responseBytes <= mostBytes
+	if taken {
+		c.writing, c.responses = c.responses, c.writing[:0]
+		c.writingBytes = c.responseBytes
+		c.responseBytes = 0
+		c.eased.Signal()
+	}
+	bytes := c.writingBytes
+	c.mutex.Unlock()
+	if !taken || len(c.writing) == 0 {
+		return nil, taken
+	}
+
+	buffer = writeBuffers.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], bytes/2)
+	for _, response := range c.writing {
+		*buffer = protocol.Encode(*buffer, response)
+	}
+	clear(c.writing)
+	return buffer, true
+}
+
+// charge tells the session what the connection holds. The caller holds the mutex.
+func (c *connection) charge() {
+	before := c.held
+	c.held = c.conversation.Held() + c.responseBytes + c.writingBytes
+	if c.held == before || c.session.Hold(c.held) || c.held < before {
+		return
+	}
+	c.dropLargeResponses()
+}
+
+// dropLargeResponses is for a session that has ended. If that was for its memory, encoding them would take more.
+func (c *connection) dropLargeResponses() {
+	if c.responseBytes > largeBytes {
+		c.responses = nil
+		c.responseBytes = 0
+		c.ended = true
+	}
+}
+
+// compute runs a step as one of the user's workers, if the connection is apart. Once the session has ended there
+// is no worker to be had, so the conversation takes no more turns, and the step only sends what is small and ready.
+func (c *connection) compute(step func()) {
+	if !c.apart.Load() {
+		step()
+		return
+	}
+	if c.session.Compute(step) {
+		return
+	}
+	c.mutex.Lock()
+	c.ended = true
+	c.dropLargeResponses()
+	c.mutex.Unlock()
+	step()
 }
 
 // interject takes a turn for anything but the writing side, and tells that of any responses.
@@ -267,7 +326,13 @@ func (c *connection) turn(event func(now time.Duration)) {
 		c.alarm.Reset(effects.WakeAt - now)
 	}
 	c.responses = append(c.responses, effects.ToClient...)
-	if c.ended = effects.HangUp != nil; c.ended {
+	for _, response := range effects.ToClient {
+		c.responseBytes += response.Bytes
+	}
+	c.charge()
+	if effects.HangUp != nil {
+		c.ended = true
+		c.hungUp = effects.HangUp
 		c.door.log.Debug("hanging up on a Kafka client", "client", c.socket.RemoteAddr(), "reason", effects.HangUp)
 		c.session.End(nil)
 	}
@@ -277,23 +342,33 @@ func (c *connection) turn(event func(now time.Duration)) {
 
 func (c *connection) callCoordinator(request protocol.Request) {
 	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
-	call := group.Call{Request: request, Host: "/" + host, Answer: func(response kmsg.Response) {
-		go c.interject(func(time.Duration) { c.conversation.FromCoordinator(response) })
-	}}
-	c.door.coordinate(func(now time.Duration) { c.door.coordinator.FromClient(now, call) })
+	answerTo := c.answerTo
+	answer := func(response kmsg.Response) {
+		if c := answerTo.Load(); c != nil {
+			go c.compute(func() { c.interject(func(time.Duration) { c.conversation.FromCoordinator(response) }) })
+		}
+	}
+	if !c.door.groups.call(group.Call{Request: request, Host: "/" + host, User: c.session.User(), Answer: answer}) {
+		c.session.End(&wire.Result{Code: wire.Busy, Detail: "this user has too many requests waiting for the coordinator"})
+	}
 }
 
-func (c *connection) write(responses []protocol.Response) error {
-	if len(responses) == 0 {
-		return nil
+// write sends a buffer and gives it back. On a poller's thread it cannot block, and what is left over is kept for it.
+func (c *connection) write(buffer *[]byte, onPoller bool) error {
+	defer func() {
+		if cap(*buffer) <= 2*bulkyBytes { // Or every connection that stalls could be holding one of the largest.
+			writeBuffers.Put(buffer)
+		}
+	}()
+	if onPoller {
+		_, err := c.socket.Write(*buffer)
+		return err
 	}
-	buffer := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(buffer)
-	*buffer = (*buffer)[:0]
-	for _, response := range responses {
-		*buffer = protocol.Encode(*buffer, response)
+	for piece := range slices.Chunk(*buffer, pieceBytes) {
+		if _, err := c.socket.Write(piece); err != nil {
+			return err
+		}
+		c.session.Moved()
 	}
-	clear(responses)
-	_, err := c.socket.Write(*buffer)
-	return err
+	return nil
 }

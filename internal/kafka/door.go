@@ -15,20 +15,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"tideline/internal/kafka/broker"
-	"tideline/internal/kafka/group"
 	"tideline/internal/security"
 	"tideline/internal/transport/session"
 	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
 )
-
-// arrivingBytes bounds the large requests that have only partly arrived, on all connections together.
-const arrivingBytes = 128 << 20
 
 // A door with more connections than crowd cannot afford to serve a herd of consumers before it sends them elsewhere.
 const crowd = 256
@@ -40,64 +34,31 @@ type door struct {
 	hub         *session.Hub
 	log         *slog.Logger
 	began       time.Time
-	allowance   *socket.Allowance
+	groups      *groups
+	spareIDs    *spareIDs
 	connections atomic.Int64 // How many there have been.
 	open        atomic.Int64
-	standIns    [1 << 14]atomic.Int64
+	turns       atomic.Int64 // How many clients have been referred to a node.
+}
 
-	mutex        sync.Mutex // Guards the next two.
-	coordinator  *group.Coordinator
-	coordinating *session.Session // Nil once the door has closed.
+// Config is what is decided about the door.
+type Config struct {
+	Broker broker.Config
+	// GroupBytes bounds what one user's consumer groups hold in the coordinator. Zero is the default.
+	GroupBytes int
 }
 
 // Serve serves the clients of a gate until the context ends. Without security the keyring is nil.
 func Serve(
-	ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, config broker.Config,
-	log *slog.Logger,
+	ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, config Config, log *slog.Logger,
 ) {
-	groups := hub.Open(security.Anyone, func() {})
-	d := &door{
-		config: config, hub: hub, log: log, began: time.Now(), allowance: socket.NewAllowance(arrivingBytes),
-		coordinator: group.NewCoordinator(config.Node), coordinating: groups, keyring: keyring,
-	}
-	go func() {
-		for replies := groups.Receive(nil); len(replies) > 0; replies = groups.Receive(replies) {
-			d.coordinate(func(now time.Duration) {
-				for _, reply := range replies {
-					d.coordinator.FromReplica(now, reply)
-				}
-			})
-		}
-	}()
+	d := &door{config: config.Broker, keyring: keyring, hub: hub, log: log, began: time.Now()}
+	d.config.NextTurn = func() int { return int(d.turns.Add(1) - 1) }
+	d.spareIDs = newSpareIDs(ctx, hub)
+	d.config.SpareID = d.spareIDs.take
+	d.groups = newGroups(hub, config.Broker.Node, config.GroupBytes, d.now)
 	go socket.Accept(ctx, listener, log, d.admit)
-
-	ticker := time.NewTicker(group.TickEvery)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		d.coordinate(d.coordinator.Tick)
-		<-ticker.C
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.coordinating = nil
-	groups.Close()
+	d.groups.run(ctx)
 }
 
 func (d *door) now() time.Duration { return time.Since(d.began) }
-
-func (d *door) standIn(client string) broker.Cell {
-	return &d.standIns[int(wire.Checksum([]byte(client))>>1)%len(d.standIns)]
-}
-
-// coordinate gives the coordinator an event, and the replica what comes of it.
-func (d *door) coordinate(event func(now time.Duration)) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.coordinating == nil {
-		return
-	}
-	event(d.now())
-	if messages := d.coordinator.Flush(); len(messages) > 0 {
-		d.coordinating.Submit(messages...)
-	}
-}

@@ -14,15 +14,15 @@ import (
 // layers is the architecture, from the bottom up. A package may import only from earlier rows, and from its own
 // entry. It belongs to the longest entry that names it or a folder above it.
 var layers = [][]string{
-	{"assert", "notice", "compression", "prefetch"},
-	{"wire"},
-	{"index", "access", "caller"},
-	{"raft", "state"},
+	{"assert", "notice", "compression", "prefetch", "timing", "flow"},
+	{"wire", "health"}, // So health cannot see a term, a vote or a log.
+	{"index", "slotindex", "hashtree", "access", "caller"},
+	{"raft", "state", "proxy", "compact"},
 	{"store"},
 	{"feed", "upkeep", "rescue"},
 	{"kafka/protocol"},
 	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
-	{"audit", "config", "golden"},
+	{"audit", "config", "golden", "wiretest", "powerloss"},
 	{"sim", "transport/poll"}, // So the simulator cannot reach a socket.
 	{"transport/socket"},
 	{"transport/queue", "transport/gate", "security"},
@@ -32,6 +32,7 @@ var layers = [][]string{
 	{"host", "client"},
 	{"local", "demo", "verify"},
 	{"bench", "assay"},
+	{"sim/perf"}, // It shares the benchmark's workloads and reports.
 	{"cmd", "test", "lint", "compare"},
 }
 

@@ -15,15 +15,17 @@ import (
 
 // pureImports are the only outside packages that pure code may import. impureUse narrows some of them.
 var pureImports = []string{
-	"bytes", "cmp", "container/heap", "container/list", "encoding/binary", "encoding/hex", "errors", "fmt",
+	"bytes", "cmp", "container/heap", "container/list", "crypto/hmac", "crypto/sha256",
+	"encoding/binary", "encoding/hex", "errors", "fmt",
 	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv",
 	"strings", "time", "unicode", "unicode/utf8",
 	"github.com/twmb/franz-go/pkg/kbin", "github.com/twmb/franz-go/pkg/kmsg", // Kafka's messages, and nothing else.
 }
 
-// pureFromOutside are the packages that pure code calls and that are not checked. One is a function of its arguments,
-// around libraries that pool their buffers. The other has no effect that a program can see.
-var pureFromOutside = []string{"tideline/internal/compression", "tideline/internal/prefetch"}
+// pureFromOutside are the packages that pure code calls and that are not checked. The first is a function of its arguments,
+// around libraries that pool their buffers. The second has no effect that a program can see. The third keys a hash at
+// random, as a Go map does, and gives no way to see the order that results.
+var pureFromOutside = []string{"tideline/internal/compression", "tideline/internal/prefetch", "tideline/internal/slotindex"}
 
 // impureUse says why a name from an allowed package is not allowed, or returns "".
 func impureUse(object types.Object) string {

@@ -47,6 +47,8 @@ type Options struct {
 	Prewarm bool
 	// Faults gives new replicas the hooks that Isolate, SlowDisk, FailSync and FillDisk need.
 	Faults bool
+	// SlowNetworks gives them the hooks for SlowNetwork as well, which cost some speed even while all is healthy.
+	SlowNetworks bool
 	// Secure gives a new cluster an authority, certificates and the user security.Admin.
 	Secure bool
 	// Configure may change each new replica's configuration before it is written.
@@ -94,7 +96,7 @@ func Open(options Options) (*Cluster, error) {
 
 func configPaths(dir string) (paths []string) {
 	for id := wire.NodeID(1); id <= MaxNodes; id++ {
-		for _, id := range []wire.NodeID{id, wire.FirstRelay + id - 1} {
+		for _, id := range []wire.NodeID{id, wire.FirstRelay + id - 1, wire.FirstGateway + id - 1} {
 			path := filepath.Join(dir, nodeName(id)+".toml")
 			if _, err := os.Stat(path); err == nil {
 				paths = append(paths, path)
@@ -191,6 +193,7 @@ func (c *Cluster) configure(cluster wire.ClusterID, port int, id wire.NodeID, se
 	settings.Archive.Dir, settings.RetainMB, settings.Prewarm = "archive", c.options.RetainMB, c.options.Prewarm
 	if c.options.Faults {
 		settings.Testing.FaultAddr = address(port, faultPorts, id)
+		settings.Testing.SlowNetwork = c.options.SlowNetworks
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&settings)

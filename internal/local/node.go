@@ -167,12 +167,12 @@ func (n *Node) Restart() error {
 }
 
 // Pause freezes the process. Its kernel goes on accepting connections and bytes.
-func (n *Node) Pause() error { return n.setPaused(true, syscall.SIGSTOP) }
+func (n *Node) Pause() error { return n.setPaused(true) }
 
 // Resume undoes Pause.
-func (n *Node) Resume() error { return n.setPaused(false, syscall.SIGCONT) }
+func (n *Node) Resume() error { return n.setPaused(false) }
 
-func (n *Node) setPaused(paused bool, signal syscall.Signal) error {
+func (n *Node) setPaused(paused bool) error {
 	running := n.live()
 	if running == nil {
 		return fmt.Errorf("%v is not running", n)
@@ -180,7 +180,7 @@ func (n *Node) setPaused(paused bool, signal syscall.Signal) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.paused = paused
-	return running.command.Process.Signal(signal)
+	return running.freeze(&running.freezer.paused, paused)
 }
 
 // Isolate silently cuts the replica off from its peers and its clients, until Heal or a restart.
@@ -197,6 +197,14 @@ func (n *Node) DeafenKafka(deaf bool) error {
 // SlowDisk makes each sync finish this much later. Zero undoes it.
 func (n *Node) SlowDisk(delay time.Duration) error {
 	return n.inject(func(set *fault.Set) { set.SyncDelay = delay })
+}
+
+// SlowNetwork slows all of the replica's connections, with peers and with clients. The zero Slowness undoes it.
+func (n *Node) SlowNetwork(slowness fault.Slowness) error {
+	if !n.Config.Testing.SlowNetwork {
+		return errors.New("the cluster was made without Options.SlowNetworks")
+	}
+	return n.inject(func(set *fault.Set) { set.Slowness = slowness })
 }
 
 // FailSync makes every sync fail for as long as the process lives.

@@ -37,6 +37,7 @@ func (n *Node) Usage() Usage {
 type process struct {
 	command *exec.Cmd
 	serving atomic.Bool // Whether it has answered, and has not been told to end.
+	freezer freezer
 
 	ended    chan struct{}
 	lastLine string // Valid once it has ended, as is failure.

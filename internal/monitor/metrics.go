@@ -65,7 +65,9 @@ func (s sink) status(status *wire.Status) {
 	s.gauge("voters", "The number of votes in the cluster.", uint64(len(voters)), nil)
 	s.gauge("relays", "The relays that have lately been heard of.", uint64(len(status.Relays)), nil)
 	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
-	s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)
+	if !status.Node.IsGateway() { // It would seem to be behind.
+		s.gauge("entries", "Committed entries that the replica knows of.", uint64(status.Entries), nil)
+	}
 	s.gauge("streams", "Streams in the log.", status.Streams, nil)
 	s.gauge("client_ids", "Client IDs that the log remembers.", status.Clients, nil)
 	s.gauge("missing_bytes", "Older log that the replica has yet to fill in or repair.", status.MissingBytes, nil)

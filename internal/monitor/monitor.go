@@ -6,6 +6,7 @@
 package monitor
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -36,6 +37,7 @@ type Event struct {
 type Monitor struct {
 	registry          *prometheus.Registry
 	notices, requests *prometheus.CounterVec
+	logWrites         prometheus.Histogram
 
 	mutex sync.Mutex
 	diary []Event
@@ -51,12 +53,16 @@ func New() *Monitor {
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tideline_http_requests_total", Help: "HTTP requests that have been answered, by route and status.",
 		}, []string{"route", "code"}),
+		logWrites: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "tideline_log_write_seconds", Help: "How long each write of the log took, with its sync.",
+			Buckets: prometheus.ExponentialBuckets(125e-6, math.Sqrt2, 35),
+		}),
 	}
 	// A counter that first appears at 1 shows no increase, and an alert on it would miss the only time that it matters.
-	for _, name := range notice.All() {
+	for _, name := range append(notice.All(), notice.Alarms()...) {
 		m.notices.WithLabelValues(string(name))
 	}
-	m.registry.MustRegister(m.notices, m.requests,
+	m.registry.MustRegister(m.notices, m.requests, m.logWrites,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
@@ -79,6 +85,9 @@ func (m *Monitor) Diary() []Event {
 	defer m.mutex.Unlock()
 	return append([]Event{}, m.diary...)
 }
+
+// TimeLogWrite counts one write of the log.
+func (m *Monitor) TimeLogWrite(took time.Duration) { m.logWrites.Observe(took.Seconds()) }
 
 // CountRequest counts an answer of the HTTP door.
 func (m *Monitor) CountRequest(route string, status int) {

@@ -23,15 +23,13 @@ const (
 	SuffixTruncated       Name = "log.suffix-truncated"
 	TruncatedWhileWriting Name = "log.truncated-while-writing"
 	CommittedAheadOfDisk  Name = "log.committed-ahead-of-leader-disk"
-	FramesPassedOn        Name = "log.passed-on"
-	FramesCameEarly       Name = "log.came-early"
-	LaggardAwaited        Name = "log.laggard-awaited"
-	DetourAbandoned       Name = "log.detour-abandoned"
+	CompactFrameExpanded  Name = "log.compact-frame-expanded"
+	CompactFrameDropped   Name = "log.compact-frame-dropped"
+	RepairRequested       Name = "log.repair-requested"
 	RetryMetUncommitted   Name = "retry.met-uncommitted"
 	RetryMetCommitted     Name = "retry.met-committed"
 	RetryBeyondWindow     Name = "retry.beyond-window"
 	WriteForwarded        Name = "write.forwarded"
-	WriteDeputed          Name = "write.deputed"
 	WriteAbandoned        Name = "write.abandoned"
 	ClientExpired         Name = "client.expired"
 )
@@ -43,6 +41,10 @@ const (
 	DiskCopied      Name = "recovery.copied"
 	DiskDamaged     Name = "recovery.damaged"
 	DiskRolledBack  Name = "recovery.rolled-back"
+	HistoryForked   Name = "recovery.forked"
+	HolderAwaited   Name = "recovery.awaiting-holder"
+	KeysDiffer      Name = "recovery.key-generations-differ"
+	FramesSetAside  Name = "recovery.set-aside"
 	Admitted        Name = "recovery.admitted"
 	DiskFilled      Name = "disk.full"
 	DiskFreed       Name = "disk.has-room"
@@ -53,23 +55,27 @@ const (
 
 // Snapshots, filling in and the archive.
 const (
-	SnapshotSent         Name = "snapshot.sending"
-	SnapshotInstalled    Name = "snapshot.installed"
-	SnapshotOverConflict Name = "snapshot.over-conflicting-suffix"
-	SnapshotNotNeeded    Name = "snapshot.not-needed"
-	FilledFromDisk       Name = "fill.from-own-disk"
-	FilledFromPeer       Name = "fill.from-peer"
-	FilledFromArchive    Name = "fill.from-archive"
-	FillFinished         Name = "fill.finished"
-	SegmentArchived      Name = "archive.verified"
-	ArchiveFailed        Name = "archive.failed"
-	ArchiveDamaged       Name = "archive.damaged"
-	ConvoyFormed         Name = "read.convoy"
-	ReadFromDisk         Name = "read.from-disk"
-	ReadFromArchive      Name = "read.from-archive"
+	SnapshotSent          Name = "snapshot.sending"
+	SnapshotSourceChanged Name = "snapshot.source-changed"
+	SnapshotInstalled     Name = "snapshot.installed"
+	SnapshotOverConflict  Name = "snapshot.over-conflicting-suffix"
+	SnapshotNotNeeded     Name = "snapshot.not-needed"
+	FilledFromDisk        Name = "fill.from-own-disk"
+	FilledFromPeer        Name = "fill.from-peer"
+	FilledFromArchive     Name = "fill.from-archive"
+	FillFinished          Name = "fill.finished"
+	SegmentArchived       Name = "archive.verified"
+	ArchiveFailed         Name = "archive.failed"
+	ArchiveDamaged        Name = "archive.damaged"
+	ConvoyFormed          Name = "read.convoy"
+	ReadFromDisk          Name = "read.from-disk"
+	ReadFromArchive       Name = "read.from-archive"
 )
 
-// All lists every name.
+// Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
+func Alarms() []Name { return []Name{HistoryForked, HolderAwaited, KeysDiffer} }
+
+// All lists every other name.
 func All() []Name {
 	return []Name{
 		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, LeaderFound,
@@ -77,12 +83,13 @@ func All() []Name {
 		MembershipChanged, MembershipUndone, SourceFound,
 
 		SuffixTruncated, TruncatedWhileWriting, CommittedAheadOfDisk, RetryMetUncommitted, RetryMetCommitted,
-		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired, WriteDeputed,
-		FramesPassedOn, FramesCameEarly, DetourAbandoned, LaggardAwaited,
+		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,
+		CompactFrameExpanded, CompactFrameDropped, RepairRequested,
 
 		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, Admitted, DiskFilled, DiskFreed,
-		DamageFound, CheckpointSaved, SegmentsDropped,
+		FramesSetAside, DamageFound, CheckpointSaved, SegmentsDropped,
 
+		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
 		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed,

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -8,8 +9,8 @@ import (
 )
 
 // An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
-// history is then most unlikely to share that term's number, and the fork is seen for what it is. The spread leaves room
-// for a quarter of a million such elections in the 31 bits of a Kafka epoch.
+// history is then most unlikely to share that term's number, and the fork is seen for what it is. So an election that has
+// skipped none cannot be won unconfirmed. The spread leaves room for a quarter of a million leaps in the 31 bits of a Kafka epoch.
 const leastTermLeap, termLeapSpread = 64, 1 << 14
 
 // ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
@@ -25,21 +26,30 @@ type candidate struct {
 	split bool // Everyone in touch has answered, and it has not won.
 }
 
-func (n *Node) mayStand() bool {
+// mayStand reports whether this replica may begin an election without being asked to.
+func (n *Node) mayStand() bool { return n.mayLead() && !n.endsAtSnapshot() }
+
+func (n *Node) mayLead() bool {
 	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
-		!n.stillLost && !n.Conditions.Leaving && !n.Conditions.DiskHung
+		!n.stillLost && !n.Conditions.Leaving && !n.Conditions.DiskHung && !n.lacksCommittedFrames()
 }
 
 func (n *Node) postpone() {
-	n.standAt = n.after(n.config.ElectionTimeout, n.config.ElectionTimeout*2/3)
+	n.standAt = n.after(n.timers.IdleTimeout)
 }
 
-func (n *Node) hasten() { n.standAt = min(n.standAt, n.soon()) }
+func (n *Node) hasten() { n.standAt = min(n.standAt, n.after(n.timers.CampaignDelay)) }
 
-func (n *Node) standForTrial(transfer bool) {
-	n.standAt = n.after(n.config.ElectionTimeout/4, n.config.ElectionTimeout/3)
+func (n *Node) standForTrial() {
+	n.standAt = n.after(n.timers.PreVoteRetry)
 	_, again := n.role.(*candidate)
-	n.trial = n.canvass(&wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Transfer: transfer, Again: again}, n.send)
+	request := &wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Again: again}
+	if n.trial != nil && n.trial.isWon {
+		// It is waiting to stand. A voter that has meanwhile voted for another must get the chance to say so.
+		n.askForVotes(request, n.send)
+		return
+	}
+	n.trial = n.canvass(request, n.send)
 }
 
 // advanceTrial turns a trial that is won into an election.
@@ -50,20 +60,103 @@ func (n *Node) advanceTrial() {
 	if n.trial == nil {
 		return
 	}
-	switch t := n.trial; t.mandate() {
-	case noMandate:
-	case unconfirmed, hedged:
-		n.standForElection(t.term+leastTermLeap+wire.Term(n.random.IntN(termLeapSpread)), t.transfer)
-	default:
-		n.standForElection(t.term, t.transfer)
+	t := n.trial
+	t.countWaitsEndedBy(n.now + n.timers.PreVoteLead)
+	t.isWon = t.tally(t.votes) != noMandate
+	if !t.isWon {
+		t.reportUnheldGap()
+		return
 	}
+	t.countWaitsEndedBy(n.now)
+	won := t.mandate()
+	if won == noMandate {
+		return
+	}
+	bySoundVoters := t.tally(t.soundVotes())
+	if bySoundVoters == noMandate && t.awaitsSoundVoters() || t.awaitsRivals(won) {
+		return
+	}
+	term := t.term
+	if won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
+		term += leastTermLeap + wire.Term(n.random.IntN(termLeapSpread))
+	}
+	n.standForElection(term, false)
+}
+
+// mayEndUnconfirmed reports whether a pre-vote that promises a safe election could become an unconfirmed one, should a voter
+// fall silent. A replica that answers pre-votes and never votes could otherwise keep a restarted majority from resuming.
+func (p *poll) mayEndUnconfirmed() bool {
+	someoneRestarted := p.hasUnprovenVote()
+	// The candidate's own vote is always marked as waited, so its own stall speaks for it.
+	someoneWaited := slices.ContainsFunc(p.votes, func(v vote) bool { return v.waited && v.from != p.config.ID })
+	return someoneRestarted && (someoneWaited || p.needsEveryone())
+}
+
+// soundVotes leaves out the voters that are slow or poorly connected.
+func (p *poll) soundVotes() []vote {
+	return slices.DeleteFunc(slices.Clone(p.votes), func(v vote) bool {
+		return v.from != p.config.ID && !p.sound(p.enrol(v.from))
+	})
+}
+
+// awaitsSoundVoters holds back a trial that has been won only with the help of an unsound replica, while the sound ones are a
+// majority. Its election would be slow or fail, and its first commit might need that replica too. They may soon elect one of
+// their own without it.
+func (p *poll) awaitsSoundVoters() bool {
+	if p.heldAt == 0 {
+		p.heldAt = p.now
+	}
+	return p.majorityAmong(p.sound) && p.now < p.heldAt+2*p.timers.TurnDelay
+}
+
+// awaitsRivals reports whether to let other replicas that are winning their pre-votes stand first. Random timeouts alone do
+// not prevent split votes once a round trip is as long as their spread. So rivals stand in the order of their logs and
+// then of their IDs, each late enough to have heard from the one before. A rival that never stands costs one such wait.
+func (p *poll) awaitsRivals(won mandate) bool {
+	if p.wonAt == 0 {
+		p.wonAt = p.now
+		p.rivalsAhead = p.countRivalsAhead(won)
+	}
+	return p.now < p.wonAt+time.Duration(p.rivalsAhead)*(p.timers.RivalWait+2*p.baseline.Sync)
+}
+
+// countRivalsAhead is 0 unless this replica has granted a pre-vote to one that stands first. It then counts those that it has
+// refused too. Others may have granted them theirs, and two replicas that count the same number would stand together.
+func (p *poll) countRivalsAhead(won mandate) int {
+	asking, anyGranted := 0, false
+	for _, rival := range p.peers {
+		if p.isRecent(rival.preVoteAskedAt) && p.standsFirst(rival, won) {
+			asking++
+			anyGranted = anyGranted || p.isRecent(rival.preVotedAt) && rival.preVotedAt < p.now+p.timers.RivalWait
+		}
+	}
+	if !anyGranted {
+		return 0
+	}
+	return asking
+}
+
+func (p *poll) standsFirst(rival *peer, won mandate) bool {
+	own := p.log.outline()
+	if rival.pulse.Outranks(&own) {
+		return won != unconfirmed // Otherwise it has had the whole wait for a better log, and has not stood.
+	}
+	return rival.id < p.config.ID
+}
+
+// isRecent reports whether a pre-vote at this moment belongs to a trial that is still going on.
+func (p *poll) isRecent(moment time.Duration) bool {
+	return moment != 0 && p.now-moment < p.timers.PreVoteRetry.Max+p.timers.RoundTrip
 }
 
 func (n *Node) standForElection(term wire.Term, transfer bool) {
-	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (while a leader lives: %t)",
+	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (in a handover: %t)",
 		term, n.log.Last(), transfer)
+	leapt := term >= n.hard.Term+leastTermLeap
 	n.enterTerm(term, n.config.ID)
-	n.role = &candidate{poll: n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.sendOnceSaved)}
+	election := n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.sendOnceSaved)
+	election.leapt = leapt
+	n.role = &candidate{poll: election}
 	n.role.advance()
 }
 
@@ -78,11 +171,17 @@ func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
 }
 
 func (c *candidate) advance() {
+	if c.lacksCommittedFrames() {
+		c.becomeFollower()
+		return
+	}
 	if !c.storage.StateSaved() {
-		c.askedAt, c.standAt = c.now, c.after(c.config.ElectionTimeout/2, c.config.ElectionTimeout/2)
+		c.askedAt = c.now
+		c.standAt = c.after(c.timers.VoteTimeout)
 		c.vacantAt = c.standAt + 3*c.diskTime()
 		return
 	}
+	c.countWaitsEndedBy(c.now)
 	switch won := c.mandate(); {
 	case won != noMandate:
 		c.becomeLeader(won, c.votes)
@@ -93,7 +192,7 @@ func (c *candidate) advance() {
 		c.hasten()
 	case c.now < c.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
 	case c.mayStand():
-		c.standForTrial(false)
+		c.standForTrial()
 	default:
 		c.becomeFollower()
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tideline/internal/notice"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -35,6 +36,10 @@ func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.as
 func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
 func (s *fakeStorage) Durable() wire.Position     { return s.durable }
 func (s *fakeStorage) HasRoom(wire.Position) bool { return true }
+
+func (s *fakeStorage) SaveProof(wire.CommitProof)   {}
+func (s *fakeStorage) SetAside([]wire.Frame) string { return "a file" }
+func (s *fakeStorage) Skipped() []wire.Span         { return nil }
 
 func (s *fakeStorage) Truncate(to wire.Mark) {
 	s.asked.frames = slices.Clone(s.asked.frames[:frameCount(to.End)])
@@ -66,6 +71,7 @@ type machine struct {
 	paused  bool
 	strict  bool
 	hasGap  bool
+	key     wire.ProofKey // As it would be saved.
 	side    int
 	checked int  // Committed frames of this run that have been compared with the others'.
 	damaged bool // It has been rolled back or emptied, and not admitted since.
@@ -76,16 +82,19 @@ type machine struct {
 
 // cluster runs nodes on a network that takes no time. No follower stands until the script says so.
 type cluster struct {
-	t         *testing.T
-	output    strings.Builder
-	lost      []string // The kinds of body that the network drops.
-	quiet     bool
-	spreads   bool // Followers pass frames on: in two teams for a lone frame, and else in one.
+	t      *testing.T
+	output strings.Builder
+	lost   []string    // The kinds of body that the network drops.
+	deaf   wire.NodeID // The node, if any, that hears no pulses.
+	quiet  bool
+
 	now       time.Duration
 	founders  wire.Membership
 	machines  []*machine
 	boots     wire.Boot
-	committed []wire.Frame // By anyone, ever.
+	committed []wire.Frame     // By anyone, ever.
+	witnessed wire.CommitProof // What a relay has been given.
+	forked    bool             // The script has lost a frame on purpose.
 	// intercept, if set, takes over the network, and leaves followers to stand by their own timers.
 	intercept func(*wire.Envelope)
 }
@@ -103,17 +112,20 @@ func (c *cluster) start(m *machine) {
 	m.disk.flush()
 	c.boots++
 	m.checked = 0
-	spreadAt := 1 << 20
-	if c.spreads {
-		spreadAt = wire.BlockBytes
-	}
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
-		TwoCopiesBytes: spreadAt, OneCopyBytes: 2 * spreadAt, SendingBytes: 4 * spreadAt,
-		Heartbeat: testHeartbeat, ElectionTimeout: 300 * time.Millisecond, Grace: 1200 * time.Millisecond,
-		Patience: 300 * time.Millisecond,
+		Timers: scriptTimers, LoadBytes: 1 << 20,
+		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
+}
+
+// scriptTimers give up on a leader sooner than the real ones, which keeps the scripts' waits short.
+func scriptTimers(roundTrip time.Duration) timing.Timers {
+	timers := timing.For(roundTrip)
+	timers.Patience = 300 * time.Millisecond
+	timers.QuorumTimeout = 450 * time.Millisecond
+	return timers
 }
 
 // settle runs until no envelope is in flight and no disk has work.
@@ -146,6 +158,7 @@ func (c *cluster) turn(m *machine) (busy bool) {
 			busy = c.deliver(envelope) || busy
 		}
 	}
+	m.key = m.ProofKey()
 	m.damaged = m.damaged && (m.disk.saved.hard.Standing != wire.Proven)
 	c.report(m)
 	c.checkCommitted(m)
@@ -153,9 +166,15 @@ func (c *cluster) turn(m *machine) (busy bool) {
 }
 
 func (c *cluster) deliver(envelope *wire.Envelope) bool {
+	if envelope.To.IsRelay() {
+		return false // Scripts only speak for a relay, and run none.
+	}
 	to := c.machines[envelope.To-1]
 	if to.Node == nil || to.side != c.machines[envelope.From-1].side ||
 		slices.Contains(c.lost, reflect.TypeOf(envelope.Body).Elem().Name()) {
+		return false
+	}
+	if _, isPulse := envelope.Body.(*wire.Pulse); isPulse && to.id == c.deaf {
 		return false
 	}
 	to.inbox = append(to.inbox, envelope)
@@ -180,7 +199,7 @@ func (c *cluster) report(m *machine) {
 	}
 	if expelled := m.Expelled(); expelled != nil {
 		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
-		if !expelled.Removed {
+		if !expelled.Removed && !c.forked {
 			c.t.Fatalf("%s\nn%d holds committed frames that its leader lacks", &c.output, m.id)
 		}
 	}
@@ -191,7 +210,7 @@ func (c *cluster) checkCommitted(m *machine) {
 	for ; m.checked < frameCount(m.log.Commit().End); m.checked++ {
 		if i, frame := m.checked, m.disk.asked.frames[m.checked]; i == len(c.committed) {
 			c.committed = append(c.committed, frame)
-		} else if !slices.Equal(frame, c.committed[i]) {
+		} else if !slices.Equal(frame, c.committed[i]) && !c.forked {
 			c.t.Fatalf("%s\nn%d committed frame %d of term %d, where one of term %d was committed",
 				&c.output, m.id, i+1, frame.Term(), c.committed[i].Term())
 		}

@@ -7,16 +7,14 @@
 // An entry is a wire.Frame, and its index is its byte position, so a wire.Mark stands wherever the paper has a (term,
 // index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
 // Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
-// cache is listed by [Node.Stragglers], and package upkeep brings it to the live tail with a snapshot. Under load
-// the leader has followers pass frames on to each other (spread.go), and keeps them level (pace.go).
+// cache gets a snapshot from a peer of its own choosing (snapshot.go), which brings it to the live tail. Package
+// compact shrinks the frames on their way, which this package never sees.
 //
 // # Leaders that are no use
 //
 // A broken replica may still win votes and send heartbeats, so two rules, both kept on the voters' clocks, bound what it
-// can cost. A follower is loyal only while its leader commits what it takes on (loyalty.go), or has an excuse
-// (excuses.go), and answers the writes that it passes on (neglect.go). And a voter supports first the candidates that it
-// has not lately tried (turns.go). A leader that sees its own trouble gives way sooner (fitness.go).
-// journal/leadership.md adds up the time.
+// can cost. Every replica probes the leader (probe.go), and stands by it only while package health trusts it (trust.go).
+// And a voter supports first the candidates that it has not lately tried (turns.go). docs/leadership.md adds up the time.
 //
 // # Disks that forget
 //
@@ -42,6 +40,10 @@
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
 //     forward. This is a bet that none of them was rolled back. It is recorded in the log, and strict recovery
 //     forbids it. If Proven replicas won the election, the bet is made only when they then commit nothing (reserve.go).
+//
+// No election of any kind is won by a log that lacks a frame which one of its voters knows to be committed (evidence.go).
+// Clients and relays can prove that to them (witness.go). Nor is an unconfirmed election won by a log with a gap that none
+// of its voters can fill (gaps.go).
 //
 // journal/recovery-protocol.md has the argument in full.
 //

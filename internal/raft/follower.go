@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/assert"
@@ -11,10 +12,16 @@ import (
 // follower copies one leader's log, or waits for a leader.
 type follower struct {
 	*Node
-	leader  wire.NodeID // 0 until one is heard in this term.
-	heardAt time.Duration
-	loyalty
-	neglect
+	leader     wire.NodeID // 0 until one is heard in this term.
+	leaderBoot wire.Boot   // A leader keeps one run for its whole term, whatever late envelopes of its earlier runs say.
+	heardAt    time.Duration
+	gone       bool // The leader is known to have died or stepped down.
+
+	report      wire.Heartbeat // The latest.
+	probeAt     time.Duration  // When the next probe is due.
+	judgedAt    time.Duration  // When the leader's health was last judged, and how much it had replicated by then.
+	judgedBytes uint64
+	reported    bool // The operator has been told that this replica stands against the leader.
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -23,7 +30,12 @@ type follower struct {
 	// chased is a commit position of the leader's that this log has yet to reach, and since when.
 	chased debt
 	tailed debt // The same for the end of the leader's log.
-	early  early
+}
+
+// debt is a position that a log has yet to reach, and since when.
+type debt struct {
+	end wire.Position
+	at  time.Duration
 }
 
 func (n *Node) becomeFollower() {
@@ -47,17 +59,16 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 		f.receiveHeartbeat(from, body)
 	case *wire.Replicate:
 		f.hear(from)
-		f.passOn(body)
 		f.receiveFrames(from, body)
-		f.takeEarly()
-	case *wire.Passed:
-		f.receivePassed(from, body)
-		f.takeEarly()
+	case *wire.Forwarded:
+		if from.id == f.leader {
+			f.probeAnswered(body.Probe)
+		}
 	case *wire.ReadAnswer:
 		f.reads.answer(*body)
-		f.learnCommit(body.Commit)
+		f.learnCommit(body.Commit.End)
 	case *wire.TakeOver:
-		if f.mayStand() {
+		if f.mayLead() {
 			f.standForElection(f.hard.Term+1, true)
 		}
 	}
@@ -67,8 +78,10 @@ func (f *follower) hear(leader *peer) {
 	if f.leader != leader.id {
 		f.board.Info(notice.LeaderFound, "following replica %d in term %d", leader.id, f.hard.Term)
 		// Two leaders can share a term only if a rolled-back disk voted twice, so trust nothing from the other.
-		*f = follower{Node: f.Node, leader: leader.id, loyalty: loyalty{servedAt: f.now, judgedAt: f.now}}
-		f.trial, f.standAt = nil, f.soon()
+		*f = follower{Node: f.Node, leader: leader.id, leaderBoot: leader.boot, judgedAt: f.now}
+		f.monitor.Follow(f.now)
+		f.trial = nil
+		f.standAt = f.after(f.timers.CampaignDelay)
 		leader.awaitedAt = f.firstInStall(leader.awaitedAt)
 		f.reads.askAgain()
 		if f.hard.Vote == 0 {
@@ -85,7 +98,11 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	if f.log.Last().End >= f.tailed.end {
 		f.tailed = debt{end: heartbeat.Last, at: f.now}
 	}
-	if f.noteService(heartbeat); f.loyal() && !f.neglected() {
+	if heartbeat.Round > f.report.Round {
+		leader.link.CountNumbered(f.report.Round, heartbeat.Round)
+		f.report = *heartbeat
+	}
+	if f.trustsLeader() {
 		f.trial = nil
 	}
 	if heartbeat.Admit {
@@ -97,14 +114,14 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 }
 
 func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
-	if !message.Early && !f.log.Passes(message.After) {
+	if !f.log.Passes(message.After) {
 		// Without room, asking for the frames again would only have them sent and dropped without pause.
 		if f.storage.HasRoom(f.log.Last().End) {
 			f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit()})
 		}
 		return
 	}
-	f.takeInTurn(message.After, message.Frames)
+	f.extend(message.After, message.Frames)
 	f.learnCommit(message.Commit)
 }
 
@@ -122,13 +139,20 @@ func (f *follower) extend(matched wire.Mark, frames []wire.Frame) {
 
 // take puts a frame in the log, in place of anything that is there.
 func (f *follower) take(frame wire.Frame) bool {
+	if frame.Start() < f.log.Last().End {
+		f.commitByEvidence()
+	}
 	if frame.Start() < f.log.Commit().End {
 		return false // The histories have forked. The leader's next probe shows it that.
+	}
+	if f.evidenceContradicts(frame) && frame.End() > f.leaderCommit {
+		return false // There is still time to keep this leader from committing a fork.
 	}
 	if !f.storage.HasRoom(frame.Start()) {
 		return false
 	}
 	if frame.Start() < f.log.Last().End {
+		f.setAside(f.log.framesFrom(frame.Start()), frame.Term(), recordsUnconfirmed(frame))
 		assert.That(frame.Start() >= f.matched, "what matched this leader is not truncated for it")
 		f.board.Info(notice.SuffixTruncated, "dropping uncommitted frames from %v to %v", frame.After(), f.log.Last())
 		if f.log.membershipEnd > frame.Start() {
@@ -137,9 +161,9 @@ func (f *follower) take(frame wire.Frame) bool {
 		f.log.truncate(frame.After())
 		f.storage.Truncate(frame.After())
 	}
+	f.NoteDelivery(f.leader)
 	f.log.append(frame)
 	f.storage.Append(frame)
-	f.noteTaken(len(frame))
 	return true
 }
 
@@ -154,56 +178,61 @@ func (f *follower) learnCommit(commit wire.Position) {
 // Strained reports whether the live log is reaching this follower late.
 func (n *Node) Strained() bool {
 	f, following := n.role.(*follower)
-	return following && n.Leader() != 0 && f.log.Last().End < f.tailed.end && n.now-f.tailed.at > n.config.Heartbeat
+	return following && n.Leader() != 0 && f.log.Last().End < f.tailed.end && n.now-f.tailed.at > n.timers.Heartbeat
 }
 
 // Behind reports whether this follower has long lacked something that it knows to be committed.
 func (n *Node) Behind() bool {
 	f, following := n.role.(*follower)
-	return following && f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.config.ElectionTimeout
+	return following && f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.timers.ElectionTimeout
 }
 
 func (f *follower) advance() {
 	if f.leader != 0 {
-		f.judge()
-		f.weighAnswer()
-	}
-	loyal := f.loyal()
-	if loyal {
-		f.vacantAt = f.now
+		f.judgeLeader()
 	}
 	if f.Leader() != 0 {
 		f.giveTurn(f.leader)
 	}
 	switch {
-	case loyal && !f.neglected():
+	case f.trustsLeader():
+		f.vacantAt = f.now
 		f.reported = false
-		f.standAt = f.soon()
+		f.standAt = f.after(f.timers.CampaignDelay)
 	case f.ballotUnsent():
-		f.vacantAt = f.now + f.config.ElectionTimeout
+		f.vacantAt = f.now + f.timers.ElectionTimeout
 		f.postpone()
-	case f.now < f.standAt || !f.mayStand():
-	case loyal || f.neglected() && f.Leader() != 0 && !f.late(): // All see lateness, so an ordinary trial will do.
-		f.challenge(true, "neglects the writes that are passed on for clients that cannot reach it")
-	default:
-		f.challenge(false, "is not getting writes saved")
+	case f.now >= f.standAt && f.mayStand():
+		f.challenge()
 	}
 }
 
 // emit acknowledges from what is durable now, so no acknowledgement is ever queued and then outlived.
 func (f *follower) emit() {
+	f.sendProbe()
 	match := min(f.matched, f.storage.Durable())
+	if f.evidenceContradictsPrefix(match) {
+		return // It took some of these frames before the evidence came. An acknowledgement could commit a fork.
+	}
 	if f.leader != 0 && f.storage.StateSaved() && (match > f.acked || f.ackOwed) {
 		f.acked, f.ackOwed = match, false
 		f.Send(f.leader, &wire.Ack{Match: match})
 	}
 }
 
-// Join moves the node to a committed base that came from the leader of a term. It reports whether that replaced
-// the log, in which case the caller must at once tell Storage. It decides now, not when the base was sent, since the
-// log may have moved in between.
+// Join moves the node to a committed base, which another node sent in a term. It reports whether that replaced the log,
+// in which case the caller must at once tell Storage. It decides now, not when the base was sent, since the log may have
+// moved in between.
 func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
-	assert.That(term <= n.hard.Term && base.Mark.Term <= term, "a base comes from a leader that this replica followed")
+	assert.That(base.Mark.Term <= term, "a base is no newer than its sender's term")
+	if term > n.hard.Term {
+		assert.That(!n.config.ID.IsRelay(), "a relay takes a snapshot only in its own term")
+		n.enterTerm(term, 0)
+		n.becomeFollowerKeepingDeadline()
+	}
+	if !n.log.Passes(base.Mark) && n.Role() != wire.Leader {
+		n.commitByEvidence()
+	}
 	switch commit := n.log.Commit(); {
 	case n.log.Passes(base.Mark):
 		n.board.Trace(notice.SnapshotNotNeeded)
@@ -213,15 +242,35 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 	default:
 		if !base.History.Passes(n.log.Last(), base.Mark.End) {
 			n.board.Trace(notice.SnapshotOverConflict)
+			dropped := slices.DeleteFunc(n.log.framesFrom(commit.End), func(frame wire.Frame) bool {
+				return base.History.Passes(frame.Mark(), base.Mark.End)
+			})
+			n.setAside(dropped, base.Mark.Term, base.NewlyUnconfirmed)
 		}
 		*n.log, replaced = *NewLog(base, nil, 0), true
+		n.joinedAt = base.Mark.End
 		if _, standing := n.role.(*candidate); standing {
 			n.becomeFollower()
 		}
 	}
-	if f, following := n.role.(*follower); following && term == n.hard.Term {
-		f.matched, f.ackOwed = max(f.matched, base.Mark.End), true
-		f.learnCommit(base.Mark.End)
+	if f, following := n.role.(*follower); following && f.leader != 0 {
+		f.joined(base.Mark, replaced)
 	}
 	return replaced
+}
+
+// joined acknowledges a snapshot if it is known to lie on the leader's log. Otherwise the leader's next empty Replicate
+// finds out where this log now ends.
+//
+// It is not enough that the leader sent it. That replica may since have stepped down, and taken a snapshot of another history.
+func (f *follower) joined(base wire.Mark, replaced bool) {
+	leaderLog := &f.enrol(f.leader).pulse.Outline
+	inLeaderLog := leaderLog.Last.Term == f.hard.Term && leaderLog.Reigns.Passes(base, leaderLog.Last.End)
+	if inLeaderLog || base.Term == f.hard.Term {
+		f.matched = max(f.matched, base.End)
+		f.ackOwed = true
+		f.learnCommit(base.End)
+	} else if replaced {
+		f.matched = 0
+	}
 }

@@ -9,16 +9,15 @@ import (
 	"tideline/internal/wire"
 )
 
-// handover is a leader's attempt to pass its place on. It goes on serving while its clients connect to the successor.
-// Then it takes no new frames, lets those in flight commit so that their clients are answered, and only then tells the
-// successor to stand.
+// handover is a leader's attempt to pass its place on. It takes no new frames, lets those in flight commit so that their
+// clients are answered, and only then tells the successor to stand.
 type handover struct {
 	to       wire.NodeID
 	drainAt  time.Duration
 	remindAt time.Duration
 }
 
-func (l *leader) draining() bool { return l.handover != nil && l.now >= l.handover.drainAt }
+func (l *leader) draining() bool { return l.handover != nil }
 
 // HandOver starts to pass leadership to a replica, or if to is 0, to the best placed. The node must be Accepting.
 func (n *Node) HandOver(to wire.NodeID) error {
@@ -34,6 +33,8 @@ func (n *Node) HandOver(to wire.NodeID) error {
 		return fmt.Errorf("replica %d is not a member", to)
 	case !l.couldSucceed(successor):
 		return fmt.Errorf("replica %d is not a voter that is caught up and in touch", to)
+	case l.isDistant(successor):
+		return fmt.Errorf("replica %d is much further away than a majority, which would replace it at once", successor.id)
 	}
 	l.startHandover(successor, "an operator asked")
 	return nil
@@ -51,6 +52,10 @@ func (l *leader) couldSucceed(p *progress) bool {
 	return p.id != l.config.ID && p.voter && l.healthy(p)
 }
 
+func (l *leader) isDistant(p *progress) bool {
+	return l.baseline.IsDistant(l.enrol(p.id).link.RoundTrip())
+}
+
 // healthy reports whether a member is Proven, in touch, and able to follow the live tail.
 func (l *leader) healthy(p *progress) bool {
 	return p.standing == wire.Proven && (p.id == l.config.ID || l.inTouch(l.enrol(p.id)) && !l.straggles(p))
@@ -59,7 +64,7 @@ func (l *leader) healthy(p *progress) bool {
 func (l *leader) chooseSuccessor() *progress {
 	var best *progress
 	for _, p := range l.members {
-		if !l.couldSucceed(p) {
+		if !l.couldSucceed(p) || l.isDistant(p) {
 			continue
 		}
 		if best == nil || l.seenRoomBy(p) && !l.seenRoomBy(best) || l.seenRoomBy(p) == l.seenRoomBy(best) && p.match > best.match {
@@ -69,16 +74,29 @@ func (l *leader) chooseSuccessor() *progress {
 	return best
 }
 
+func (l *leader) seenRoomBy(p *progress) bool { return l.enrol(p.id).pulse.SeesRoom }
+
+// offerHandover starts a handover to the best placed replica, unless one has been tried lately.
+func (l *leader) offerHandover(reason string) {
+	if l.handover != nil || l.now < l.nextOfferAt {
+		return
+	}
+	if successor := l.chooseSuccessor(); successor != nil {
+		l.nextOfferAt = l.now + l.timers.HandoverRetry
+		l.startHandover(successor, reason)
+	}
+}
+
 func (l *leader) startHandover(to *progress, reason string) {
 	l.board.Info(notice.HandoverStarted, "handing term %d over to replica %d: %s", l.hard.Term, to.id, reason)
-	l.handover = &handover{to: to.id, drainAt: l.now + l.Conditions.WarningTime}
+	l.handover = &handover{to: to.id, drainAt: l.now}
 	l.heartbeatAt = l.now // The followers must hear of it first.
 }
 
 // awaitSuccessor holds a follower back when its leader has given way to a later term in a handover. The successor cannot
 // ask for votes until its disk has that term, and would otherwise be overtaken.
 func (n *Node) awaitSuccessor(from wire.NodeID) {
-	if f, following := n.role.(*follower); following && f.leader == from && f.yielding && !f.gone {
+	if f, following := n.role.(*follower); following && f.leader == from && f.report.Yielding && !f.gone {
 		f.postpone()
 	}
 }
@@ -90,11 +108,11 @@ func (l *leader) advanceHandover() {
 	}
 	successor, last := l.progressOf(h.to), l.log.Last()
 	switch {
-	case l.now >= h.drainAt+2*l.config.ElectionTimeout || successor == nil:
+	case l.now >= h.drainAt+l.timers.HandoverTimeout || successor == nil:
 		l.board.Warn(notice.HandoverAbandoned, "replica %d did not take over in time; still leading", h.to)
 		l.handover = nil
 	case l.log.Commit() == last && successor.match == last.End && l.now >= h.remindAt:
-		h.remindAt = l.now + l.config.Heartbeat
+		h.remindAt = l.now + l.timers.Heartbeat
 		l.SendTo(successor.id, successor.boot, &wire.TakeOver{})
 	}
 }

@@ -22,18 +22,22 @@ type leader struct {
 	heartbeatAt time.Duration
 	queries     []query
 
-	pace pace
-	turn int // Rises with each frame that followers pass on.
+	quorumHeld      wire.Position // How much of the log a majority has.
+	replicatedBytes uint64        // How much that has grown in this term.
+	diskLag         diskLag
+	probeAt         time.Duration // When it next probes itself.
 
-	movedAt  time.Duration // When the commit position last moved, or had no need to.
-	handover *handover
-	fitness  fitness
+	handover    *handover
+	nextOfferAt time.Duration // When it may next start a handover by itself.
 }
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
-	l := &leader{Node: n, termStart: n.log.Last().End, movedAt: n.now}
+	l := &leader{Node: n, termStart: n.log.Last().End}
+	n.monitor.Follow(n.now)
 	n.role, n.trial = l, nil
 	n.reads.askAgain()
+	n.ensureProofKey()
+	n.pulseAt = n.now // Followers learn the key from it, and the outline of this log.
 	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
 	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
 
@@ -96,20 +100,24 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		l.receiveAck(p, body.Match, envelope.Standing)
 	case *wire.Reject:
 		l.receiveReject(p, body)
-	case *wire.Receipt:
-		if via := l.progressOf(body.Via); via != nil {
-			via.passedOn(body.End)
-		}
 	case *wire.HeartbeatReply:
 		if body.Round > p.round && body.Round <= l.round {
 			p.round, p.repliedAt = body.Round, l.now
 		}
+	case *wire.Forward:
+		l.receiveProbe(p, body.Probe)
 	case *wire.ReadQuery:
 		l.receiveQuery(from.id, from.boot, body.Number)
 	}
 }
 
 func (l *leader) advance() {
+	if !l.established() && l.lacksCommittedFrames() {
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: another log is committed to %v, and this one lacks that",
+			l.hard.Term, l.evidence.Commit)
+		l.becomeFollower()
+		return
+	}
 	l.reviseMembers()
 	self := l.progressOf(l.config.ID)
 	self.round, self.repliedAt = l.round, l.now
@@ -118,12 +126,15 @@ func (l *leader) advance() {
 	}
 	l.advanceCommit()
 	l.callOnReserve()
-	if l.working() {
-		l.stalledSince = l.now
-	}
 	l.answerQueries()
-	if l.resignIfUnfit() {
+	l.probeSelf()
+	l.answerProbes()
+	l.judgeSelf()
+	if l.stepDownIfDeposed() {
 		return
+	}
+	if l.Conditions.Leaving {
+		l.offerHandover("this replica is shutting down")
 	}
 	if l.admissible(self) {
 		l.admit()
@@ -143,14 +154,24 @@ func (l *leader) advanceCommit() {
 	// Nor are they counted by a new membership until its own frame is among them, since a crash could yet undo it.
 	if held > l.termStart && held >= l.log.membershipEnd && held > l.log.Commit().End {
 		l.log.commitTo(held)
-		l.movedAt = l.now
 		if held > l.storage.Durable() {
 			l.board.Trace(notice.CommittedAheadOfDisk)
 		}
 	}
-	if l.log.Commit() == l.log.Last() {
-		l.movedAt = l.now
+	l.countReplicated(held)
+}
+
+func (l *leader) countReplicated(held wire.Position) {
+	if held <= l.quorumHeld {
+		return
 	}
+	if l.quorumHeld != 0 {
+		l.replicatedBytes += uint64(l.log.BytesBetween(l.quorumHeld, held))
+		if !l.established() && l.mayCatchUp(0) {
+			l.monitor.CatchingUp(l.now)
+		}
+	}
+	l.quorumHeld = held
 }
 
 // quorumValue is the greatest value that a majority of the seats have reached, among those that count.
@@ -185,35 +206,29 @@ func (l *leader) wantsAdmissionFrame() bool {
 	})
 }
 
-// open reports whether a write could be taken on now. A leader whose own disk has fallen too far behind seals nothing,
-// and since the others have committed all that it did seal, it would otherwise look merely idle.
-func (l *leader) open() bool {
-	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End)
-}
-
 func (l *leader) emit() {
 	l.reviseMembers()
 	var round uint64
 	if l.now >= l.heartbeatAt || l.wantsRound() {
 		l.round++
-		round, l.heartbeatAt = l.round, l.now+l.config.Heartbeat
+		round, l.heartbeatAt = l.round, l.now+l.timers.Heartbeat
 		l.progressOf(l.config.ID).round = round
 		l.answerQueries() // A lone voter confirms itself.
 	}
-	l.release()
-	open, confirmed := l.open(), l.confirmedRound()
 	for _, p := range l.members {
 		if p.id == l.config.ID || p.boot == 0 {
 			continue
 		}
 		l.replicate(p)
 		admit := l.admissible(p)
-		if round != 0 || admit != p.toldAdmit || p.toldCommit < min(l.log.Commit().End, p.next.End) {
+		// While more frames are on their way, the next one will carry the commit position, which saves a packet.
+		commitIsNews := p.toldCommit < min(l.log.Commit().End, p.next.End) && l.log.Commit() == l.log.Last()
+		if round != 0 || admit != p.toldAdmit || commitIsNews {
 			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
-				Commit: p.toldCommit, Last: l.log.Last().End, Round: round, Confirmed: confirmed,
-				Open: open, Backlog: l.Conditions.Backlog, Yielding: l.handover != nil,
-				Admit: admit, Reached: l.sightingOf(p.id),
+				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
+				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
+				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id),
 			})
 		}
 	}

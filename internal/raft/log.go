@@ -11,14 +11,18 @@ import (
 // Base is a committed prefix of the log, summed up.
 type Base struct {
 	Mark       wire.Mark
+	Digest     uint32 // Of the frame that ends at the mark, or 0 if that is not known.
 	Entries    wire.Index
 	History    wire.History
 	Membership wire.Membership
+	// NewlyUnconfirmed says that a snapshot records an unconfirmed election of which its receiver did not know.
+	NewlyUnconfirmed bool
 }
 
 // Log is the newest part of the log, in memory: every frame that is not committed, and a cache of some that are.
 type Log struct {
 	base        wire.Mark  // Where frames[0] starts.
+	baseDigest  uint32     // Of the frame that ends there, or 0 if that is not known.
 	baseEntries wire.Index // The index that it starts at.
 	frames      []cached
 	total       int // Bytes of all frames ever added and not truncated.
@@ -40,7 +44,7 @@ type cached struct {
 func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
 		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
-		committedMembership: base.Membership,
+		committedMembership: base.Membership, baseDigest: base.Digest,
 	}
 	l.setMembership(base.Membership, 0)
 	for _, frame := range frames {
@@ -61,6 +65,38 @@ func (l *Log) Membership() wire.Membership { return l.membership }
 
 // Passes reports whether the log passes through the mark.
 func (l *Log) Passes(mark wire.Mark) bool { return l.history.Passes(mark, l.Last().End) }
+
+// commitTip identifies the committed part of the log.
+func (l *Log) commitTip() wire.Tip {
+	return wire.Tip{Mark: l.commit, Digest: l.digestEnding(l.commit.End)}
+}
+
+// contradicts reports whether the committed part of the log reaches as far as another committed log's tip, and differs
+// from it. Then the two histories have forked.
+func (l *Log) contradicts(tip wire.Tip) bool {
+	if tip.End > l.commit.End {
+		return false
+	}
+	if !l.Passes(tip.Mark) {
+		return true
+	}
+	if tip.End < l.base.End {
+		return false // The frame has left the cache, so there is only its term to go by.
+	}
+	if l.markBefore(l.search(tip.End)) != tip.Mark {
+		return true // No frame ends there.
+	}
+	digest := l.digestEnding(tip.End)
+	return digest != 0 && tip.Digest != 0 && digest != tip.Digest
+}
+
+// digestEnding is the digest of the frame that ends at a position in the cache, or 0 if that is not known.
+func (l *Log) digestEnding(end wire.Position) uint32 {
+	if count := l.search(end); count > 0 {
+		return l.frames[count-1].Digest()
+	}
+	return l.baseDigest
+}
 
 // outline has enough of the history for a voter to see where two logs part, unless that was long ago.
 func (l *Log) outline() wire.Outline {
@@ -92,6 +128,7 @@ func (l *Log) Evict(limit wire.Position, keepBytes int) {
 	limit = min(limit, l.commit.End)
 	for len(l.frames) > 0 && l.frames[0].End() <= limit && l.total-l.frames[0].before > keepBytes {
 		l.base, l.baseEntries = l.frames[0].Mark(), l.frames[0].EndIndex()
+		l.baseDigest = l.frames[0].Digest()
 		l.frames[0] = cached{}
 		l.frames = l.frames[1:]
 	}
@@ -103,6 +140,14 @@ func (l *Log) batch(from, to wire.Position, maxBytes int) (frames []wire.Frame) 
 		if maxBytes -= frame.SlotBytes(); maxBytes < 0 && len(frames) > 0 {
 			break
 		}
+		frames = append(frames, frame.Frame)
+	}
+	return frames
+}
+
+// framesFrom returns a new slice of the cached frames from a position on.
+func (l *Log) framesFrom(position wire.Position) (frames []wire.Frame) {
+	for _, frame := range l.frames[l.search(position):] {
 		frames = append(frames, frame.Frame)
 	}
 	return frames

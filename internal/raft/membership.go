@@ -20,8 +20,8 @@ var ErrChangeLater = errors.New("another change is under way, or replicas are st
 // change only when a majority of the next ones hold the log up to the last change, with no gap. Every later frame is
 // on a majority of the present voters, and so within any majority of the next.
 
-// AddMember proposes a new learner. The node must be Accepting.
-func (n *Node) AddMember(member wire.Member) error {
+// AddMember proposes a new learner. The node must be Accepting. With mayFork it does not return ErrMayFork.
+func (n *Node) AddMember(member wire.Member, mayFork bool) error {
 	l, membership := n.role.(*leader), n.log.Membership()
 	old, present := membership.Find(member.ID)
 	switch {
@@ -37,11 +37,15 @@ func (n *Node) AddMember(member wire.Member) error {
 		return fmt.Errorf("replica %d is not a voter, so it cannot be replaced", member.Replaces)
 	}
 	member.Learner = true
-	return l.changeAsAsked(membership.With(member), fmt.Sprintf("adding replica %d as a learner", member.ID))
+	next := membership.With(member)
+	if err := l.checkGrowth(next); err != nil && !mayFork {
+		return err
+	}
+	return l.changeAsAsked(next, fmt.Sprintf("adding replica %d as a learner", member.ID))
 }
 
-// RemoveMember proposes that a member leave. The node must be Accepting.
-func (n *Node) RemoveMember(id wire.NodeID) error {
+// RemoveMember proposes that a member leave. The node must be Accepting. With mayFork it does not return ErrMayFork.
+func (n *Node) RemoveMember(id wire.NodeID, mayFork bool) error {
 	l, membership := n.role.(*leader), n.log.Membership()
 	if _, present := membership.Find(id); !present {
 		if slices.Contains(membership.Removed, id) {
@@ -49,7 +53,12 @@ func (n *Node) RemoveMember(id wire.NodeID) error {
 		}
 		return fmt.Errorf("replica %d is not a member", id)
 	}
-	return l.changeAsAsked(membership.Without(id), fmt.Sprintf("removing replica %d", id))
+	next := membership.Without(id)
+	// Learners may be waiting to make the cluster grow once this voter has gone.
+	if err := l.checkGrowth(next); err != nil && !mayFork && membership.IsVoter(id) {
+		return err
+	}
+	return l.changeAsAsked(next, fmt.Sprintf("removing replica %d", id))
 }
 
 func (l *leader) changeAsAsked(next wire.Membership, why string) error {
@@ -97,13 +106,13 @@ func (l *leader) change(next wire.Membership, why string) error {
 			healthy, len(seats))
 	}
 	if !next.IsVoter(l.config.ID) {
-		if l.now >= l.fitness.nextOfferAt {
-			l.fitness.nextOfferAt = l.now + 6*l.config.ElectionTimeout
-			l.startHandover(l.chooseSuccessor(), "this replica is to be removed")
-		}
+		l.offerHandover("this replica is to be removed")
 		return ErrChangeLater
 	}
 	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
+		return ErrChangeLater
+	}
+	if raisesTolerance(l.log.seats, seats) && l.countSeats(l.log.seats, l.holdsMembership) < len(l.log.seats) {
 		return ErrChangeLater
 	}
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
@@ -123,7 +132,7 @@ func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count
 }
 
 func (l *leader) audible(p *progress) bool {
-	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.config.ElectionTimeout)
+	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
 }
 
 // inherited reports whether a member holds everything up to the latest membership's frame.

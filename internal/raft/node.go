@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tideline/internal/assert"
+	"tideline/internal/health"
 	"tideline/internal/notice"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -23,31 +25,31 @@ type Config struct {
 
 	SegmentBytes int
 	WindowBytes  int
-	SendingBytes int
 	MessageBytes int
-	// With this many bytes uncommitted a leader sends only two copies of a frame, or one, and followers pass them on.
-	TwoCopiesBytes, OneCopyBytes int
+	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.
+	JoinedAt wire.Position
+	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
+	ProofKey      wire.ProofKey
+	Proof         wire.CommitProof
+	FreshProofKey wire.ProofKey
+	KeyGeneration uint32
 
-	Heartbeat       time.Duration
-	ElectionTimeout time.Duration
-	Patience        time.Duration
-	Grace           time.Duration
+	LoadBytes int // See health.NewMonitor.
+
+	// Timers gives the timers for the round trip that the node has measured.
+	Timers func(roundTrip time.Duration) timing.Timers
 }
 
 // Conditions are what the rest of the replica knows and the protocol must respect.
 type Conditions struct {
-	Wall     int64 // Dates frames.
-	DiskFull bool
-	DiskSlow bool
-	DiskHung bool
-	HasGap   bool // Some older log is missing or not yet verified.
-	Leaving  bool // The replica is shutting down, so it should not lead.
-	Backlog  bool // Writes have long been waiting for this leader to decide them.
-	Readers  int  // Connections that have a read open.
-	// CatchUpTime is how long a snapshot may fairly hold up commits.
-	CatchUpTime time.Duration
-	// WarningTime is how long clients need to get ready for a handover.
-	WarningTime time.Duration
+	Wall       int64 // Dates frames.
+	DiskFull   bool
+	SyncTime   time.Duration // How long the disk is taking to write and sync.
+	DiskHung   bool
+	HasGap     bool   // Some older log is missing or not yet verified.
+	Leaving    bool   // The replica is shutting down, so it should not lead.
+	StateBytes uint64 // The size of the latest checkpoint.
+	Readers    int    // Connections that have a read open.
 }
 
 // Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then
@@ -60,6 +62,9 @@ type Node struct {
 	board   *notice.Board
 	random  *rand.Rand
 
+	timers  timing.Timers
+	monitor health.Monitor // Of the present leader, which may be this node.
+
 	now  time.Duration
 	hard HardState
 	log  *Log
@@ -71,9 +76,23 @@ type Node struct {
 	roster
 	turns
 	supply
-	excuses
+	surroundings
 	ambition
-	reads reads
+	reads    reads
+	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
+	request  snapshotRequest
+
+	evidence wire.Outline // See evidence.go.
+	proofs   proofs
+	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
+	wanted      wire.Mark
+	wantedSince time.Duration
+	// shortQuorum is the peers that, with this replica, were seen at shortQuorumAt to be a majority that lacks committed frames.
+	shortQuorum       []wire.NodeID
+	shortQuorumAt     time.Duration
+	nextForkAlarmAt   time.Duration
+	nextHolderAlarmAt time.Duration
+	nextKeyAlarmAt    time.Duration
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
 	stalledSince time.Duration // The same, or if that is later, when a leader last served.
@@ -101,6 +120,10 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	assert.That(hard.Standing != wire.Proven, "a replica is never Proven when it starts")
 	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
 	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
+	n.monitor = health.NewMonitor(config.LoadBytes)
+	n.joinedAt = config.JoinedAt
+	n.proofs = proofs{key: config.ProofKey, latest: config.Proof}
+	n.timers = config.Timers(0)
 	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
 	if n.becomeFollower(); config.ID.IsRelay() {
 		n.becomeRelay()
@@ -127,6 +150,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil {
 		return false
 	}
+	n.TakeEvidence(envelope)
 	// Any envelope tells of its sender's standing. If a later leader made it Proven, then what it acknowledged in this
 	// term while it was not would begin to count, so no leader outlasts news of a later term, however it comes.
 	if _, leads := n.role.(*leader); leads && envelope.Term > n.hard.Term {
@@ -156,9 +180,21 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
 		}
 		n.receiveInTerm(from, envelope)
-	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer,
-		*wire.Passed, *wire.Receipt:
+	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
 		n.receiveInTerm(from, envelope)
+	case *wire.Forward:
+		if body.Probe != 0 {
+			n.receiveInTerm(from, envelope)
+			return false
+		}
+	case *wire.Forwarded:
+		if body.Probe != 0 {
+			n.receiveInTerm(from, envelope)
+			return false
+		}
+		if from.id == n.Leader() {
+			n.monitor.Replied(n.now)
+		}
 	}
 	return true
 }
@@ -186,9 +222,11 @@ func (n *Node) Advance() {
 	if n.stillLost && n.storage.StateSaved() {
 		n.stillLost, n.pulseAt = false, n.now
 	}
-	n.advanceExcuses()
+	n.expireEvidence()
+	n.reportMissingHolder()
 	n.role.advance()
 	n.advanceTrial()
+	n.advanceSnapshotRequest()
 	if !n.majorityInTouch() {
 		n.quorateSince, n.stalledSince = n.now, n.now
 	}
@@ -256,13 +294,10 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	}
 }
 
-// after is a moment at least base from now, and at most spread later than that.
-func (n *Node) after(base, spread time.Duration) time.Duration {
-	return n.now + base + time.Duration(n.random.Int64N(int64(spread)+1))
+// after draws a moment that lies within a range from now.
+func (n *Node) after(delay timing.Range) time.Duration {
+	return n.now + delay.Min + time.Duration(n.random.Int64N(int64(delay.Max-delay.Min)+1))
 }
-
-// soon leaves only enough time to keep the replicas from all standing at once.
-func (n *Node) soon() time.Duration { return n.after(n.config.Heartbeat/4, 2*n.config.Heartbeat) }
 
 // Log is the node's log. Only the node may extend it.
 func (n *Node) Log() *Log { return n.log }
@@ -303,7 +338,7 @@ func (n *Node) Leader() wire.NodeID {
 	case *relay:
 		return role.leader()
 	case *follower:
-		if !role.gone && n.now-role.heardAt < n.config.ElectionTimeout {
+		if !role.gone && n.now-role.heardAt < n.timers.ElectionTimeout {
 			return role.leader
 		}
 	}

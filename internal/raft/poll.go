@@ -10,33 +10,66 @@ import (
 // poll is one round of asking for votes, in a trial or in an election.
 type poll struct {
 	*Node
-	term      wire.Term
-	isTrial   bool
-	transfer  bool
-	votes     []vote
-	learners  []wire.NodeID // Those that a mandate by all still waits for.
-	startedAt time.Duration
-	askedAt   time.Duration // When the requests could leave, which in an election is after the disk has the term.
+	term        wire.Term
+	isTrial     bool
+	leapt       bool // The election has skipped terms, as an unconfirmed one must.
+	votes       []vote
+	learners    []wire.NodeID // Those that a mandate by all still waits for.
+	unheld      []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
+	startedAt   time.Duration
+	isWon       bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
+	heldAt      time.Duration // When it began to wait for sound voters, or 0.
+	wonAt       time.Duration // When only the rivals were left to wait for, or 0.
+	rivalsAhead int           // How many replicas were then to stand first.
+	askedAt     time.Duration // When the requests could leave, which in an election is after the disk has the term.
 }
 
-// canvass addresses every request at one instant, to the runs known at that instant, and never repeats one. A mandate
+// canvass addresses every request at one instant, to the runs known at that instant, and an election never repeats one. A mandate
 // by all depends on that: it shows that all the runs that answer were alive together.
 func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
+	n.askForVotes(request, send)
+	learners := decisiveLearners(n.log.Membership())
+	own := vote{from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing, granted: true}
+	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
+	if request.Trial {
+		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
+	}
+	p := &poll{
+		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
+		startedAt: n.now, askedAt: n.now, votes: []vote{own},
+	}
+	p.countWaitsEndedBy(n.now)
+	return p
+}
+
+func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
 	request.Outline = n.log.outline()
-	voters, learners := n.log.Membership().Voters(), decisiveLearners(n.log.Membership())
-	for _, id := range slices.Concat(voters, learners) {
+	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
 		if id != n.config.ID {
 			send(n.enrol(id), request)
 		}
 	}
-	return &poll{
-		Node: n, term: request.Term, isTrial: request.Trial, transfer: request.Transfer, learners: learners,
-		startedAt: n.now, askedAt: n.now,
-		votes: []vote{{
-			from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing,
-			granted: true, waited: !n.awaitsBetterLog(n.config.ID, &request.Outline),
-		}},
+}
+
+// countWaitsEndedBy counts the voters whose waits for a better log are over by a moment, and no others.
+func (p *poll) countWaitsEndedBy(moment time.Duration) {
+	for i := range p.votes {
+		p.votes[i].waited = p.votes[i].waitedAt <= moment
 	}
+}
+
+// waitedAt is from when a request for a vote would reach a voter after its wait for a better log.
+func (p *poll) waitedAt(voter wire.NodeID, ballot *wire.Ballot) time.Duration {
+	switch {
+	case ballot.Waited:
+		return 0
+	case !ballot.Trial || ballot.WaitLeft == 0:
+		return never
+	}
+	// The ballot has taken half a round trip, and the request will take the other half. To come too early would lose the
+	// election, so some of that is left as a margin.
+	travelTime := p.enrol(voter).link.RoundTrip() * 7 / 8
+	return p.now + time.Duration(min(ballot.WaitLeft, uint64(never))) - travelTime
 }
 
 // decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
@@ -52,10 +85,24 @@ func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
 }
 
 func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
-	switch from := envelope.From; {
-	case ballot.Term != p.term || ballot.Trial != p.isTrial || p.answered(from):
+	if ballot.Term != p.term || ballot.Trial != p.isTrial {
+		return
+	}
+	from := envelope.From
+	if p.isTrial {
+		// A pre-vote promises nothing, so a voter may change its mind.
+		p.votes = slices.DeleteFunc(p.votes, func(v vote) bool { return v.from == from })
+	}
+	switch {
+	case p.answered(from):
 	case p.log.Membership().IsVoter(from):
-		p.votes = append(p.votes, vote{from, envelope.FromBoot, envelope.Standing, ballot.Granted, ballot.Waited})
+		p.votes = append(p.votes, vote{
+			from: from, boot: envelope.FromBoot, standing: envelope.Standing,
+			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
+		})
+		if ballot.Granted && envelope.Standing != wire.Lost {
+			p.unheld = intersect(p.unheld, ballot.Lacks)
+		}
 	case ballot.Granted:
 		p.learners = slices.DeleteFunc(p.learners, func(id wire.NodeID) bool { return id == from })
 	}
@@ -66,21 +113,24 @@ func (p *poll) answered(id wire.NodeID) bool {
 }
 
 func (p *poll) tally(votes []vote) mandate {
-	if won := tally(votes, p.log.seats, len(p.learners) == 0); won != unconfirmed || !p.config.StrictRecovery {
-		return won
+	won := tally(votes, p.log.seats, len(p.learners) == 0)
+	lacksFrames := len(p.unheld) > 0
+	mayReuseTerm := !p.isTrial && !p.leapt
+	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm) {
+		return noMandate
 	}
-	return noMandate
+	return won
 }
 
 // diskTime guesses how long the voters' disks take from how long this one did. The guess is bounded, since this one may
 // have been hung, and be the only slow one.
 func (p *poll) diskTime() time.Duration {
-	return min(p.askedAt-p.startedAt, p.config.ElectionTimeout*2/3)
+	return min(p.askedAt-p.startedAt, p.timers.MaxSyncGuess)
 }
 
 // mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
 func (p *poll) mandate() mandate {
-	awaited := p.now-p.askedAt < p.config.Heartbeat+2*p.diskTime() && p.awaitsAnswer()
+	awaited := p.now-p.askedAt < p.timers.BallotWait+2*p.diskTime() && p.awaitsAnswer()
 	switch won := p.tally(p.votes); {
 	case awaited && (won == unconfirmed || won == byProven && p.needsEveryone()):
 		return noMandate
@@ -104,7 +154,7 @@ func (p *poll) awaitsAnswer() bool {
 // needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
 // Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit.
 func (p *poll) needsEveryone() bool {
-	return !p.config.StrictRecovery && p.now-p.stalledSince >= p.config.Grace
+	return !p.config.StrictRecovery && p.now-p.stalledSince >= p.timers.Grace
 }
 
 func (p *poll) hasUnprovenVote() bool {

@@ -17,13 +17,14 @@ type progress struct {
 	greetedAt wire.Position
 	seenAt    time.Duration
 
-	match        wire.Position // It has the leader's log, on disk, up to here.
-	next         wire.Mark     // Frames up to here have been sent.
-	windowStart  wire.Position // Frames from here to next are in flight.
-	attempt      uint64        // Rises each time sending starts over, so that one loss causes one rewind.
-	probeAt      time.Duration // When to ask whether it has what was sent.
-	excusedUntil time.Duration // The leader does not wait for it, since it was far too slow.
-	detours
+	match       wire.Position // It has the leader's log, on disk, up to here.
+	next        wire.Mark     // Frames up to here have been sent.
+	windowStart wire.Position // Frames from here to next are in flight.
+	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
+	probeAt     time.Duration // When to ask whether it has what was sent.
+
+	probes         []probe // Oldest first.
+	probesToIgnore int     // See WritesUnreadable.
 
 	round      uint64
 	repliedAt  time.Duration
@@ -103,12 +104,11 @@ func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
 	if p.match > p.next.End {
 		p.next = l.log.markAt(p.match)
 	}
-	l.abandonDetours(p)
-	p.attempt, p.checked = p.attempt+1, p.next
+	p.attempt++
 	p.windowStart, p.probeAt = p.next.End, l.now+l.probeInterval()
 }
 
-func (l *leader) probeInterval() time.Duration { return 2 * l.config.Heartbeat }
+func (l *leader) probeInterval() time.Duration { return l.timers.Resend }
 
 func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.End }
 
@@ -116,10 +116,7 @@ func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.En
 // empty message behind them, which draws an Ack or a Reject, so that any loss is mended.
 func (l *leader) replicate(p *progress) {
 	for l.maySend(p) {
-		l.SendTo(p.id, p.boot, l.advanceBy(p, l.nextFrames(p)))
-	}
-	if l.checkDetours(p); p.awaitsPassed() {
-		return
+		l.sendFrames(p)
 	}
 	if p.match < l.log.Last().End && l.now >= p.probeAt {
 		p.probeAt = l.now + l.probeInterval()
@@ -134,35 +131,24 @@ func (l *leader) replicate(p *progress) {
 // maySend reports whether there are frames for a follower, and room in its window. Frames that have left the cache can
 // no longer be counted, so a window that reaches back to them is full.
 func (l *leader) maySend(p *progress) bool {
-	return p.next.End < l.pace.released && p.windowStart >= l.log.base.End &&
+	return p.next.End < l.log.Last().End && p.windowStart >= l.log.base.End &&
 		l.log.bytesFrom(p.windowStart)-l.log.bytesFrom(p.next.End) < l.config.WindowBytes
 }
 
-// nextFrames is one message's worth.
-func (l *leader) nextFrames(p *progress) (frames []wire.Frame) {
-	size := 0
-	for _, frame := range l.log.frames[l.log.search(p.next.End):l.log.search(l.pace.released)] {
-		if size += frame.SlotBytes(); len(frames) > 0 && size > l.config.MessageBytes {
-			break
-		}
-		frames = append(frames, frame.Frame)
-	}
-	return frames
-}
-
-// advanceBy counts a follower's next frames as sent, and returns the message for them.
-func (l *leader) advanceBy(p *progress, frames []wire.Frame) *wire.Replicate {
+// sendFrames sends a follower one message of the frames that it needs next.
+func (l *leader) sendFrames(p *progress) {
 	if p.match == p.next.End {
 		p.probeAt = l.now + l.probeInterval()
 	}
 	message := l.replicateAfter(p, p.next)
-	message.Frames, message.Early, p.next = frames, p.awaitsPassed(), frames[len(frames)-1].Mark()
-	return message
+	message.Frames = l.log.batch(p.next.End, l.log.Last().End, l.config.MessageBytes)
+	p.next = message.Frames[len(message.Frames)-1].Mark()
+	l.SendTo(p.id, p.boot, message)
 }
 
 func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
 	p.toldCommit = l.log.Commit().End
-	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit}
+	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit, Proof: l.CommitProof()}
 }
 
 // Needed is the start of the oldest frame that a follower or relay in touch has yet to be sent from the cache.
@@ -170,25 +156,22 @@ func (n *Node) Needed() wire.Position {
 	_, needed := n.relaysBehind()
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
-			if known := n.find(p.id); known != nil && n.inTouch(known) && !l.straggles(p) {
+			switch known := n.find(p.id); {
+			case known == nil || !n.inTouch(known):
+			case !l.straggles(p):
 				needed = min(needed, p.next.End)
+			case known.pulse.SnapshotAfter != 0:
+				needed = min(needed, known.pulse.SnapshotAfter) // It will need all that follows its snapshot.
 			}
 		}
 	}
 	return needed
 }
 
-// Stragglers lists the followers and relays in touch that need frames from this node which have left its cache.
-func (n *Node) Stragglers() []wire.NodeID {
-	ids, _ := n.relaysBehind()
-	l, leads := n.role.(*leader)
-	if !leads {
-		return ids
+// snapshotAfter is how far a snapshot must reach for a follower that has fallen out of the cache, and otherwise 0.
+func (l *leader) snapshotAfter(p *progress) wire.Position {
+	if l.straggles(p) {
+		return l.log.CacheStart()
 	}
-	for _, p := range l.members {
-		if known := n.find(p.id); known != nil && n.inTouch(known) && l.straggles(p) {
-			ids = append(ids, p.id)
-		}
-	}
-	return ids
+	return 0
 }

@@ -30,15 +30,11 @@ type flight struct {
 
 // Under strict recovery any two disks may be old or empty at once; otherwise none is, and elections may be
 // unconfirmed. Either way the cluster's own checks must hold: one order, no stale read, no intact disk accused.
-func TestRandomSchedules(t *testing.T) { runStorms(t, false) }
-
-func TestRandomSchedulesWithFramesPassedOn(t *testing.T) { runStorms(t, true) }
-
-func runStorms(t *testing.T, spreads bool) {
+func TestRandomSchedules(t *testing.T) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &storm{cluster: &cluster{t: t, spreads: spreads}, random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%4 != 0}
+			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%4 != 0}
 			s.intercept = s.launch
 			if s.forgets {
 				s.do("cluster 5 strict")
@@ -146,7 +142,9 @@ func (s *storm) mend() {
 func (s *storm) checkResumes() {
 	s.calm = true
 	s.pass(5 * time.Second)
-	if s.count(func(m *machine) bool { return m.Node != nil && m.Role() == wire.Leader && m.role.(*leader).working() }) != 1 {
+	if s.count(func(m *machine) bool {
+		return m.Node != nil && m.Role() == wire.Leader && m.Accepting() && m.trustsLeader()
+	}) != 1 {
 		s.status()
 		s.t.Fatalf("%s\nno leader after 5 seconds", &s.output)
 	}

@@ -32,7 +32,10 @@ func (n *Node) BeginRead() ReadTicket {
 // ReadsReady is the highest ticket for which the log's committed part has every append acknowledged before it.
 func (n *Node) ReadsReady() ReadTicket {
 	r := &n.reads
-	for len(r.answers) > 0 && r.answers[0].Commit <= n.log.Commit().End {
+	for len(r.answers) > 0 && r.answers[0].Commit.End <= n.log.Commit().End {
+		if n.log.contradicts(r.answers[0].Commit) {
+			break // This log is long enough, but has forked from the leader's. The leader's next probe stops this replica.
+		}
 		r.ready, r.answers = ReadTicket(r.answers[0].Number), r.answers[1:]
 	}
 	return r.ready
@@ -53,7 +56,7 @@ func (n *Node) askForReads() {
 		return
 	}
 	r.asked++
-	r.retryAt = n.now + 2*n.config.Heartbeat
+	r.retryAt = n.now + n.timers.Resend
 	if l, leads := n.role.(*leader); leads {
 		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
 	} else {
@@ -92,7 +95,7 @@ func (l *leader) answerQueries() {
 	}
 	for confirmed := l.confirmedRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
 		q := l.queries[0]
-		answer := wire.ReadAnswer{Number: q.number, Commit: l.log.Commit().End}
+		answer := wire.ReadAnswer{Number: q.number, Commit: l.log.commitTip()}
 		if q.from == l.config.ID {
 			l.reads.answer(answer)
 		} else {
@@ -105,7 +108,7 @@ func (l *leader) answerQueries() {
 func (n *Node) Readers() (ids []wire.NodeID) {
 	if l, leads := n.role.(*leader); leads {
 		for _, p := range l.members {
-			if p.id != n.config.ID && p.standing == wire.Proven && n.now-p.repliedAt < n.config.ElectionTimeout &&
+			if p.id != n.config.ID && p.standing == wire.Proven && n.now-p.repliedAt < n.timers.ElectionTimeout &&
 				p.match >= n.log.CacheStart() {
 				ids = append(ids, p.id)
 			}

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -11,10 +10,13 @@ import (
 // relay is the one role of a node whose ID is a relay's. It takes only committed frames, so any node that has them will
 // do as its source, it never truncates, and nothing that it forgets matters to anyone. Its roster holds those that it
 // visits, and the replicas' rosters never hold it.
+//
+// A gateway is a relay that asks its source for no frames. All that it takes from there is who leads and who the members are.
 type relay struct {
 	*Node
 	sourcing
-	beacon wire.Beacon // The source's latest.
+	beacon  wire.Beacon   // The source's latest.
+	members []wire.Member // What a gateway has been told.
 
 	attempt uint64
 	told    wire.Position // What the source last heard that this relay has taken.
@@ -33,7 +35,7 @@ func (n *Node) becomeRelay() {
 }
 
 // receiveRelaying takes an envelope to or from a relay. Only the bodies listed here pass, so none from a relay can
-// touch a vote, a term or a commit.
+// touch a term or a commit. For its one effect on votes, see witness.go.
 func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 	if visit, isVisit := envelope.Body.(*wire.Visit); isVisit && envelope.From.IsRelay() {
 		n.receiveVisit(envelope, visit)
@@ -51,6 +53,9 @@ func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 	case *wire.Forward:
 		return !isRelay
 	case *wire.Forwarded:
+		if isRelay && !envelope.From.IsRelay() {
+			r.keepProof(body.Proof)
+		}
 		return isRelay
 	case *wire.Beacon, *wire.Replicate, *wire.ReadAnswer, *wire.Expel, *wire.SnapshotChunk, *wire.Fetched:
 		if from := n.find(envelope.From); isRelay && from != nil {
@@ -61,19 +66,34 @@ func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 	return false
 }
 
+func (r *relay) isGateway() bool { return r.config.ID.IsGateway() }
+
+// Members is the latest list of replicas that this node knows. The caller must not change it.
+func (n *Node) Members() []wire.Member {
+	if r, isRelay := n.role.(*relay); isRelay && r.isGateway() {
+		return r.members
+	}
+	return n.log.Membership().Members
+}
+
 func (r *relay) receive(from *peer, envelope *wire.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *wire.Beacon:
 		r.receiveBeacon(from, envelope, body)
 	case *wire.Replicate:
 		if from.id == r.source {
+			r.keepProof(body.Proof)
 			r.receiveFrames(body)
 		}
 	case *wire.SnapshotChunk:
 		if from.id == r.source {
+			r.keepProof(body.Proof)
 			r.suppliedAt = r.now
 		}
 	case *wire.ReadAnswer:
+		if r.stopIfForked(body.Commit) {
+			return
+		}
 		r.reads.answer(*body)
 		r.confirmedAt = r.now
 	case *wire.Expel:
@@ -83,6 +103,9 @@ func (r *relay) receive(from *peer, envelope *wire.Envelope) {
 
 func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.Beacon) {
 	r.noteProspect(from, envelope, beacon)
+	if beacon.FalseProof && !from.id.IsRelay() {
+		r.proofs.latest = "" // The source's next message replaces it, on the disk too.
+	}
 	if beacon.Leader != 0 && envelope.Term > r.hard.Term {
 		r.enterTerm(envelope.Term, 0)
 	}
@@ -92,9 +115,31 @@ func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.
 	if from.id != r.source {
 		return
 	}
-	if r.beacon = *beacon; r.chased.end <= r.log.Commit().End {
-		r.chased = debt{end: beacon.Commit, at: r.now}
+	if r.fit(from.id) && r.stopIfForked(beacon.Commit) {
+		return
 	}
+	r.beacon = *beacon
+	r.keepProof(beacon.Proof)
+	if r.isGateway() {
+		r.currentUntil = r.now + r.timers.ElectionTimeout
+		if len(beacon.Members) > 0 && r.fit(from.id) {
+			r.members = beacon.Members
+		}
+		return
+	}
+	if r.chased.end <= r.log.Commit().End {
+		r.chased = debt{end: beacon.Commit.End, at: r.now}
+	}
+}
+
+// stopIfForked halts the relay if its log contradicts what its source has committed. That covers a relay which is level
+// with its source or ahead of it. One that is behind is checked by the source (see receiveVisit).
+func (r *relay) stopIfForked(sourceCommit wire.Tip) bool {
+	forked := r.log.contradicts(sourceCommit)
+	if forked {
+		r.expelled = &wire.Expel{}
+	}
+	return forked
 }
 
 func (r *relay) receiveFrames(message *wire.Replicate) {
@@ -108,6 +153,10 @@ func (r *relay) receiveFrames(message *wire.Replicate) {
 		if frame.After() != r.log.Last() || !r.storage.HasRoom(frame.Start()) {
 			continue
 		}
+		if frame.FirstIndex() != r.log.entries() { // A fork that was missed for want of a digest.
+			r.expelled = &wire.Expel{}
+			return
+		}
 		if frame.Term() > r.hard.Term {
 			r.enterTerm(frame.Term(), 0)
 		}
@@ -120,10 +169,10 @@ func (r *relay) receiveFrames(message *wire.Replicate) {
 
 func (r *relay) advance() {
 	if r.chased.at != 0 && r.chased.end <= r.log.Commit().End {
-		r.currentUntil = r.chased.at + r.config.Patience
+		r.currentUntil = r.chased.at + r.timers.Patience
 	}
 	r.chooseSource()
-	if r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {
+	if !r.isGateway() && r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {
 		r.board.Info(notice.Admitted, "caught up at %v: this relay now answers readers", r.log.Commit())
 		r.setStanding(wire.Proven)
 		r.tourAt = r.now
@@ -152,12 +201,12 @@ func (r *relay) emit() {
 			continue
 		}
 		if p.owedPulse = false; follows {
-			r.told, r.visitAt = r.log.Last().End, r.now+2*r.config.Heartbeat
+			r.told, r.visitAt = r.log.Last().End, r.now+2*r.timers.Heartbeat
 		}
 		r.SendTo(p.id, p.boot, &wire.Visit{
-			Self: r.config.Self, Reading: r.hard.Standing == wire.Proven && r.leader() != 0, Taken: r.log.Last(),
-			Readers: uint64(r.Conditions.Readers),
-			Follows: follows, Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
+			Self: r.config.Self, Reading: r.hard.Standing == wire.Proven && r.leader() != 0, Taken: r.log.commitTip(),
+			Readers: uint64(r.Conditions.Readers), Proof: r.CommitProof(),
+			Follows: follows && !r.isGateway(), Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
 		})
 	}
 }
@@ -177,9 +226,10 @@ func (n *Node) leaderBoot() wire.Boot {
 		return role.beacon.LeaderBoot
 	case *leader:
 		return n.config.Boot
-	}
-	if at := slices.IndexFunc(n.peers, func(p *peer) bool { return p.id == n.Leader() }); at >= 0 {
-		return n.peers[at].boot
+	case *follower:
+		if n.Leader() != 0 {
+			return role.leaderBoot
+		}
 	}
 	return 0
 }

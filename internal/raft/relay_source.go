@@ -27,19 +27,25 @@ type sourcing struct {
 
 // prospect is what a node that might be a source last said.
 type prospect struct {
-	leader       wire.NodeID // 0 if it has nothing to offer.
+	leader wire.NodeID // 0 if it has nothing to offer.
+	// steadyAt is when it will have been in touch and level for a while. Until then it is only a last resort.
+	steadyAt     time.Duration
 	shunnedUntil time.Duration
 }
 
-func (n *Node) tourPause() time.Duration { return 10 * n.config.Heartbeat }
+func (n *Node) tourPause() time.Duration { return 10 * n.timers.Heartbeat }
 
 func (r *relay) noteProspect(from *peer, envelope *wire.Envelope, beacon *wire.Beacon) {
+	known := r.prospects[from.id]
+	if beacon.Behind || !r.inTouch(from) {
+		known.steadyAt = r.now + 3*r.tourPause()/2
+	}
 	from.boot, from.heardAt, from.touchUntil = envelope.FromBoot, r.now, r.now+5*r.tourPause()/2
 	if from.id == r.source {
-		from.touchUntil = r.now + r.config.ElectionTimeout
+		from.touchUntil = r.now + r.timers.ElectionTimeout
 	}
-	known := r.prospects[from.id]
-	if known.leader = 0; envelope.Standing == wire.Proven {
+	known.leader = 0
+	if envelope.Standing == wire.Proven {
 		known.leader = beacon.Leader
 	}
 	r.prospects[from.id] = known
@@ -50,7 +56,7 @@ func (r *relay) noteProspect(from *peer, envelope *wire.Envelope, beacon *wire.B
 func (r *relay) reviseProspects() {
 	membership := r.log.Membership()
 	wanted := slices.Concat(r.config.Seeds, []wire.NodeID{r.source, r.config.Follow, r.planned()})
-	for _, member := range membership.Members {
+	for _, member := range r.Members() {
 		wanted = append(wanted, member.ID)
 	}
 	if len(r.fitReplicas()) == 0 {
@@ -105,9 +111,14 @@ func (r *relay) planned() wire.NodeID {
 // best is the source to have, or 0 if none is fit. The leader is the last resort, and only after a wait for another.
 func (r *relay) best() wire.NodeID {
 	choices := []wire.NodeID{r.config.Follow, r.planned()}
-	if followers := r.fitReplicas(); len(followers) > 0 {
-		choices = append(choices, followers[r.rank()%len(followers)])
+	followers := r.fitReplicas()
+	for i := range followers {
+		follower := followers[(r.rank()+i)%len(followers)]
+		if r.now >= r.prospects[follower].steadyAt {
+			choices = append(choices, follower)
+		}
 	}
+	choices = append(choices, r.source)
 	for _, p := range r.peers {
 		choices = append(choices, p.id)
 	}
@@ -115,7 +126,7 @@ func (r *relay) best() wire.NodeID {
 		r.sparedAt = r.now
 		return choices[at]
 	}
-	if at := slices.IndexFunc(choices, r.fit); at >= 0 && r.now-r.sparedAt > r.config.ElectionTimeout+r.tourPause() {
+	if at := slices.IndexFunc(choices, r.fit); at >= 0 && r.now-r.sparedAt > r.timers.ElectionTimeout+r.tourPause() {
 		return choices[at]
 	}
 	return 0
@@ -142,15 +153,15 @@ func (r *relay) chooseSource() {
 
 // judgeSource shuns for a while a source that says all is well, and yet sends no frames or no answers.
 func (r *relay) judgeSource() {
-	excused := !r.fit(r.source)
-	if excused || r.beacon.Commit <= r.log.Commit().End {
+	excused := !r.fit(r.source) || r.isGateway()
+	if excused || r.beacon.Commit.End <= r.log.Commit().End {
 		r.suppliedAt = r.now
 	}
 	if excused || r.reads.answered >= r.reads.wanted {
 		r.confirmedAt = r.now
 	}
-	if r.now-min(r.suppliedAt, r.confirmedAt) > 2*r.config.Patience {
-		r.prospects[r.source] = prospect{shunnedUntil: r.now + 3*r.config.Patience}
+	if r.now-min(r.suppliedAt, r.confirmedAt) > 2*r.timers.Patience {
+		r.prospects[r.source] = prospect{shunnedUntil: r.now + 3*r.timers.Patience}
 	}
 }
 
@@ -161,10 +172,16 @@ func (r *relay) follow(source wire.NodeID) {
 	if old := r.find(r.source); old != nil {
 		old.owedPulse = true
 	}
-	if r.chased, r.beacon.Commit = (debt{}), 0; source != 0 {
-		r.board.Info(notice.SourceFound, "copying the log from node %d", source)
+	r.chased = debt{}
+	r.beacon.Commit = wire.Tip{}
+	if source != 0 {
+		if r.isGateway() {
+			r.board.Info(notice.SourceFound, "taking news of the cluster from node %d", source)
+		} else {
+			r.board.Info(notice.SourceFound, "copying the log from node %d", source)
+		}
 		p := r.find(source)
-		p.touchUntil = min(p.touchUntil, r.now+2*r.config.ElectionTimeout)
+		p.touchUntil = min(p.touchUntil, r.now+2*r.timers.ElectionTimeout)
 	}
 	r.source, r.attempt, r.visitAt = source, r.attempt+1, r.now
 	r.suppliedAt, r.confirmedAt = r.now, r.now

@@ -12,7 +12,8 @@ import (
 type supply struct {
 	visitors []*visitor
 	// relays is in order of ID, and is never changed in place. A replica lists its visitors, and a relay what it is told.
-	relays []wire.Member
+	relays          []wire.Member
+	announcedLeader wire.NodeID
 }
 
 // visitor is the latest known run of a relay.
@@ -23,6 +24,8 @@ type visitor struct {
 	next       wire.Mark // Frames up to here have been sent.
 	probeOwed  bool
 	queries    []relayQuery
+
+	showedFalseProof bool // In its latest visit.
 }
 
 // relayQuery waits for a linearizable read of this node's own, which began after the query arrived.
@@ -48,6 +51,7 @@ func (n *Node) visitor(id wire.NodeID) *visitor {
 }
 
 func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
+	testimony := n.HearWitness(visit.Proof) // A relay with a lost history is told so below.
 	v, self := n.visitor(envelope.From), visit.Self
 	if self.ID != envelope.From || len(self.Addr)+len(self.Peer)+len(self.Kafka)+len(self.HTTP) > 4*wire.MaxNameBytes ||
 		v == nil && len(n.visitors) >= wire.MaxRelays {
@@ -59,26 +63,56 @@ func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 	}
 	moved := v.Self != self
 	if v.boot != envelope.FromBoot || visit.Attempt > v.Attempt {
-		*v = visitor{Visit: *visit, boot: envelope.FromBoot, next: visit.Taken}
+		*v = visitor{Visit: *visit, boot: envelope.FromBoot, next: visit.Taken.Mark}
 	} else if visit.Attempt == v.Attempt && visit.Taken.End >= v.Taken.End {
 		v.Visit, v.probeOwed = *visit, visit.Taken == v.Taken
 	}
 	if v.heardAt = n.now; v.Taken.End > v.next.End {
-		v.next = v.Taken
+		v.next = v.Taken.Mark
 	}
 	if moved {
 		n.listVisitors()
 	}
-	// What has committed in a later term than the relay's last frame extends all that the relay rightly has.
-	if commit := n.log.Commit(); commit.Term > visit.Taken.Term && !n.log.history.Passes(visit.Taken, commit.End) {
+	// What has committed in a later term than the relay's last frame extends all that the relay rightly has. Without a
+	// later term, this node may itself be the one from a lost history, so it speaks only if the relay chose it as source.
+	commit := n.log.Commit()
+	superseded := commit.Term > visit.Taken.Term && !n.log.history.Passes(visit.Taken.Mark, commit.End)
+	if superseded || visit.Follows && n.log.contradicts(visit.Taken) {
 		n.SendTo(envelope.From, envelope.FromBoot, &wire.Expel{})
 		return
 	}
-	beacon := &wire.Beacon{Commit: n.log.Commit().End, Leader: n.Leader(), LeaderBoot: n.leaderBoot(), Share: n.Share()}
-	if visit.Curious {
+	v.showedFalseProof = testimony == False
+	n.sendBeacon(v, visit.Curious)
+}
+
+func (n *Node) sendBeacon(v *visitor, withRelays bool) {
+	beacon := &wire.Beacon{Commit: n.log.commitTip(), Leader: n.Leader(), LeaderBoot: n.leaderBoot(), Share: n.Share()}
+	beacon.WriteTime = n.WriteTime()
+	beacon.FalseProof = v.showedFalseProof
+	if v.Follows {
+		beacon.Proof = n.CommitProof()
+	}
+	beacon.Behind = n.Behind() || n.Conditions.HasGap
+	if withRelays {
 		beacon.Relays = n.relays
 	}
-	n.SendTo(envelope.From, envelope.FromBoot, beacon)
+	if withRelays && v.Self.ID.IsGateway() {
+		beacon.Members = n.Members()
+	}
+	n.SendTo(v.Self.ID, v.boot, beacon)
+}
+
+// announceLeader tells the relays of a change at once. Their writers are waiting for it, and they choose their sources by it.
+func (n *Node) announceLeader() {
+	if n.announcedLeader == n.Leader() {
+		return
+	}
+	n.announcedLeader = n.Leader()
+	for _, v := range n.visitors {
+		if n.now-v.heardAt < 2*n.tourPause() {
+			n.sendBeacon(v, false)
+		}
+	}
 }
 
 func (n *Node) listVisitors() {
@@ -101,7 +135,7 @@ func (n *Node) receiveRelayQuery(envelope *wire.Envelope, number uint64) {
 
 // subscribed reports whether a visitor is waiting for frames.
 func (n *Node) subscribed(v *visitor) bool {
-	return v.Follows && n.now-v.heardAt < n.config.ElectionTimeout
+	return v.Follows && n.now-v.heardAt < n.timers.ElectionTimeout
 }
 
 func (n *Node) supplyRelays() {
@@ -110,8 +144,9 @@ func (n *Node) supplyRelays() {
 		n.visitors = slices.DeleteFunc(n.visitors, departed)
 		n.listVisitors()
 	}
+	n.announceLeader()
 	for _, v := range n.visitors {
-		if n.subscribed(v) {
+		if n.subscribed(v) && !n.log.contradicts(v.Taken) {
 			n.sendCommitted(v)
 		}
 		var number uint64
@@ -119,7 +154,7 @@ func (n *Node) supplyRelays() {
 			number = max(number, v.queries[0].number)
 		}
 		if number != 0 {
-			n.SendTo(v.Self.ID, v.boot, &wire.ReadAnswer{Number: number, Commit: n.log.Commit().End})
+			n.SendTo(v.Self.ID, v.boot, &wire.ReadAnswer{Number: number, Commit: n.log.commitTip()})
 		}
 	}
 }
@@ -130,12 +165,12 @@ func (n *Node) sendCommitted(v *visitor) {
 	log, commit := n.log, n.log.Commit().End
 	for v.next.End < commit && v.Taken.End >= log.base.End && log.Passes(v.next) &&
 		log.bytesFrom(v.Taken.End)-log.bytesFrom(v.next.End) < n.config.WindowBytes {
-		message := &wire.Replicate{Attempt: v.Attempt, After: v.next}
+		message := &wire.Replicate{Attempt: v.Attempt, After: v.next, Proof: n.CommitProof()}
 		message.Frames = log.batch(v.next.End, commit, n.config.MessageBytes)
 		v.next = message.Frames[len(message.Frames)-1].Mark()
 		n.SendTo(v.Self.ID, v.boot, message)
 	}
-	if v.probeOwed && v.next != v.Taken {
+	if v.probeOwed && v.next != v.Taken.Mark {
 		n.SendTo(v.Self.ID, v.boot, &wire.Replicate{Attempt: v.Attempt, After: v.next})
 	}
 	v.probeOwed = false
@@ -164,23 +199,31 @@ func (n *Node) withRelays(followers []wire.NodeID) []wire.NodeID {
 			ids = append(ids, v.Self.ID)
 		}
 	}
-	if wire.SparesReplicas(len(n.log.seats), len(ids)) {
+	if wire.RelaysTakeAllReaders(len(n.log.seats), len(ids)) {
 		return ids
 	}
-	return append(followers, ids...)
+	return append(slices.Repeat(followers, wire.FollowerWeight), ids...)
 }
 
 func (n *Node) takesReaders(v *visitor) bool { return v.Reading && n.now-v.heardAt < 5*n.tourPause()/2 }
 
-// Share is how many readers a fit relay has on average.
+// Share is how many readers a fit relay has on average. One that has next to none is left out: readers leave a slow relay,
+// and the others must not all count as crowded for that.
 func (n *Node) Share() uint64 {
 	if r, isRelay := n.role.(*relay); isRelay {
 		return r.beacon.Share
 	}
+	mean := n.meanReaders(0)
+	return n.meanReaders(mean / 4)
+}
+
+// meanReaders is over the fit relays that have at least so many.
+func (n *Node) meanReaders(least uint64) uint64 {
 	var readers, relays uint64
 	for _, v := range n.visitors {
-		if n.takesReaders(v) {
-			readers, relays = readers+v.Readers, relays+1
+		if n.takesReaders(v) && v.Readers >= least {
+			readers += v.Readers
+			relays++
 		}
 	}
 	return readers / max(relays, 1)

@@ -26,7 +26,7 @@ func (l *leader) callOnReserve() {
 	case l.established():
 		l.reserve = reserve{}
 	case !ready:
-		l.reserve.callAt = l.now + 2*l.config.Heartbeat
+		l.reserve.callAt = l.now + l.timers.ReserveDelay
 	case l.now >= l.reserve.callAt && l.storage.HasRoom(l.log.Last().End):
 		l.termStart = l.log.Last().End // Nothing commits on the bet ahead of its record.
 		l.Propose([]wire.Command{l.bet(l.reserve.votes)}, 0)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/wire"
 )
 
@@ -33,16 +34,22 @@ type peer struct {
 	pulse       wire.Pulse // Its latest.
 	pulsed      bool
 	pulsedAt    time.Duration
-	// timely says that its latest pulse showed none to have been lost or late, either way. After a lapse, the link is in
-	// doubt for a while. The first pulses between two runs cannot be timely, and are no lapse.
-	timely       bool
-	wasTimely    bool
-	doubtedUntil time.Duration
-	owedPulse    bool
+	link        health.Link
+	owedPulse   bool
+	pulsesSent  uint64
+	// pulseSentAfter is a time, by this run's clock, that is known to come before its latest pulse was sent.
+	pulseSentAfter time.Duration
+	// preVotedAt is when the latest pre-vote that this replica granted it begins to count, which may be a moment from now.
+	preVotedAt     time.Duration
+	preVoteAskedAt time.Duration // When it last asked for one.
 	// lostTerm is the latest in which it is known to have stood in vain.
 	lostTerm wire.Term
 	// awaitedAt is when its log was first compared with a candidate's, or it first led, in any run.
 	awaitedAt time.Duration
+	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
+	// the only holder of committed frames that this replica wants.
+	deliveredAt, neededAt time.Duration
+	reign                 // See turns.go.
 }
 
 func (n *Node) find(id wire.NodeID) *peer {
@@ -95,17 +102,30 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 	for _, sighting := range pulse.Sightings {
 		n.recordSighting(sighting)
 	}
+	n.RecordEvidence(&pulse.Outline)
+	if pulse.KeyGeneration == n.config.KeyGeneration {
+		n.RecordEvidence(&pulse.Evidence)
+		n.learnProofKey(pulse.ProofKey)
+	} else {
+		n.reportOtherGeneration(from.id, pulse.KeyGeneration)
+	}
 	if pulse.SentAt < from.pulse.SentAt {
 		return // It was overtaken, and its news is old.
 	}
-	from.timely = n.pulsedLately(from) && knowsThisRun && n.now-time.Duration(pulse.Echo) <= 5*n.config.Heartbeat
-	if from.wasTimely = from.wasTimely || from.timely; from.wasTimely && !from.timely {
-		from.doubtedUntil = n.now + n.config.Patience*3/4
+	if knowsThisRun {
+		from.link.CountPulse(pulse.Number, health.Packets{Total: pulse.Packets, Lost: pulse.Lost})
+	}
+	if knowsThisRun && pulse.Echo != 0 {
+		from.pulseSentAfter = time.Duration(pulse.Echo)
+		from.link.Pulse(n.now, &n.timers, time.Duration(pulse.Echo), time.Duration(pulse.EchoHeld))
 	}
 	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
+	if pulse.Leads {
+		n.noteLeading(from, &pulse.Outline)
+	}
 	if knowsThisRun && pulse.HearsYou {
 		from.owedPulse = from.owedPulse || !n.inTouch(from)
-		if from.touchUntil = n.now + n.config.ElectionTimeout; from.standing != wire.Lost {
+		if from.touchUntil = n.now + n.timers.ElectionTimeout; from.standing != wire.Lost {
 			from.countsUntil = from.touchUntil
 		}
 	}
@@ -115,20 +135,38 @@ func (n *Node) pulse() {
 	// The next change of voters may be waiting to hear that this replica holds the last.
 	due := n.now >= n.pulseAt || n.toldWhole < n.log.membershipEnd && n.whole() >= n.log.membershipEnd
 	if due {
-		n.pulseAt, n.toldWhole = n.now+2*n.config.Heartbeat, n.whole()
+		n.pulseAt = n.now + n.timers.Pulse
+		n.toldWhole = n.whole()
 		n.pulsedLast = [2]wire.Mark{n.pulsedLast[1], n.log.Last()}
 		n.reviseRoster()
+		n.survey()
+		n.noteSoleHolder()
 	}
 	for _, p := range n.peers {
 		if due || p.owedPulse {
 			p.owedPulse = false
-			n.SendTo(p.id, p.boot, &wire.Pulse{
-				Outline: n.log.outline(), HearsYou: n.heardWithin(p, n.config.ElectionTimeout), Leads: n.Role() == wire.Leader,
-				Seats: uint64(len(n.log.seats)), SentAt: uint64(n.now), Echo: p.pulse.SentAt, Whole: n.whole(),
-				DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(), Sightings: n.Sightings(),
-			})
+			p.pulsesSent++
+			n.SendTo(p.id, p.boot, n.pulseFor(p))
 		}
 	}
+}
+
+func (n *Node) pulseFor(p *peer) *wire.Pulse {
+	pulse := &wire.Pulse{
+		Outline: n.log.outline(), Whole: n.whole(), Seats: uint64(len(n.log.seats)),
+		Number: p.pulsesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
+		RoundTrip: uint64(n.baseline.RoundTrip), QuorumSync: uint64(n.baseline.Sync), LossRate: uint64(n.lossRate),
+		SentAt: uint64(n.now), Echo: p.pulse.SentAt, EchoHeld: uint64(n.now - p.pulsedAt),
+		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
+		SyncTime: uint64(n.Conditions.SyncTime), DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(),
+		CacheStart: n.log.CacheStart(), StateBytes: n.Conditions.StateBytes,
+		AtSnapshot: n.endsAtSnapshot(), SnapshotFrom: n.request.source, SnapshotAfter: n.request.after,
+		Sightings: n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
+	}
+	if n.distrustsLeader() {
+		pulse.Distrusts = n.hard.Term
+	}
+	return pulse
 }
 
 // reviseRoster lists every member, and forgets others once they fall silent.
@@ -141,7 +179,7 @@ func (n *Node) reviseRoster() {
 		}
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
-		return !slices.Contains(wanted, p.id) && !n.heardWithin(p, 2*n.config.Grace)
+		return !slices.Contains(wanted, p.id) && !n.heardWithin(p, 2*n.timers.Grace)
 	})
 	for _, id := range wanted {
 		if id != n.config.ID {
@@ -155,10 +193,14 @@ func (n *Node) PeerGone(id wire.NodeID) {
 	if p := n.find(id); p != nil {
 		p.touchUntil, p.countsUntil = 0, 0
 	}
-	if l, leads := n.role.(*leader); leads {
-		l.forwarderGone(id)
-	}
 	n.leaderGone(id)
+}
+
+// CountSegments takes note of TCP segments that were sent to a peer, and of how many of them had to be sent again.
+func (n *Node) CountSegments(to wire.NodeID, sent health.Packets) {
+	if p := n.find(to); p != nil {
+		p.link.CountSegments(sent)
+	}
 }
 
 // InTouch lists the replicas with which messages have lately passed both ways.
@@ -172,14 +214,18 @@ func (n *Node) InTouch() []wire.NodeID {
 	return ids
 }
 
-func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
-
-func (n *Node) pulsedLately(p *peer) bool { return n.now-p.pulsedAt < 7*n.config.Heartbeat/2 }
-
-// sound reports whether a peer has room on disk, and the last several pulses have all passed both ways in good time.
-func (n *Node) sound(p *peer) bool {
-	return !p.pulse.DiskFull && n.pulsedLately(p) && p.timely && n.now >= p.doubtedUntil
+// LapsedWithin lists the replicas that are not in touch, but were heard within a period.
+func (n *Node) LapsedWithin(period time.Duration) []wire.NodeID {
+	var ids []wire.NodeID
+	for _, p := range n.peers {
+		if !n.inTouch(p) && n.heardWithin(p, period) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
 }
+
+func (n *Node) inTouch(p *peer) bool { return n.now < p.touchUntil }
 
 func (n *Node) heardWithin(p *peer, period time.Duration) bool {
 	return p.boot != 0 && n.now-p.heardAt < period

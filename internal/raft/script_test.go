@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,8 +34,7 @@ func runScript(t *testing.T, script string) string {
 // command carries out the commands that concern the whole cluster, and passes the rest to each node that they name.
 func (c *cluster) command(verb string, args []string) {
 	switch verb {
-	case "cluster": // VOTERS [strict] [spread]
-		c.spreads = c.spreads || slices.Contains(args, "spread")
+	case "cluster": // VOTERS [strict]
 		for id := range wire.NodeID(c.number(args[0])) {
 			c.founders = c.founders.With(wire.Member{ID: id + 1})
 		}
@@ -74,9 +74,19 @@ func (c *cluster) command(verb string, args []string) {
 		}
 	case "gone": // LEADER NODE: its machine refuses connections.
 		c.machine(args[0]).PeerGone(c.machine(args[1]).id)
+	case "expect-loss": // The latest committed frame is about to be lost, by the one exception.
+		c.committed = c.committed[:len(c.committed)-1]
+		c.forked = true
+	case "relay-claims": // TERM FRAMES: a relay tells every running node that its log ends there, with a proof of its own making.
+		claim := wire.Mark{Term: wire.Term(c.number(args[0])), End: wire.Position(c.number(args[1]) * wire.BlockBytes)}
+		c.visit(c.machines, claim, wire.ProofKey{1}.Prove(1, &wire.Outline{Last: claim, Commit: claim}))
+	case "relay-copies": // NODE: a relay takes that node's committed log, with its proof.
+		c.witnessed = c.machine(args[0]).CommitProof()
+	case "relay-visits": // NODE: it tells that node what it has.
+		c.visit([]*machine{c.machine(args[0])}, c.witnessed.Commit(), c.witnessed)
 	case "status":
 		c.status()
-	case "add", "remove", "handover": // LEADER NODE [REPLACED]
+	case "add", "remove", "handover": // LEADER NODE [REPLACED] [may-fork]
 		c.administer(verb, c.machine(args[0]), args[1:])
 	default:
 		for _, name := range args {
@@ -85,7 +95,20 @@ func (c *cluster) command(verb string, args []string) {
 	}
 }
 
+func (c *cluster) visit(machines []*machine, taken wire.Mark, proof wire.CommitProof) {
+	visit := &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}, Taken: wire.Tip{Mark: taken}, Proof: proof}
+	for _, m := range machines {
+		if m.Node != nil {
+			m.inbox = append(m.inbox, &wire.Envelope{From: wire.FirstRelay, FromBoot: 1, To: m.id, Body: visit})
+		}
+	}
+}
+
 func (c *cluster) administer(verb string, leader *machine, args []string) {
+	mayFork := args[len(args)-1] == "may-fork"
+	if mayFork {
+		args = args[:len(args)-1]
+	}
 	var err error
 	switch id := wire.NodeID(c.number(args[0])); verb {
 	case "add":
@@ -96,13 +119,15 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 		if int(id) > len(c.machines) {
 			c.machines = append(c.machines, &machine{id: id, disk: new(fakeStorage), strict: leader.strict})
 		}
-		err = leader.AddMember(member)
+		err = leader.AddMember(member, mayFork)
 	case "remove":
-		err = leader.RemoveMember(id)
+		err = leader.RemoveMember(id, mayFork)
 	case "handover":
 		err = leader.HandOver(id)
 	}
-	if err != nil {
+	if errors.Is(err, ErrMayFork) {
+		c.printf("refused: a former cluster could return")
+	} else if err != nil {
 		c.printf("refused: %v", err)
 	}
 }
@@ -110,7 +135,7 @@ func (c *cluster) administer(verb string, leader *machine, args []string) {
 func (c *cluster) commandNode(verb string, m *machine) {
 	switch verb {
 	case "stand":
-		m.standForTrial(false)
+		m.standForTrial()
 	case "propose":
 		m.Propose([]wire.Command{&wire.OpenClient{}}, 0)
 	case "read":
@@ -121,6 +146,8 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		m.disk.stalled = verb == "stall"
 	case "gap", "fill":
 		m.hasGap = verb == "gap"
+	case "deafen": // It hears no pulses, so as a leader it does not learn that it is distrusted.
+		c.deaf = m.id
 	case "strict": // From its next start.
 		m.strict = true
 	case "kill":
@@ -134,6 +161,7 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		c.start(m)
 	case "wipe": // Restarts empty.
 		m.disk.saved, m.damaged = platter{}, true
+		m.key = wire.ProofKey{}
 		c.start(m)
 	default:
 		c.t.Fatalf("unknown command %q", verb)

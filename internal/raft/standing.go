@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -61,35 +62,77 @@ func (n *Node) setStanding(standing wire.Standing) {
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
 // voter cannot tell who they are: its disk may have been rolled back to before the others joined.
 func (n *Node) mayVote() bool {
-	return n.hard.Standing != wire.Unproven || n.now >= n.config.ElectionTimeout ||
+	return n.hard.Standing != wire.Unproven || n.now >= n.timers.ElectionTimeout ||
 		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
 }
 
-// hasWaited reports whether this replica has given up on hearing of a better log than the candidate's.
-func (n *Node) hasWaited(candidate wire.NodeID, log *wire.Outline) bool {
-	return !n.config.StrictRecovery && n.now-n.quorateSince >= n.config.Grace && !n.awaitsBetterLog(candidate, log)
+// never is a moment that does not come.
+const never = time.Duration(math.MaxInt64 / 2)
+
+// waitEnd is when this replica gives up on hearing of a better log than the candidate's.
+func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
+	if n.config.StrictRecovery {
+		return never
+	}
+	graceEnd := n.quorateSince + n.timers.Grace
+	if n.now+n.timers.PreVoteLead < graceEnd {
+		return graceEnd
+	}
+	return max(graceEnd, n.betterLogWaitEnd(candidate, log))
 }
 
-// awaitsBetterLog reports whether a replica with a better log has been heard lately and should get its turn to stand.
-// All such share one grace period in a stall, from when they could first win. One that comes late has at least half of one.
-// One that cannot win in that time is as good as unreachable, and must not block the rest.
-func (n *Node) awaitsBetterLog(candidate wire.NodeID, log *wire.Outline) bool {
+// betterLogWaitEnd is until when a replica with a better log, which has been heard lately, has its turn to stand. It is 0 if
+// there is none. All such share one wait in a stall, from when they could first win. One that comes late has a shorter wait
+// of its own.
+//
+// The wait is bounded, because such a replica may be one of the two that promise 5 allows to be useless. What is known
+// to be committed is protected without any bound (see evidence.go).
+func (n *Node) betterLogWaitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
 	n.comparedAt = n.firstInStall(n.comparedAt)
-	end := max(n.comparedAt, n.quorateSince+n.config.Grace) + n.config.Grace
+	sharedEnd := max(n.comparedAt, n.quorateSince+n.timers.Grace) + n.timers.BetterLogWait
+	end := sharedEnd
 	var better []*peer
 	for _, p := range n.peers {
-		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.config.Grace) {
+		if p.id == candidate || p.standing == wire.Lost || !n.heardWithin(p, n.timers.Grace) {
 			continue
 		}
-		if p.awaitedAt = n.firstInStall(p.awaitedAt); p.pulse.Outranks(log) {
-			better, end = append(better, p), max(end, p.awaitedAt+n.config.Grace/2)
+		p.awaitedAt = n.firstInStall(p.awaitedAt)
+		if p.pulse.Outranks(log) {
+			better = append(better, p)
+			end = max(end, p.awaitedAt+n.timers.LateLogWait)
 		}
 	}
-	if len(better) == 0 || n.now >= end+n.laterTurns(better) {
-		return false
+	if len(better) == 0 {
+		return 0
 	}
-	n.board.Trace(notice.BetterLogAwaited)
-	return true
+	end += n.laterTurns(better)
+	for _, p := range better {
+		end = max(end, n.deliveryTurnEnd(p, sharedEnd))
+	}
+	if n.now < end {
+		n.board.Trace(notice.BetterLogAwaited)
+	}
+	return end
+}
+
+// NoteDelivery records that a leader has just delivered frames, or part of a snapshot.
+func (n *Node) NoteDelivery(leader wire.NodeID) {
+	if p := n.find(leader); p != nil {
+		p.deliveredAt = n.now
+	}
+}
+
+// deliveryTurnEnd is until when a replica with a better log keeps its turn beyond the others'. While it is delivering that
+// log it gets a little longer, which is all that promise 5 can spare. And its time begins again when it stops being the only
+// holder of some committed frames, since until then no majority could have resumed without it.
+func (n *Node) deliveryTurnEnd(p *peer, sharedEnd time.Duration) (end time.Duration) {
+	if p.deliveredAt > n.stalledSince {
+		end = min(p.deliveredAt+n.timers.Grace, sharedEnd+n.timers.ExtraLogWait)
+	}
+	if p.neededAt > n.stalledSince {
+		end = max(end, p.neededAt+n.timers.Grace+n.timers.BetterLogWait)
+	}
+	return end
 }
 
 // laterTurns is the time owed to those of the better logs that have had to wait for a still better one. The best may be
@@ -98,7 +141,7 @@ func (n *Node) laterTurns(better []*peer) (owed time.Duration) {
 	for _, p := range better {
 		waits := func(other *peer) bool { return other.pulse.Outranks(&p.pulse.Outline) }
 		if n.sound(p) && slices.ContainsFunc(better, waits) {
-			owed += n.config.Grace / 3
+			owed += n.timers.NextLogWait
 		}
 	}
 	return owed

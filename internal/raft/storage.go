@@ -11,11 +11,17 @@ type Storage interface {
 	Append(wire.Frame)
 	// Truncate cuts the log back to a mark. Durable falls to it at once.
 	Truncate(wire.Mark)
+	// SaveProof replaces a relay's proof.
+	SaveProof(wire.CommitProof)
+	// SetAside copies frames to a file outside the log, and returns the file's name.
+	SetAside([]wire.Frame) string
 
 	// StateSaved reports whether the latest hard state is durable.
 	StateSaved() bool
 	// Durable is how much of the log, as it now stands in memory, is durable.
 	Durable() wire.Position
+	// Skipped returns a new list of the parts of the log that snapshots have skipped, and that are not yet filled in.
+	Skipped() []wire.Span
 	// HasRoom reports whether a frame that starts here should be taken on now.
 	HasRoom(wire.Position) bool
 }

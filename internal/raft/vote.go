@@ -1,6 +1,10 @@
 package raft
 
-import "tideline/internal/wire"
+import (
+	"time"
+
+	"tideline/internal/wire"
+)
 
 func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
@@ -10,17 +14,16 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		}
 		return
 	}
-	ballot.Waited = n.hasWaited(from.id, &request.Outline)
+	waitEnd := n.waitEnd(from.id, &request.Outline)
 	if !n.accepts(request) && n.now >= n.vacantAt {
 		n.hasten() // The candidate may be unable to win without this log, and this replica's own timer may be slow.
 	}
 	if request.Trial {
-		n.chargeUnseenElection(from, request)
-		ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(from, request)
-		n.send(from, ballot)
+		n.answerPreVote(from, request, waitEnd)
 		return
 	}
 
+	ballot.Waited = n.now >= waitEnd
 	if request.Term > n.hard.Term {
 		n.enterTerm(request.Term, 0)
 		n.becomeFollowerKeepingDeadline()
@@ -28,27 +31,52 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	// A vote is never granted twice, even to the same candidate: it may have forgotten that it won.
 	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request) {
 		ballot.Granted = true
+		ballot.Lacks = n.lackedOf(&request.Outline)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
 		n.giveTurn(from.id)
-		n.vacantAt = n.now + n.config.ElectionTimeout
+		n.vacantAt = n.now + n.timers.ElectionTimeout
 		n.becomeFollower()
 	}
 	n.sendOnceSaved(from, ballot)
 }
 
-// wouldSupport answers a trial. While a leader lives the logs grow, and a request is out of date when it arrives, so it
-// need only be as good as this log was a moment ago. A neglected follower's need not even be that. The election stops
-// the logs growing, and if it fails, the best of them wins the next.
-func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
+// answerPreVote says whether this replica would vote for a candidate. If its wait for a better log is nearly over it says
+// when that will be. The pre-vote then runs during the wait, and the election can begin as the wait ends.
+func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd time.Duration) {
+	candidate.preVoteAskedAt = n.now
+	n.chargeUnseenElection(candidate, request)
+	n.noteFailedElection(candidate, request)
+	ballot := &wire.Ballot{Term: request.Term, Trial: true}
+	ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(candidate, request)
+	if ballot.Granted {
+		ballot.Lacks = n.lackedOf(&request.Outline)
+	}
+
+	waitLeft := max(waitEnd-n.now, 0)
+	endsSoon := waitLeft <= n.timers.PreVoteLead
+	ballot.Waited = waitLeft == 0
+	if endsSoon {
+		ballot.WaitLeft = uint64(waitLeft)
+	}
 	switch {
-	case n.ballotUnsent():
+	case ballot.Granted && n.hard.Standing == wire.Proven:
+		candidate.preVotedAt = n.now
+	case ballot.Granted && endsSoon:
+		candidate.preVotedAt = n.now + waitLeft
+	}
+	n.send(candidate, ballot)
+}
+
+// wouldSupport answers a pre-vote. While a leader lives the logs grow, and a request is out of date when it arrives, so it
+// need only be as good as this log was a moment ago. The election stops the logs growing, and if it fails, the best of them
+// wins the next.
+func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
+	if n.ballotUnsent() {
 		return false
-	case request.Transfer:
-		return n.sound(candidate)
 	}
 	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
-	return (keptUp || n.accepts(request)) && n.hasTurn(candidate)
+	return (keptUp || n.accepts(request)) && n.hasTurn(candidate, &request.Outline)
 }
 
 // ballotUnsent reports whether an election is still waiting for this disk, and should not be overtaken by another.
@@ -57,17 +85,20 @@ func (n *Node) ballotUnsent() bool {
 }
 
 // accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
-// envelope turns its grant into an abstention. A learner has none either: no commit has rested on its copy.
+// envelope turns its grant into an abstention. A learner has none either: no commit has rested on its copy. But both
+// refuse a log that lacks a frame which they know to be committed.
 //
 // What is known to be committed comes before terms. After a rollback, the later of two histories may have the lower
 // term. Every holder of an entry that it has saved knows that its first frame is committed, and so keeps the other out.
 func (n *Node) accepts(request *wire.VoteRequest) bool {
 	self, _ := n.log.Membership().Find(n.config.ID)
 	switch last := request.Last; {
-	case n.hard.Standing == wire.Lost || self.Learner:
-		return true
+	case n.evidenceRulesOut(&request.Outline):
+		return false
 	case request.Lacks(n.log.Commit()):
 		return false
+	case n.hard.Standing == wire.Lost || self.Learner:
+		return true
 	default:
 		// Where this log parts from a committed one, the rest of it can never commit, whatever its term.
 		return last.Compare(n.log.Last()) >= 0 || !n.log.Passes(request.Commit)
@@ -92,6 +123,8 @@ type vote struct {
 	standing wire.Standing
 	granted  bool
 	waited   bool
+	// waitedAt is when waited becomes true. In a pre-vote, it is from when a request for the real vote would find it so.
+	waitedAt time.Duration
 }
 
 func votersOf(votes []vote) (ids []wire.NodeID) {

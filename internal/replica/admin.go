@@ -18,9 +18,11 @@ type pendingHandover struct {
 	deadline time.Duration
 }
 
-func (r *Replica) handOver(w write, to wire.NodeID) {
-	if to == r.config.Node {
-		r.answer(w, wire.Result{Leader: to, LeaderAddr: r.leader().Addr})
+func (r *Replica) handOver(w write, request *wire.HandoverRequest) {
+	to := request.To
+	alreadyDone := to == r.config.Node || to == 0 && request.Term != 0 && request.Term < r.node.Term()
+	if alreadyDone {
+		r.answer(w, wire.Result{Leader: r.config.Node, LeaderAddr: r.leader().Addr})
 	} else if err := r.node.HandOver(to); err != nil {
 		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: err.Error()})
 	} else {
@@ -51,11 +53,11 @@ func (r *Replica) changeMembers(request *wire.MemberRequest) state.Decision {
 	case (add.ID == 0) == (request.Remove == 0):
 		return refuse(wire.Invalid, "a membership change either adds one replica or removes one")
 	case add.ID == 0:
-		err = r.node.RemoveMember(request.Remove)
+		err = r.node.RemoveMember(request.Remove, request.MayFork)
 	case errors.Join(wire.CheckName(add.Addr), wire.CheckName(add.Peer)) != nil || len(add.Kafka)+len(add.HTTP) > 2*wire.MaxNameBytes:
 		return refuse(wire.Invalid, "a new member needs a native address and a peer address, each as host:port")
 	default:
-		err = r.node.AddMember(add)
+		err = r.node.AddMember(add, request.MayFork)
 	}
 	switch {
 	case errors.Is(err, raft.ErrChangeLater):

@@ -14,6 +14,11 @@ import (
 type applying struct {
 	pressed bool          // An event of the write path has come since the last Flush.
 	dueAt   time.Duration // When the rest of the replica must have its turn, however busy the write path is.
+
+	// hasSliced says that a wide append has been applied in slices since the state was last up to date. A replica that meets
+	// another is falling behind. It applies that one whole, or it might defer events and gather frames without end.
+	hasSliced bool
+	deferred  deferredEvents
 }
 
 // onWritePath reports whether an event can be handled while the state lags.
@@ -26,10 +31,12 @@ func onWritePath(event Event) bool {
 		}
 	case FromPeer:
 		switch event.Envelope.Body.(type) {
-		case *wire.Replicate, *wire.Passed, *wire.Receipt, *wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply,
-			*wire.Forward, *wire.Forwarded, *wire.ReadQuery, *wire.ReadAnswer:
+		case *wire.Replicate, *wire.BundleCopy, *wire.RepairRequest, *wire.Repair, *wire.Forward, *wire.Forwarded,
+			*wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply, *wire.ReadQuery, *wire.ReadAnswer:
 			return true
 		}
+	case SegmentsSent:
+		return true
 	case JobDone:
 		return event.Job.Kind == store.JobFlush
 	}
@@ -41,29 +48,53 @@ func (r *Replica) applySome() bool {
 	a, slice := &r.applying, r.config.Limits.SliceBytes
 	switch {
 	case r.now >= a.dueAt || r.node.Log().BytesBetween(r.state.Mark.End, r.node.Log().Commit().End) <= slice:
-		r.applyAll()
+		r.catchUp()
 	case !a.pressed:
 		r.apply(slice)
 	}
-	if a.pressed = false; r.lags() {
+	a.pressed = false
+	if r.lags() {
 		return false
 	}
 	a.dueAt = r.now + r.config.Timing.Heartbeat/16
+	a.hasSliced = false
 	return true
 }
 
 func (r *Replica) lags() bool { return r.state.Mark.End < r.node.Log().Commit().End }
 
-func (r *Replica) applyAll() { r.apply(math.MaxInt) }
+// catchUp applies all that is committed, unless it meets a wide append. The state is then half applied (wide.go).
+func (r *Replica) catchUp() { r.apply(math.MaxInt) }
 
-func (r *Replica) apply(bytes int) {
-	for ; bytes > 0 && r.lags(); r.settleRounds() {
-		frame := r.node.Log().FrameAt(r.state.Mark.End)
-		r.state.Apply(frame, r.feed.Grew)
-		r.upkeep.Applied(frame)
-		bytes -= frame.SlotBytes()
-		if frame.Entries() > 0 {
-			r.feed.Grew("")
+// applyAll applies all that is committed, however long that takes.
+func (r *Replica) applyAll() {
+	for r.lags() {
+		r.catchUp()
+		if r.state.IsHalfApplied() {
+			r.applySlice(math.MaxInt)
 		}
 	}
+}
+
+func (r *Replica) apply(bytes int) {
+	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
+		frame := r.node.Log().FrameAt(r.state.Mark.End)
+		bytes -= frame.SlotBytes()
+		wideBatches := r.config.Limits.WideBatches
+		if r.applying.hasSliced {
+			wideBatches = math.MaxInt
+		}
+		r.state.BeginApplying(frame, wideBatches, r.feed.Grew)
+		if r.state.IsHalfApplied() {
+			r.applying.hasSliced = true
+			return
+		}
+		r.finishFrame(frame)
+	}
+}
+
+func (r *Replica) finishFrame(frame wire.Frame) {
+	r.upkeep.Applied(frame)
+	r.feed.Applied(frame)
+	r.settleRounds()
 }

@@ -3,7 +3,9 @@ package replica
 import (
 	"time"
 
+	"tideline/internal/state"
 	"tideline/internal/store"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -18,6 +20,10 @@ type Config struct {
 	Follow wire.NodeID
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
 	StrictRecovery bool
+	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.
+	Secret string
+	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.
+	ProofKeyGeneration uint32
 	// HasArchive says that jobs will be given an archive.
 	HasArchive bool
 	// RetainBytes is about how much of the newest log to keep on this disk; 0 keeps everything. Older segments are
@@ -27,6 +33,7 @@ type Config struct {
 	// Format has a new replica write out the room for what it will retain, while it is idle.
 	Format bool
 
+	Quotas state.Quotas
 	Limits Limits
 	Timing Timing
 }
@@ -40,87 +47,86 @@ func (c Config) keptSegments() int {
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
 }
 
+// flushSpacing makes up for the second sync in each of a relay's flushes, which saves its proof. Nothing waits for its disk.
+func (c Config) flushSpacing() time.Duration {
+	const relayFlushSpacing = 8 * time.Millisecond
+	if c.Node.IsRelay() {
+		return relayFlushSpacing
+	}
+	return 0
+}
+
 // Limits are the sizes of things. The simulator shrinks them so that every boundary is met often.
 type Limits struct {
-	SegmentBytes     int // A segment ends with the frame that reaches this size.
-	FrameBytes       int // A frame ends with the command that reaches this size.
-	FramesInFlight   int // With this many uncommitted frames, only a full one is sealed.
-	UncommittedBytes int // The leader seals nothing beyond this, nor beyond this much unsynced.
-	SendingBytes     int // It sends no new frame while this much is on its way to a majority.
-	WindowBytes      int // Unacknowledged bytes sent to one follower.
-	TwoCopiesBytes   int // With this much uncommitted, the leader feeds two followers, which feed the rest.
-	OneCopyBytes     int // With this much, it feeds one.
-	CacheBytes       int // Recent log kept in memory. A follower further behind joins by snapshot.
-	QueueBytes       int // Requests waiting for the leader. Beyond this they are refused as busy.
-	CrowdedBursts    int // With more packets of writes a second than this, clients are advised to go through followers.
-	SliceBytes       int // Log that is applied at a stretch while writes may be waiting.
-	CheckpointBytes  int // Log between checkpoints, which bounds the work of a restart.
-	ChunkBytes       int // One message of a snapshot, of old log, or of entries for a reader.
-	ConvoyReads      int // With this many reads waiting for the disk, those that stand together share what is read.
-	ServedFetches    int // Requests for old log that are read at once. Relays may take half of them.
-	MissingRanges    int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
-	IndexFanout      int // Postings in one block of a stream's index.
-	LoosePostings    int // Postings of all streams held in memory before they are written out early.
-	IssuedClients    int // Issued client IDs kept before the least recently used expire.
+	SegmentBytes      int // A segment ends with the frame that reaches this size.
+	FrameBytes        int // A frame ends with the command that reaches this size. It also bounds a bundle.
+	FramesInFlight    int // With this many uncommitted frames, only a full one is sealed.
+	UncommittedBytes  int // The leader seals nothing beyond this, nor beyond this much unsynced.
+	WindowBytes       int // Unacknowledged bytes sent to one follower.
+	UsualFlightBytes  int // What large writes may always have in flight, at a proxy or the leader. See package flow.
+	CopiedBundleBytes int // A proxy copies a bundle of this size to every node. The leader sends the bytes of smaller ones.
+	DirectRate        int // Bytes a second that a leader never sends to proxies, or 0 to send them all. See proxy.Offload.
+	BundleCacheBytes  int // Copies of bundles that are kept for the frames that will refer to them.
+	CacheBytes        int // Log kept in memory, or up to upkeep.CacheStretch times this. A follower further behind joins by snapshot.
+	QueueBytes        int // Requests waiting for the leader. Beyond this they are refused as busy.
+	SliceBytes        int // Log that is applied at a stretch while writes may be waiting.
+	WideBatches       int // An append with more batches is decided and applied in slices of this many.
+	CheckpointBytes   int // Log between checkpoints, which bounds the work of a restart.
+	ChunkBytes        int // One message of a snapshot, of old log, or of entries for a reader.
+	ConvoyReads       int // The fewest reads, waiting for the same part of the disk, that it is read whole for.
+	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
+	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
+	IndexFanout       int // Postings in one block of a stream's index.
+	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
+	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
+	IssuedClients     int // Issued client IDs kept before the least recently used expire.
 }
 
 // Timing is how long things take. Promise 5 holds with the defaults.
 type Timing struct {
-	Heartbeat       time.Duration // Between a leader's heartbeats.
-	ElectionTimeout time.Duration // Silence before a replica is out of touch, and about how long an election may take.
-	Patience        time.Duration // How long a leader may fail to serve before its followers replace it.
-	Grace           time.Duration // How long a better log is waited for before resuming unconfirmed.
-	DeliveryPause   time.Duration // Longest rest between messages to a reader that is keeping up.
-	Checkpoint      time.Duration // A quiet log is checkpointed this long after it last was.
-	ScrubPause      time.Duration // Between chunks that the scrub checks.
-	ClientIdle      time.Duration // An issued client ID expires after at least this long unused.
+	// Timers are those for the configured round trip. Elections use longer ones if they measure a longer round trip.
+	timing.Timers
+
+	DeliveryPause time.Duration // Longest rest between messages to a reader that is keeping up.
+	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
+	ScrubPause    time.Duration // Between chunks that the scrub checks.
+	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
 }
 
 // DefaultLimits suit a production machine.
 func DefaultLimits() Limits {
 	return Limits{
-		SegmentBytes:     64 << 20,
-		FramesInFlight:   12,
-		FrameBytes:       256 << 10,
-		UncommittedBytes: 32 << 20,
-		SendingBytes:     6 << 20,
-		WindowBytes:      16 << 20,
-		TwoCopiesBytes:   128 << 10,
-		OneCopyBytes:     2 << 20,
-		CacheBytes:       64 << 20,
-		QueueBytes:       128 << 20,
-		CrowdedBursts:    20_000,
-		SliceBytes:       32 << 10,
-		CheckpointBytes:  128 << 20,
-		ChunkBytes:       1 << 20,
-		ConvoyReads:      16,
-		ServedFetches:    8,
-		MissingRanges:    store.MaxRanges,
-		IndexFanout:      128,
-		LoosePostings:    256 << 10,
-		IssuedClients:    1 << 20,
+		SegmentBytes:      64 << 20,
+		FramesInFlight:    128,
+		FrameBytes:        256 << 10,
+		UncommittedBytes:  32 << 20,
+		WindowBytes:       16 << 20,
+		UsualFlightBytes:  2 << 20,
+		CopiedBundleBytes: 4 << 10,
+		DirectRate:        1 << 20,
+		BundleCacheBytes:  160 << 20,
+		CacheBytes:        64 << 20,
+		QueueBytes:        128 << 20,
+		SliceBytes:        32 << 10,
+		WideBatches:       2048,
+		CheckpointBytes:   128 << 20,
+		ChunkBytes:        1 << 20,
+		ConvoyReads:       4,
+		ServedFetches:     8,
+		MissingRanges:     store.MaxRanges,
+		IndexFanout:       128,
+		LoosePostings:     256 << 10,
+		IssuedClients:     1 << 20,
 	}
-}
-
-// WithNetworkToSpare is for a leader whose network is not what limits it. A way round the leader then only adds a hop.
-// It still sends fewer copies of a large backlog, to spare its processors.
-func (l Limits) WithNetworkToSpare() Limits {
-	const never = 1 << 30
-	l.SendingBytes, l.TwoCopiesBytes, l.OneCopyBytes, l.CrowdedBursts = l.WindowBytes, 2*l.OneCopyBytes, never, never
-	l.FramesInFlight *= 3
-	return l
 }
 
 // DefaultTiming suits machines within a few milliseconds of each other.
 func DefaultTiming() Timing {
 	return Timing{
-		Heartbeat:       40 * time.Millisecond,
-		ElectionTimeout: 300 * time.Millisecond,
-		Patience:        650 * time.Millisecond,
-		Grace:           1200 * time.Millisecond,
-		DeliveryPause:   30 * time.Millisecond,
-		Checkpoint:      10 * time.Second,
-		ScrubPause:      100 * time.Millisecond,
-		ClientIdle:      24 * time.Hour,
+		Timers:        timing.For(0),
+		DeliveryPause: 18 * time.Millisecond,
+		Checkpoint:    10 * time.Second,
+		ScrubPause:    100 * time.Millisecond,
+		ClientIdle:    24 * time.Hour,
 	}
 }

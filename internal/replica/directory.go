@@ -18,7 +18,7 @@ type directory struct {
 // reviseDirectory returns everyone if anyone has changed. New members are news for clients too: one that stays on this
 // replica while all the others are replaced would otherwise know no address that still works when this one goes too.
 func (r *Replica) reviseDirectory() (everyone []wire.Member) {
-	members, relays := r.node.Log().Membership().Members, r.relays
+	members, relays := r.node.Members(), r.relays
 	if r.now >= r.relaysAt {
 		relays, r.relaysAt = r.node.Relays(), r.now+r.config.Timing.ElectionTimeout
 	}
@@ -40,7 +40,7 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 func (r *Replica) welcome(connection Connection) {
 	welcome := &wire.Welcome{
 		Cluster: r.config.Cluster, Node: r.config.Node, Leader: r.node.Leader(),
-		Members: r.node.Log().Membership().Members, Relays: r.briefRelays, Forebears: r.Forebears(),
+		Members: r.node.Members(), Relays: r.briefRelays, Forebears: r.Forebears(),
 	}
 	r.sessions[connection].told = welcome
 	r.send(connection, welcome)

@@ -11,6 +11,6 @@
 //	upkeep    checkpoints, snapshots, fills in, scrubs and archives
 //	store     starts the next write to the disk, while raft sends the same frames to the followers
 //
-// A follower passes a write on to the leader if it asks for that (forward.go). A leader with too many small writers
-// advises them to ask (crowd.go), and so does one that a Kafka client seems unable to reach (reach.go).
+// A node that does not lead forwards its clients' writes (proxy.go), and frames travel without the bytes that the
+// proxies have already sent to every node (compact.go).
 package replica

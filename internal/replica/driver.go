@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -45,6 +46,13 @@ type ClientClogged struct {
 // PeerGone is a hint that a replica's process has died: its machine refused a connection. It only saves time.
 type PeerGone struct{ Node wire.NodeID }
 
+// SegmentsSent reports what TCP has sent to a replica since the last report, and how much of that was lost. Like PeerGone it
+// only affects who leads.
+type SegmentsSent struct {
+	To      wire.NodeID
+	Packets health.Packets
+}
+
 // Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead.
 type Superseded struct{ Detail string }
 
@@ -59,6 +67,7 @@ func (FromClient) isEvent()    {}
 func (ClientGone) isEvent()    {}
 func (ClientClogged) isEvent() {}
 func (PeerGone) isEvent()      {}
+func (SegmentsSent) isEvent()  {}
 func (Superseded) isEvent()    {}
 func (JobDone) isEvent()       {}
 func (Shutdown) isEvent()      {}

@@ -3,38 +3,44 @@ package replica
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"tideline/internal/wire"
 )
 
 // news is what the watching sessions were last told.
 type news struct {
-	term      wire.Term
-	successor wire.NodeID
+	term   wire.Term
+	leader wire.NodeID
+	lossy  bool
 }
 
 func (r *Replica) pong(connection Connection, id wire.RequestID) {
 	leader := r.leader()
+	if r.node.UnheardByLeader() {
+		leader = wire.Member{} // A client takes the name of a leader to mean that writes can be sent here.
+	}
 	r.send(connection, &wire.Pong{
-		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, Successor: r.node.Successor(),
+		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.writeLatency(),
+		Lossy:    r.node.LosesPackets(),
+		Saving:   r.writes.latency.savedLately(r.now),
+		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),
 		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(),
-		Crowded: r.crowded(r.sessions[connection]),
+		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
+		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,
 	})
 }
 
-// announceLeader spares writers the wait for their next ping, and lets them connect to a successor before they need it.
+// announceLeader tells writers as soon as this node can take their writes again, which spares them the wait for a ping.
+// It also tells them when they should leave because it is losing packets.
 func (r *Replica) announceLeader() {
-	latest := news{r.node.Term(), r.node.Successor()}
-	if r.node.Leader() == 0 || latest == r.announced {
+	latest := news{r.node.Term(), r.node.Leader(), r.node.LosesPackets()}
+	changed := latest != r.announced
+	r.announced = latest
+	if !changed || latest.leader == 0 {
 		return
 	}
-	expected := r.announced.successor == r.node.Leader()
-	r.announced = latest
 	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
-		// Watchers have met a leader that was expected, and it tells them itself. Those that depute have only this replica,
-		// and may be waiting for answers that the old leader will never give.
-		if s := r.sessions[connection]; (s.watching && !expected || s.deputes) && !s.rejected {
+		if s := r.sessions[connection]; s.watching && !s.rejected {
 			r.pong(connection, 0)
 		}
 	}
@@ -54,10 +60,4 @@ func (r *Replica) announceLag() {
 			r.pong(connection, 0)
 		}
 	}
-}
-
-// warningTime is about how long this replica's clients would take to connect to another, all at once.
-func (r *Replica) warningTime() time.Duration {
-	const perClient = 100 * time.Microsecond
-	return min(time.Duration(len(r.sessions))*perClient, r.config.Timing.ElectionTimeout*2/3)
 }

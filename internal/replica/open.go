@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 
+	"tideline/internal/compact"
 	"tideline/internal/feed"
+	"tideline/internal/proxy"
 	"tideline/internal/raft"
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -45,21 +48,25 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		}
 	}
 
+	r.state.LimitCaches(config.Limits.CachedRows)
 	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
+	manifest.EnterKeyGeneration(config.ProofKeyGeneration)
 	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
 	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
-		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges,
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, FlushSpacing: config.flushSpacing(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	r.node = raft.New(raft.Config{
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
 		SegmentBytes: limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
-		TwoCopiesBytes: limits.TwoCopiesBytes, OneCopyBytes: limits.OneCopyBytes, SendingBytes: limits.SendingBytes,
-		Heartbeat: timing.Heartbeat, ElectionTimeout: timing.ElectionTimeout, Patience: timing.Patience, Grace: timing.Grace,
+		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
+		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
+		Timers: timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),
 	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
+	r.node.RecordEvidence(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes,
@@ -70,10 +77,47 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Leapt: func() { r.feed.Leapt() },
 	})
 	r.feed = feed.New(feed.Config{
-		ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
+		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	r.openDataPath()
 	r.applyAll()
 	r.reportConditions(0)
 	return r, nil
+}
+
+// freshProofKey does not rest on the seed alone, because relays see numbers that a fast generator has drawn from that.
+func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {
+	digest := sha256.Sum256(fmt.Append(nil, secret, seed))
+	copy(key[:], digest[:])
+	return key
+}
+
+// openDataPath makes the parts that carry writes to the leader, and frames from it.
+func (r *Replica) openDataPath() {
+	limits, timing := r.config.Limits, r.config.Timing
+	r.results.byProxy = make(map[proxy.Run]*wire.Forwarded)
+	r.writes.offload = proxy.NewOffload(limits.DirectRate, limits.SegmentBytes)
+	r.proxying.Proxy = proxy.New(proxy.Config{
+		BundleBytes:      min(limits.FrameBytes, wire.MaxBundleBytes/2), // Sizes are estimates.
+		UsualWindowBytes: limits.UsualFlightBytes,
+		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
+		Timeout:          timing.ProxyTimeout,
+		HandoverGrace:    2 * timing.Heartbeat,
+	}, r.deliver)
+
+	receiving := compact.Config{
+		CacheBytes:           limits.BundleCacheBytes,
+		QueueBytes:           2 * limits.WindowBytes,
+		RepairBytes:          limits.UsualFlightBytes,
+		RepairDelay:          timing.Heartbeat / 8,
+		CommittedRepairDelay: timing.Heartbeat,
+		RepairTimeout:        timing.ElectionTimeout,
+	}
+	if r.config.Node.IsRelay() {
+		receiving.RepairDelay = receiving.CommittedRepairDelay // A relay is sent only committed frames.
+	}
+	// A frame that is not yet committed must stay there to be repaired, and is held both whole and compact.
+	r.compressor = compact.NewSender(max(upkeep.CacheStretch*limits.CacheBytes, 2*limits.UncommittedBytes))
+	r.expander = compact.NewReceiver(receiving, r.compressor, r.node, &r.board)
 }

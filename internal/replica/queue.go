@@ -1,152 +1,199 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"time"
 
-	"tideline/internal/prefetch"
+	"tideline/internal/proxy"
 	"tideline/internal/wire"
 )
 
 // write is a request that waits for the leader's decision.
 type write struct {
+	ticket
+	request wire.Write
+	size    int
+	bundle  *wire.BundleID // The bundle that it came in, if other nodes have a copy of that.
+}
+
+// ticket is all that is needed to answer a write.
+type ticket struct {
 	origin    origin
-	request   wire.Write
-	size      int
+	id        wire.RequestID
 	arrivedAt time.Duration
 }
 
-// origin is where a result must go: to a connection of this replica, or if via is set, of that run of a follower.
+// origin is where a result must go: to a connection of this node, or if via is set, of that run of a proxy.
 type origin struct {
 	connection Connection
-	via        wire.NodeID
-	boot       wire.Boot
+	via        proxy.Run
 }
 
-// queue keeps each connection's writes in order. They leave through one short line, which is all that there is unless
-// the leader is behind. Then each connection has a line of its own before that one, and those are served in turn, a like
-// number of bytes each. So a flood or a huge append delays another client by one turn, and not by its whole backlog.
+func (o origin) isLocal() bool { return o.via.Node == 0 }
+
+// queue holds the writes that wait to be decided or forwarded. Users take turns, the same number of bytes each (deficit
+// round robin). So a flood or a huge append does not delay other users, and a user gains nothing from having a thousand
+// connections. Each user's own writes are shared out in user_queue.go.
 type queue struct {
-	turnBytes int
-	front     line
-	lines     map[origin]*line // Those with writes waiting.
-	turns     []*line          // The same, with the one being served first.
-	spare     []*line
-	count     int
-	bytes     int
+	turnBytes  int
+	users      map[string]*userQueue // Those with writes waiting.
+	turns      []*userQueue          // The same, with the one being served first.
+	spare      []*userQueue
+	count      int
+	bytes      int
+	frontBytes int // In all users' front lines.
 }
 
-type line struct {
-	writes []write
-	served int
-	credit int // Bytes that it may be served before its turn ends.
+func newQueue(turnBytes int) queue {
+	return queue{turnBytes: turnBytes, users: make(map[string]*userQueue)}
 }
 
-const (
-	// frontTurns is the most that goes straight into the front line, in turns.
-	frontTurns = 64
-	// foresight is how many writes ahead of the one being decided each step of a prefetch is.
-	foresight = 4
-	// maxSpareWrites keeps a line that once held a flood from holding that memory for ever.
-	maxSpareWrites = 1024
-)
-
-func newQueue(turnBytes int) queue { return queue{turnBytes: turnBytes, lines: make(map[origin]*line)} }
+// userOf is empty without security. It is also empty for the coordinator's writes, which must stay in one order, and for
+// changes of members or leader.
+func userOf(request wire.Write) string {
+	switch request := request.(type) {
+	case *wire.AppendRequest:
+		return request.Owner
+	case *wire.ClientRequest:
+		return request.Owner
+	case *wire.TopicRequest:
+		return request.Owner
+	}
+	return ""
+}
 
 func (q *queue) empty() bool { return q.count == 0 }
 
-func (q *queue) has(from origin) bool { return q.lines[from] != nil }
+// hasRoom reports whether a write may join. Beyond the limit there is still some room for connections that have nothing
+// waiting, and more for users who have little.
+func (q *queue) hasRoom(w write, limit int) bool {
+	if q.bytes < limit {
+		return true
+	}
+	u := q.users[userOf(w.request)]
+	if u == nil || u.bytes < limit/16 {
+		return q.bytes < limit+limit/2
+	}
+	return u.lines[w.origin] == nil && q.bytes < limit+limit/4
+}
 
 func (q *queue) push(w write) {
-	if q.count, q.bytes = q.count+1, q.bytes+w.size; len(q.turns) == 0 && q.bytes <= frontTurns*q.turnBytes {
-		q.front.push(w)
-		return
+	name := userOf(w.request)
+	u := q.users[name]
+	if u == nil {
+		u = q.addUser(name)
 	}
-	l := q.lines[w.origin]
-	if l == nil {
-		if last := len(q.spare) - 1; last >= 0 {
-			l, q.spare = q.spare[last], q.spare[:last]
-		} else {
-			l = new(line)
-		}
-		l.credit, q.lines[w.origin], q.turns = q.turnBytes, l, append(q.turns, l)
+	q.count++
+	q.bytes += w.size
+	if u.push(w) == &u.front {
+		q.frontBytes += w.size
 	}
-	l.push(w)
 }
 
-// peek is the write that pop would return.
-func (q *queue) peek() *write {
-	// A large write is not brought forward early, since it would hold up those that come meanwhile.
-	for waiting := len(q.front.waiting()); len(q.turns) > 0 && waiting <= 3*foresight; waiting++ {
-		if waiting > 0 && q.turns[0].waiting()[0].size > q.turns[0].credit {
-			break
-		}
-		q.front.push(q.takeTurn())
+func (q *queue) addUser(name string) *userQueue {
+	var u *userQueue
+	if last := len(q.spare) - 1; last >= 0 {
+		u = q.spare[last]
+		q.spare = q.spare[:last]
+	} else {
+		u = newUserQueue(q.turnBytes)
 	}
-	return &q.front.waiting()[0]
+	u.name = name
+	u.credit = q.turnBytes
+	q.users[name] = u
+	q.turns = append(q.turns, u)
+	return u
 }
 
-func (q *queue) pop() write {
-	q.peek()
-	w := q.front.pop()
-	q.count, q.bytes = q.count-1, q.bytes-w.size
-	foresee(q.front.waiting())
+func (q *queue) removeUser(u *userQueue) {
+	const maxSpareUsers = 8
+	delete(q.users, u.name)
+	at := slices.Index(q.turns, u)
+	q.turns = slices.Delete(q.turns, at, at+1)
+	if len(q.spare) < maxSpareUsers {
+		q.spare = append(q.spare, u)
+	}
+}
+
+// gate is a flow.Window, or a proxy that has one.
+type gate interface{ Admits(bytes int) bool }
+
+// next returns the line whose first write should be served, or nil if the gate has room for none.
+//
+// A gate can have room for small writes while a large one waits. Only the users that it has room for take turns. The
+// others keep their places and their credit.
+func (q *queue) next(g gate) *line {
+	if q.empty() || !g.Admits(0) {
+		return nil
+	}
+	for {
+		at, l := q.firstAdmitted(g, 0)
+		if l == nil || l.first().size <= l.user.credit {
+			return l
+		}
+		if _, rival := q.firstAdmitted(g, at+1); rival == nil {
+			return l
+		}
+		l.user.credit += q.turnBytes
+		q.turns = append(slices.Delete(q.turns, at, at+1), l.user)
+	}
+}
+
+// firstAdmitted finds the first user, from a place in the turns on, who has a write that the gate admits.
+func (q *queue) firstAdmitted(g gate, from int) (at int, l *line) {
+	for at = from; at < len(q.turns); at++ {
+		u := q.turns[at]
+		if l = u.nextLine(); g.Admits(l.first().size) {
+			return at, l
+		}
+		if !u.front.empty() && g.Admits(u.front.first().size) {
+			return at, &u.front
+		}
+	}
+	return at, nil
+}
+
+// headArrivedAt is when the write that has the turn arrived. The queue must not be empty.
+func (q *queue) headArrivedAt() time.Duration { return q.turns[0].nextLine().first().arrivedAt }
+
+// bytesAdmittedBy is how much is waiting that could be sent now.
+func (q *queue) bytesAdmittedBy(g gate) int {
+	if g.Admits(math.MaxInt) {
+		return q.bytes
+	}
+	return q.frontBytes
+}
+
+// pop takes the first write of the line that next has just returned.
+func (q *queue) pop(l *line) write {
+	u := l.user
+	w := u.serve(l)
+	u.credit = max(0, u.credit-w.size)
+	q.noteLeft(w, l == &u.front)
+	if u.empty() {
+		q.removeUser(u)
+	}
 	return w
 }
 
-func (q *queue) takeTurn() write {
-	l := q.turns[0]
-	for l.waiting()[0].size > l.credit {
-		l.credit += q.turnBytes
-		q.turns = append(q.turns[1:], l)
-		l = q.turns[0]
+func (q *queue) noteLeft(w write, wasInFront bool) {
+	q.count--
+	q.bytes -= w.size
+	if wasInFront {
+		q.frontBytes -= w.size
 	}
-	w := l.pop()
-	if l.credit -= w.size; len(l.waiting()) == 0 {
-		delete(q.lines, w.origin)
-		if q.turns = q.turns[1:]; cap(l.writes) <= maxSpareWrites {
-			q.spare = append(q.spare, l)
+}
+
+// expire takes out every write that arrived by a moment, each connection's in order.
+func (q *queue) expire(arrivedBy time.Duration, expired func(write)) {
+	for _, u := range slices.Clone(q.turns) {
+		u.expire(arrivedBy, func(w write, wasInFront bool) {
+			q.noteLeft(w, wasInFront)
+			expired(w)
+		})
+		if u.empty() {
+			q.removeUser(u)
 		}
 	}
-	return w
-}
-
-func (l *line) waiting() []write { return l.writes[l.served:] }
-
-func (l *line) push(w write) {
-	if l.served > len(l.writes)/2 {
-		kept := copy(l.writes, l.waiting())
-		clear(l.writes[kept:])
-		l.writes, l.served = l.writes[:kept], 0
-	}
-	l.writes = append(l.writes, w)
-}
-
-func (l *line) pop() write {
-	w := l.writes[l.served]
-	l.writes[l.served] = write{}
-	l.served++
-	return w
-}
-
-// foresee follows one pointer further for each of three coming appends, so that no step has to wait for memory.
-func foresee(coming []write) {
-	const batchBytes = 2 << 10 // The processor fetches longer stretches by itself.
-	if request := appendAt(coming, 3*foresight-1); request != nil {
-		prefetch.Value(request)
-	}
-	if request := appendAt(coming, 2*foresight-1); request != nil {
-		prefetch.Value(&request.Batches[0])
-		prefetch.Text(request.Client)
-	}
-	if request := appendAt(coming, foresight-1); request != nil {
-		prefetch.Text(request.Batches[0].Stream)
-		prefetch.Bytes(request.Batches[0].Batch, batchBytes)
-	}
-}
-
-func appendAt(writes []write, at int) (request *wire.AppendRequest) {
-	if at < len(writes) {
-		request, _ = writes[at].request.(*wire.AppendRequest)
-	}
-	return request
 }

@@ -1,19 +1,30 @@
 package replica
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
+
+// queued is a write whose time of arrival is its place among those of its origin.
+func queued(from origin, size, place int) write {
+	return write{ticket: ticket{origin: from, arrivedAt: time.Duration(place)}, size: size}
+}
+
+var wideOpen = admitsUpTo(math.MaxInt)
+
+func (q *queue) popNext() write { return q.pop(q.next(wideOpen)) }
 
 func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 	q, pushed, popped := newQueue(10), 0, 0
 	for round := range 50 {
 		for range round * 7 % 30 {
-			q.push(write{origin: origin{connection: 1}, size: 50, arrivedAt: time.Duration(pushed)})
+			q.push(queued(origin{connection: 1}, 50, pushed))
 			pushed++
 		}
 		for range min(q.count, 15) {
-			if w := q.pop(); w.arrivedAt != time.Duration(popped) {
+			if w := q.popNext(); w.arrivedAt != time.Duration(popped) {
 				t.Fatalf("write %d came out in place %d", w.arrivedAt, popped)
 			}
 			popped++
@@ -23,16 +34,18 @@ func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 
 func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
-	q.push(write{origin: origin{connection: 4}, size: frontTurns * 1000}) // This fills the front line.
-	for i := range 100 {
-		q.push(write{origin: flood, size: 100, arrivedAt: time.Duration(i)})
+	for range frontTurns { // This fills the front line.
+		q.push(queued(origin{connection: 4}, 1000, 0))
 	}
-	q.push(write{origin: huge, size: 5000})
-	q.push(write{origin: small, size: 100})
+	for i := range 100 {
+		q.push(queued(flood, 100, i))
+	}
+	q.push(queued(huge, 5000, 0))
+	q.push(queued(small, 100, 0))
 
 	servedAfter, flooded := map[origin]int{}, 0
 	for !q.empty() {
-		switch w := q.pop(); {
+		switch w := q.popNext(); {
 		case w.origin != flood:
 			servedAfter[w.origin] = flooded
 		case w.arrivedAt != time.Duration(flooded):
@@ -41,7 +54,47 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 			flooded++
 		}
 	}
-	if flooded != 100 || servedAfter[small] != 10 || servedAfter[huge] != 50 || q.bytes != 0 || len(q.lines) != 0 {
+	if flooded != 100 || servedAfter[small] != 10 || servedAfter[huge] != 50 || q.bytes != 0 || len(q.users) != 0 {
 		t.Errorf("%d of the flood served; the others after %v; %d bytes left", flooded, servedAfter, q.bytes)
+	}
+}
+
+func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
+	q, importer := newQueue(1000), origin{connection: 1}
+	for i := range 10 {
+		q.push(queued(importer, 50_000, i))
+	}
+	imported, sparse := 0, 0
+	for connection := Connection(2); imported < 10; connection++ {
+		if q.frontBytes == 0 {
+			q.push(queued(origin{connection: connection}, 1000, 0))
+		}
+		if q.popNext().origin != importer {
+			sparse++
+		} else if imported++; sparse < stretchTurns {
+			t.Fatalf("an import went ahead of a sparse write, after only %d of those", sparse)
+		}
+		if sparse > stretchTurns+10*50 {
+			t.Fatalf("%d sparse writes were served, and only %d imports", sparse, imported)
+		}
+	}
+}
+
+func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
+	q, random := newQueue(100), rand.New(rand.NewPCG(1, 1))
+	var pushed, popped [8]int
+	for step := range 200_000 {
+		filling := step/500%2 == 0
+		if q.empty() || random.IntN(3) > 0 == filling {
+			c := random.IntN(len(pushed))
+			q.push(queued(origin{connection: Connection(c)}, 1+random.IntN(410), pushed[c]))
+			pushed[c]++
+			continue
+		}
+		w := q.popNext()
+		if c := w.origin.connection; w.arrivedAt != time.Duration(popped[c]) {
+			t.Fatalf("write %d of connection %d came out in place %d", w.arrivedAt, c, popped[c])
+		}
+		popped[w.origin.connection]++
 	}
 }

@@ -3,10 +3,13 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
+	"tideline/internal/compact"
 	"tideline/internal/feed"
 	"tideline/internal/notice"
+	"tideline/internal/proxy"
 	"tideline/internal/raft"
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -26,6 +29,9 @@ var ErrForked = errors.New("this replica holds committed entries that the cluste
 // ErrSuperseded is the Halt of a replica that has outlived its cluster, and whose entries may not be the new one's.
 var ErrSuperseded = errors.New("this replica's cluster was given up for dead")
 
+// never is a time that does not come.
+const never = time.Duration(math.MaxInt64)
+
 // Replica is one member of the cluster, or a relay. Only one thread may call it.
 type Replica struct {
 	config Config
@@ -38,19 +44,22 @@ type Replica struct {
 	feed   *feed.Feed
 	upkeep *upkeep.Upkeep
 
+	compressor *compact.Sender
+	expander   *compact.Receiver
+
 	// The parts count time from the replica's first call, which came at origin on the driver's clock.
 	origin  time.Duration
 	started bool
 	now     time.Duration
 
-	sessions      map[Connection]*session
+	sessions map[Connection]*session
+
 	announced     news
 	lagAnnounceAt time.Duration
 	writes        writes
 	applying      applying
-	forwards      forwards
-	crowd         crowd
-	reach         reach
+	proxying      proxying
+	results       results
 	handovers     []pendingHandover
 	leaving       *leaving
 
@@ -62,13 +71,24 @@ type Replica struct {
 
 // Step takes in one event. A driver should step all the events it has at hand, and then call Flush.
 func (r *Replica) Step(now Now, event Event) {
+	if r.halt == nil {
+		r.setTime(now)
+		r.handle(event)
+	}
+}
+
+func (r *Replica) handle(event Event) {
 	if r.halt != nil {
 		return
 	}
-	if r.setTime(now); onWritePath(event) {
+	if onWritePath(event) {
 		r.applying.pressed = true
 	} else {
-		r.applyAll()
+		r.catchUp()
+	}
+	if r.mustDefer(event) {
+		r.applying.deferred.add(event)
+		return
 	}
 	switch event := event.(type) {
 	case FromPeer:
@@ -81,6 +101,8 @@ func (r *Replica) Step(now Now, event Event) {
 		if s := r.sessions[event.Connection]; s != nil {
 			r.feed.SetClogged(s.reader, event.Clogged)
 		}
+	case SegmentsSent:
+		r.node.CountSegments(event.To, event.Packets)
 	case PeerGone:
 		r.node.PeerGone(event.Node)
 	case Superseded:
@@ -96,6 +118,14 @@ func (r *Replica) Step(now Now, event Event) {
 }
 
 func (r *Replica) fromPeer(envelope *wire.Envelope) {
+	taken := r.intercept(envelope)
+	if !taken {
+		r.toRaft(envelope)
+	}
+}
+
+// toRaft lets Raft see every envelope first, since it knows which are meant for this run.
+func (r *Replica) toRaft(envelope *wire.Envelope) {
 	r.node.Conditions.HasGap = r.upkeep.HasGap()
 	if !r.node.Receive(envelope) {
 		return
@@ -104,7 +134,7 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 	case *wire.Forward:
 		r.receiveForward(envelope, body)
 	case *wire.Forwarded:
-		r.receiveForwarded(body)
+		r.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
 	default:
 		r.upkeep.Receive(envelope)
 	}
@@ -114,10 +144,14 @@ func (r *Replica) fromPeer(envelope *wire.Envelope) {
 func (r *Replica) Flush(now Now) *Effects {
 	if r.halt == nil {
 		r.setTime(now)
+		r.resumeApplying()
+	}
+	if r.halt == nil {
 		r.reportConditions(now.Wall)
 		if r.node.Source() != 0 {
 			r.store.AcceptVerdict()
 		}
+		r.expandFrames()
 		r.node.Advance()
 		current := r.applySome()
 		r.advanceWrites()
@@ -135,19 +169,20 @@ func (r *Replica) Flush(now Now) *Effects {
 	r.effects = Effects{ToClients: r.replies, Members: changed, Spent: r.writes.spent, Halt: r.halt}
 	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
 	if r.halt == nil {
-		r.effects.ToPeers, r.effects.Jobs = r.node.Emit(), r.jobs.Take()
+		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
 	r.effects.Notices = r.board.Take()
 	return &r.effects
 }
 
-// wakeAt polls every timer at half the heartbeat's interval. Only readers need finer timing.
+// wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
-	if r.lags() || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
+	hasWork := r.lags() || len(r.applying.deferred.events) > 0
+	if hasWork || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
 		return r.now
 	}
-	return r.feed.WakeAt(r.now + r.config.Timing.Heartbeat/2)
+	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.writes.sealAt, r.proxying.wakeAt, r.expander.WakeAt()))
 }
 
 func (r *Replica) setTime(now Now) {
@@ -161,13 +196,11 @@ func (r *Replica) setTime(now Now) {
 }
 
 func (r *Replica) reportConditions(wall int64) {
-	waited, timeout := r.store.Waited(r.now), r.config.Timing.ElectionTimeout
 	r.node.Conditions = raft.Conditions{
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
-		DiskSlow: waited > timeout/3, DiskHung: waited > 4*timeout,
-		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, CatchUpTime: r.upkeep.CatchUpTime(),
-		Backlog: r.now-r.writes.emptyAt > timeout, WarningTime: r.warningTime(),
+		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
+		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }
 
@@ -186,21 +219,24 @@ func (r *Replica) checkHalt() {
 
 // leaving is the course of a shutdown.
 type leaving struct {
-	deadline time.Duration
-	saving   bool
+	deadline     time.Duration
+	lastManifest uint64 // The generation that it waits for, or 0 until that is queued.
 }
 
-// advanceLeaving waits for a successor, so that clients can be sent to it, and then for the disk.
+// advanceLeaving waits for a successor and for the results of the writes in flight, and then for the disk.
 func (r *Replica) advanceLeaving() {
+	if r.leaving == nil {
+		return
+	}
+	mayStop := len(r.node.InTouch()) == 0 || r.node.Role() != wire.Leader
 	switch l := r.leaving; {
-	case l == nil:
-	case l.saving:
-		if r.store.Saved().Generation == r.store.Manifest().Generation || r.store.Provisional() {
+	case l.lastManifest != 0:
+		if r.store.Saved().Generation >= l.lastManifest || r.store.Provisional() {
 			r.halt = ErrShutDown
 		}
-	case r.now >= l.deadline || len(r.node.InTouch()) == 0 && r.writes.idle() || r.node.Role() != wire.Leader && r.writes.idle():
-		l.saving = true
+	case r.now >= l.deadline || mayStop && r.writes.idle() && r.proxying.Idle():
 		r.upkeep.SaveHints()
+		l.lastManifest = r.store.Manifest().Generation
 	}
 }
 
@@ -216,7 +252,7 @@ func (r *Replica) Describe(status *wire.Status) {
 	streams, clients := r.state.Counts()
 	*status = wire.Status{
 		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
-		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Log().Membership().Members,
+		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
 		Relays:  r.node.Relays(),
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),

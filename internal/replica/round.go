@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tideline/internal/flow"
 	"tideline/internal/notice"
 	"tideline/internal/raft"
 	"tideline/internal/state"
@@ -13,6 +14,7 @@ import (
 type round struct {
 	mark     wire.Mark
 	ticket   raft.ReadTicket
+	flight   flow.Flight
 	commands []wire.Command
 	decided  []decided
 }
@@ -22,46 +24,148 @@ type decided struct {
 	state.Decision
 }
 
-// maySeal paces frames. While few are in flight a write goes out at once, alone if need be. Once several are, writes
-// gather until one commits or they fill a frame, so batches grow with the load and no timer is involved.
-func (r *Replica) maySeal() bool {
+func (r *round) hasRetry() bool {
+	for i := range r.decided {
+		if r.decided[i].Retry {
+			return true
+		}
+	}
+	return false
+}
+
+// sealRounds decides as many of the waiting writes as should be sent now. It works off a backlog over several Flushes, since
+// a leader that is slow to answer pulses is taken for distant.
+func (r *Replica) sealRounds() {
+	w := &r.writes
+	w.sealAt = never
+	w.window.SetPathTime(r.node.WriteTime())
+	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
+	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
+	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() {
+		if w.placing != nil {
+			r.placeSlice()
+			return
+		}
+		if !w.queue.empty() && w.queue.next(&w.window) == nil {
+			return
+		}
+		sendAt := w.window.SendAt(w.queue.bytesAdmittedBy(&w.window) >= r.config.Limits.FrameBytes)
+		if r.now < sendAt {
+			if !w.queue.empty() {
+				w.sealAt = sendAt
+			}
+			return
+		}
+		sealed := r.sealRound()
+		indexing := w.planner.HasIndexBacklog() && !r.node.OutOfRoom()
+		if indexing || w.window.InFlight() >= mostInFlight {
+			w.sealAt = r.now
+			return
+		}
+		if !sealed {
+			return
+		}
+	}
+}
+
+// logHasRoom holds the fixed bounds on what is uncommitted. Within them the window decides.
+func (r *Replica) logHasRoom() bool {
 	limits, log := r.config.Limits, r.node.Log()
 	frames, bytes := log.Uncommitted()
-	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds &&
-		(r.store.HasRoom(log.Last().End) || r.node.OutOfRoom()) &&
-		(frames < limits.FramesInFlight || r.writes.queue.bytes >= limits.FrameBytes)
+	diskKeepsUp := r.store.HasRoom(log.Last().End) || r.node.OutOfRoom() // Without room, writes are decided as refusals.
+	worthAFrame := frames < limits.FramesInFlight || r.writes.queue.bytes >= limits.FrameBytes
+	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds && diskKeepsUp && worthAFrame
 }
 
 const maxRounds = 1024
+
+// leaderGate is the leader's window, but it admits only small writes while the index catches up, and no huge one until the
+// last wide append has been applied.
+type leaderGate struct{ replica *Replica }
+
+func (g leaderGate) Admits(bytes int) bool {
+	w := &g.replica.writes
+	// Without room the index cannot catch up, and writes are decided as refusals.
+	waitsForIndex := w.planner.IndexIsBehind() && !w.window.IsSmall(bytes) && !g.replica.node.OutOfRoom()
+	waitsForState := w.window.IsHuge(bytes) && g.replica.state.Mark.End < w.wideEnd
+	return !waitsForIndex && !waitsForState && w.window.Admits(bytes)
+}
+
+// maxCommandGrowth is the most by which a command is larger than its request. A topic's command has all of its starts.
+const maxCommandGrowth = 16 << 10
 
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *Replica) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
 	chores, entries, size := r.chores(hasRoom), 0, 0
-	if w.queue.empty() && len(chores) == 0 {
+	admission := leaderGate{r}
+	if w.queue.next(admission) == nil && len(chores) == 0 {
 		return false
 	}
 	next := w.newRound()
+	next.flight = w.window.Begin(r.now)
 	next.commands = append(next.commands, chores...)
-	for !w.queue.empty() && size < r.config.Limits.FrameBytes && r.node.Accepting() {
-		head := w.queue.pop()
-		size, w.decidedAt = size+head.size, r.now
+	room := wire.MaxFrameBytes - wire.FrameHeaderBytes
+	for _, command := range chores {
+		room -= wire.EstimateSize(command)
+	}
+	prefetched := 0
+	for size < r.config.Limits.FrameBytes && r.node.Accepting() {
+		served := w.queue.next(admission)
+		if served == nil || served.first().size+maxCommandGrowth > room {
+			break // Any that is waiting goes in a later frame.
+		}
+		if prefetched == 0 {
+			prefetched = w.prefetchRows(served.waiting())
+		}
+		prefetched--
+		head := w.queue.pop(served)
+		w.decidedAt = r.now
+		if hasRoom && r.isWide(head) {
+			r.beginPlacing(head)
+			break
+		}
+		w.window.Add(&next.flight, head.size)
+		size += head.size
 		decision, hold := r.decide(head, hasRoom)
 		if decision.Command != nil {
 			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries
+			commandBytes := wire.EstimateSize(decision.Command)
+			room -= commandBytes
+			size += max(commandBytes-head.size, 0)
 		}
 		if hold {
 			next.decided = append(next.decided, decided{head, decision})
 		}
 	}
+	r.propose(next, entries)
+	return true
+}
+
+// propose sends a round on its way.
+func (r *Replica) propose(next *round, entries int) {
 	if len(next.commands) > 0 {
-		r.node.Propose(next.commands, entries)
+		frame := r.node.Propose(next.commands, entries)
+		r.compressSealed(frame, next.decided)
 	} else {
 		next.ticket = r.node.BeginRead()
 	}
 	next.mark = r.node.Log().Last()
-	w.rounds = append(w.rounds, next)
-	return true
+	r.writes.rounds = append(r.writes.rounds, next)
+}
+
+// prefetchRows prepares the planner for the next few writes, and returns how many that is.
+func (w *writes) prefetchRows(coming []write) int {
+	coming = coming[:min(len(coming), state.PrefetchGroup)]
+	var memory [state.PrefetchGroup]*wire.AppendRequest
+	appends := memory[:0]
+	for i := range coming {
+		if request, isAppend := coming[i].request.(*wire.AppendRequest); isAppend {
+			appends = append(appends, request)
+		}
+	}
+	w.planner.Prefetch(appends)
+	return len(coming)
 }
 
 func (w *writes) newRound() (fresh *round) {
@@ -77,9 +181,7 @@ func (w *writes) newRound() (fresh *round) {
 func (w *writes) retire(done *round) {
 	const maxSpareRounds = 64
 	for _, d := range done.decided {
-		if request, isAppend := d.request.(*wire.AppendRequest); isAppend {
-			w.spent = append(w.spent, request)
-		}
+		w.spend(d.request)
 	}
 	clear(done.commands)
 	clear(done.decided)
@@ -99,9 +201,11 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 		return commands
 	}
 	if r.now >= w.choresAt {
+		r.catchUp()
+	}
+	if r.now >= w.choresAt && !r.lags() {
 		w.choresAt = r.now + 2*r.config.Timing.Heartbeat
-		r.applyAll()
-		commands = append(commands, w.planner.Expiries()...)
+		commands = append(commands, w.planner.Expiries(r.config.Limits.FrameBytes/4)...)
 	}
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
 }
@@ -120,7 +224,7 @@ func (r *Replica) decide(w write, hasRoom bool) (decision state.Decision, hold b
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.HandoverRequest:
-		r.handOver(w, request.To)
+		r.handOver(w, request)
 		return decision, false
 	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
@@ -141,15 +245,25 @@ func (r *Replica) finishRounds() {
 			done.ticket != 0 && (done.ticket > w.readsSeen || r.node.Term() != w.term) {
 			return
 		}
-		w.rounds[0], w.rounds = nil, w.rounds[1:]
+		if done.hasRetry() {
+			r.catchUp() // The state has the answer to a retry.
+			if r.lags() {
+				return
+			}
+		}
+		w.window.Release(done.flight)
+		if done.ticket == 0 { // A round without a frame does not wait for the disks, so it says little of the path.
+			w.window.Measure(r.now, done.flight)
+		}
 		for _, d := range done.decided {
 			if d.Retry {
 				request := d.request.(*wire.AppendRequest)
-				r.applyAll()
-				d.Result = r.state.Recall(request.Client, request.Sequence)
+				d.Result = r.state.AnswerRetry(&request.Append)
 			}
 			r.answer(d.write, d.Result)
 		}
+		// Only now, since a retry applies frames, and rounds must be settled in order.
+		w.rounds[0], w.rounds = nil, w.rounds[1:]
 		w.answered = append(w.answered, done)
 		r.settleRounds()
 	}
@@ -157,13 +271,27 @@ func (r *Replica) finishRounds() {
 
 // settleRounds has the planner forget what the state now knows.
 func (r *Replica) settleRounds() {
-	for w := &r.writes; len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End; {
-		for _, command := range w.answered[0].commands {
-			w.planner.Settle(command)
-		}
+	w := &r.writes
+	for len(w.answered) > 0 && w.answered[0].mark.End <= r.state.Mark.End {
+		w.settle(w.answered[0])
 		w.retire(w.answered[0])
 		w.answered[0], w.answered = nil, w.answered[1:]
 	}
+	// A round can be applied before it is answered, if one before it is still waiting to have its reads confirmed.
+	for _, unanswered := range w.rounds {
+		if unanswered.mark.End > r.state.Mark.End {
+			break
+		}
+		w.settle(unanswered)
+	}
+}
+
+func (w *writes) settle(applied *round) {
+	for _, command := range applied.commands {
+		w.planner.Settle(command)
+	}
+	clear(applied.commands)
+	applied.commands = applied.commands[:0]
 }
 
 // abandonRounds ends a term of leading. What reached the log may still commit under the next leader.
@@ -179,6 +307,11 @@ func (r *Replica) abandonRounds() {
 			}
 		}
 	}
+	if r.writes.placing != nil {
+		r.answer(r.writes.placing.write, wire.Result{Code: wire.NotLeader})
+	}
+	r.writes.placing = nil
+	r.writes.wideEnd = 0
 	r.writes.answered = nil
 	r.writes.rounds, r.writes.planner = nil, nil
 }

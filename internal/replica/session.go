@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/assert"
 	"tideline/internal/feed"
 	"tideline/internal/wire"
 )
@@ -19,11 +20,7 @@ type session struct {
 	told *wire.Welcome
 	// watching is set once it has asked for news of the leader.
 	watching bool
-	// deputes is set once it has had a write passed on by choice.
-	deputes bool
-	// client is whose connection it is, if it has said. appendedAt is when the leader last took note of an append.
-	client     string
-	appendedAt time.Duration
+	witness
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -37,21 +34,13 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	if s.rejected {
 		return
 	}
-	if request, ok := message.(*wire.ReachRequest); ok && len(request.Client) > maxClientBytes {
-		r.reject(connection, wire.Invalid, "the client's name is too long")
-		return
-	} else if ok {
-		s.client = request.Client
-	}
-	if s.client != "" {
-		r.hear(s, message)
-	}
 	switch request := message.(type) {
 	case wire.Write:
 		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) {
-			r.enqueue(from, request)
+			r.enqueue(from, request, nil)
 		}
 	case *wire.ReadRequest:
+		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
 		r.feed.Open(s.reader, request)
 	case *wire.Credit:
 		r.feed.Credit(s.reader, request)
@@ -62,6 +51,11 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case *wire.CatalogRequest:
 		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
 	case *wire.Ping:
+		s.wantsProofs = request.Witness
+		r.hearWitness(connection, request.Proof)
+		if s.rejected {
+			return
+		}
 		if !slices.Equal(s.told.Relays, r.briefRelays) {
 			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
 		}
@@ -87,6 +81,7 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 		r.reject(connection, wire.WrongCluster, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
+		r.sessions[connection].reader.User = hello.User()
 		r.welcome(connection)
 	}
 }
@@ -104,12 +99,13 @@ func (r *Replica) endSession(connection Connection) {
 }
 
 func (r *Replica) send(connection Connection, message wire.Message) {
+	r.offerProof(connection, message)
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
 }
 
 // leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.
 func (r *Replica) leader() wire.Member {
-	member, _ := r.node.Log().Membership().Find(r.node.Leader())
+	member, _ := wire.Membership{Members: r.node.Members()}.Find(r.node.Leader())
 	member.ID = r.node.Leader()
 	return member
 }

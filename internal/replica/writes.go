@@ -1,45 +1,67 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
+	"tideline/internal/compact"
+	"tideline/internal/flow"
+	"tideline/internal/proxy"
 	"tideline/internal/raft"
 	"tideline/internal/state"
 	"tideline/internal/wire"
 )
 
 // writes is the path of every request that the leader decides. A write waits in the queue, where nothing has happened
-// to it and it can still be refused. Then it is decided and joins a round, which is answered when its frame commits.
+// to it and it can still be refused. On the leader it is then decided and joins a round, which is answered when its frame
+// commits. Any other node forwards it (proxy.go).
 type writes struct {
-	queue queue
+	queue   queue
+	bundles proxy.Dedup
+	latency latency
+	offload proxy.Offload
 
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
 	term      wire.Term
+	window    flow.Window
+	sealAt    time.Duration // When the writes that are gathering should be sealed.
+	placing   *placing      // Nil unless a wide append is being decided.
+	wideEnd   wire.Position // Where the latest wide append's frame ends.
 	rounds    []*round
 	answered  []*round // Committed, but not yet applied.
 	spare     []*round
 	spent     []*wire.AppendRequest
-	decidedAt time.Duration // When a write was last decided.
-	emptyAt   time.Duration // When the queue was last empty.
+	sources   []compact.Source // Scratch space.
+	decidedAt time.Duration    // When a write was last decided.
 
+	expireAt  time.Duration
 	choresAt  time.Duration
 	readsSeen raft.ReadTicket
 }
 
-func (w *writes) idle() bool { return w.queue.empty() && len(w.rounds) == 0 }
+func (w *writes) idle() bool { return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 }
+
+// maxWriteBytes is more than any valid write's sizeOf. A write of that size still fits in a frame, and in a message that
+// passes it on to the leader.
+const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
+
+// rowWork is the size of an append that takes as long as a row that is not in the state's cache, which is microseconds.
+const rowWork = 1536
 
 func sizeOf(request wire.Write) int {
 	const bookkeeping, perCondition = 256, 24
 	size := bookkeeping
 	switch request := request.(type) {
 	case *wire.AppendRequest:
-		size += wire.EstimateSize(&request.Append)
+		// The leader expands a relay's appends again to check them, so a client takes its turn by that cost.
+		size += max(wire.EstimateSize(&request.Append), request.ExpandedBytes(), batchWork(request))
 		for _, condition := range request.Conditions {
 			size += perCondition + len(condition.Stream)
 		}
+		size = max(size, rowWork*len(request.Conditions))
 	case *wire.ClientRequest:
-		size += len(request.Client)
+		size += rowWork + len(request.Client) + len(request.Owner)
+	case *wire.TopicRequest:
+		size += len(request.Name) + len(request.Owner) + topicWork(request)
 	case *wire.MemberRequest:
 		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.GroupRequest:
@@ -48,22 +70,55 @@ func sizeOf(request wire.Write) int {
 	return size
 }
 
-func (r *Replica) enqueue(from origin, request wire.Write) {
-	if asking, ok := request.(*wire.ReachRequest); ok {
-		r.askReach(from, asking)
-		return
+// batchWork is the size of an append that takes as long as this one's batches may. However small, each change of stream can
+// cost every replica a row.
+func batchWork(request *wire.AppendRequest) int {
+	const perBatch = 512
+	work := 0
+	for i := 1; i < len(request.Batches); i++ {
+		work += perBatch
+		if request.Batches[i].Stream != request.Batches[i-1].Stream {
+			work += rowWork
+		}
 	}
-	w, waiting := write{from, request, sizeOf(request), r.now}, &r.writes.queue
+	return min(work, wire.MaxEncodedAppendBytes)
+}
+
+// topicWork is the size of an append that takes as long as a change to a topic may. However short its request, that
+// rewrites the start of every partition, on every replica. Creation counts less, so that one client can ask for thousands.
+func topicWork(request *wire.TopicRequest) int {
+	if request.Action == wire.CreateTopic {
+		return 4 * wire.MaxPartitions
+	}
+	return 32 * wire.MaxPartitions
+}
+
+// spend lets the driver use an append's memory again.
+func (w *writes) spend(request wire.Write) {
+	if request, isAppend := request.(*wire.AppendRequest); isAppend {
+		w.spent = append(w.spent, request)
+	}
+}
+
+func (r *Replica) newTicket(from origin, request wire.Write) ticket {
+	return ticket{origin: from, id: request.Routing().ID, arrivedAt: r.now}
+}
+
+func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID) {
+	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request), bundle: bundle}
+	waiting := &r.writes.queue
 	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
 		r.answer(w, *appending.Check())
 		return
 	}
-	// A full queue still has some room for clients that have nothing in it.
-	if limit := r.config.Limits.QueueBytes; waiting.bytes >= limit && (waiting.has(from) || waiting.bytes >= limit+limit/4) {
+	if w.size > maxWriteBytes {
+		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
+		return
+	}
+	if !waiting.hasRoom(w, r.config.Limits.QueueBytes) {
 		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 		return
 	}
-	r.crowd.count(from)
 	waiting.push(w)
 }
 
@@ -78,28 +133,53 @@ func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool 
 	}
 	result, held := r.state.Holds(appending)
 	if held {
-		r.answer(write{origin: from, request: request}, result)
+		r.answer(write{ticket: r.newTicket(from, request)}, result)
 	}
 	return held
 }
 
+// answer gives a write the result that this node has decided.
 func (r *Replica) answer(w write, result wire.Result) {
-	route := w.request.Routing()
-	result.ID, result.Advice = route.ID, cmp.Or(result.Advice, r.crowd.advice)
-	if result.Code == wire.NotLeader || result.Code == wire.Unknown || w.origin.via != 0 && !route.ByChoice {
+	result.LeaderTime = r.now - w.arrivedAt
+	result.UseProxy = r.wantsProxies()
+	if result.Code.Saved() && w.origin.isLocal() {
+		baseline := r.node.Baseline()
+		r.writes.offload.Saved(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+	}
+	r.deliver(w.ticket, result)
+}
+
+// wantsProxies reports whether clients should keep their writes off the leader.
+func (r *Replica) wantsProxies() bool {
+	return r.writes.offload.On() || r.hasRelaysEnough()
+}
+
+func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
+
+// deliver sends a result back along the way that its write came.
+func (r *Replica) deliver(to ticket, result wire.Result) {
+	result.ID = to.id
+	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
 		leader := r.leader()
 		result.Leader, result.LeaderAddr = leader.ID, leader.Addr
 	}
-	if w.origin.via == 0 {
-		r.send(w.origin.connection, &result)
+	if result.Code.Saved() {
+		r.writes.latency.savedAt = r.now
+		r.writes.offload.Follow(result.UseProxy && !r.hasRelaysEnough())
+	}
+	// Writes that were given up count too, or a node that loses them all would look idle, and so fast.
+	if result.Code.Saved() || result.Code == wire.Unknown {
+		r.writes.latency.observe(r.now, r.now-to.arrivedAt)
+	}
+	if to.origin.isLocal() {
+		r.send(to.origin.connection, new(result))
 	} else {
-		r.node.SendTo(w.origin.via, w.origin.boot, &wire.Forwarded{Connection: uint64(w.origin.connection), Result: result})
+		r.sendResultVia(to.origin.via, &result)
 	}
 }
 
 func (r *Replica) advanceWrites() {
 	w := &r.writes
-	r.weighCrowd()
 	r.finishRounds()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
 		r.abandonRounds()
@@ -107,36 +187,106 @@ func (r *Replica) advanceWrites() {
 	if w.planner == nil && r.node.Accepting() {
 		r.applyAll()
 		limits := r.config.Limits
+		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
-			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(),
+			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas,
 		}, &r.board)
 	}
-	for r.node.Accepting() && r.maySeal() && r.sealRound() {
-	}
-	if r.turnAway(); w.queue.empty() {
-		w.emptyAt = r.now
-	}
+	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)
+	r.advanceProxy()
+	r.sealRounds()
+	r.refuseStuckWrites()
 }
 
-// turnAway empties the queue when another replica leads. Otherwise it lets writes wait a little, since the end of an
-// election or a handover is usually near, and the client then hears at once where to go. A leader that is merely
-// overloaded refuses nothing: to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
-func (r *Replica) turnAway() {
-	leader, timeout := r.node.Leader(), r.config.Timing.ElectionTimeout
-	for !r.writes.queue.empty() {
-		switch head := r.writes.queue.peek(); {
-		case leader == r.config.Node && r.now-max(head.arrivedAt, r.writes.decidedAt) < 6*timeout,
-			leader == 0 && r.now-head.arrivedAt < timeout:
-			return
-		case leader == r.config.Node && r.node.OutOfRoom():
-			r.answer(r.writes.queue.pop(), state.RefuseFull().Result)
-		case leader == r.config.Node:
-			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"})
-		case leader != 0 && head.request.Routing().Forward && head.origin.via == 0:
-			r.forward(r.writes.queue.pop())
-		default:
-			r.answer(r.writes.queue.pop(), wire.Result{Code: wire.NotLeader})
-		}
+// refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
+// done twice in each heartbeat.
+func (r *Replica) refuseStuckWrites() {
+	w := &r.writes
+	if w.queue.empty() || r.now < w.expireAt && r.leaving == nil {
+		return
 	}
+	w.expireAt = r.now + r.config.Timing.Heartbeat/2
+	longestWait, refusal := r.queueLimit()
+	if longestWait == never {
+		return
+	}
+	w.queue.expire(r.now-longestWait, func(stuck write) {
+		if refusal.Code == wire.Unavailable && !stuck.origin.isLocal() {
+			// That code would make the client leave its own node, which is well.
+			r.answer(stuck, wire.Result{Code: wire.NotLeader})
+		} else {
+			r.answer(stuck, refusal)
+		}
+	})
+}
+
+// queueLimit is how long a write may wait now, and what it is told after that.
+//
+// Without a leader it waits a little, since the end of an election is usually near. Under overload it waits much longer:
+// to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
+func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) {
+	electionWait := r.config.Timing.ElectionTimeout
+	overloadWait := electionWait + 1500*time.Millisecond
+	leads := r.node.Role() == wire.Leader
+	switch {
+	case leads && r.now-r.writes.decidedAt < overloadWait:
+		return never, refusal // The proxies' windows bound its queue.
+	case leads && r.node.OutOfRoom():
+		return overloadWait, state.RefuseFull().Result
+	case leads:
+		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"}
+	case r.leaving != nil:
+		return 0, wire.Result{Code: wire.Unavailable, Detail: "this node is shutting down"}
+	case r.proxying.hasUpstream:
+		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not taking this node's writes as fast as they come"}
+	}
+	return electionWait, wire.Result{Code: wire.NotLeader}
+}
+
+// latency is how long this node's writes have lately taken. Clients compare nodes by it.
+type latency struct {
+	smoothed   time.Duration
+	observedAt time.Duration
+	savedAt    time.Duration
+}
+
+// latencyLife is how long a node without writes goes on reporting its last latency.
+const latencyLife = time.Second
+
+func (l *latency) observe(now, sample time.Duration) {
+	const smoothing, longestWrite = 16, 5 * time.Second
+	if sample > longestWrite {
+		return // The process was frozen, or its clock has leapt. Clients would shun it long after that.
+	}
+	if l.current(now) == 0 {
+		l.smoothed = sample
+	}
+	l.smoothed += (sample - l.smoothed) / smoothing
+	l.observedAt = now
+}
+
+func (l *latency) savedLately(now time.Duration) bool {
+	const lately = 200 * time.Millisecond
+	return l.savedAt != 0 && now-l.savedAt < lately
+}
+
+func (l *latency) current(now time.Duration) time.Duration {
+	if now-l.observedAt > latencyLife {
+		return 0
+	}
+	return l.smoothed
+}
+
+// writeLatency includes the writes that are still waiting, so that a node whose writes have stalled does not look fast.
+// Nor does one that is merely idle.
+func (r *Replica) writeLatency() time.Duration {
+	waited := r.proxying.Waited(r.now)
+	if len(r.writes.rounds) > 0 {
+		waited = r.now - r.writes.rounds[0].flight.SentAt
+	}
+	if !r.writes.queue.empty() {
+		waited += r.now - r.writes.queue.headArrivedAt()
+	}
+	return max(r.writes.latency.current(r.now), waited, r.node.WriteTime())
 }

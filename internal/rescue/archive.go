@@ -24,6 +24,12 @@ type shelf struct {
 	names   []string
 	// lineage is a history that says which cluster each segment is filed under.
 	lineage wire.History
+
+	// rejectedStates and limit are what earlier attempts at a replay have found to be edited or invalid: the states
+	// that must not be started from, and the segment before which the log must end.
+	rejectedStates []string
+	limit          wire.Segment
+	damage         []string
 }
 
 // FromArchive salvages every whole segment that the archive has of a cluster. It starts from the newest state that
@@ -38,21 +44,23 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, lineage wire.His
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{archive: archive, names: names, lineage: lineage}
-	salvage := &Salvage{Cluster: cluster, State: state.New(wire.Membership{}), Source: "the archive, replayed in full"}
+	s := &shelf{archive: archive, names: names, lineage: lineage, limit: math.MaxUint32}
 	if err := s.learnLineage(cluster); err != nil {
 		return nil, err
 	}
-	if err := s.findStart(salvage); err != nil {
+	// A replay cannot be undone, and a hash is recorded only after what it covers. So a replay that finds it has taken
+	// in something bad rules that out and starts again. Each time there is less to choose from, so this ends.
+	salvage, err := s.attempt(cluster)
+	for errors.Is(err, errStartAgain) {
+		salvage, err = s.attempt(cluster)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := s.replay(salvage); err != nil {
-		return nil, err
-	}
+	salvage.Damage = append(s.damage, salvage.Damage...)
 	if salvage.State.Mark.End == 0 && len(salvage.Damage) == 0 {
 		return nil, fmt.Errorf("%w, %v; it has objects of %v", ErrNothingArchived, cluster, s.clusters())
 	}
-	salvage.State.Archived = salvage.State.Mark.End.Segment()
 	s.findHoles(salvage)
 	return salvage, nil
 }
@@ -63,7 +71,7 @@ func (s *shelf) has(name string) bool {
 }
 
 func (s *shelf) hasSegment(segment wire.Segment) bool {
-	return s.has(store.ArchiveName(s.lineage, segment))
+	return segment < s.limit && s.has(store.ArchiveName(s.lineage, segment))
 }
 
 func (s *shelf) clusters() (folders []string) {
@@ -74,24 +82,24 @@ func (s *shelf) clusters() (folders []string) {
 	return slices.Compact(folders)
 }
 
-// readState returns nil for a state that is damaged.
-func (s *shelf) readState(name string) (*state.State, error) {
+// readState returns a state and the hash of its object, or nil if it is damaged.
+func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 	for range tries {
 		data, err := s.archive.Get(name, 0, math.MaxInt)
 		if err != nil {
-			return nil, err
+			return nil, wire.Hash{}, err
 		}
 		found, err := state.Decode(data)
 		if err == nil {
 			end := found.Mark.End // A whole state under another's name is wrong bytes too.
 			if name == store.StateName(found.History.ReignEnding(end).Cluster, (end-1).Segment()) {
-				return found, nil
+				return found, wire.HashOf(data), nil
 			}
 		} else if !errors.Is(err, wire.ErrMalformed) {
-			return nil, err
+			return nil, wire.Hash{}, err
 		}
 	}
-	return nil, nil
+	return nil, wire.Hash{}, nil
 }
 
 func (s *shelf) learnLineage(cluster wire.ClusterID) error {
@@ -99,7 +107,7 @@ func (s *shelf) learnLineage(cluster wire.ClusterID) error {
 		if !strings.HasPrefix(name, cluster.String()) || !strings.HasSuffix(name, store.StateSuffix) {
 			continue
 		}
-		if found, err := s.readState(name); err != nil {
+		if found, _, err := s.readState(name); err != nil {
 			return err
 		} else if found != nil {
 			s.lineage = found.History
@@ -120,74 +128,9 @@ func (s *shelf) end() (end wire.Segment) {
 	return end
 }
 
-// findStart looks for the newest state whose log is all in the archive. A state is put there ahead of its last
-// segments, so the newest of all is often of no use.
-func (s *shelf) findStart(salvage *Salvage) error {
-	for after := s.end(); after > 0; after-- {
-		sealer := s.lineage.ReignEnding(after.Start()).Cluster
-		name := store.StateName(sealer, after-1)
-		if !s.has(name) {
-			continue
-		}
-		start, err := s.readState(name)
-		if err != nil {
-			return err
-		}
-		if start == nil {
-			continue
-		}
-		if err := s.bearsOut(start); err == nil {
-			salvage.State, salvage.Source = start, "the archive, replayed from its "+name
-			return nil
-		} else if !errors.Is(err, store.ErrDamaged) {
-			return err
-		}
-	}
-	return nil
-}
-
-// bearsOut reads the segments that a state rests on and does not itself record as archived.
-func (s *shelf) bearsOut(start *state.State) error {
-	last := (start.Mark.End - 1).Segment()
-	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
-		frames, err := s.readSegment(segment, func(frame wire.Frame) bool {
-			return frame.Start() >= start.Mark.End || start.History.Holds(frame)
-		})
-		if err != nil {
-			return err
-		}
-		if segment == last && !slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.Mark() == start.Mark }) {
-			return store.ErrDamaged
-		}
-	}
-	return nil
-}
-
-// replay applies whole segments only. The new cluster's log must be all in the archive, where a part cannot be.
-func (s *shelf) replay(salvage *Salvage) error {
-	for log := salvage.State; s.hasSegment(log.Mark.End.Segment()); {
-		segment := log.Mark.End.Segment()
-		frames, err := s.readSegment(segment, func(frame wire.Frame) bool {
-			return frame.Start() != log.Mark.End || frame.After() == log.Mark
-		})
-		if errors.Is(err, store.ErrDamaged) && log.Mark.End == segment.Start() {
-			salvage.damaged("%s is damaged, so the log ends before it: %v", store.ArchiveName(s.lineage, segment), err)
-			break
-		} else if err != nil {
-			return err
-		}
-		for _, frame := range frames {
-			if frame.Start() == log.Mark.End {
-				log.Apply(frame, func(string) {})
-			}
-		}
-	}
-	return nil
-}
-
 // readSegment returns all of a segment's frames, which must form a chain and each pass the check.
 func (s *shelf) readSegment(segment wire.Segment, check func(wire.Frame) bool) (frames []wire.Frame, err error) {
-	read, rest := store.InArchive(s.archive, s.lineage), store.WholeSegment(segment)
+	read, rest := store.UnverifiedArchive(s.archive, s.lineage), store.WholeSegment(segment)
 	sealer := s.lineage.ReignEnding(rest.To).Cluster
 	for failures := 0; rest.From < rest.To; {
 		before := rest.From

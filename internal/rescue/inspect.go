@@ -25,6 +25,8 @@ type Report struct {
 	Torn bool
 
 	Segments []SegmentReport
+	// SetAside names the files of frames that an unconfirmed election replaced.
+	SetAside []string
 	// Damage lists what was synced and cannot be read. The gaps that the manifest itself lists are not damage.
 	Damage []string
 }
@@ -59,6 +61,9 @@ func Inspect(disk store.Disk, visit func(frame wire.Frame, committed bool) error
 		return nil, err
 	}
 	if r.Copied, err = r.Manifest.IsCopy(disk); err != nil {
+		return nil, err
+	}
+	if r.SetAside, err = store.ListSetAside(disk); err != nil {
 		return nil, err
 	}
 	for segment := r.Manifest.First; segment.Start() < r.Last.End; segment++ {

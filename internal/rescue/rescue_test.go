@@ -50,7 +50,7 @@ func (s *site) copyArchive(seed uint64, keep func(name string) bool) *disk.Archi
 
 func everything(string) bool { return true }
 
-func isSegment(name string) bool { return !strings.HasSuffix(name, store.StateSuffix) }
+func isState(name string) bool { return strings.HasSuffix(name, store.StateSuffix) }
 
 func (s *site) objectOf(segment wire.Segment) string {
 	return store.ArchiveName(wire.History{{Cluster: s.id}}, segment)
@@ -81,11 +81,16 @@ func TestRestoreReadsOnlyTheLatestSegmentsAndAgreesWithAFullReplay(t *testing.T)
 	var read []string
 	s.archive.After = func(operation disk.Operation) { read = append(read, operation.Name) }
 	quick := s.fromArchive()
-	if count := len(slices.Compact(read)); count > 24 || quick.State.Archived < 150 {
-		t.Errorf("%d objects were read to restore %d segments", count, quick.State.Archived)
+	read = slices.Compact(read)
+	count := len(slices.DeleteFunc(slices.Clone(read), isHashes))
+	if count > 24 || quick.State.Archived < 150 {
+		t.Errorf("%d segments and states were read to restore %d segments", count, quick.State.Archived)
+	}
+	if lists := len(read) - count; lists > store.UploadsAhead+1 { // Only of the segments whose hashes are not in the log.
+		t.Errorf("%d block lists were read", lists)
 	}
 
-	states := slices.DeleteFunc(s.archive.Names(), isSegment)
+	states := slices.DeleteFunc(s.archive.Names(), func(name string) bool { return !isState(name) })
 	for _, name := range slices.Backward(states) {
 		s.archive.FlipBit(name, 20, 0)
 		if slow := s.fromArchive(); !bytes.Equal(slow.State.Freeze().Encode(), quick.State.Freeze().Encode()) {
@@ -130,7 +135,9 @@ func TestArchiveThatFailsOrLiesNeverShortensTheLogInSilence(t *testing.T) {
 
 func TestRestoreNamesWhatTheArchiveLacks(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 110)
-	intact, end := s.archive, s.fromArchive().State.Archived
+	end := s.fromArchive().State.Archived
+	// The rows below are about segments that must be replayed, so no state may lie beyond them.
+	intact := s.copyArchive(1, func(name string) bool { return !isState(name) || name < store.StateName(s.id, end-6) })
 	for _, row := range []struct {
 		absent, damaged, kept wire.Segment
 		complaint             string

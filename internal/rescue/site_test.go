@@ -76,7 +76,7 @@ func (s *site) append(count int) {
 	for range count {
 		value := fmt.Appendf(nil, "entry %d of cluster %v", len(s.values), s.id)
 		result := s.write(lockstep.Append("named", wire.Sequence(len(s.values)+1), "s", value))
-		if result.Code != wire.OK || int(result.Index) != len(s.values) || result.Digest != 0 {
+		if result.Code != wire.OK || int(result.Index) != len(s.values) || result.Repeat {
 			s.Fatalf("%s gave %+v", value, result)
 		}
 		s.values = append(s.values, value)

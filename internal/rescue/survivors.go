@@ -46,7 +46,10 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
 	}
 	archived, archiveErr := wreck.fromArchive(start)
-	if archived != nil && archived.State.Mark.End > start.Mark.End {
+	if archived != nil {
+		archiveErr = wreck.checkHashes(archived.State, start)
+	}
+	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
 		start, sources = archived.State, append(sources, archived.Source)
 	}
 	best, err := followEach(survivors, start.Freeze().Encode())
@@ -54,9 +57,16 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		return nil, err
 	}
 	best.Cluster, best.Source = wreck.Cluster, strings.Join(sources, " and ")
+	if archiveErr == nil && archived != nil {
+		archiveErr = wreck.checkHashes(archived.State, best.State)
+	}
 	switch log := best.State; {
-	case archived != nil:
-		log.Archived, best.Damage = max(log.Archived, archived.State.Archived), archived.Damage
+	case archiveErr == nil && archived != nil:
+		best.Damage = archived.Damage
+		if archived.State.Archived > log.Archived {
+			log.Archived = archived.State.Archived
+			log.Hashes = archived.State.Hashes
+		}
 	case archiveErr != nil && (!errors.Is(archiveErr, ErrNothingArchived) || log.Archived > log.Deleted):
 		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
 	}
@@ -85,6 +95,27 @@ func (w Wreck) fromArchive(known *state.State) (*Salvage, error) {
 	}
 	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
 	return fromArchive(w.Archive, w.Cluster, lineage)
+}
+
+// checkHashes makes sure that a state from the archive has the hashes that the survivors recorded, before it is allowed
+// to replace them. It does if the survivors' tree, with the further segments added, is the archive's tree.
+func (w Wreck) checkHashes(archived, own *state.State) error {
+	extended := own.Hashes
+	if archived.Archived < own.Archived || extended.End == 0 {
+		return nil // It will replace none.
+	}
+	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
+	for segment := max(extended.End, own.Deleted); archived.Hashes.Covers(segment); segment++ {
+		hash, err := reader.SegmentHash(w.Archive, segment)
+		if err != nil {
+			return err
+		}
+		extended.Add(segment, hash)
+	}
+	if !extended.Equal(&archived.Hashes) {
+		return errors.New("its hashes differ from those that the survivors recorded, so it was edited")
+	}
+	return nil
 }
 
 // followEach gives each survivor its turn to be believed first, since their uncommitted tails may differ.
@@ -201,10 +232,16 @@ func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) 
 	return nil
 }
 
-// stranded visits the whole frames that lie beyond damage, and that a log neither reaches nor has overruled.
+// stranded visits the whole frames that lie beyond damage, and that a log neither holds nor has overruled.
+//
+// Raft's election rule ensures that a log with a later term has every committed frame of earlier terms, so a frame that
+// such a log lacks was never acknowledged. An unconfirmed election may have broken that rule. After one, the terms say
+// nothing, and every frame that the log lacks is counted.
 func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
 	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
-		if frame.Mark().Compare(log.Mark) > 0 {
+		held := frame.End() <= log.Mark.End && log.History.Holds(frame)
+		overruled := log.Unconfirmed == 0 && frame.Mark().Compare(log.Mark) <= 0
+		if !held && !overruled {
 			visit(frame)
 		}
 	})

@@ -138,3 +138,30 @@ func TestSegmentsWithoutAManifestAreNotWrittenOver(t *testing.T) {
 		t.Errorf("planting gave %v", err)
 	}
 }
+
+// The survivor's entries are all of one term. The kept log has a later term, but got it from an unconfirmed election
+// and never saw them.
+func TestALaterTermDoesNotOverruleEntriesAfterAnUnconfirmedElection(t *testing.T) {
+	s := newSite(t, nil, 10)
+	s.die()
+	frames := s.framesOf(0)
+	lost := frames[len(frames)-4]
+	s.harm(0, lost)
+	log := s.fromSurvivor(0).State
+	if log.Entries() != lost.FirstIndex() {
+		t.Fatalf("the damage lies before the checkpoint: %d entries are kept", log.Entries())
+	}
+	header := wire.FrameHeader{Cluster: s.id, Term: log.Mark.Term + 5, After: log.Mark, FirstIndex: log.Entries()}
+	log.Apply(wire.SealFrame(header, []wire.Command{&wire.Unconfirmed{Voters: []wire.NodeID{3, 4, 5}}}), func(string) {})
+
+	survivors, err := s.wreck(s.id, 0).survey()
+	must(t, err)
+	salvage := &Salvage{Cluster: s.id, State: log}
+	must(t, salvage.findStranded(survivors, nil))
+	if salvage.Stranded != 3 {
+		t.Errorf("%d entries are stranded, not 3", salvage.Stranded)
+	}
+	if err := s.plant(salvage.Seed(99, members), 0); !errors.Is(err, ErrStranded) {
+		t.Errorf("planting over them gave %v", err)
+	}
+}

@@ -35,6 +35,8 @@ type Keyring struct {
 	files   config.Security
 	current atomic.Pointer[contents]
 
+	logins atomic.Uint64 // See Logins.
+
 	pepper  []byte        // Random, and only ever in memory.
 	hashing chan struct{} // Bounds the cores that wrong passwords can take from the log.
 }

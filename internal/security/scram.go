@@ -12,6 +12,7 @@ import (
 
 // scramLogin is one run of RFC 5802: the client's first token, the challenge, the client's proof, and the server's.
 type scramLogin struct {
+	keyring      *Keyring
 	mechanism    Mechanism
 	conversation *scram.ServerConversation
 	claimed      *User // Nil if there is no such user.
@@ -21,7 +22,7 @@ type scramLogin struct {
 }
 
 func (k *Keyring) beginScram(mechanism Mechanism) Exchange {
-	l := &scramLogin{mechanism: mechanism}
+	l := &scramLogin{keyring: k, mechanism: mechanism}
 	server, err := mechanism.hash().NewServer(func(name string) (scram.StoredCredentials, error) {
 		l.claimed = k.current.Load().users[name]
 		l.verifier = k.verifier(l.claimed, name, mechanism)
@@ -50,7 +51,26 @@ func (l *scramLogin) step(_ context.Context, token []byte) ([]byte, *User, error
 	if actAs := l.conversation.AuthzID(); !proven || l.claimed == nil || actAs != "" && actAs != l.claimed.Name {
 		return nil, nil, ErrStranger
 	}
+	if clientKey, _, valid := l.recoverClientKey(string(token)); valid {
+		l.keyring.noteLogin(l.claimed, clientKey)
+	}
 	return []byte(answer), l.claimed, nil
+}
+
+// recoverClientKey takes the client's key out of the proof in its last token. It also returns the text that both sides sign.
+func (l *scramLogin) recoverClientKey(final string) (clientKey []byte, signed string, valid bool) {
+	const headerFields = 2 // The channel binding and the authorization ID.
+	fields := strings.SplitN(l.first, ",", headerFields+1)
+	withoutProof, encoded, _ := strings.Cut(final, ",p=")
+	signed = fields[len(fields)-1] + "," + l.challenge + "," + withoutProof
+	signature := l.mechanism.sign(l.verifier.StoredKey, signed)
+	proof, err := base64.StdEncoding.DecodeString(encoded)
+	if err != nil || len(proof) != len(signature) {
+		return nil, "", false
+	}
+	clientKey = make([]byte, len(proof))
+	subtle.XORBytes(clientKey, proof, signature)
+	return clientKey, signed, hmac.Equal(l.mechanism.storedKey(clientKey), l.verifier.StoredKey)
 }
 
 // checkDoubledNonce checks the proof of librdkafka before 2.6.1, which is in the kcat of today's distributions. It
@@ -60,23 +80,10 @@ func (l *scramLogin) checkDoubledNonce(final string) (answer string, proven bool
 	bare, plain := strings.CutPrefix(l.first, "n,,")
 	_, clientNonce, _ := strings.Cut(bare, ",r=")
 	nonce, _, _ := strings.Cut(strings.TrimPrefix(l.challenge, "r="), ",")
-	withoutProof := "c=biws,r=" + clientNonce + nonce
-	encoded, doubled := strings.CutPrefix(final, withoutProof+",p=")
-	proof, err := base64.StdEncoding.DecodeString(encoded)
-	hash := l.mechanism.hash()
-	if !plain || !doubled || err != nil || len(proof) != hash().Size() {
+	doubled := strings.HasPrefix(final, "c=biws,r="+clientNonce+nonce+",p=")
+	_, signed, valid := l.recoverClientKey(final)
+	if !plain || !doubled || !valid {
 		return "", false
 	}
-	sign := func(key []byte) []byte {
-		signer := hmac.New(hash, key)
-		signer.Write([]byte(bare + "," + l.challenge + "," + withoutProof))
-		return signer.Sum(nil)
-	}
-	subtle.XORBytes(proof, proof, sign(l.verifier.StoredKey)) // That leaves the client's key, if the proof is true.
-	stored := hash()
-	stored.Write(proof)
-	if !hmac.Equal(stored.Sum(nil), l.verifier.StoredKey) {
-		return "", false
-	}
-	return "v=" + base64.StdEncoding.EncodeToString(sign(l.verifier.ServerKey)), true
+	return "v=" + base64.StdEncoding.EncodeToString(l.mechanism.sign(l.verifier.ServerKey, signed)), true
 }

@@ -2,7 +2,9 @@ package security
 
 import (
 	"crypto/hmac"
+	"crypto/pbkdf2"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -59,9 +61,23 @@ func randomBytes(count int) []byte {
 	return random
 }
 
-func (v Verifier) accepts(password string) bool {
-	offered, err := derive(Scram256, password, v.KeyFactors)
-	return err == nil && hmac.Equal(offered.StoredKey, v.StoredKey)
+// accepts checks a password against a verifier for Scram256. It also returns RFC 5802's ClientKey.
+func (v Verifier) accepts(password string) (clientKey []byte, accepted bool) {
+	salted, err := pbkdf2.Key(sha256.New, password, []byte(v.Salt), v.Iters, sha256.Size)
+	clientKey = Scram256.sign(salted, "Client Key")
+	return clientKey, err == nil && hmac.Equal(Scram256.storedKey(clientKey), v.StoredKey)
+}
+
+func (m Mechanism) sign(key []byte, message string) []byte {
+	signer := hmac.New(m.hash(), key)
+	signer.Write([]byte(message))
+	return signer.Sum(nil)
+}
+
+func (m Mechanism) storedKey(clientKey []byte) []byte {
+	hash := m.hash()()
+	hash.Write(clientKey)
+	return hash.Sum(nil)
 }
 
 // MarshalText writes the verifier for the file of users.

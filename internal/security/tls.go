@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 
 	"tideline/internal/wire"
 )
@@ -62,7 +63,37 @@ func (k *Keyring) ForDoors() *tls.Config {
 	if k == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: k.ownCertificate}
+	forPeers := k.ForPeers()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, GetCertificate: k.ownCertificate,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if hello.ServerName == peerServerName {
+				return forPeers, nil
+			}
+			return nil, nil
+		},
+	}
+}
+
+// peerServerName is the name by which a replica calls another's door, so as to be asked for its certificate. No other
+// client is asked, since a browser would then prompt for one.
+const peerServerName = "peer.tideline.invalid"
+
+// ToPeersDoor is ToPeer for the HTTP door.
+func (k *Keyring) ToPeersDoor(node wire.NodeID) *tls.Config {
+	settings := k.ToPeer(node)
+	settings.ServerName = peerServerName
+	return settings
+}
+
+// IsPeer reports whether a connection to a door was made with ToPeersDoor, by a replica or relay of this cluster.
+func (k *Keyring) IsPeer(state *tls.ConnectionState) bool {
+	if state == nil || state.ServerName != peerServerName || len(state.PeerCertificates) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(state.PeerCertificates[0].URIs, func(uri *url.URL) bool {
+		return uri.Scheme == "tideline" && uri.Host == k.self.Cluster.String()
+	})
 }
 
 // ForPeers is the TLS of the port for replicas. It lets in any certificate from the authority, so the caller must

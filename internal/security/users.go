@@ -27,6 +27,8 @@ type User struct {
 	// proven is a keyed hash of the password, once that has been checked the slow way. Thousands of clients log in
 	// together when a leader dies, and every HTTP request is a login.
 	proven atomic.Pointer[[]byte]
+	// clientKey is set on a relay once the user has logged in there. See wire.Voucher.
+	clientKey atomic.Pointer[[]byte]
 }
 
 // Anyone is whoever comes to a door of a replica without security, and the replica's own parts. It has no name, and
@@ -35,6 +37,10 @@ var Anyone = &User{Account: Account{Rights: access.All()}, lifetime: context.Bac
 
 // Nobody has no right to anything. It is who asks after a replica's health without logging in.
 var Nobody = &User{lifetime: context.Background()}
+
+// Peer has no right to anything either. It is another replica or a relay that asks for this one's status. No user can
+// have its name.
+var Peer = &User{Name: "(peer)", lifetime: context.Background()}
 
 // OnChange arranges a call for when the account is changed or removed, which may be at once.
 func (u *User) OnChange(call func()) (stop func() bool) { return context.AfterFunc(u.lifetime, call) }
@@ -71,9 +77,11 @@ func (k *Keyring) Authenticate(ctx context.Context, name, password string) (*Use
 	if user.hasProven(digest) {
 		return user, nil // One of those that were ahead had the same password.
 	}
-	if !k.verifier(user, name, Scram256).accepts(password) || user == nil {
+	clientKey, accepted := k.verifier(user, name, Scram256).accepts(password)
+	if !accepted || user == nil {
 		return nil, ErrStranger
 	}
+	k.noteLogin(user, clientKey)
 	user.proven.Store(&digest)
 	return user, nil
 }

@@ -91,7 +91,7 @@ func (d *disaster) salvage(setAside func(wire.Frame), disks ...store.Disk) (*res
 // furthest is how far the best survivor has the committed log, unbroken from a position on.
 func (d *disaster) furthest(from wire.Position) (end wire.Position) {
 	for where := range d.survivors.All() {
-		end = max(end, d.ledger.FirstMissing(where, from))
+		end = max(end, d.ledger.FirstUnsalvageable(where, from))
 	}
 	return max(from, end)
 }

@@ -25,6 +25,12 @@ func (w *world) expect(a action) {
 		}
 	case plan.ExpectResumption:
 		w.expectResumption()
+	case plan.ExpectSteadiness:
+		w.expectSteadiness(a.Time)
+	case plan.ExpectNoElection:
+		met = w.holdsNoElection(a.Time)
+	case plan.ExpectNewLeader:
+		met = w.replacesLeader(a.Time)
 	case plan.ExpectNoAppend:
 		began := w.now()
 		met = !w.probe(began+a.Time) && w.traffic.LatestSaved < began
@@ -42,6 +48,10 @@ func (w *world) expect(a action) {
 		w.expectConvergence(a.who)
 	case plan.ExpectRate:
 		w.expectRate(a)
+	case plan.ExpectPrompt:
+		w.expectPrompt(a)
+	case plan.ExpectSettled:
+		w.expectSettled(a)
 	case plan.ExpectLate:
 		w.expectLate(a)
 	case plan.ExpectUncommitted, plan.ExpectUnacknowledged, plan.ExpectUnsynced, plan.ExpectBehind, plan.ExpectConflict:
@@ -112,7 +122,7 @@ func (w *world) expectConvergence(servers place.Set) {
 	defer w.traffic.Pause(false)
 	w.awaitKafka(lookEvery)
 	w.awaitWriters(lookEvery)
-	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*w.plan.Latency +
+	perFrame := w.plan.Replica.Timing.ScrubPause + w.plan.Speeds.Sync + w.plan.Speeds.Archive + 2*(w.plan.Latency+w.plan.Distance) +
 		w.plan.Speeds.Backlog/4
 	scrubTime := scrubRounds * time.Duration(w.ledger.Frames()) * perFrame
 	deadline := w.now() + 4*patience + scrubTime
@@ -123,7 +133,8 @@ func (w *world) expectConvergence(servers place.Set) {
 		return n.is(wire.Proven.String()) && n.Status.MissingBytes == 0 && n.Status.Commit == w.ledger.End() &&
 			whole[n.Place] == w.ledger.End()
 	}
-	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters()|w.relays, level) != w.ledger.Voters()|w.relays {
+	copies := w.relays &^ w.traffic.Gateways
+	for w.ledger.Learners() != 0 || w.those(w.ledger.Voters()|copies, level) != w.ledger.Voters()|copies {
 		if w.runFor(lookEvery); w.ledger.Forked() {
 			return
 		}
@@ -137,7 +148,7 @@ func (w *world) expectConvergence(servers place.Set) {
 	deadline = max(deadline, w.now()+scrubTime)
 
 	var served place.Set
-	voters := (w.ledger.Voters() | w.relays) & servers
+	voters := (w.ledger.Voters() | copies) & servers
 	for where := range voters.All() {
 		w.readCopy(where, func() { served |= place.SetOf(where) })
 	}
@@ -145,6 +156,7 @@ func (w *world) expectConvergence(servers place.Set) {
 		failure.Raise(failure.Converges, "{%v} did not serve the whole log\n%s", voters&^served, w.describe())
 	}
 	w.expectDelivery()
+	w.each(voters|w.traffic.Gateways&servers, w.checkAllAnswered)
 }
 
 // expectDelivery waits for the followers of the log, for as long as they are moving.

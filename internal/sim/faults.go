@@ -67,7 +67,7 @@ func (w *world) upsetMachines(a action) bool {
 
 func (w *world) cutPower(n *node) {
 	n.wanted = false
-	n.CutPower()
+	w.ledger.LosePower(n.Place, n.CutPower)
 	w.ledger.CacheLost(n.Place)
 }
 
@@ -82,6 +82,13 @@ func (w *world) upsetNetwork(a action) bool {
 		trouble.To, trouble.Stalled, trouble.BothWays = a.whom, true, false
 	case plan.Filter:
 		trouble.Filter, trouble.BothWays = a.What, false
+	case plan.Hold:
+		trouble.Held = a.What
+		trouble.HeldFor = a.Time
+		trouble.BothWays = false
+	case plan.Forge:
+		trouble.Forge = a.N
+		trouble.BothWays = false
 	case plan.Lose:
 		trouble.Lose = a.N
 	case plan.Garble:

@@ -25,12 +25,12 @@ func (w *world) checkFetches(n *node, before *wire.Status, events []replica.Even
 	}
 }
 
-// isReading reports whether a read job was running at any moment of a round.
+// isReading reports whether a job for a fetch was running at any moment of a round.
 func (n *node) isReading(events []replica.Event, effects *replica.Effects) bool {
-	reads := func(job *store.Job) bool { return job.Kind == store.JobRead }
+	reads := func(job *store.Job) bool { return job.Kind == store.JobFetch }
 	ended := func(event replica.Event) bool {
 		done, isJob := event.(replica.JobDone)
 		return isJob && reads(done.Job)
 	}
-	return n.Busy(store.JobRead) || slices.ContainsFunc(effects.Jobs, reads) || slices.ContainsFunc(events, ended)
+	return n.Busy(store.JobFetch) || slices.ContainsFunc(effects.Jobs, reads) || slices.ContainsFunc(events, ended)
 }

@@ -53,6 +53,8 @@ func (w *world) harmDisks(a action) (done bool) {
 		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
 	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
 		harm = func(n *node) bool { return w.damageBlock(n, a) }
+	case plan.DamageIndex:
+		harm = func(n *node) bool { return w.damageIndex(n, a) }
 	case plan.Scatter:
 		harm = func(n *node) bool { return w.damageOldFrame(n, a) }
 	default:

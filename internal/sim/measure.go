@@ -7,6 +7,7 @@ import (
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
+	"tideline/internal/sim/traffic"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -17,8 +18,13 @@ import (
 // expectAtLeast waits up to the step's time for a quantity to reach the step's number.
 func (w *world) expectAtLeast(a action, measure func() int) {
 	met := w.runUntil(w.now()+a.Time, func() bool { return measure() >= a.N })
-	found := fmt.Sprintf("%v: found %d", a.Step, measure())
-	if w.recorder.Say(trace.Step, 0, found); !met {
+	w.judgeFound(a, measure(), met)
+}
+
+func (w *world) judgeFound(a action, quantity int, met bool) {
+	found := fmt.Sprintf("%v: found %d", a.Step, quantity)
+	w.recorder.Say(trace.Step, 0, found)
+	if !met {
 		failure.Raise(failure.Expected, "%s\n%s", found, w.describe())
 	}
 }
@@ -29,6 +35,24 @@ func (w *world) expectRate(a action) {
 	w.runFor(max(a.Time, time.Millisecond))
 	a.Time = min(a.Time, patience)
 	w.expectAtLeast(a, func() int { return (w.traffic.SavedEntries - before) * int(time.Second) / int(w.now()-began) })
+}
+
+// expectPrompt counts an append as slow if it fails, or has not ended.
+func (w *world) expectPrompt(a action) {
+	timing := &traffic.Timing{Limit: a.Time}
+	w.traffic.Timing = timing
+	w.runFor(time.Second)
+	w.traffic.Timing = nil
+	w.runFor(a.Time)
+	percent := 100 * timing.Prompt / max(timing.Begun, 1)
+	w.judgeFound(a, percent, percent >= a.N)
+}
+
+func (w *world) expectSettled(a action) {
+	before := w.traffic.Moves
+	w.runFor(a.Time)
+	moves := w.traffic.Moves - before
+	w.judgeFound(a, moves, moves <= a.N)
 }
 
 func (w *world) measure(a action) (quantity func() int) {

@@ -45,6 +45,8 @@ func (w *world) operate(a action) bool {
 	case plan.Quiet:
 		w.traffic.Pause(true)
 		w.lasts(a.For, func() { w.traffic.Pause(false) })
+	case plan.Lie:
+		w.each(a.who, w.showFalseProofs)
 	case plan.Replay:
 		w.each(subject, func(n *node) { w.traffic.Replay(n.Place) })
 	case plan.HandOver:
@@ -72,6 +74,8 @@ func (w *world) change(add bool, remove wire.NodeID) bool {
 			w.start(w.addMachine(where))
 		}
 	}
+	// The simulator starts removed replicas again, so it can give the operator's word only while there are none.
+	request.MayFork = w.dismissed|leaves == 0
 	w.added, w.newborn, w.dismissed = w.added|arrives, w.newborn|arrives, w.dismissed|leaves
 	w.traffic.Operate(request, func(verdict caller.Verdict) {
 		if verdict == caller.Refused {

@@ -1,6 +1,8 @@
 package sim
 
-import "tideline/internal/sim/place"
+import (
+	"tideline/internal/sim/place"
+)
 
 // inReach picks the replicas that an unconfirmed quorum had no right to pass over. For the two grace periods that its
 // voters must wait, each has been running and intact, with no fault on its machine or on its links with them.

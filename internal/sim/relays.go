@@ -44,7 +44,7 @@ func (w *world) checkRelay(n *node, before *wire.Status, events []replica.Event,
 			n.Place, n.Status.Commit, n.owed, n.confirmed)
 	}
 	// Readers stay with a relay for as long as it names a leader.
-	if silence := n.Clock.Steady() - n.beaconAt; n.Status.Leader != 0 && silence > w.plan.Replica.Timing.Patience {
+	if silence := n.Clock.Steady() - n.beaconAt; n.Status.Leader != 0 && silence > w.timers.Patience {
 		failure.Raise(failure.Candid, "relay %v has had no beacon for %v", n.Place, silence)
 	}
 	for _, out := range effects.ToClients {

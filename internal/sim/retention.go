@@ -12,19 +12,10 @@ import (
 
 // A cluster that stops archiving or dropping segments breaks no promise until its disks are full, days later.
 
-// retainedFrom is the oldest segment that the operator asked replicas to keep, of a log that ends at a position.
-func (w *world) retainedFrom(end wire.Position) wire.Segment {
-	retain, size := w.plan.Replica.RetainBytes, int64(w.plan.Replica.Limits.SegmentBytes)
-	if retain == 0 {
-		return 0
-	}
-	return wire.Segment(max(int64(end.Segment())-(retain+size-1)/size, 0))
-}
-
 // checkRetained sees that a replica drops nothing that it was asked to keep.
 func (w *world) checkRetained(n *node, before *wire.Status) {
 	if first := n.Status.FirstLocal; before != nil && first > before.FirstLocal && !w.ledger.Forked() &&
-		first > w.retainedFrom(w.ledger.End()) {
+		first > w.ledger.RetainedFrom(w.ledger.End()) {
 		failure.Raise(failure.Retained, "replica %v keeps the segments from %d, and the log ends at %v",
 			n.Place, first, w.ledger.End())
 	}
@@ -34,7 +25,7 @@ func (w *world) checkRetained(n *node, before *wire.Status) {
 // segments it may have hundreds to catch up on.
 func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	config, end := &w.plan.Replica, w.ledger.End()
-	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.retainedFrom(end)
+	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.ledger.RetainedFrom(end)
 	dropped := min(retained, max(w.ledger.Archived(), w.ledger.Deleted()))
 	undone := func() string {
 		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })

@@ -42,7 +42,8 @@ type action struct {
 func (w *world) take(step plan.Step) {
 	a := action{Step: step, who: w.pick(step.Who, 0)}
 	a.whom = w.pick(step.Whom, a.who)
-	if step.Who != "" && a.who == 0 && step.Verb != plan.Rescue && !strings.HasPrefix(string(step.Verb), "expect") {
+	rescues := step.Verb == plan.Rescue || step.Verb == plan.RescueBehind
+	if step.Who != "" && a.who == 0 && !rescues && !strings.HasPrefix(string(step.Verb), "expect") {
 		w.skip(a, "there is no "+string(step.Who))
 		return
 	}
@@ -63,6 +64,8 @@ func (w *world) take(step plan.Step) {
 		w.heal()
 	case step.Verb == plan.Rescue:
 		w.rescue(a.who)
+	case step.Verb == plan.RescueBehind:
+		w.rescueBehind(a.who, a.whom&w.relays)
 	default:
 		w.inject(a)
 	}
@@ -178,7 +181,8 @@ func (w *world) heal() {
 		begun.undo()
 	}
 	w.ongoing = nil
-	w.network.Protect(0)
+	w.network.Protect()
+	w.traffic.ProbeRelays(false)
 	w.mend(w.machines)
 	w.each(w.relays, w.revive)
 	w.outsiders = 0
@@ -200,6 +204,18 @@ func (w *world) rescue(without place.Set) {
 	w.network.Protect(majority | place.Clients)
 	w.mend(majority)
 	w.outsiders = voters &^ majority
+}
+
+// rescueBehind leaves the clients no way to the majority but through a relay.
+func (w *world) rescueBehind(without, relay place.Set) {
+	w.rescue(without)
+	if relay == 0 {
+		return
+	}
+	w.network.Protect(w.rescued|relay, relay|place.Clients)
+	w.each(relay, w.revive)
+	w.upsetNetwork(action{Step: plan.Step{Verb: plan.Cut}, who: place.Clients, whom: place.Machines | place.Relays})
+	w.traffic.ProbeRelays(true)
 }
 
 func (w *world) mend(machines place.Set) {

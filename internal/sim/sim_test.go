@@ -30,6 +30,14 @@ func mustPass(t *testing.T, options sweep.Options) *sweep.Report {
 	return report
 }
 
+// moreSeeds is for scenarios that show their defect only in some seeds. Each comment says how often that was.
+var moreSeeds = map[string]uint64{
+	"leader-that-crawls":           100, // 1 in 8, by which packets are lost.
+	"holder-behind-a-slow-link":    200, // 3 in 200, if the holder does not keep its turn after a short quorum.
+	"known-committed":              50,  // 2 in 10, if evidence is ignored.
+	"evidence-outlives-its-bearer": 50,  // 1 in 10, if evidence is not loaded at a restart.
+}
+
 func TestScenarios(t *testing.T) {
 	lastSeed := uint64(9)
 	if testing.Short() {
@@ -42,8 +50,8 @@ func TestScenarios(t *testing.T) {
 				t.Fatal(err)
 			}
 			options := sweep.Options{Last: lastSeed, Plan: written.WithSeed, Arguments: "--scenario " + name + " ", Workers: 1}
-			if name == "leader-that-crawls" && !testing.Short() {
-				options.Last = 99 // It rests on which packets are lost, and once failed in one seed of eight.
+			if seeds, needsMore := moreSeeds[name]; needsMore && !testing.Short() {
+				options.Last = seeds - 1
 			}
 			if written.Traffic.Load.Producers == 0 {
 				t.Parallel()
@@ -128,25 +136,29 @@ func TestFalseExpectationsFail(t *testing.T) {
 	t.Parallel()
 	const rollBack = "crash 4,5; expect 1 appends; back up 3; expect 5 appends; crash 1,2; roll back 3; start 3,4,5; "
 	for script, want := range map[string]failure.Check{
-		"expect no append in 1s":                                     failure.Expected,
-		"crash 1,2,3; expect 1 appends":                              failure.Expected,
-		"expect notice recovery.empty":                               failure.Expected,
-		"expect 1 to be lost":                                        failure.Expected,
-		"expect an unconfirmed term":                                 failure.Expected,
-		"expect 1000 entries a second over 1s":                       failure.Expected,
-		"expect 100 entries uncommitted within 1s":                   failure.Expected,
-		"expect 100 entries unacknowledged within 1s":                failure.Expected,
-		"expect leader to have 1000000 bytes unsynced within 1s":     failure.Expected,
-		"expect 1 to lack 100 entries within 1s":                     failure.Expected,
-		"crash 1; expect 1 to hold 1 conflicting entries within 0s":  failure.Expected,
-		"expect leader to deliver 1 late Result within 1s":           failure.Expected,
-		"expect an excused loss":                                     failure.Expected,
-		rollBack + "expect 1 appends":                                failure.Expected,
-		"heal; crash 1,2,3; expect appends to resume":                failure.Check(audit.Resumes),
-		"cut 1 from others; expect 1 appends; expect convergence":    failure.Converges,
-		"hang the disk of 1; expect 1 appends; expect convergence":   failure.Converges,
-		"set may-halt true; wipe 1,2,3; heal; expect convergence":    failure.Converges,
-		"wipe 1,2,3; heal; expect 1 appends; expect no append in 1s": failure.Expected,
+		"expect no append in 1s":                                                     failure.Expected,
+		"crash 1,2,3; expect 1 appends":                                              failure.Expected,
+		"expect notice recovery.empty":                                               failure.Expected,
+		"crash leader; expect no election in 2s":                                     failure.Expected,
+		"expect a new leader within 2s":                                              failure.Expected,
+		"heal; expect appends to resume; crash 1,2,3; expect steadiness over 1s":     failure.Steady,
+		"wait 3s; heal; slow the disk of leader by 200ms; expect steadiness over 3s": failure.Steady,
+		"expect 1 to be lost":                                                        failure.Expected,
+		"expect an unconfirmed term":                                                 failure.Expected,
+		"expect 1000 entries a second over 1s":                                       failure.Expected,
+		"expect 100 entries uncommitted within 1s":                                   failure.Expected,
+		"expect 100 entries unacknowledged within 1s":                                failure.Expected,
+		"expect leader to have 1000000 bytes unsynced within 1s":                     failure.Expected,
+		"expect 1 to lack 100 entries within 1s":                                     failure.Expected,
+		"crash 1; expect 1 to hold 1 conflicting entries within 0s":                  failure.Expected,
+		"expect leader to deliver 1 late Result within 1s":                           failure.Expected,
+		"expect an excused loss":                                                     failure.Expected,
+		rollBack + "expect 1 appends":                                                failure.Expected,
+		"heal; crash 1,2,3; expect appends to resume":                                failure.Check(audit.Resumes),
+		"cut 1 from others; expect 1 appends; expect convergence":                    failure.Converges,
+		"hang the disk of 1; expect 1 appends; expect convergence":                   failure.Converges,
+		"set may-halt true; wipe 1,2,3; heal; expect convergence":                    failure.Converges,
+		"wipe 1,2,3; heal; expect 1 appends; expect no append in 1s":                 failure.Expected,
 	} {
 		parsed, err := plan.Parse("expect 5 appends\n" + strings.ReplaceAll(script, "; ", "\n"))
 		if err != nil {

@@ -32,26 +32,35 @@ type request struct {
 
 // question is what is remembered of a request until it is answered.
 type question struct {
-	at       conduct.Moment
-	appends  bool
-	toTopic  bool
-	content  ledger.Content
-	client   string
-	sequence wire.Sequence
-	digest   uint32
-	retires  bool
+	at        conduct.Moment
+	appends   bool
+	toTopic   bool
+	content   ledger.Content
+	client    string
+	sequence  wire.Sequence
+	user      string
+	batches   int
+	retires   bool
+	committed bool // The append's number had been committed when it was asked.
 }
 
 // Asked implements machine.Watcher.
 func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
 	asked, q := w.nodes[m.Place].asked, question{at: w.conduct.Now()}
+	if write, isWrite := message.(wire.Write); isWrite {
+		w.nodes[m.Place].answers.take(request{connection, write.Routing().ID}, w.now())
+	}
 	switch message := message.(type) {
 	case *wire.AppendRequest:
 		q.appends, q.content = true, ledger.ContentOf(&message.Append)
 		q.toTopic = message.ToTopic
-		q.client, q.sequence, q.digest = message.Client, message.Sequence, message.Digest()
+		q.user, q.batches = message.Owner, len(message.Batches)
+		q.client, q.sequence = message.Client, message.Sequence
+		last, _ := w.ledger.Client(q.client)
+		q.committed = q.client != "" && q.sequence <= last
 		asked[request{connection, message.ID}] = q
 	case *wire.ClientRequest:
+		q.user = message.Owner
 		q.client, q.retires = message.Client, message.Action == wire.RetireID
 		if asked[request{connection, message.ID}] = q; q.retires {
 			w.ledger.Retiring = append(w.ledger.Retiring, message.Client)
@@ -72,8 +81,18 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	n, status := w.nodes[m.Place], m.Status
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
+		unexpandable := posted.Name == notice.CompactFrameDropped && posted.Level == notice.Warning
+		if unexpandable && w.outcome.Faults[plan.Forge] == 0 {
+			failure.Raise(failure.Expands, "node %v: %s", n.Place, posted.Text)
+		}
 	}
+	w.noteLeadership(status, effects.Notices)
 	n.credits.check(events, effects.ToClients)
+	w.checkService(n, before, events, effects.ToClients)
+	if before == nil {
+		n.answers = answers{flushedAt: m.Clock.Steady()}
+	}
+	w.checkAnswers(n, effects)
 	n.noteFlush(effects.Jobs)
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
@@ -83,12 +102,16 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	if w.noteTrouble(n); before == nil {
 		n.troubledAt = w.now()
 	}
+	w.noteEvidence(n, before, events)
 	acknowledges := false
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
 		case *wire.Replicate:
 			for _, frame := range body.Frames {
 				w.ledger.Saw(frame)
+			}
+			for _, compact := range body.Compact {
+				w.ledger.Saw(compact.Whole)
 			}
 		case *wire.Ack:
 			acknowledges = true
@@ -100,7 +123,9 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		w.ledger.Leads(m.Place, status.Term)
 	}
 	if before == nil || status.Commit != before.Commit {
-		w.ledger.Believes(m.Place, status.Commit, n.led, leading)
+		// A leader can commit and step down in one round.
+		hasJustLed := before != nil && before.Role == wire.Leader && before.Term == status.Term
+		w.ledger.Believes(m.Place, status.Commit, n.led, leading || hasJustLed)
 	}
 	w.heard = w.heard[:0]
 	for _, event := range events {
@@ -113,6 +138,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
 	round.Halted = effects.Halt != nil
 	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
+	w.checkElections(n, round)
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
 	w.checkRetained(n, before)
@@ -149,14 +175,11 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 	delete(n.asked, key)
 }
 
-// speaksOfAnother reports whether a result may be about another process's append under the same ID and number. A digest
-// shows that, but one that is older than the window has none. The audit still judges what the client makes of it.
+// speaksOfAnother reports whether a success may be about another process's append under the same ID and number. That is
+// allowed only once the log no longer remembers the contents. The audit still judges what the client makes of it.
 func (w *world) speaksOfAnother(q question, result *wire.Result) bool {
-	if result.Code != wire.Duplicate {
-		return result.Digest != 0 && result.Digest != q.digest
-	}
 	last, _ := w.ledger.Client(q.client)
-	return slices.Contains(w.ledger.Inherited, q.client) && q.sequence <= last
+	return result.Code == wire.Duplicate && slices.Contains(w.ledger.Inherited, q.client) && q.sequence <= last
 }
 
 // checkClientRecord holds a result against what the log says of the request's client ID.
@@ -164,13 +187,28 @@ func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
 	if q.appends && result.Code == wire.Duplicate && w.ledger.Remembers(q.client, q.sequence) {
 		failure.Raise(failure.RightAnswer, "replica %v has forgotten the index of number %d of %q", n.Place, q.sequence, q.client)
 	}
+	if q.appends && !q.toTopic && result.Code == wire.SequenceConflict && w.ledger.Holds(q.client, q.sequence, q.content) {
+		failure.Raise(failure.RightAnswer, "replica %v says that number %d of %q has other contents", n.Place, q.sequence, q.client)
+	}
+	if q.appends && !q.toTopic && result.Code.Saved() && q.committed && !result.Repeat && !w.ledger.Forked() {
+		failure.Raise(failure.RightAnswer, "replica %v does not say that number %d of %q is a repeat", n.Place, q.sequence, q.client)
+	}
+	if !q.toTopic && q.client != "" && result.Code == wire.ClientRetired && w.ledger.Living(q.client) {
+		failure.Raise(failure.RightAnswer, "replica %v refuses %q as retired, and the log has not retired it", n.Place, q.client)
+	}
+	answersAgain := q == question{} // The network may repeat a result that a follower passes back.
+	if result.Code == wire.OverQuota && !answersAgain && !w.ledger.MayBeOverQuota(q.user, q.batches) {
+		failure.Raise(failure.WithinQuota, "replica %v refuses a user who is within the quota: %s", n.Place, result.Detail)
+	}
 	if _, ended := w.ledger.Client(q.client); q.retires && result.Code == wire.OK && !ended && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v says that %q is retired, and the log does not", n.Place, q.client)
 	}
 }
 
 // restOnTheLog are the results that only a leader which knows that it still leads may give.
-var restOnTheLog = []wire.Code{wire.OK, wire.Duplicate, wire.SequenceGap, wire.ClientRetired, wire.ConditionFailed}
+var restOnTheLog = []wire.Code{
+	wire.OK, wire.Duplicate, wire.SequenceGap, wire.SequenceConflict, wire.ClientRetired, wire.ConditionFailed, wire.OverQuota,
+}
 
 // votesAlone covers a leader that has just removed the last other voter, in a frame that the ledger has yet to see.
 func (n *node) votesAlone() bool {

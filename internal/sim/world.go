@@ -18,6 +18,7 @@ import (
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
 	"tideline/internal/sim/traffic"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -26,6 +27,7 @@ const cluster wire.ClusterID = 0x51a
 // world is one run in progress.
 type world struct {
 	plan    *plan.Plan
+	timers  timing.Timers // For the plan's configured round trip.
 	outcome Outcome
 
 	timeline timeline.Timeline
@@ -48,6 +50,7 @@ type world struct {
 	candidacies map[candidacy]wire.Mark
 
 	script
+	leadership
 	changes
 }
 
@@ -60,32 +63,38 @@ type node struct {
 	flushed    int                  // Bytes of the log that its latest flush has written.
 	asked      map[request]question // What it has not yet answered.
 	credits    credits
+	service    service
+	answers    answers
 	troubledAt time.Duration // When it was last seen unfit to stand for election.
 	relayRun
 	harms
 	promises
+	hearing hearing
 }
 
 func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w := &world{plan: p, outcome: Outcome{Notices: map[notice.Name]int{}, Faults: map[plan.Verb]int{}}}
+	w.timers = timing.For(p.Replica.Timing.RoundTrip)
 	w.recorder = trace.NewRecorder(&w.timeline, observer)
 	w.network = network.New(&w.timeline, w.recorder, p.Seed, p.Latency)
 	w.network.ByReference = p.ByReference
+	w.network.Distance = p.Distance
 	w.site = &machine.Site{
 		Timeline: &w.timeline, Coroutines: new(timeline.Coroutines), Recorder: w.recorder, Network: w.network,
 		Watcher: w, Seed: p.Seed, Speeds: p.Speeds,
 	}
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
-	rules.RetainSegments = wire.Segment(p.Replica.RetainBytes / int64(p.Replica.Limits.SegmentBytes))
+	rules.RetainBytes = p.Replica.RetainBytes
 	rules.ClientIdle, rules.IssuedClients = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients
+	rules.Quotas = p.Quotas().Users
 	if p.Replica.HasArchive {
 		w.site.AddArchive()
 		rules.Archive = w.site.Archive.Archive
 	}
 	w.ledger = ledger.New(rules, w.recorder)
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
-	w.conduct = conduct.New(w.ledger, p.Replica.Timing.Grace, p.Replica.Timing.ElectionTimeout)
+	w.conduct = conduct.New(w.ledger, w.timers.Grace, w.timers.ElectionTimeout, w.timers.RoundTrip)
 	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
 
 	everyMachine := p.Replicas
@@ -94,9 +103,13 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 			everyMachine++
 		}
 	}
+	var gateways place.Set
+	if p.Gateway {
+		gateways = place.SetOf(place.Gateway)
+	}
 	w.traffic = traffic.Start(traffic.Setting{
 		Timeline: &w.timeline, Network: w.network, Ledger: w.ledger, Seed: p.Seed, Machines: firstMachines(everyMachine),
-		Relays: firstRelays(p.Relays),
+		Relays: firstRelays(p.Relays), Gateways: gateways,
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
 	return w
@@ -105,7 +118,11 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 func firstMachines(count int) place.Set { return (1<<(count+1) - 1) & place.Machines }
 
 func memberAt(where place.Place) wire.Member {
-	return wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr(), Kafka: where.Addr() + ":9092"}
+	member := wire.Member{ID: where.Node(), Addr: where.Addr(), Peer: where.Addr()}
+	if where != place.Gateway {
+		member.Kafka = where.Addr() + ":9092"
+	}
+	return member
 }
 
 // found creates the cluster, and starts its replicas at about the same time.
@@ -117,7 +134,7 @@ func (w *world) found() {
 		w.runFor(random.Latency(time.Millisecond))
 		w.start(n)
 	}
-	for where := range w.traffic.Relays.All() {
+	for where := range (w.traffic.Relays | w.traffic.Gateways).All() {
 		w.newborn |= place.SetOf(where)
 		w.start(w.addMachine(where))
 	}
@@ -135,6 +152,8 @@ func (w *world) foundOn(n *node, id wire.ClusterID) {
 
 func (w *world) addMachine(where place.Place) *node {
 	config := w.plan.Replica
+	config.Timing.Timers = w.timers
+	config.Quotas = w.plan.Quotas()
 	config.Cluster, config.Node = cluster, where.Node()
 	for seed := range (w.traffic.Machines &^ place.SetOf(where)).All() {
 		config.Seeds = append(config.Seeds, seed.Node())

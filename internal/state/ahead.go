@@ -1,46 +1,68 @@
 package state
 
+import "tideline/internal/prefetch"
+
 // ahead is how far a planner has taken a number that each row of a table has, such as a stream's next offset. The number
 // only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
 // applied. It goes by the rows' slots, which costs an append one search of a map in place of five.
 type ahead[T any, N ~uint64] struct {
-	rows      *table[T]
-	bySlot    []N
-	newcomers map[string]N // For names that had no row when they were planned.
+	lookUp    func(name string) (slot int, row T, exists bool)
+	bySlot    []*[shelfRows]N // In pieces, each made when it is first needed, so that it never grows by a large copy.
+	newcomers map[string]N    // For names that had no row when they were planned.
 }
 
 // spot is a name's place in an ahead, until the table next changes.
 type spot[T any, N ~uint64] struct {
 	name    string
 	slot    int
-	row     *T // Nil if there is none yet.
-	planned N  // 0 if nothing is.
+	exists  bool // It has a row,
+	row     T    // of which this is the head.
+	planned N    // 0 if nothing is.
 }
 
-func newAhead[T any, N ~uint64](rows *table[T]) ahead[T, N] {
-	return ahead[T, N]{rows: rows, newcomers: make(map[string]N)}
+func newAhead[T any, N ~uint64](lookUp func(name string) (slot int, row T, exists bool)) ahead[T, N] {
+	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]N)}
 }
 
 func (a *ahead[T, N]) find(name string) spot[T, N] {
 	found := spot[T, N]{name: name, planned: a.newcomers[name]}
-	if slot, exists := a.rows.find(name); exists {
-		found.slot, found.row = slot, &a.rows.at(slot).value
-		if slot < len(a.bySlot) {
-			found.planned = max(found.planned, a.bySlot[slot])
-		}
+	found.slot, found.row, found.exists = a.lookUp(name)
+	if !found.exists {
+		return found
+	}
+	if planned := a.at(found.slot); planned != nil {
+		found.planned = max(found.planned, *planned)
 	}
 	return found
 }
 
+// at is nil if nothing has been planned for a slot or its neighbours.
+func (a *ahead[T, N]) at(slot int) *N {
+	if piece := slot / shelfRows; piece < len(a.bySlot) && a.bySlot[piece] != nil {
+		return &a.bySlot[piece][slot%shelfRows]
+	}
+	return nil
+}
+
+func (a *ahead[T, N]) prefetch(slot int) {
+	if planned := a.at(slot); planned != nil {
+		prefetch.Value(planned)
+	}
+}
+
 func (a *ahead[T, N]) set(at spot[T, N], planned N) {
-	if at.row == nil {
+	if !at.exists {
 		a.newcomers[at.name] = planned
 		return
 	}
-	if short := at.slot + 1 - len(a.bySlot); short > 0 {
-		a.bySlot = append(a.bySlot, make([]N, short)...)
+	piece := at.slot / shelfRows
+	for len(a.bySlot) <= piece {
+		a.bySlot = append(a.bySlot, nil)
 	}
-	a.bySlot[at.slot] = planned
+	if a.bySlot[piece] == nil {
+		a.bySlot[piece] = new([shelfRows]N)
+	}
+	a.bySlot[piece][at.slot%shelfRows] = planned
 }
 
 // settle moves a newcomer to the row that it has just been given.

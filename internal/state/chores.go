@@ -1,32 +1,69 @@
 package state
 
 import (
-	"tideline/internal/notice"
+	"tideline/internal/index"
 	"tideline/internal/wire"
 )
 
 const (
 	// sweepRows is how many rows one call looks at, so that no call is slow however large the tables are.
 	sweepRows = 64
+	// backlogRows is how many blocks may be due, or rows be waiting for the sweep, before that is a backlog. A wide append
+	// can leave many times more than one call should do.
+	backlogRows = 2048
 	// maxBlockFanouts bounds a block, in multiples of the usual size. A stream gets one block for each round of
-	// commits, so this must exceed the batches that can be uncommitted at once, or a busy stream outruns its index.
+	// commits, so one that gets more batches than that outruns its index. See [Planner.IndexIsBehind].
 	maxBlockFanouts = 512
+	// rowPointers is how many loose pointers any stream may keep. To pack fewer would save nothing, since the block needs a
+	// pointer too. Only those beyond are surplus, and count toward PlanLimits.LoosePointers.
+	rowPointers = 3
+	// pointerBytes is more than a pointer takes in a block, or a block's framing.
+	pointerBytes = 24
 )
 
 // chores is a planner's housekeeping, which keeps the state's size bounded.
 type chores struct {
 	packing        map[string]bool // Streams that are due a block or have one in flight. Each has at most one.
 	due            []string
+	behind         map[string]bool // Streams with more loose pointers than one block takes. Each is also in packing.
+	placed         int             // Batches planned that IndexBlocks has yet to account for,
+	placedBytes    int             // and the most that they can add to blocks.
 	streamCursor   int
 	clientCursor   int
 	producerCursor int
 }
 
-func (p *Planner) notePointers(stream string, loose int) {
-	if loose >= p.limits.IndexFanout {
+func surplusPointers(tree *index.Tree) int { return max(tree.Loose()-rowPointers, 0) }
+
+func (c *chores) countBatch(stream string) {
+	c.placed++
+	c.placedBytes += pointerBytes + (pointerBytes+len(stream))/rowPointers
+}
+
+// notePointers schedules a stream's next block if it has a full one. When there are very many streams, it does not wait for
+// a quiet stream to fill one. Its row is at hand now, and this spreads the work evenly over the appends that cause it.
+func (p *Planner) notePointers(stream string, head index.Head) {
+	full := head.Loose >= p.limits.IndexFanout
+	crowded := p.state.surplusPointers > p.limits.LoosePointers/2
+	quiet := head.Loose >= rowPointers && p.entries-head.LooseSince > wire.Index(p.limits.LoosePointers)
+	if full || crowded && quiet {
 		p.schedule(stream)
 	}
+	if head.Loose > p.maxBlockPointers() {
+		p.behind[stream] = true
+	} else if len(p.behind) > 0 {
+		delete(p.behind, stream)
+	}
 }
+
+func (p *Planner) maxBlockPointers() int { return maxBlockFanouts * p.limits.IndexFanout }
+
+// IndexIsBehind reports whether appends have outrun the index. The leader must then hold large appends back while it commits
+// the blocks that are due, or loose pointers would grow without bound in every node's memory.
+func (p *Planner) IndexIsBehind() bool { return len(p.behind) > 0 || p.HasIndexBacklog() }
+
+// HasIndexBacklog reports whether IndexBlocks has much more to do, and should be called again without waiting for a commit.
+func (p *Planner) HasIndexBacklog() bool { return len(p.due) > backlogRows || p.placed > backlogRows }
 
 func (p *Planner) schedule(stream string) {
 	if !p.packing[stream] {
@@ -35,71 +72,37 @@ func (p *Planner) schedule(stream string) {
 	}
 }
 
-// IndexBlocks plans the blocks that are due, up to about maxBytes of them.
+// IndexBlocks plans the blocks that are due. It stops at about maxBytes, and what the batches since the last call have added,
+// so that it keeps up with appends of any shape. The work that a wide append leaves is spread over several calls.
 func (p *Planner) IndexBlocks(maxBytes int) []wire.Command {
-	p.notePointers("", p.state.Whole.Loose())
-	streams := &p.state.streams
-	if p.state.loosePointers > p.limits.LoosePointers && len(p.due) == 0 {
-		// Many quiet streams add up, so take them in turn. A page can be passed over quickly, hence the larger stride.
-		for range min(streams.used, 16*sweepRows) {
-			p.streamCursor = (p.streamCursor + 1) % streams.used
-			if stream := streams.at(p.streamCursor); stream.value.Loose() > 0 {
-				p.schedule(stream.name)
-			}
-		}
+	if p.state.Whole.Loose() >= p.limits.IndexFanout {
+		p.schedule("")
+	}
+	batches := min(p.placed, backlogRows)
+	if p.state.surplusPointers > p.limits.LoosePointers && len(p.due) == 0 {
+		p.sweepStreams(sweepRows + batches)
+	}
+	if batches > 0 {
+		share := p.placedBytes * batches / p.placed
+		maxBytes += share
+		p.placedBytes -= share
+		p.placed -= batches
 	}
 	var blocks []wire.Command
 	for ; len(p.due) > 0 && maxBytes > 0; p.due = p.due[1:] {
-		tree := p.state.Stream(p.due[0])
-		block := &wire.IndexBlock{Stream: p.due[0], Data: tree.Pack(maxBlockFanouts * p.limits.IndexFanout)}
+		block := &wire.IndexBlock{Stream: p.due[0], Data: p.state.packStream(p.due[0], p.maxBlockPointers())}
 		blocks, maxBytes = append(blocks, block), maxBytes-wire.EstimateSize(block)
 	}
 	return blocks
 }
 
-// Expiries plans the end of issued client IDs, and of what is known of Kafka producers.
-func (p *Planner) Expiries() (commands []wire.Command) {
-	idleBefore := p.state.clock.age - p.limits.ClientIdleMillis
-	sweep(&p.state.clients, &p.clientCursor, p.state.liveIssued-p.limits.IssuedClients, idleBefore,
-		func(c *row[client]) (int64, bool) {
-			active := p.retiring[c.name] || p.sequences.find(c.name).planned > c.value.last
-			return c.value.usedAt, !active && wire.IsIssued(c.name)
-		}, func(id string) {
-			p.board.Trace(notice.ClientExpired)
-			commands = append(commands, p.retire(id))
-		})
-	producers := &p.state.producers
-	sweep(producers, &p.producerCursor, producers.count()-producersPerClient*p.limits.IssuedClients, idleBefore,
-		func(sender *row[producer]) (int64, bool) {
-			_, active := p.producers.get(sender.name)
-			return sender.value.usedAt, !active && sender.name != ""
-		}, func(key string) { commands = append(commands, p.forgetProducer(key)) })
-	return commands
-}
-
-// sweep expires rows that are long idle and, while there are too many, the least recently used of each stretch that
-// it looks at. A row that has just expired must no longer be mortal.
-func sweep[T any](
-	rows *table[T], cursor *int, excess int, idleBefore int64,
-	use func(*row[T]) (usedAt int64, mortal bool), expire func(name string),
-) {
-	for range min(max(excess, 1), 16*sweepRows) {
-		oldest, oldestAt := "", int64(0)
-		for range min(rows.used, sweepRows) {
-			*cursor = (*cursor + 1) % rows.used
-			candidate := rows.at(*cursor)
-			switch usedAt, mortal := use(candidate); {
-			case !mortal:
-			case usedAt < idleBefore:
-				expire(candidate.name)
-				excess--
-			case oldest == "" || usedAt < oldestAt:
-				oldest, oldestAt = candidate.name, usedAt
-			}
-		}
-		if oldest != "" && excess > 0 {
-			expire(oldest)
-			excess--
+// sweepStreams finds the streams that have gone quiet with a surplus.
+func (p *Planner) sweepStreams(rows int) {
+	streams := &p.state.streams
+	for range min(streams.used, rows) {
+		p.streamCursor = (p.streamCursor + 1) % streams.used
+		if stream := streams.at(p.streamCursor); surplusPointers(&stream.value) > 0 {
+			p.schedule(stream.name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 
 	"tideline/internal/notice"
@@ -16,14 +17,38 @@ func TestALeapOfTheWallClockExpiresNobody(t *testing.T) {
 	}
 	apply(year, new(wire.OpenClient))
 	for _, date := range []int64{2 * year, 0, year} {
-		if apply(date); len(planner.Expiries()) > 0 {
+		apply(date)
+		if len(planner.Expiries(1000)) > 0 {
 			t.Fatalf("the client expired when the clock leapt to %d", date)
 		}
 	}
 	for date := int64(year); date <= year+minute; date += longestTick {
 		apply(date)
 	}
-	if len(planner.Expiries()) != 1 {
+	if len(planner.Expiries(1000)) != 1 {
 		t.Error("the client has not expired after an idle minute")
+	}
+}
+
+func TestAFarFutureTimeCountsAsOfItsSaving(t *testing.T) {
+	const now, year = 1_800_000_000_000, 365 * 24 * 60 * 60_000
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	for _, step := range []struct {
+		story             string
+		date, time, index int64
+	}{
+		{"an ordinary entry", now, now - 5, now - 5},
+		{"the greatest time", now + 10, math.MaxInt64, now + 10},
+		{"a writer whose clock is a little ahead", now + 20, now + 1000, now + 1000},
+		{"a leader whose clock is a year behind", now - year, now + 2000, now + 2000},
+		{"microseconds, under that leader", now - year, 1000 * now, now + 2000},
+	} {
+		l = newLeader(t, reloaded(t, l.state), roomyLimits())
+		l.date = step.date
+		l.expect(wire.OK, appendTo("s", "", 0, wire.Record{Time: step.time}))
+		l.commit()
+		if got := l.state.Whole.End.Time; got != step.index {
+			t.Errorf("after %s the log's index has reached time %d, want %d", step.story, got, step.index)
+		}
 	}
 }

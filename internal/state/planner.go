@@ -20,30 +20,36 @@ type Planner struct {
 	// What is planned and not yet applied.
 	entries   wire.Index
 	issued    uint64
-	offsets   ahead[index.Tree, wire.Offset]
-	sequences ahead[client, wire.Sequence]
+	offsets   ahead[index.Head, wire.Offset]
+	sequences ahead[clientHead, wire.Sequence]
 	retiring  map[string]bool
+	// opening is the issued IDs that have no row yet. A client is told its ID at the commit, and may use it before that
+	// is applied. IDs are settled in the order of their numbers, of which settledIssued is the last.
+	opening       map[string]bool
+	settledIssued uint64
 
-	topics     map[string]*wire.SetTopic
-	producers  plannedProducers
-	forgotten  uint64
-	partitions int // Of all topics, planned or applied.
+	topics    map[string]plannedTopic
+	producers plannedProducers
+	forgotten uint64
+	reserved  reservations
 
 	chores
 }
 
-// PlanLimits say when a planner does its housekeeping.
+// PlanLimits say what a planner refuses, and when it does its housekeeping.
 type PlanLimits struct {
 	IndexFanout      int
 	LoosePointers    int
 	IssuedClients    int
 	ClientIdleMillis int64
+	Quotas           Quotas
 }
 
 type plannedClient struct {
 	last    wire.Sequence
 	retired bool
-	at      spot[client, wire.Sequence]
+	isNew   bool // It has no row, and none is planned.
+	at      spot[clientHead, wire.Sequence]
 }
 
 // Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
@@ -52,7 +58,7 @@ type Decision struct {
 	Command wire.Command // Nil if the log gets nothing.
 	Entries int
 	Result  wire.Result
-	// Retry marks a duplicate. Its result comes from State.Recall, once the original is applied.
+	// Retry marks a duplicate. Its result comes from State.AnswerRetry, once the original is applied.
 	Retry bool
 }
 
@@ -60,11 +66,11 @@ type Decision struct {
 func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
 	return &Planner{
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
-		offsets: newAhead[index.Tree, wire.Offset](&state.streams), sequences: newAhead[client, wire.Sequence](&state.clients),
-		retiring: make(map[string]bool),
-		topics:   make(map[string]*wire.SetTopic), producers: newPlannedProducers(), forgotten: state.Forgotten,
-		partitions: state.countPartitions(),
-		chores:     chores{packing: make(map[string]bool)},
+		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
+		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
+		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), forgotten: state.Forgotten,
+		reserved: newReservations(),
+		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
 }
 
@@ -73,73 +79,112 @@ func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.ToTopic {
 		return p.produce(request, hasRoom)
 	}
-	return p.append(request, hasRoom)
+	return p.append(request, hasRoom, usage{})
 }
 
-func (p *Planner) append(request *wire.AppendRequest, hasRoom bool) Decision {
-	var c plannedClient
+// append starts from any charge that the caller has already found.
+func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage) Decision {
+	c, early := p.checkSequenceAndConditions(request, hasRoom)
+	if early != nil {
+		return *early
+	}
+	if c.isNew {
+		charge.add(clientCharge(request.Client))
+	}
+	first := p.offsets.find(request.Batches[0].Stream)
+	if len(request.Batches) > 1 || !first.exists {
+		p.chargeNewStreams(request.Batches, make(map[string]bool), &charge)
+	}
+	if refusal := p.admit(reservation{command: &request.Append, user: request.Owner, charge: charge}); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+
+	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
+	for i, part := range request.Batches {
+		stream := first
+		if i > 0 {
+			stream = p.offsets.find(part.Stream)
+		}
+		p.place(part, stream)
+		decision.Entries += part.Batch.Count()
+	}
+	p.finishAppend(request, c.at, &decision)
+	return decision
+}
+
+// checkSequenceAndConditions returns an early decision for an append that is a retry or is refused, and otherwise nil.
+func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoom bool) (c plannedClient, early *Decision) {
 	if request.Client != "" {
-		switch c = p.client(request.Client); {
+		c = p.client(request.Client)
+		switch {
 		case c.retired:
-			return refuseRetired(request.Client)
+			return c, new(refuseRetired(request.Client))
 		case request.Sequence <= c.last:
 			p.traceRetry(request)
-			return Decision{Retry: true}
+			return c, &Decision{Retry: true}
 		case request.Sequence > c.last+1 && hasRoom:
-			return Decision{Result: wire.Result{Code: wire.SequenceGap, Sequence: c.last, Detail: fmt.Sprintf(
+			return c, &Decision{Result: wire.Result{Code: wire.SequenceGap, Sequence: c.last, Detail: fmt.Sprintf(
 				"client %q sent number %d, but its next is %d", request.Client, request.Sequence, c.last+1)}}
 		}
 	}
 	if !hasRoom {
-		return RefuseFull()
+		return c, new(RefuseFull())
 	}
 	for _, condition := range request.Conditions {
 		if next := p.nextOffset(condition.Stream); next != condition.NextOffset {
-			return Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
+			return c, &Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
 				Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
 		}
 	}
+	return c, nil
+}
 
-	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
-	for _, part := range request.Batches {
-		p.place(part)
-		decision.Entries += part.Batch.Count()
-	}
+// finishAppend follows the placing of all of an append's batches.
+func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHead, wire.Sequence], decision *Decision) {
 	decision.Result.Offset = request.Batches[0].Batch.Offset()
 	p.entries += wire.Index(decision.Entries)
 	if request.Client != "" {
-		p.sequences.set(c.at, request.Sequence)
+		p.sequences.set(client, request.Sequence)
 	}
-	return decision
 }
 
-func (p *Planner) place(part wire.StreamBatch) {
-	stream := p.offsets.find(part.Stream)
+// chargeNewStreams adds to the charge for each new stream that is not yet among the charged.
+func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *usage) {
+	for _, part := range batches {
+		if p.isNewStream(part.Stream) && !charged[part.Stream] {
+			charge.add(streamCharge(part.Stream))
+			charged[part.Stream] = true
+		}
+	}
+}
+
+// isNewStream reports whether a stream has no row, and none is planned.
+func (p *Planner) isNewStream(name string) bool {
+	stream := p.offsets.find(name)
+	return !stream.exists && stream.planned == 0 && p.topics[name].command == nil
+}
+
+func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
 	next := offsetAt(stream)
 	part.Batch.Place(next, p.term)
+	p.countBatch(part.Stream)
 	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
-	if stream.row != nil {
-		p.notePointers(part.Stream, stream.row.Loose())
-	}
+	p.notePointers(part.Stream, stream.row)
 }
 
 // Client decides a request about a client ID.
 func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
+	if err := wire.CheckOwner(request.Owner); request.Owner != "" && err != nil {
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
+	}
 	if request.Action == wire.OpenID {
-		owner := request.Client
-		if err := wire.CheckOwner(owner); err != nil && owner != "" {
-			return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
-		}
-		if !hasRoom {
-			return RefuseFull()
-		}
-		p.issued++
-		return Decision{Command: &wire.OpenClient{Owner: owner}, Result: wire.Result{Client: issuedID(p.issued, owner)}}
+		return p.openClient(request.Owner, hasRoom)
 	}
 	if err := wire.CheckName(request.Client); err != nil {
 		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "client ID: " + err.Error()}}
 	}
-	switch c := p.client(request.Client); {
+	c := p.client(request.Client)
+	switch {
 	case request.Action == wire.LastSequence && c.retired:
 		return refuseRetired(request.Client)
 	case request.Action == wire.LastSequence:
@@ -151,12 +196,34 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 	case !hasRoom:
 		return RefuseFull()
 	}
-	return Decision{Command: p.retire(request.Client)}
+	command := &wire.RetireClient{Client: request.Client, Owner: request.Owner}
+	if c.isNew { // Even an ID that was never used needs a row, to be refused ever after.
+		if refusal := p.admit(reservation{command: command, user: request.Owner, charge: clientCharge(request.Client)}); refusal != nil {
+			return Decision{Result: *refusal}
+		}
+	}
+	p.retire(command)
+	return Decision{Command: command}
+}
+
+func (p *Planner) openClient(user string, hasRoom bool) Decision {
+	if !hasRoom {
+		return RefuseFull()
+	}
+	id := issuedID(p.issued+1, user)
+	command := &wire.OpenClient{Owner: user}
+	if refusal := p.admit(reservation{command: command, user: user, charge: clientCharge(id)}); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	p.issued++
+	p.opening[id] = true
+	return Decision{Command: command, Result: wire.Result{Client: id}}
 }
 
 // Settle forgets a planned command once the state has applied it.
 func (p *Planner) Settle(command wire.Command) {
 	p.producers.settle(command)
+	p.reserved.settle(command)
 	switch command := command.(type) {
 	case *wire.Append:
 		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {
@@ -166,41 +233,48 @@ func (p *Planner) Settle(command wire.Command) {
 		for _, part := range command.Batches {
 			p.offsets.settle(part.Stream)
 		}
+	case *wire.OpenClient:
+		p.settledIssued++
+		delete(p.opening, issuedID(p.settledIssued, command.Owner))
 	case *wire.RetireClient:
 		delete(p.retiring, command.Client)
 	case *wire.SetTopic:
-		if p.topics[command.Name] == command {
+		if p.topics[command.Name].command == command {
 			delete(p.topics, command.Name)
 		}
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)
-		tree := p.state.Stream(command.Stream)
-		p.notePointers(command.Stream, tree.Loose())
+		_, head, _ := p.state.streamHead(command.Stream) // The whole log has no row, and IndexBlocks sees to it.
+		p.notePointers(command.Stream, head)
 	}
 }
 
 func (p *Planner) client(id string) plannedClient {
 	at := p.sequences.find(id)
-	c := plannedClient{last: at.planned, retired: wire.IsIssued(id), at: at}
-	if at.row != nil {
+	c := plannedClient{last: at.planned, at: at}
+	if at.exists {
 		c.last, c.retired = max(c.last, at.row.last), at.row.retired
+	} else {
+		c.retired = wire.IsIssued(id) && !p.opening[id]
+		c.isNew = !wire.IsIssued(id) && at.planned == 0
 	}
 	c.retired = c.retired || p.retiring[id]
 	return c
 }
 
-func (p *Planner) retire(id string) wire.Command {
+func (p *Planner) retire(command *wire.RetireClient) {
+	id := command.Client
+	if wire.IsIssued(id) {
+		_, user := wire.SplitOwner(id)
+		p.reserved.addExact(reservation{command: command, user: user, charge: clientCharge(id).negated()})
+	}
 	p.retiring[id] = true
 	p.sequences.forget(id)
-	return &wire.RetireClient{Client: id}
 }
 
 func (p *Planner) nextOffset(stream string) wire.Offset { return offsetAt(p.offsets.find(stream)) }
 
-func offsetAt(stream spot[index.Tree, wire.Offset]) wire.Offset {
-	if stream.row == nil {
-		return stream.planned
-	}
+func offsetAt(stream spot[index.Head, wire.Offset]) wire.Offset {
 	return max(stream.planned, stream.row.End.Offset)
 }
 

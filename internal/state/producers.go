@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"tideline/internal/assert"
-	"tideline/internal/prefetch"
 	"tideline/internal/wire"
 )
 
@@ -19,12 +18,22 @@ const (
 
 // producer is what the log remembers of what one idempotent producer has sent to one stream.
 type producer struct {
-	epoch  uint16
-	next   uint32 // The sequence number that must come next.
-	usedAt int64
+	epoch   uint16
+	next    uint32 // The sequence number that must come next.
+	usedAt  int64
+	account accountID
 	// The latest batches, newest first. A count of 0 means that there were fewer, so a zero producer has sent nothing.
 	counts  [producerWindow]uint32
 	offsets [producerWindow]wire.Offset
+	digests [producerWindow]uint16 // See shortDigest. 0 if it is not known.
+}
+
+// shortDigest halves an append's digest, since a busy cluster has a million producer rows. Only 0 gives 0.
+func shortDigest(digest uint32) uint16 {
+	if digest == 0 {
+		return 0
+	}
+	return max(uint16(digest), 1)
 }
 
 // producerKey has the owner in it, so that to borrow another user's producer ID does nothing to that producer.
@@ -79,18 +88,20 @@ func (p *producer) expects(mark wire.Producer) bool {
 	return mark.Epoch == p.epoch && mark.Sequence == p.next
 }
 
-func (p *producer) add(mark wire.Producer, batch wire.Batch) {
+func (p *producer) add(mark wire.Producer, batch wire.Batch, digest uint32) {
 	if mark.Epoch != p.epoch {
-		*p = producer{epoch: mark.Epoch}
+		*p = producer{epoch: mark.Epoch, account: p.account}
 	}
 	copy(p.counts[1:], p.counts[:])
 	copy(p.offsets[1:], p.offsets[:])
+	copy(p.digests[1:], p.digests[:])
+	p.digests[0] = shortDigest(digest)
 	p.counts[0], p.offsets[0] = uint32(batch.Count()), batch.Offset()
 	p.next = (mark.Sequence + p.counts[0]) & sequenceMask
 }
 
 // judge answers a batch that the producer does not expect. Only one whose records are all in the log is a success.
-func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result {
+func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest uint32) wire.Result {
 	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
@@ -108,11 +119,17 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch) wire.Result 
 	}
 	var distance uint32
 	for i := range producerWindow {
-		if distance += p.counts[i]; distance == behind && p.counts[i] == count {
-			return wire.Result{Code: wire.Duplicate, Stream: part.Stream, Offset: p.offsets[i]}
+		distance += p.counts[i]
+		if distance != behind || p.counts[i] != count {
+			continue
 		}
+		if p.digests[i] != 0 && p.digests[i] != shortDigest(digest) {
+			return refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
+				mark.Sequence, mark.ID, p.offsets[i])
+		}
+		return wire.Result{Code: wire.Duplicate, Repeat: true, Stream: part.Stream, Offset: p.offsets[i]}
 	}
-	return wire.Result{Code: wire.Duplicate}
+	return wire.Result{Code: wire.Duplicate, Repeat: true}
 }
 
 // Holds reports whether a producer's batch has been committed already, and if so gives its result.
@@ -123,44 +140,31 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 		return result, false
 	}
 	if sender := s.producers.get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
-		result = sender.judge(mark, part)
+		result = sender.judge(mark, part, request.Digest)
 	}
 	return result, result.Code == wire.Duplicate
 }
 
-// produced is a batch whose producer's row has yet to be changed.
-type produced struct {
-	key   string
-	batch wire.Batch
-	slot  int
-}
-
-func (s *State) noteProducer(part wire.StreamBatch, owner string) {
-	if mark, marked := part.Batch.Producer(); marked {
-		s.produced = append(s.produced, produced{key: producerKey(mark.ID, owner, part.Stream), batch: part.Batch})
+func (s *State) rememberProducer(part *ownedBatch) {
+	mark, marked := part.Batch.Producer()
+	if !marked {
+		return
 	}
-}
-
-// rememberProducers takes a frame's batches together. There are too many rows for the processor's cache, and in short
-// loops the waits for them overlap.
-func (s *State) rememberProducers(now int64) {
-	for i := range s.produced {
-		s.produced[i].slot = s.producers.ensure(s.produced[i].key)
-		prefetch.Value(s.producers.at(s.produced[i].slot))
+	key := producerKey(mark.ID, part.owner, part.Stream)
+	p, created := s.producers.create(key)
+	if created {
+		p.account = s.accounts.open(part.owner)
+		s.accounts.charge(p.account, producerCharge(key))
 	}
-	for _, noted := range s.produced {
-		p := &s.producers.own(noted.slot).value
-		mark, _ := noted.batch.Producer()
-		assert.That(p.expects(mark), "a producer's batches enter the log once each, in order")
-		p.add(mark, noted.batch)
-		p.usedAt = now
-	}
-	clear(s.produced)
-	s.produced = s.produced[:0]
+	assert.That(p.expects(mark), "a producer's batches enter the log once each, in order")
+	p.add(mark, part.Batch, part.digest)
+	p.usedAt = s.clock.age
 }
 
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
-	s.producers.remove(producerKey(command.ID, command.Owner, command.Stream))
+	key := producerKey(command.ID, command.Owner, command.Stream)
+	s.accounts.refund(s.producers.get(key).account, producerCharge(key))
+	s.producers.remove(key)
 	s.Forgotten = max(s.Forgotten, command.ID)
 }
 
@@ -173,7 +177,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	mark, marked := part.Batch.Producer()
 	if !marked {
-		return p.append(request, hasRoom)
+		return p.append(request, hasRoom, usage{})
 	}
 	key := producerKey(mark.ID, request.Owner, part.Stream)
 	sender, planned := p.producers.get(key)
@@ -186,16 +190,20 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	case mark.ID == 0 || mark.ID > p.issued:
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	case sender.expects(mark):
-		decision := p.append(request, hasRoom)
+		var charge usage
+		if !sender.known() {
+			charge = producerCharge(key)
+		}
+		decision := p.append(request, hasRoom, charge)
 		if decision.Command != nil {
-			sender.add(mark, part.Batch)
+			sender.add(mark, part.Batch, request.Digest)
 			p.producers.set(key, sender, decision.Command)
 		}
 		return decision
 	case !sender.known() && mark.ID <= p.forgotten:
 		return Decision{Result: refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, part.Stream)}
 	}
-	result := sender.judge(mark, part)
+	result := sender.judge(mark, part, request.Digest)
 	if result.Code == wire.SequenceGap && !hasRoom {
 		return RefuseFull() // The batch before it was most likely refused for that reason.
 	}
@@ -203,13 +211,17 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 }
 
 func (p *Planner) forgetProducer(key string) wire.Command {
+	command := parseProducerKey(key)
+	p.producers.set(key, producer{}, command)
+	p.forgotten = max(p.forgotten, command.ID)
+	return command
+}
+
+func parseProducerKey(key string) *wire.ForgetProducer {
 	number, rest, _ := strings.Cut(key, " ")
 	owner, stream, _ := strings.Cut(rest, " ")
 	id, _ := strconv.ParseUint(number, 10, 64)
-	command := &wire.ForgetProducer{ID: id, Owner: owner, Stream: stream}
-	p.producers.set(key, producer{}, command)
-	p.forgotten = max(p.forgotten, id)
-	return command
+	return &wire.ForgetProducer{ID: id, Owner: owner, Stream: stream}
 }
 
 // ProducerID is the Kafka producer ID that goes with a client ID that the log handed out.
@@ -219,8 +231,19 @@ func ProducerID(client string) int64 {
 	return id
 }
 
-// Fields codes each offset as its distance from the newer one, since a busy cluster has a million of these rows.
 func (p *producer) Fields(c *wire.Codec) {
+	p.fieldsV2(c)
+	wire.Uint(c, &p.account)
+	for i := 0; i < producerWindow && p.counts[i] != 0; i++ {
+		wire.Uint(c, &p.digests[i])
+	}
+}
+
+// fieldsV2 codes each offset as its distance from the newer one, since a busy cluster has a million of these rows.
+func (p *producer) fieldsV2(c *wire.Codec) {
+	if c.Decoding() {
+		*p = producer{}
+	}
 	wire.Uint(c, &p.epoch)
 	wire.Uint(c, &p.next)
 	wire.Int(c, &p.usedAt)

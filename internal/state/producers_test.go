@@ -22,7 +22,7 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		if next := mark(3*i - 14); i > 0 && !sender.expects(next) {
 			t.Fatalf("%+v does not expect %+v", sender, next)
 		}
-		sender.add(mark(3*i-14), part(3, wire.Offset(100+10*i)).Batch)
+		sender.add(mark(3*i-14), part(3, wire.Offset(100+10*i)).Batch, 7)
 	}
 	var restored producer
 	if err := wire.Unmarshal(wire.Marshal(nil, &sender), &restored); err != nil || restored != sender {
@@ -44,7 +44,7 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		"an old epoch":             {wire.Producer{Epoch: 2, Sequence: 7}, 1, wire.StaleEpoch, 0},
 		"a new epoch, from midway": {wire.Producer{Epoch: 4, Sequence: 7}, 1, wire.SequenceGap, 0},
 	} {
-		got := sender.judge(example.mark, part(example.count, 0))
+		got := sender.judge(example.mark, part(example.count, 0), 7)
 		if sender.expects(example.mark) || got.Code != example.code || got.Offset != example.offset {
 			t.Errorf("%s: got %+v", name, got)
 		}

@@ -4,14 +4,17 @@
 // [State] changes only by applying committed frames, so it never has to undo anything. A leader decides new writes
 // with a [Planner], which overlays the state with what the leader has proposed and is thrown away with its term.
 //
-// A million rows must not hold up the replica's thread, so a [Snapshot] shares the tables' pages (table.go), and a
-// decoded state leaves its rows packed until they are used (packed.go). Idle rows expire by the log's clock (clock.go).
+// Every row is charged to a user (usage.go), and the planner refuses what would pass a quota (quota.go).
+//
+// Nothing that an append does may grow with the number of rows. So the tables keep their rows encoded, out of the
+// collector's sight, and a [Snapshot] shares them (table.go). Idle rows expire by the log's clock (clock.go).
 package state
 
 import (
 	"strconv"
 
 	"tideline/internal/assert"
+	"tideline/internal/hashtree"
 	"tideline/internal/index"
 	"tideline/internal/wire"
 )
@@ -29,6 +32,10 @@ type Summary struct {
 	Deleted     wire.Segment // The segments before this are gone for good.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
 
+	Hashes hashtree.Tree // Of the archived segments.
+	Sizes  Sizes         // Of the latest segments.
+	Digest uint32        // Of the last frame applied, or 0 if that is not known.
+
 	clock clock
 }
 
@@ -42,13 +49,14 @@ type State struct {
 	clients table[client]
 
 	// What only the Kafka door needs.
-	topics    table[wire.Topic]
+	topics    table[topic]
 	producers table[producer]
-	produced  []produced // Empty between frames.
-	groups    table[wire.Group]
+	groups    table[group]
 
-	loosePointers int // In all named streams.
-	liveIssued    int // Issued client IDs that have not ended.
+	applying        applying
+	arriving        []ownedBatch // Empty between frames.
+	surplusPointers int          // In all named streams. See rowPointers.
+	accounts        accounts
 }
 
 // client is what the log remembers of a client ID.
@@ -57,9 +65,35 @@ type client struct {
 	retired bool    // Only a named ID needs this. An issued one is known to have ended because its row is gone.
 	usedAt  int64   // The log's age at the last frame that named it.
 	results []saved // Of the latest appends, ending with last.
+	account accountID
 }
 
-// saved is where an append's first entry went, and what lets a client tell whether the append was its own.
+// allExtraResults bounds the results that all clients together have remembered beyond their first wire.MinKeep. They take
+// about 12 bytes each in a snapshot. Beyond its user's share a client's window stops growing, and no append is refused.
+const allExtraResults = 1 << 21
+
+// clientHead is what an append needs to know of a client ID.
+type clientHead struct {
+	last    wire.Sequence
+	retired bool
+}
+
+func (s *State) clientHead(id string) (slot int, head clientHead, exists bool) {
+	if row := s.clients.find(id); row != nil {
+		return row.slot, clientHead{row.value.last, row.value.retired}, true
+	}
+	return 0, clientHead{}, false
+}
+
+func (c *client) extraResults() int64 { return int64(max(len(c.results)-wire.MinKeep, 0)) }
+
+func (c *client) charge(id string) usage {
+	charge := clientCharge(id)
+	charge[extraResults] = c.extraResults()
+	return charge
+}
+
+// saved is where an append's first entry went, and the digest of its contents, or 0 if that is not known.
 type saved struct {
 	index  wire.Index
 	offset wire.Offset
@@ -67,10 +101,40 @@ type saved struct {
 }
 
 // New makes the state of an empty log.
-func New(membership wire.Membership) *State { return &State{Summary: Summary{Membership: membership}} }
+func New(membership wire.Membership) *State {
+	return &State{
+		Summary:   Summary{Membership: membership},
+		accounts:  newAccounts(),
+		streams:   newTable((*index.Tree).Fields),
+		clients:   newTable((*client).Fields),
+		topics:    newTable((*topic).Fields),
+		producers: newTable((*producer).Fields),
+		groups:    newTable((*group).Fields),
+	}
+}
+
+// LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
+func (s *State) LimitCaches(rows int) {
+	if rows > 0 {
+		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
+		s.producers.cacheRows, s.groups.cacheRows = rows, rows
+	}
+}
+
+// Replace makes this state the other one, which must not be used again. The limit on the caches stays.
+func (s *State) Replace(other *State) {
+	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
+	other.LimitCaches(s.streams.cacheRows)
+	*s = *other
+}
 
 // Stream is a snapshot of a stream's index. The empty name is the whole log.
 func (s *State) Stream(name string) index.Tree {
+	assert.That(!s.IsHalfApplied(), "no reader sees a part of an append")
+	return s.stream(name)
+}
+
+func (s *State) stream(name string) index.Tree {
 	if name == "" {
 		return s.Whole
 	}
@@ -83,47 +147,69 @@ func (s *State) Stream(name string) index.Tree {
 // Counts is the number of streams and of remembered client IDs.
 func (s *State) Counts() (streams, clients int) { return s.streams.count(), s.clients.count() }
 
-// Apply takes in the next committed frame, and calls grew for each stream that it adds a batch to.
-func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
-	assert.That(frame.After() == s.Mark && frame.FirstIndex() == s.Entries(), "frames are applied in order")
-	s.clock.tick(frame.Time())
-	next, maxTime := frame.FirstIndex(), s.Whole.End.Time
-	err := frame.Commands(func(command wire.Command) {
-		saving, isAppend := command.(*wire.Append)
-		if !isAppend {
-			s.rememberProducers(s.clock.age)
-			s.applyHousekeeping(frame, command)
-			return
-		}
-		s.remember(saving, next, s.clock.age)
-		for _, part := range saving.Batches {
-			tree, batch := s.streams.edit(part.Stream), part.Batch
-			assert.That(batch.Offset() == tree.End.Offset, "offsets are dense")
-			tree.Add(next, batch.Count(), batch.MaxTime(), frame.Address()+wire.Position(part.At), len(batch), batch.Digest())
-			next, maxTime = tree.End.Index, max(maxTime, batch.MaxTime())
-			s.loosePointers++
-			s.noteProducer(part, saving.Owner)
-			grew(part.Stream)
-		}
-	})
-	s.rememberProducers(s.clock.age)
-	assert.That(err == nil && next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
-	if frame.Entries() > 0 {
-		s.Whole.Add(frame.FirstIndex(), frame.Entries(), maxTime, frame.Address(), len(frame), frame.Digest())
+// AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
+func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
+	if segment < s.Archived {
+		return
 	}
-	s.Mark, s.History = frame.Mark(), s.History.Extend(frame)
+	s.Archived = segment + 1
+	if !hash.IsZero() {
+		s.Hashes.Add(segment, hash)
+	}
+}
+
+// editStream charges the user if the stream is new.
+func (s *State) editStream(name, user string) *index.Tree {
+	tree, created := s.streams.create(name)
+	if created {
+		s.accounts.charge(s.accounts.open(user), streamCharge(name))
+	}
+	return tree
+}
+
+// editClient charges the user if the client ID is new.
+func (s *State) editClient(id, user string) *client {
+	c, created := s.clients.create(id)
+	if created {
+		c.account = s.accounts.open(user)
+		s.accounts.charge(c.account, clientCharge(id))
+	}
+	return c
+}
+
+// retireClient keeps a named ID's row, so that it is never taken for new.
+func (s *State) retireClient(id, user string) {
+	c := s.editClient(id, user)
+	s.accounts.refund(c.account, c.charge(id))
+	if wire.IsIssued(id) {
+		s.clients.remove(id)
+		return
+	}
+	*c = client{retired: true, account: c.account}
+	s.accounts.charge(c.account, c.charge(id))
+}
+
+func (s *State) mayKeepMoreResults(account accountID) bool {
+	return shareLeft(s.accounts.list[account].used[extraResults], s.accounts.total[extraResults], allExtraResults) > 0
 }
 
 func (s *State) remember(saving *wire.Append, first wire.Index, now int64) {
 	if saving.Client == "" {
 		return
 	}
-	c := s.clients.edit(saving.Client)
+	c := s.editClient(saving.Client, saving.Owner)
 	assert.That(saving.Sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
 	keep := min(max(int(saving.Keep), wire.MinKeep), wire.MaxKeep)
+	if keep > len(c.results) && !s.mayKeepMoreResults(c.account) {
+		keep = max(len(c.results), wire.MinKeep)
+	}
+	extraBefore := c.extraResults()
 	c.last, c.usedAt = saving.Sequence, now
-	result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest()}
+	result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
 	c.results = append(c.results[max(0, len(c.results)+1-keep):], result)
+	if growth := c.extraResults() - extraBefore; growth != 0 {
+		s.accounts.charge(c.account, usage{extraResults: growth})
+	}
 }
 
 func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
@@ -132,25 +218,11 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Membership = *command
 	case *wire.OpenClient:
 		s.Issued++
-		s.liveIssued++
-		s.clients.edit(issuedID(s.Issued, command.Owner)).usedAt = s.clock.age
+		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age
 	case *wire.RetireClient:
-		if wire.IsIssued(command.Client) {
-			s.clients.remove(command.Client)
-			s.liveIssued--
-		} else {
-			*s.clients.edit(command.Client) = client{retired: true}
-		}
+		s.retireClient(command.Client, command.Owner)
 	case *wire.IndexBlock:
-		at := frame.Address() + wire.Position(command.At)
-		if command.Stream == "" {
-			s.Whole.Absorb(command.Data, at)
-			return
-		}
-		tree := s.streams.edit(command.Stream)
-		s.loosePointers -= tree.Loose()
-		tree.Absorb(command.Data, at)
-		s.loosePointers += tree.Loose()
+		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
 		s.setTopic(command)
 	case *wire.ChangeGroup:
@@ -161,18 +233,39 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Unconfirmed++
 	case *wire.Archived:
 		s.Archived = max(s.Archived, command.Before)
+	case *wire.ArchivedSegment:
+		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
+		s.AddArchived(command.Segment, command.Hash)
 	case *wire.Deleted:
 		s.Deleted = max(s.Deleted, command.Before)
 	}
 }
 
-// Recall answers a retry of an append that is known to be committed.
+// Recall is the result of a client's committed append, as a retry is told it.
 func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
-	if c := s.clients.get(id); c != nil && sequence <= c.last && c.last-sequence < wire.Sequence(len(c.results)) {
-		found := c.results[len(c.results)-1-int(c.last-sequence)]
-		return wire.Result{Code: wire.OK, Index: found.index, Offset: found.offset, Digest: found.digest}
+	original, remembered := s.findSaved(id, sequence)
+	if !remembered {
+		return wire.Result{Code: wire.Duplicate, Repeat: true}
 	}
-	return wire.Result{Code: wire.Duplicate}
+	return wire.Result{Code: wire.OK, Index: original.index, Offset: original.offset, Repeat: true}
+}
+
+// AnswerRetry answers an append whose sequence number is known to be committed.
+func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
+	original, _ := s.findSaved(retry.Client, retry.Sequence)
+	if original.digest != 0 && original.digest != retry.Digest {
+		return refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
+			"is another process using this client ID?", retry.Sequence, retry.Client, original.index)
+	}
+	return s.Recall(retry.Client, retry.Sequence)
+}
+
+func (s *State) findSaved(id string, sequence wire.Sequence) (original saved, remembered bool) {
+	c := s.clients.get(id)
+	if c == nil || sequence > c.last || c.last-sequence >= wire.Sequence(len(c.results)) {
+		return saved{}, false
+	}
+	return c.results[len(c.results)-1-int(c.last-sequence)], true
 }
 
 func issuedID(number uint64, owner string) string {

@@ -65,7 +65,7 @@ func (p *pipeline) drawAppend() *wire.AppendRequest {
 func (p *pipeline) seal() {
 	now := int64(len(p.frames))
 	next, entries := sealed{results: map[attempt]wire.Result{}}, 0
-	next.commands = append(p.planner.Expiries(), p.planner.IndexBlocks(1000)...)
+	next.commands = append(p.planner.Expiries(1000), p.planner.IndexBlocks(1000)...)
 	for range rapid.IntRange(0, 4).Draw(p.t, "writes") {
 		var decision Decision
 		if action := wire.ClientAction(rapid.IntRange(0, 20).Draw(p.t, "action")); action >= 18 {
@@ -117,6 +117,7 @@ func (p *pipeline) checkRecall(s *State) {
 func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := &pipeline{t: t, state: New(wire.Membership{}), saved: map[attempt]wire.Result{}}
+		p.state.LimitCaches(rapid.IntRange(0, 3).Draw(t, "cached rows"))
 		p.elect()
 		snapshot, covered := p.state.Freeze(), 0
 		encoded := snapshot.Encode()
@@ -153,10 +154,26 @@ func TestPlansApplyAndSurviveASnapshot(t *testing.T) {
 				t.Fatalf("stream %q is %+v after a snapshot, and else %+v", stream, got, want)
 			}
 		}
-		if joined.loosePointers != p.state.loosePointers || joined.liveIssued != p.state.liveIssued {
+		if joined.surplusPointers != p.state.surplusPointers || joined.accounts.total != p.state.accounts.total {
 			t.Fatal("the derived counts differ after a snapshot")
 		}
+		if running := joined.accounts.total; len(p.planner.reserved.queue) > 0 || running != recounted(joined) {
+			t.Fatalf("the accounts say %v, the rows %v, and %v is reserved", running, recounted(joined), p.planner.reserved.total)
+		}
 	})
+}
+
+// recounted is what a state's rows add up to.
+func recounted(s *State) (total usage) {
+	for slot := range s.streams.used {
+		total.add(streamCharge(s.streams.at(slot).name))
+	}
+	for slot := range s.clients.used {
+		if c := s.clients.at(slot); c.name != "" {
+			total.add(c.value.charge(c.name))
+		}
+	}
+	return total
 }
 
 func smallState() []byte {

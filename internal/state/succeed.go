@@ -13,10 +13,9 @@ const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
 func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	for slot := range s.clients.used {
 		if id := s.clients.at(slot).name; wire.IsIssued(id) {
-			s.clients.remove(id)
+			s.retireClient(id, "")
 		}
 	}
-	s.liveIssued = 0
 	s.Issued += leastIssuedLeap + uint64(cluster)%leapSpread
 	s.Membership = membership
 }

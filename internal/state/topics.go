@@ -6,6 +6,25 @@ import (
 	"tideline/internal/wire"
 )
 
+// topic is the row of a topic that has been created, even if it has since been deleted.
+type topic struct {
+	wire.Topic
+	account accountID // Of the user who last created it.
+}
+
+func (t *topic) Fields(c *wire.Codec) {
+	t.fieldsV2(c)
+	wire.Uint(c, &t.account)
+}
+
+func (t *topic) fieldsV2(c *wire.Codec) { t.Topic.Fields(c) }
+
+// plannedTopic is a topic as it will be once a command is applied.
+type plannedTopic struct {
+	command *wire.SetTopic
+	user    string // Who is then charged for it.
+}
+
 // implied is a topic as clients see it. One that nobody has created exists all the same, with one partition, once
 // another door has written to the stream of its name.
 func implied(name string, topic wire.Topic, end wire.Offset) wire.Topic {
@@ -17,7 +36,7 @@ func implied(name string, topic wire.Topic, end wire.Offset) wire.Topic {
 
 func (s *State) storedTopic(name string) wire.Topic {
 	if topic := s.topics.get(name); topic != nil {
-		return *topic
+		return topic.Topic
 	}
 	return wire.Topic{}
 }
@@ -29,27 +48,8 @@ func (s *State) topic(name string) wire.Topic {
 	return implied(name, s.storedTopic(name), s.Stream(name).End.Offset)
 }
 
-// Topics describes some topics. One that does not exist has no partitions. To name one again costs nothing.
-func (s *State) Topics(names []string) []wire.TopicView {
-	views, first := make([]wire.TopicView, len(names)), make(map[string]int)
-	for i, name := range names {
-		if at, repeated := first[name]; repeated {
-			views[i] = views[at]
-		} else {
-			views[i], first[name] = s.view(name), i
-		}
-	}
-	return views
-}
-
-func (s *State) countPartitions() (count int) {
-	for slot := range s.topics.used {
-		count += int(s.topics.at(slot).value.Partitions)
-	}
-	return count
-}
-
-func (s *State) view(name string) wire.TopicView {
+// Topic describes a topic. One that does not exist has no partitions.
+func (s *State) Topic(name string) wire.TopicView {
 	view := wire.TopicView{Name: name, Topic: s.topic(name)}
 	if name == wire.WholeLogTopic {
 		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
@@ -61,48 +61,41 @@ func (s *State) view(name string) wire.TopicView {
 	return view
 }
 
-// ListTopics returns one page of the topics, and where the next begins, or 0. Streams are never removed, so paging
-// misses no topic that existed throughout.
-func (s *State) ListTopics(from uint64) (page []wire.TopicView, next uint64) {
-	if from == 0 {
-		page = append(page, s.view(wire.WholeLogTopic))
+// StreamAt names the stream in a slot, or reports that the slot is past the last. Every topic has the stream of its name,
+// and streams are never removed, so a pass over the slots misses no topic that existed throughout.
+func (s *State) StreamAt(slot uint64) (name string, found bool) {
+	if slot >= uint64(s.streams.used) {
+		return "", false
 	}
-	for next = from; next < uint64(s.streams.used); next++ {
-		if next-from == wire.MaxCatalogTopics {
-			return page, next
-		}
-		if name := s.streams.at(int(next)).name; name != wire.WholeLogTopic && s.topic(name).Partitions > 0 {
-			page = append(page, s.view(name))
-		}
-	}
-	return page, 0
-}
-
-// SampleStreams describes the oldest streams, whatever their names, as topics of one partition.
-func (s *State) SampleStreams() (views []wire.TopicView) {
-	for slot := range min(s.streams.used, wire.SampledStreams) {
-		stream := s.streams.at(slot)
-		views = append(views, wire.TopicView{
-			Name: stream.name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{stream.value.End.Offset},
-		})
-	}
-	return views
+	return s.streams.at(int(slot)).name, true
 }
 
 func (s *State) setTopic(command *wire.SetTopic) {
-	*s.topics.edit(command.Name) = command.Topic
-	s.streams.edit(command.Name) // So that listing the streams finds an empty topic too.
+	row, created := s.topics.create(command.Name)
+	if !created {
+		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
+	}
+	if row.Partitions == 0 {
+		row.account = s.accounts.open(command.Owner)
+	}
+	row.Topic = command.Topic
+	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
+	s.editStream(command.Name, command.Owner) // So that listing the streams finds an empty topic too.
 }
 
-func (p *Planner) storedTopic(name string) wire.Topic {
-	if planned := p.topics[name]; planned != nil {
-		return planned.Topic
+// topicRow is a topic's row as it will be, and who is charged for it.
+func (p *Planner) topicRow(name string) (row wire.Topic, user string, exists bool) {
+	if planned, found := p.topics[name]; found {
+		return planned.command.Topic, planned.user, true
 	}
-	return p.state.storedTopic(name)
+	if stored := p.state.topics.get(name); stored != nil {
+		return stored.Topic, p.state.accounts.list[stored.account].user, true
+	}
+	return wire.Topic{}, "", false
 }
 
 func (p *Planner) topic(name string) wire.Topic {
-	topic := p.storedTopic(name)
+	topic, _, _ := p.topicRow(name)
 	if topic.Partitions > 0 {
 		return topic
 	}
@@ -112,10 +105,10 @@ func (p *Planner) topic(name string) wire.Topic {
 // Topic decides a request about a topic.
 func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	topic := p.topic(request.Name)
-	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK || request.DryRun {
+	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK {
 		return Decision{Result: refusal}
 	}
-	if !hasRoom {
+	if !hasRoom && !request.DryRun {
 		return RefuseFull()
 	}
 	end := func(partition int) wire.Offset { return p.nextOffset(wire.PartitionStream(request.Name, partition)) }
@@ -138,12 +131,36 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		result.Offset = max(starts[request.Partition], min(request.Before, last))
 		starts[request.Partition], topic.Starts = result.Offset, starts
 	}
-	partitions := p.partitions + int(topic.Partitions) - int(p.storedTopic(request.Name).Partitions)
-	if partitions > wire.MaxAllPartitions {
+	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner}
+	growth := p.topicGrowth(command)
+	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
 		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
 	}
-	p.partitions, p.topics[request.Name] = partitions, &wire.SetTopic{Name: request.Name, Topic: topic}
-	return Decision{Command: p.topics[request.Name], Result: result}
+	if refusal := p.checkQuota(growth.user, growth.charge); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	if request.DryRun {
+		return Decision{}
+	}
+	p.reserved.add(growth)
+	p.topics[request.Name] = plannedTopic{command, growth.user}
+	return Decision{Command: command, Result: result}
+}
+
+// topicGrowth foresees what setTopic will charge.
+func (p *Planner) topicGrowth(command *wire.SetTopic) reservation {
+	growth := reservation{command: command, user: command.Owner, charge: topicCharge(command.Name, command.Topic)}
+	old, oldUser, exists := p.topicRow(command.Name)
+	if old.Partitions > 0 {
+		growth.user = oldUser
+	}
+	if exists && growth.user == oldUser {
+		growth.charge = growth.charge.minus(topicCharge(command.Name, old))
+	}
+	if p.isNewStream(command.Name) {
+		growth.charge.add(streamCharge(command.Name))
+	}
+	return growth
 }
 
 func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result {

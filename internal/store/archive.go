@@ -1,9 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/wire"
 )
 
@@ -24,43 +26,150 @@ func StateName(cluster wire.ClusterID, segment wire.Segment) string {
 	return fmt.Sprintf("%v/%010d%s", cluster, segment, StateSuffix)
 }
 
-// InArchive is the medium of archived segments.
-func InArchive(archive Archive, history wire.History) Medium {
-	return func(at wire.Position, length int) ([]byte, error) {
-		return orEmpty(archive.Get(ArchiveName(history, at.Segment()), at.Within(), length))
-	}
+// HashesSuffix ends the name of every object of the hash tree.
+const HashesSuffix = ".hashes"
+
+// HashesName is the name of a block list or a page. It is filed with the last segment that it covers.
+func HashesName(history wire.History, node hashtree.Node) string {
+	last := node.LastSegment()
+	return fmt.Sprintf("%v/%010d.%d%s", history.ReignEnding((last + 1).Start()).Cluster, last, node.Level, HashesSuffix)
 }
 
 // ErrOwnCopy wraps the reason that a replica could not read a segment which it meant to archive.
 var ErrOwnCopy = errors.New("this replica's own copy")
 
-// Upload makes sure that the archive holds a sealed, committed segment, by reading the object back. It leaves a good
-// object alone, since writing it again could only harm it. The frames that end the segment may be given from memory.
-func Upload(devices Devices, history wire.History, segment wire.Segment, cached []wire.Frame, chunkBytes int) error {
-	for _, frame := range cached { // This copy will be the only one, and must not replace a good one.
-		if _, err := wire.ParseFrame(frame); err != nil {
-			return fmt.Errorf("a frame has changed in memory: %w", err)
+// ErrArchiveTaken reports that a new log was founded under the ID of a cluster whose log is in the archive.
+var ErrArchiveTaken = errors.New("the archive already holds an earlier log of this cluster")
+
+// CheckArchiveUnused returns ErrArchiveTaken if the archive has any object of the cluster.
+func CheckArchiveUnused(archive Archive, cluster wire.ClusterID) error {
+	names, err := archive.List(cluster.String() + "/")
+	if err != nil {
+		return fmt.Errorf("the archive must be reachable, to check that it holds no earlier log of this cluster: %w", err)
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("%w (%s), and founding it again would overwrite that. If the cluster is running, this replica "+
+			"needs only `tideline serve`. If every disk is lost, use `tideline restore`. For a new, empty log, choose "+
+			"another cluster ID", ErrArchiveTaken, names[0])
+	}
+	return nil
+}
+
+// Upload is the job of copying a sealed, committed segment to the archive.
+type Upload struct {
+	Segment wire.Segment
+	History wire.History
+	// Hashes is the state's tree. It must end at the segment if that is new to the archive and finishes a page.
+	Hashes hashtree.Tree
+	// Mending says that the log already records the segment as archived.
+	Mending bool
+	// First says that the log records no archived segment of this segment's cluster.
+	First bool
+	// Cached may give the frames that end the segment, to spare reading them from the disk.
+	Cached []wire.Frame
+	// State, if not nil, is an encoded state to upload as well. Its log ends at StateEnd.
+	State      []byte
+	StateEnd   wire.Position
+	ChunkBytes int
+}
+
+// Run makes sure that the archive holds the segment and its hashes, by reading them back, and returns what the log should
+// record. It leaves a good object alone, since writing it again could only harm it.
+func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
+	record := wire.ArchivedSegment{Segment: u.Segment}
+	frames, err := u.readFrames(devices.Disk)
+	if err != nil {
+		return record, err
+	}
+	if u.First {
+		if err := u.checkSameLog(devices.Archive, frames); err != nil {
+			return record, err
 		}
 	}
-	rest := WholeSegment(segment)
-	if len(cached) > 0 {
-		rest.To = cached[0].Start()
+	segment := slotParts(frames, unsigned)
+	list := blockListOf(segment)
+	record.Hash = wire.HashOf(list)
+
+	// The segment goes last, so that a restore which finds it also finds what goes with it.
+	var objects []object
+	if u.State != nil {
+		record.StateHash = wire.HashOf(u.State)
+		record.StateEnd = u.StateEnd
+		name := StateName(u.History.ReignEnding(u.StateEnd).Cluster, (u.StateEnd - 1).Segment())
+		objects = append(objects, object{name, Parts{u.State}})
+	}
+	objects = append(objects, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
+	if !u.Mending && hashtree.FinishesPage(u.Segment) {
+		for _, page := range u.Hashes.Add(u.Segment, record.Hash) {
+			objects = append(objects, object{HashesName(u.History, page.Node), Parts{page.Data}})
+		}
+	}
+	objects = append(objects, object{ArchiveName(u.History, u.Segment), segment})
+	for _, o := range objects {
+		if err := PutVerified(devices.Archive, o.name, u.ChunkBytes, o.content...); err != nil {
+			return record, err
+		}
+	}
+	return record, nil
+}
+
+type object struct {
+	name    string
+	content Parts
+}
+
+func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
+	for _, frame := range u.Cached { // This copy will be the only one, and must not replace a good one.
+		if _, err := wire.ParseFrame(frame); err != nil {
+			return nil, fmt.Errorf("a frame has changed in memory: %w", err)
+		}
+	}
+	rest := WholeSegment(u.Segment)
+	if len(u.Cached) > 0 {
+		rest.To = u.Cached[0].Start()
 	}
 	var frames []wire.Frame
 	for ; rest.From < rest.To; rest.From = frames[len(frames)-1].End() {
-		more, err := OnDisk(devices.Disk).Frames(history, rest, chunkBytes)
+		more, err := OnDisk(disk).Frames(u.History, rest, u.ChunkBytes)
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrOwnCopy, err)
+			return nil, fmt.Errorf("%w: %w", ErrOwnCopy, err)
 		}
 		frames = append(frames, more...)
 	}
-	object := slotParts(append(frames, cached...), unsigned)
-	return PutVerified(devices.Archive, ArchiveName(history, segment), chunkBytes, object...)
+	return append(frames, u.Cached...), nil
+}
+
+// checkSameLog protects the archive from a cluster that was founded again without CheckArchiveUnused seeing it. If the
+// segment's object has a whole frame that differs from ours, it belongs to another log and is not merely damaged.
+func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
+	read := UnverifiedArchive(archive, u.History)
+	differs := false
+	for rest := WholeSegment(u.Segment); len(ours) > 0; {
+		var err error
+		rest.From, err = read.Scan(rest, u.ChunkBytes, func(theirs wire.Frame, _ []byte) bool {
+			differs = !bytes.Equal(theirs, ours[0])
+			ours = ours[1:]
+			return !differs
+		})
+		if differs {
+			return fmt.Errorf("%w, so nothing is archived: %s is not this log's. Configure another archive, or move that "+
+				"folder out of this one", ErrArchiveTaken, ArchiveName(u.History, u.Segment))
+		}
+		if errors.Is(err, ErrDamaged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // PutVerified stores an object unless the archive has it already, and reads it back.
 func PutVerified(archive Archive, name string, chunkBytes int, object ...[]byte) error {
 	err := compare(archive, name, object, chunkBytes)
+	if err == nil {
+		return archive.Sync(name)
+	}
 	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
 		if err = archive.Put(name, object...); err == nil {
 			err = compare(archive, name, object, chunkBytes)

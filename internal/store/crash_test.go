@@ -30,14 +30,14 @@ func (r *rig) life() {
 
 	// A snapshot lands in the middle of a longer suffix, which it replaces.
 	committed := lastOf(r.log).End
-	r.store.SaveHints(committed, nil)
+	r.store.SaveHints(committed, nil, wire.Outline{})
 	r.append(1, 1, 1)
 	finish = r.begin()
 	r.append(1, 2)
 	r.enterTerm()
 	r.forget(5)
 	gap := r.seal(1, 1)
-	r.store.Join(r.writeCheckpoint(), committed)
+	r.store.Join(r.writeCheckpoint(), committed, committed)
 	r.append(1)
 	finish()
 	r.drain()

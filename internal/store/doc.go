@@ -1,11 +1,12 @@
 // Package store keeps a replica's log on its disk, and finds it again after a crash. It is pure: it reaches the
 // machine only through [Disk] and [Archive], from inside a [Job].
 //
-// A directory holds three kinds of file:
+// A directory holds four kinds of file:
 //
 //	manifest              who owns the directory, the term and vote, and how far the log is surely durable
 //	checkpoint-0, -1      the state as of a committed mark, written in turn; the manifest says which is current
 //	0000000000.segment    frames, each in a slot at the position that its leader chose
+//	index-N-….set-aside   frames that an unconfirmed election replaced, kept for the operator (rare)
 //
 // [Store] is one ordered queue for all changes to the log and the manifest. A single flush job at a time writes and
 // syncs what has gathered, so whatever is durable is always a prefix of what was asked for.

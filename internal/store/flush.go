@@ -23,6 +23,13 @@ func (f flush) run(devices Devices) (done int, err error) {
 			done++
 			continue
 		}
+		if aside := f.operations[done].aside; aside != nil {
+			if err := writeSetAside(devices.Disk, aside); err != nil {
+				return done, err
+			}
+			done++
+			continue
+		}
 		frames := leadingRun(f.operations[done:])
 		if err := f.write(devices.Disk, frames); err != nil {
 			return done, err

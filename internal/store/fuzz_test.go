@@ -43,7 +43,25 @@ func largestManifest() *Manifest {
 	for range 4 * wire.MaxMembers {
 		m.Sightings = append(m.Sightings, wire.Sighting{Node: math.MaxUint32, Reached: mark})
 	}
+	m.JoinedAt = most
+	m.KeyGeneration = math.MaxUint32
+	m.Skipped = m.Missing[:MaxSkipped]
+	m.ProofKey = wire.ProofKey{1}
+	m.Evidence = wire.Outline{Last: mark, Commit: mark}
+	for range 16 {
+		m.Evidence.Reigns = append(m.Evidence.Reigns, wire.Reign{Cluster: most, Term: most, Start: most})
+	}
 	return m
+}
+
+// A relay keeps a proof, and has no sightings or evidence.
+func TestTheLargestManifestOfARelayFitsItsBlock(t *testing.T) {
+	m := largestManifest()
+	m.Sightings, m.Evidence = nil, wire.Outline{}
+	m.Proof = wire.CommitProof(make([]byte, wire.MaxCommitProofBytes))
+	if got, err := parseManifest(blockOf(m)); err != nil || !reflect.DeepEqual(got, m) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }
 
 func TestTheLargestManifestFitsItsBlock(t *testing.T) {

@@ -42,6 +42,11 @@ type Manifest struct {
 
 	Hard      raft.HardState
 	Sightings []wire.Sighting
+	Evidence  wire.Outline // A committed log that the replica has heard of, beyond Commit.
+	// A replica keeps the key of the proofs of commits, and a relay its latest proof.
+	ProofKey      wire.ProofKey
+	KeyGeneration uint32
+	Proof         wire.CommitProof
 
 	// Floor is where the log ended when this generation was written. All of that was synced first.
 	Floor wire.Mark
@@ -50,8 +55,19 @@ type Manifest struct {
 	Commit wire.Position // Committed, and not beyond Floor.
 
 	Checkpoint Checkpoint
-	First      wire.Segment // The segments before this are dropped.
+	JoinedAt   wire.Position // Where the latest snapshot that replaced the log ends, or 0.
+	First      wire.Segment  // The segments before this are dropped.
 	Missing    Ranges
+	Skipped    Ranges // What snapshots have skipped, of that.
+}
+
+// EnterKeyGeneration forgets a key of any other generation, and the evidence, which may have been forged with that key.
+func (m *Manifest) EnterKeyGeneration(generation uint32) {
+	if m.KeyGeneration != generation {
+		m.KeyGeneration = generation
+		m.ProofKey = wire.ProofKey{}
+		m.Evidence = wire.Outline{}
+	}
 }
 
 // Fields lists the manifest's fields for a codec.
@@ -70,6 +86,19 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	m.Checkpoint.Fields(c)
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
+	// The first manifests of this version ended here.
+	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != ""
+	if c.Decoding() {
+		hasMore = len(c.Rest()) > 0
+	}
+	if hasMore {
+		m.Evidence.Fields(c)
+		wire.Uint(c, &m.JoinedAt)
+		m.ProofKey.Fields(c)
+		m.Proof.Fields(c)
+		wire.List(c, (*[]Range)(&m.Skipped))
+		wire.Uint(c, &m.KeyGeneration)
+	}
 }
 
 func (m *Manifest) write(disk Disk) error {

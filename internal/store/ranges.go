@@ -9,6 +9,9 @@ import (
 // MaxRanges keeps the manifest within its block.
 const MaxRanges = 64
 
+// MaxSkipped does too. Beyond it the oldest gaps are forgotten, since joining them could make an intact majority wait.
+const MaxSkipped = 8
+
 // Range is the frames from one frame boundary to another.
 type Range struct{ From, To wire.Position }
 

@@ -2,7 +2,9 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"tideline/internal/index"
 	"tideline/internal/wire"
@@ -14,11 +16,14 @@ const spanGapBytes, spanBytes = 32 << 10, 2 << 20
 // A request to the archive takes as long as a great many bytes, so wider gaps are bridged, and several go at once.
 const archiveGapBytes, spansTogether = 128 << 10, 16
 
+// ErrTryArchive asks for the read to be repeated with a new Reader that may use the archive.
+var ErrTryArchive = errors.New("the read needs the archive")
+
 // Reader is an index.Source for one job. It tries the replica's own disk and then the archive, and notes any damage
 // that it meets.
 type Reader struct {
 	Devices  Devices
-	History  wire.History
+	Archive  ArchiveReader
 	First    wire.Segment // The disk has dropped the segments before this.
 	Archived wire.Segment
 	Missing  Ranges
@@ -40,7 +45,7 @@ func (r *Reader) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, e
 		}
 		spans := r.nextSpans(pointers)
 		if len(spans) > 1 {
-			r.Devices.Together(len(spans), func(i int) { spans[i].get(r.inArchive(), check) })
+			r.getTogether(spans, check)
 		}
 		for i := range spans {
 			if err := r.fetchSpan(&spans[i], check); err != nil {
@@ -75,7 +80,22 @@ func (r *Reader) onlyArchived(p index.Pointer) bool {
 	return p.At.Segment() < min(r.First, r.Archived) && r.Devices.Archive != nil && !r.inMemory(p)
 }
 
-func (r *Reader) inArchive() Medium { return InArchive(r.Devices.Archive, r.History) }
+// getTogether reads spans from the archive at the same time. Such calls may share nothing, so each gets its own copy of
+// the ArchiveReader. The first span's hashes are loaded beforehand, since the others usually need the same ones.
+func (r *Reader) getTogether(spans []span, check index.Check) {
+	if first := spans[0].pointers[0].At.Segment(); r.Archive.Hashes.Covers(first) {
+		if _, err := r.Archive.blockList(r.Devices.Archive, first); err != nil {
+			spans[0].tried = true
+			spans[0].err = err
+			return
+		}
+	}
+	readers := slices.Repeat([]ArchiveReader{r.Archive}, len(spans))
+	r.Devices.Together(len(spans), func(i int) { spans[i].get(readers[i].Medium(r.Devices.Archive), check) })
+	for _, reader := range readers {
+		r.Archive.Fetched = r.Archive.Fetched.With(reader.Fetched)
+	}
+}
 
 func (r *Reader) inMemory(p index.Pointer) bool {
 	return len(r.Unsynced) > 0 && p.At >= r.Unsynced[0].Start()
@@ -112,20 +132,23 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 		}
 		r.Damaged, s.tried = append(r.Damaged, segment), false
 	}
-	// What the disk had when the job began, it may since have archived and dropped.
 	archived := segment < r.Archived
 	if r.Devices.Archive == nil || !archived && r.Missing.Overlaps(WholeSegment(segment)) {
 		return fmt.Errorf("segment %d on this replica: %w", segment, cmp.Or(s.err, ErrDamaged))
 	}
-	if r.UsedArchive = true; !s.tried {
-		s.get(r.inArchive(), check)
+	if !archived {
+		// The segment may have been archived and dropped since the job began, but only a new Reader has its hash.
+		// If it is damaged instead, the new Reader will find it listed as missing, and give up above.
+		return ErrTryArchive
 	}
-	switch {
-	case s.pieces != nil:
+	r.UsedArchive = true
+	if !s.tried {
+		s.get(r.Archive.Medium(r.Devices.Archive), check)
+	}
+	if s.pieces != nil {
 		return nil
-	case s.err == nil && !archived:
-		return fmt.Errorf("segment %d on this replica: %w", segment, ErrDamaged)
-	case s.err == nil:
+	}
+	if s.err == nil || errors.Is(s.err, ErrDamaged) {
 		r.ArchiveDamaged = append(r.ArchiveDamaged, segment)
 	}
 	return fmt.Errorf("segment %d in the archive: %w", segment, cmp.Or(s.err, ErrDamaged))

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"tideline/internal/index"
@@ -10,14 +11,21 @@ import (
 	"tideline/internal/wire"
 )
 
-// A long read that failed here would be tried again, and fail again, for as long as the archive was catching up.
+// The first reader has no hash for the segment, so it must not use the archive. But nor may the read just fail: a long
+// one would be tried again, and fail again, for as long as the archive was catching up.
 func TestAReadFindsASegmentThatWasDroppedAfterItBegan(t *testing.T) {
 	r := writeSlowly(t)
 	devices, frame := store.Devices{Disk: r.disk, Archive: disk.NewArchive(1)}, r.log[0]
-	reader := &store.Reader{Devices: devices, History: historyOf(r.log)}
-	r.must(store.Upload(devices, reader.History, 0, nil, segmentBytes))
+	reader := &store.Reader{Devices: devices, Archive: store.ArchiveReader{History: historyOf(r.log)}}
+	record, err := store.Upload{History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
+	r.must(err)
 	r.must(r.disk.Remove(store.SegmentName(0)))
 	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
+	if _, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame); !errors.Is(err, store.ErrTryArchive) {
+		t.Fatalf("the first reader gave %v", err)
+	}
+	reader.First, reader.Archived = 1, 1
+	reader.Archive.Hashes.Add(0, record.Hash)
 	if pieces, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame); err != nil || !bytes.Equal(pieces[0], frame) {
 		t.Errorf("got %d pieces and %v", len(pieces), err)
 	}
@@ -27,7 +35,8 @@ func TestAFrameThatChangedInMemoryIsNotArchived(t *testing.T) {
 	r, archive := writeSlowly(t), disk.NewArchive(1)
 	changed := bytes.Clone(r.log[2])
 	changed[len(changed)-1] ^= 1
-	err := store.Upload(store.Devices{Disk: r.disk, Archive: archive}, historyOf(r.log), 0, []wire.Frame{changed}, segmentBytes)
+	upload := store.Upload{History: historyOf(r.log), Cached: []wire.Frame{changed}, ChunkBytes: segmentBytes}
+	_, err := upload.Run(store.Devices{Disk: r.disk, Archive: archive})
 	if err == nil || len(archive.Names()) > 0 {
 		t.Errorf("the archive has %q, and the upload gave %v", archive.Names(), err)
 	}

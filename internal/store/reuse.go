@@ -31,6 +31,9 @@ type reuse struct {
 	removed   wire.Segment // The files before this are known to be gone.
 	formatted wire.Segment // No segment before this is worth formatting.
 
+	// starved says that some write has found no room since files were last removed.
+	starved bool
+
 	stillAt    wire.Position
 	stillSince time.Duration
 }
@@ -55,7 +58,10 @@ func (s *Store) advanceReuse(now time.Duration) {
 	switch {
 	case r.busy:
 	case r.removed < s.saved.First:
-		s.removeDropped()
+		// Whether to recycle or delete depends on whether the spare segments fit, so wait until that is known.
+		if s.sparesReady() || s.full {
+			s.removeDropped()
+		}
 	case s.Formatting() && now-r.stillSince >= formatPause:
 		s.formatNext()
 	}
@@ -64,12 +70,14 @@ func (s *Store) advanceReuse(now time.Duration) {
 // removeDropped goes by the directory's listing, so it also clears what a crash or a late job left behind.
 func (s *Store) removeDropped() {
 	first, current, wanted := s.saved.First, s.end.End.Segment(), wire.Segment(maxReused)
-	if s.full {
-		wanted = 0 // The room may be needed for a checkpoint.
+	if s.full || s.reuse.starved {
+		wanted = 0 // A recycled file would keep the room that a spare segment or a checkpoint needs.
 	}
+	s.reuse.starved = false
 	s.reuse.busy = true
+	fileBytes := s.limits.SegmentBytes
 	Start(s.jobs, JobRemove, func(devices Devices) (wire.Segment, error) {
-		return first, removeBefore(devices.Disk, first, segments{current + 1, current + 1 + wanted})
+		return first, removeBefore(devices.Disk, first, segments{current + 1, current + 1 + wanted}, fileBytes)
 	}, func(removed wire.Segment, err error) {
 		if s.reuse.busy = false; s.Check(err) {
 			s.reuse.removed = removed
@@ -77,7 +85,7 @@ func (s *Store) removeDropped() {
 	})
 }
 
-func removeBefore(disk Disk, first wire.Segment, wanted segments) error {
+func removeBefore(disk Disk, first wire.Segment, wanted segments, fileBytes int) error {
 	present, err := ListSegments(disk)
 	if err != nil {
 		return err
@@ -90,7 +98,8 @@ func removeBefore(disk Disk, first wire.Segment, wanted segments) error {
 				break
 			}
 		}
-		if name := SegmentName(present[i]); wanted.from < wanted.before {
+		name := SegmentName(present[i])
+		if wanted.from < wanted.before && !isOversized(disk, name, fileBytes) {
 			err = reuseOrRemove(disk, name, wanted.from)
 			wanted.from++
 		} else {
@@ -101,6 +110,13 @@ func removeBefore(disk Disk, first wire.Segment, wanted segments) error {
 		return err
 	}
 	return disk.Remove(blankName)
+}
+
+// isOversized reports whether a file is left over from a much larger segment size. Recycling it would waste its room.
+func isOversized(disk Disk, name string, fileBytes int) bool {
+	const factor = 2
+	beyond, _ := disk.Read(name, factor*int64(fileBytes), 1) // If it cannot be read, the next call will say why.
+	return len(beyond) > 0
 }
 
 func reuseOrRemove(disk Disk, name string, as wire.Segment) error {

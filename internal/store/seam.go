@@ -43,6 +43,8 @@ type Disk interface {
 type Archive interface {
 	// Put stores the parts as one object, durably and atomically, replacing any of that name.
 	Put(name string, parts ...[]byte) error
+	// Sync makes an object durable that is there already. Whoever put it may have died just before its Put returned.
+	Sync(name string) error
 	// Get reads part of an object, as Disk.Read does.
 	Get(name string, offset int64, length int) ([]byte, error)
 	// List names the objects that start with the prefix, in order.
@@ -72,10 +74,13 @@ const (
 	JobArchive
 	JobRemove
 	JobFormat
+	JobFetch // Reads old log for another replica.
 )
 
 func (k JobKind) String() string {
-	return [...]string{"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format"}[k]
+	return [...]string{
+		"flush", "prepare", "checkpoint", "snapshot", "read", "fill", "scrub", "archive", "remove", "format", "fetch",
+	}[k]
 }
 
 // Job is an effect that may block: a short, straight-line program against the devices. It is as deterministic as

@@ -29,6 +29,12 @@ func (s segments) holds(segment wire.Segment) bool { return s.from <= segment &&
 // Full reports whether the disk has only its reserve left.
 func (s *Store) Full() bool { return s.full }
 
+// sparesReady reports whether the segment being written and the spare ones are all known to be allocated.
+func (s *Store) sparesReady() bool {
+	current := s.end.End.Segment()
+	return s.prepared.holds(current) && s.prepared.holds(current+spareSegments)
+}
+
 func (s *Store) setFull(full bool) {
 	if full && !s.full {
 		s.board.Warn(notice.DiskFilled, "the disk is full; appends are refused unless a majority has room")

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/assert"
@@ -20,6 +21,8 @@ type Limits struct {
 	UnsyncedBytes int
 	MissingRanges int // From 1 to MaxRanges.
 	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
+	// FlushSpacing is the least time between flushes, unless much is queued. It is for a disk that nobody waits for.
+	FlushSpacing time.Duration
 }
 
 // Store is the ordered queue in front of a replica's disk. It implements raft.Storage.
@@ -40,21 +43,26 @@ type Store struct {
 
 	flushing      bool
 	flushingSince time.Duration
+	// lastFlush is how long the latest finished flush took, and busyAt when a flush was last seen in flight.
+	lastFlush, busyAt time.Duration
+	timing            bool // A flush has been started, and its time not yet taken.
 	// ceiling is how far the flush in flight can make the log durable. A truncation lowers it, since the frames beyond
 	// are then no longer the log's, even if others take their positions.
-	ceiling wire.Position
-	retryAt time.Duration
-	failure error
+	ceiling     wire.Position
+	retryAt     time.Duration
+	nextFlushAt time.Duration
+	failure     error
 
 	space
 	provisional
 	reuse reuse
 }
 
-// operation is a frame to append or a manifest to write.
+// operation is a frame to append, a manifest to write, or frames to set aside.
 type operation struct {
 	frame    wire.Frame
 	manifest *Manifest
+	aside    []wire.Frame
 }
 
 // New makes the queue for a recovered directory.
@@ -92,10 +100,14 @@ func (s *Store) Truncate(to wire.Mark) {
 	s.restartAt(to, to.End)
 }
 
-// Join queues the switch to a checkpoint that lies beyond the log. What lies between is then missing.
-func (s *Store) Join(checkpoint Checkpoint, committed wire.Position) {
+// Join queues the switch to a checkpoint that lies beyond the log. What follows the log's committed part is then missing,
+// though up to shared it is on the disk, and has only to be verified.
+func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 	m := &s.manifest
+	m.Skipped = m.Skipped.With(Range{min(shared, s.durable), checkpoint.Mark.End})
+	m.Skipped = m.Skipped[max(0, len(m.Skipped)-MaxSkipped):]
 	m.Checkpoint, m.Commit = checkpoint, checkpoint.Mark.End
+	m.JoinedAt = checkpoint.Mark.End
 	m.Missing = m.Missing.With(Range{max(committed, m.First.Start()), checkpoint.Mark.End})
 	s.restartAt(checkpoint.Mark, committed)
 }
@@ -115,12 +127,35 @@ func (s *Store) SetCheckpoint(checkpoint Checkpoint) {
 // SetMissing changes what is missing. The change is saved with the next manifest.
 func (s *Store) SetMissing(missing Ranges) {
 	s.manifest.Missing = missing.Without(Range{To: s.manifest.First.Start()}).bounded(s.limits.MissingRanges)
+	isFilled := func(skipped Range) bool { return !s.manifest.Missing.Overlaps(skipped) }
+	s.manifest.Skipped = slices.DeleteFunc(slices.Clone(s.manifest.Skipped), isFilled)
+}
+
+// SetProofKey changes the key of the proofs of commits. The change is saved with the next manifest.
+func (s *Store) SetProofKey(key wire.ProofKey) { s.manifest.ProofKey = key }
+
+// SaveProof queues a relay's proof, ahead of any later frame. It uses a manifest that is waiting already if there is one,
+// so that a flush has only one however many proofs have come.
+func (s *Store) SaveProof(proof wire.CommitProof) {
+	s.manifest.Proof = proof
+	isQueued := false
+	for _, waiting := range s.queue {
+		if waiting.manifest != nil {
+			waiting.manifest.Proof = proof
+			isQueued = true
+		}
+	}
+	if !isQueued {
+		s.queueManifest(false)
+	}
 }
 
 // SaveHints queues a manifest with facts that no reply waits for. It also raises the floor, after which damage to
 // the last frames can no longer pass for a torn write.
-func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting) {
-	s.manifest.Commit, s.manifest.Sightings = commit, sightings
+func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.Outline) {
+	s.manifest.Commit = commit
+	s.manifest.Sightings = sightings
+	s.manifest.Evidence = evidence
 	s.queueManifest(false)
 }
 
@@ -145,6 +180,18 @@ func (s *Store) StateSaved() bool { return s.saved.Generation >= s.awaited }
 // Durable is how much of the log is durable.
 func (s *Store) Durable() wire.Position { return s.durable }
 
+// Skipped lists the parts of the log that snapshots have skipped, and that are still missing.
+func (s *Store) Skipped() (spans []wire.Span) {
+	for _, skipped := range s.manifest.Skipped {
+		for _, missing := range s.manifest.Missing {
+			if both := (wire.Span{From: max(skipped.From, missing.From), To: min(skipped.To, missing.To)}); both.From < both.To {
+				spans = append(spans, both)
+			}
+		}
+	}
+	return spans
+}
+
 // HasRoom reports whether a frame that starts at the position should be taken on.
 func (s *Store) HasRoom(at wire.Position) bool {
 	return s.unsynced < s.limits.UnsyncedBytes && (!s.full || s.prepared.holds(at.Segment()))
@@ -167,12 +214,37 @@ func (s *Store) Waited(now time.Duration) time.Duration {
 	return now - s.flushingSince
 }
 
+// SyncTime is how long a write and its sync are taking. It is 0 once the disk has been idle for a while, since an old
+// measurement says nothing about the next write.
+func (s *Store) SyncTime(now time.Duration) time.Duration {
+	const remembered = 500 * time.Millisecond
+	if s.Idle() && now-s.busyAt > remembered {
+		return 0
+	}
+	return max(s.lastFlush, s.Waited(now))
+}
+
+// timeFlush takes the time of a flush that has just finished.
+func (s *Store) timeFlush(now time.Duration) {
+	if !s.timing {
+		return
+	}
+	s.busyAt = now
+	if !s.flushing {
+		s.lastFlush = now - s.flushingSince
+		s.timing = false
+	}
+}
+
 // Failure is the error after which nothing more can be trusted to this disk, or nil.
 func (s *Store) Failure() error { return s.failure }
 
 // Check takes the outcome of any job that wrote to the disk, and reports whether it succeeded. Lack of space can be
 // waited out. Any other error is final: after a failed sync the kernel may call pages clean that it never wrote.
 func (s *Store) Check(err error) bool {
+	if errors.Is(err, ErrNoSpace) {
+		s.reuse.starved = true
+	}
 	if err != nil && !errors.Is(err, ErrNoSpace) && !errors.Is(err, ErrNotFound) && s.failure == nil {
 		s.failure = fmt.Errorf("the disk failed, so this replica can acknowledge nothing more: %w", err)
 	}
@@ -188,10 +260,12 @@ func (s *Store) Advance(now time.Duration) {
 		s.awaitVerdict(now)
 		return
 	}
+	s.timeFlush(now)
 	if s.Idle() {
 		s.flushingSince = now
 	}
-	if !s.flushing && len(s.queue) > 0 && now >= s.retryAt {
+	isDue := now >= s.nextFlushAt || s.unsynced >= s.limits.UnsyncedBytes/8
+	if !s.flushing && len(s.queue) > 0 && now >= s.retryAt && isDue {
 		s.startFlush(now)
 	}
 	s.prepareAhead(now)
@@ -207,12 +281,14 @@ func (s *Store) startFlush(now time.Duration) {
 		s.flushingSince = now
 	}
 	s.queue, s.flushing, s.ceiling, s.retryAt = nil, true, s.end.End, 0
+	s.timing = true
+	s.nextFlushAt = now + s.limits.FlushSpacing
 	Start(s.jobs, JobFlush, f.run, func(done int, err error) {
 		s.flushing = false
 		for _, operation := range f.operations[:done] {
 			if operation.manifest != nil {
 				s.saved = *operation.manifest
-			} else {
+			} else if operation.frame != nil {
 				s.unsynced -= operation.frame.SlotBytes()
 			}
 		}

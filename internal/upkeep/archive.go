@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/notice"
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -35,14 +36,18 @@ type archiving struct {
 	recordedArchived, recordedDeleted wire.Segment
 
 	uploading []wire.Segment
-	verified  []wire.Segment // The latest uploads, in case a report is lost.
+	verified  []wire.ArchivedSegment // The latest uploads, in case a report is lost.
 	mendAt    time.Duration
+
+	hashCache       store.HashCache
+	restoringHashes bool // A job is putting a rebuilt hash object back.
 }
 
 type order struct {
 	segment  wire.Segment
 	to       wire.NodeID // 0 while it is nobody's.
 	verified bool
+	record   wire.ArchivedSegment // Set once it is verified.
 	givenAt  time.Duration
 	heardAt  time.Duration
 	remindAt time.Duration
@@ -54,13 +59,9 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 	if a.term != u.Node.Term() {
 		return nil
 	}
-	before := a.recordedArchived
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
-		before = a.orders[0].segment + 1
-	}
-	if before > a.recordedArchived {
-		a.recordedArchived = before
-		commands = append(commands, &wire.Archived{Before: before})
+		a.recordedArchived = a.orders[0].segment + 1
+		commands = append(commands, &a.orders[0].record)
 	}
 	if u.config.DeleteOld && !u.config.HasArchive && u.retainedFrom() > a.recordedDeleted {
 		a.recordedDeleted = u.retainedFrom()
@@ -80,7 +81,7 @@ func (u *Upkeep) orderUploads() {
 	}
 	for u.config.HasArchive && len(a.orders) < maxOrders {
 		next := a.recordedArchived + wire.Segment(len(a.orders))
-		if next >= u.State.Mark.End.Segment() || u.uploadCanWait(next) {
+		if next >= u.State.Mark.End.Segment() || !u.readyToUpload(next) || u.uploadCanWait(next) {
 			break
 		}
 		a.orders = append(a.orders, &order{segment: next})
@@ -101,6 +102,27 @@ func (u *Upkeep) orderUploads() {
 		o.remindAt = u.now + u.config.Retry/4
 		u.sendOrder(o.to, o.segment)
 	}
+}
+
+// nextToArchive is the first segment that the committed log has neither archived nor deleted.
+func (u *Upkeep) nextToArchive() wire.Segment { return max(u.State.Archived, u.State.Deleted) }
+
+// folderIsUnchecked reports whether the log has yet to archive anything in the folder that a segment is filed under.
+func (u *Upkeep) folderIsUnchecked(segment wire.Segment) bool {
+	if u.State.Archived <= u.State.Deleted {
+		return true
+	}
+	lastArchived := u.State.History.ReignEnding(u.State.Archived.Start())
+	sealer := u.State.History.ReignEnding((segment + 1).Start())
+	return segment >= u.State.Archived && sealer.Cluster != lastArchived.Cluster
+}
+
+// readyToUpload holds back an upload that depends on the earlier ones being committed. A cluster's first upload checks
+// that its folder does not belong to another log, so no other may overtake it. And one that finishes a page of the
+// hash tree needs the hashes before its own.
+func (u *Upkeep) readyToUpload(segment wire.Segment) bool {
+	mustFollow := u.folderIsUnchecked(segment) || hashtree.FinishesPage(segment)
+	return !mustFollow || segment <= u.nextToArchive()
 }
 
 // uploadCanWait leaves the disks and the network to a backlog of appends, for as long as the archive stays well ahead of
@@ -138,6 +160,7 @@ func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 		case o.segment != report.Segment:
 		case report.Verified:
 			o.verified = true
+			o.record = report.ArchivedSegment
 		case from == o.to && report.Failed:
 			o.to, o.remindAt = 0, u.now+u.config.Retry
 		case from == o.to:
@@ -150,14 +173,17 @@ func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 // at the next reminder or passed over.
 func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 	a := &u.archiving
+	report := &wire.ArchiveReport{ArchivedSegment: wire.ArchivedSegment{Segment: segment}}
+	done := slices.IndexFunc(a.verified, func(record wire.ArchivedSegment) bool { return record.Segment == segment })
 	switch {
 	case slices.Contains(a.uploading, segment):
-		u.sendReport(from, &wire.ArchiveReport{Segment: segment})
-	case slices.Contains(a.verified, segment) && segment >= u.State.Archived:
-		u.sendReport(from, &wire.ArchiveReport{Segment: segment, Verified: true})
+		u.sendReport(from, report)
+	case done >= 0 && segment >= u.State.Archived:
+		u.sendReport(from, &wire.ArchiveReport{ArchivedSegment: a.verified[done], Verified: true})
 	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
-		u.sendReport(from, &wire.ArchiveReport{Segment: segment, Failed: true})
-	case segment < u.settled().Segment() && len(a.uploading) < maxUploads:
+		report.Failed = true
+		u.sendReport(from, report)
+	case segment < u.settled().Segment() && len(a.uploading) < maxUploads && u.readyToUpload(segment):
 		u.upload(from, segment)
 	}
 }
@@ -165,36 +191,63 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a := &u.archiving
 	a.uploading = append(a.uploading, segment)
-	history, chunkBytes := u.State.History, 4*u.config.ChunkBytes
-	var cached []wire.Frame // Usually nearly all of it, which spares the disk a third of an upload's traffic.
-	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; at = cached[len(cached)-1].End() {
-		cached = append(cached, u.Node.Log().FrameAt(at))
+	upload := store.Upload{
+		Segment: segment, History: u.State.History, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
+		Mending: segment < u.State.Archived, First: u.folderIsUnchecked(segment),
+	}
+	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
+	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; {
+		frame := u.Node.Log().FrameAt(at)
+		upload.Cached = append(upload.Cached, frame)
+		at = frame.End()
 	}
 	var snapshot *state.Snapshot
 	if u.stateGoesWith(segment) {
 		snapshot = u.State.Freeze()
 	}
-	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.Segment, error) {
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchivedSegment, error) {
 		if snapshot != nil {
-			end := snapshot.Mark.End
-			name := store.StateName(history.ReignEnding(end).Cluster, (end - 1).Segment())
-			if err := store.PutVerified(devices.Archive, name, chunkBytes, snapshot.Encode()); err != nil {
-				return segment, err
-			}
+			upload.State = snapshot.EncodeCanonical()
+			upload.StateEnd = snapshot.Mark.End
 		}
-		return segment, store.Upload(devices, history, segment, cached, chunkBytes)
-	}, func(_ wire.Segment, err error) {
+		return upload.Run(devices)
+	}, func(record wire.ArchivedSegment, err error) {
 		a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
 		switch {
 		case err == nil:
 			u.Board.Trace(notice.SegmentArchived)
-			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], segment)
+			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], record)
 		case errors.Is(err, store.ErrOwnCopy):
 			u.reportDamage(segment.Start())
 		default:
 			u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
 		}
-		u.sendReport(orderedBy, &wire.ArchiveReport{Segment: segment, Verified: err == nil, Failed: err != nil})
+		u.sendReport(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
+	})
+}
+
+// archiveReader makes a reader of the archive as the log now describes it, for one job.
+func (u *Upkeep) archiveReader() store.ArchiveReader {
+	return store.ArchiveReader{History: u.State.History, Hashes: u.State.Hashes, Cache: u.archiving.hashCache}
+}
+
+// keepHashObjects caches the hash objects that a job loaded, and puts one that it had to rebuild back in the archive.
+func (u *Upkeep) keepHashObjects(fetched store.HashCache) {
+	a := &u.archiving
+	a.hashCache = a.hashCache.With(fetched)
+	at := slices.IndexFunc(fetched, func(object store.HashObject) bool { return object.Rebuilt })
+	if at < 0 || a.restoringHashes || u.config.Node.IsRelay() {
+		return
+	}
+	a.restoringHashes = true
+	object, chunkBytes := fetched[at], u.config.ChunkBytes
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		return struct{}{}, store.PutVerified(devices.Archive, object.Name, chunkBytes, object.Data)
+	}, func(_ struct{}, err error) {
+		a.restoringHashes = false
+		if err != nil {
+			u.Board.Warn(notice.ArchiveFailed, "could not put the rebuilt %s back in the archive: %v", object.Name, err)
+		}
 	})
 }
 
@@ -216,7 +269,7 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 		return
 	}
 	u.archiving.mendAt = u.now + 4*u.config.Retry
-	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged or missing; "+
+	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
 		"unless a replica still has it, restore the object from the archive's own backup", segment)
 	for _, id := range append(u.Node.InTouch(), u.config.Node) {
 		u.sendOrder(id, segment)

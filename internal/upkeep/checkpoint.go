@@ -17,11 +17,10 @@ const hintInterval = time.Second
 const renewalPauses = 30
 
 type checkpoints struct {
-	writing    bool // A checkpoint or a snapshot is being written to the spare file.
-	bytesSince int
-	lastAt     time.Duration
-	retryAt    time.Duration
-	hintsAt    time.Duration
+	writing bool // A checkpoint or a snapshot is being written to the spare file.
+	lastAt  time.Duration
+	retryAt time.Duration
+	hintsAt time.Duration
 }
 
 // spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
@@ -37,14 +36,27 @@ func (u *Upkeep) checkpointDue() bool {
 	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
 		return true
 	}
-	// A large state is saved less often, so that checkpoints cost much less than the log itself.
-	spacing := u.config.CheckpointBytes
-	if int(current.Length) > spacing/8 {
-		spacing = max(3*spacing, 2*int(current.Length))
-	}
-	return replayed.From < replayed.To && (k.bytesSince >= spacing ||
+	return replayed.From < replayed.To && (u.logOutgrew(current) ||
 		u.now-k.lastAt >= pause ||
 		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
+}
+
+// logOutgrew reports whether the log has passed this replica's next point for a checkpoint. Each replica has a different
+// point in the cycle. A checkpoint slows its disk, and appends do not notice that while a majority is free.
+func (u *Upkeep) logOutgrew(current store.Checkpoint) bool {
+	const phases = 5
+	cycle := int64(u.config.CheckpointBytes)
+	if int64(current.Length) > cycle/8 {
+		cycle *= 3 // A large state is saved less often, so that checkpoints cost much less than the log itself.
+	}
+	for cycle < 2*int64(current.Length) {
+		cycle *= 2
+	}
+	phase := cycle * int64(u.config.Node%phases) / phases
+	cycleOf := func(position wire.Position) int64 {
+		return (store.Range{To: position}.Bytes(u.config.SegmentBytes) + phase) / cycle
+	}
+	return cycleOf(u.State.Mark.End) > cycleOf(current.Mark.End)
 }
 
 func (u *Upkeep) checkpoint() {
@@ -52,7 +64,7 @@ func (u *Upkeep) checkpoint() {
 	if u.now < k.retryAt || !u.spareFileFree() || !u.checkpointDue() {
 		return
 	}
-	snapshot, current, covered := u.State.Freeze(), u.Store.Manifest().Checkpoint, k.bytesSince
+	snapshot, current := u.State.Freeze(), u.Store.Manifest().Checkpoint
 	k.writing = true
 	store.Start(u.Jobs, store.JobCheckpoint, func(devices store.Devices) (store.Checkpoint, error) {
 		return current.WriteNext(devices.Disk, snapshot.Mark, snapshot.Encode())
@@ -62,18 +74,17 @@ func (u *Upkeep) checkpoint() {
 			return
 		}
 		u.Board.Trace(notice.CheckpointSaved)
-		k.bytesSince, k.lastAt = k.bytesSince-covered, u.now
+		k.lastAt = u.now
 		u.Store.SetCheckpoint(written)
 	})
 }
 
 // retainedFrom is the oldest segment that the retention size still covers.
 func (u *Upkeep) retainedFrom() wire.Segment {
-	current, size := u.State.Mark.End.Segment(), int64(u.config.SegmentBytes)
-	if kept := (u.config.RetainBytes + size - 1) / size; u.config.RetainBytes > 0 && kept < int64(current) {
-		return current - wire.Segment(kept)
+	if u.config.RetainBytes == 0 {
+		return 0
 	}
-	return 0
+	return u.State.RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
 }
 
 // droppable is the segment before which this replica need keep nothing. Only the committed log can allow that.
@@ -89,17 +100,23 @@ func (u *Upkeep) dropOld() {
 }
 
 func (u *Upkeep) saveHints() {
-	if u.now < u.checkpoints.hintsAt {
+	saved := u.Store.Saved()
+	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
+	keyChanged := saved.ProofKey != u.Node.ProofKey()
+	urgent := keyChanged || evidenceChanged && u.Node.EvidenceIsUrgent()
+	if u.now < u.checkpoints.hintsAt && !urgent {
 		return
 	}
 	u.checkpoints.hintsAt = u.now + hintInterval
-	saved := u.Store.Saved()
 	if saved.Generation == u.Store.Manifest().Generation && (saved.Commit != u.State.Mark.End ||
 		saved.Floor != u.Node.Log().Last() || !slices.Equal(saved.Missing, u.missing()) ||
-		!slices.Equal(saved.Sightings, u.Node.Sightings())) {
+		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged || keyChanged) {
 		u.SaveHints()
 	}
 }
 
 // SaveHints brings the manifest up to date now.
-func (u *Upkeep) SaveHints() { u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings()) }
+func (u *Upkeep) SaveHints() {
+	u.Store.SetProofKey(u.Node.ProofKey())
+	u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings(), u.Node.Evidence())
+}

@@ -44,6 +44,7 @@ type filler struct {
 	asked    bool     // A peer has been asked.
 	stuck    bool     // Every source has failed since it last made progress.
 	resumeAt time.Duration
+	archive  *store.ArchiveReader // Set while a job reads the archive.
 }
 
 // source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.
@@ -155,8 +156,10 @@ func (u *Upkeep) step(w *filler) {
 	case u.filling.allowance <= 0:
 	case from == archiveSource:
 		u.filling.allowance -= int64(stepBytes)
+		reader := u.archiveReader()
+		w.archive = &reader
 		u.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
-			frames, _ := store.InArchive(devices.Archive, history).Frames(history, rest, stepBytes) // Else try another source.
+			frames, _ := reader.Medium(devices.Archive).Frames(history, rest, stepBytes) // Else try another source.
 			return frames
 		})
 	default:
@@ -205,7 +208,12 @@ func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devi
 func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (wire.Position, error)) {
 	w.busy = true
 	store.Start(u.Jobs, store.JobFill, run, func(reached wire.Position, err error) {
-		switch w.busy = false; {
+		w.busy = false
+		if w.archive != nil {
+			u.keepHashObjects(w.archive.Fetched)
+			w.archive = nil
+		}
+		switch {
 		case !u.Store.Check(err):
 			w.resumeAt = u.now + u.config.Retry
 		case reached == w.rest.From:
@@ -228,12 +236,14 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 	}
 	u.filling.serving++
 	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
-	store.Start(u.Jobs, store.JobRead, func(devices store.Devices) ([]wire.Frame, error) {
+	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) ([]wire.Frame, error) {
 		return holdings.Frames(devices.Disk, wanted, maxBytes)
 	}, func(frames []wire.Frame, err error) {
 		u.filling.serving--
 		u.Node.Send(to, &wire.Fetched{From: fetch.From, Frames: frames})
-		if errors.Is(err, store.ErrDamaged) {
+		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
+		// scrub finds real damage soon enough.
+		if errors.Is(err, store.ErrDamaged) && !to.IsRelay() {
 			u.reportDamage(endOf(frames, wanted.From))
 		}
 	})

@@ -15,8 +15,9 @@ const maxReservedBytes = 1 << 30
 
 // receiving is a snapshot that a follower is gathering or installing.
 type receiving struct {
-	from       wire.Boot // A relay changes its source within a term, and the next may have an older snapshot.
-	term       wire.Term
+	from       wire.NodeID
+	fromBoot   wire.Boot
+	term       wire.Term // The sender's, when it began.
 	mark       wire.Mark
 	total      uint64
 	data       []byte
@@ -24,21 +25,25 @@ type receiving struct {
 }
 
 func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
-	if envelope.Term != u.Node.Term() || envelope.From != u.Node.Source() || chunk.Mark.End <= u.Node.Log().Commit().End {
+	if envelope.From != u.Node.SnapshotSource() || chunk.Mark.End <= u.Node.Log().Commit().End {
+		return
+	}
+	if u.config.Node.IsRelay() && envelope.Term != u.Node.Term() {
 		return
 	}
 	r := u.receiving
-	sameSender := r != nil && r.from == envelope.FromBoot && r.term == envelope.Term
+	sameSender := r != nil && r.fromBoot == envelope.FromBoot
 	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.Mark.End) {
-		r = &receiving{from: envelope.FromBoot, term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
+		r = &receiving{from: envelope.From, fromBoot: envelope.FromBoot, term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
 		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
 		u.receiving = r
 	}
-	if r.mark != chunk.Mark || r.from != envelope.FromBoot || r.term != envelope.Term || r.total != chunk.Total {
+	if r.mark != chunk.Mark || r.fromBoot != envelope.FromBoot || r.total != chunk.Total {
 		return
 	}
 	if chunk.At == uint64(len(r.data)) && chunk.At+uint64(len(chunk.Data)) <= r.total {
 		r.data = append(r.data, chunk.Data...)
+		u.Node.SnapshotArriving(len(chunk.Data))
 	}
 	u.Node.Send(envelope.From, &wire.SnapshotAck{Mark: r.mark, Received: uint64(len(r.data))})
 }
@@ -53,6 +58,9 @@ type installed struct {
 // changes nothing.
 func (u *Upkeep) install() {
 	r, k := u.receiving, &u.checkpoints
+	if r != nil && uint64(len(r.data)) == r.total {
+		u.Node.SnapshotInstalling()
+	}
 	if r == nil || r.installing {
 		return
 	}
@@ -77,19 +85,22 @@ func (u *Upkeep) install() {
 			k.retryAt = u.now + u.config.Retry
 			return
 		}
-		u.join(result, r.term)
+		u.join(result, r)
 	})
 }
 
 // join switches the log, the state and the disk's queue in one step, so no truncation or append can come between.
-func (u *Upkeep) join(snapshot installed, term wire.Term) {
+func (u *Upkeep) join(snapshot installed, r *receiving) {
 	committed := u.Node.Log().Commit().End
-	if !u.Node.Join(Base(snapshot.state), term) {
+	base := Base(snapshot.state)
+	shared := u.Node.Log().SharedWith(base.History, base.Mark.End)
+	base.NewlyUnconfirmed = snapshot.state.Unconfirmed > u.State.Unconfirmed
+	if !u.Node.Join(base, r.term) {
 		return
 	}
-	*u.State = *snapshot.state
-	u.Store.Join(snapshot.checkpoint, committed)
-	u.checkpoints.bytesSince, u.checkpoints.lastAt = 0, u.now
+	u.State.Replace(snapshot.state)
+	u.Store.Join(snapshot.checkpoint, committed, shared)
+	u.checkpoints.lastAt = u.now
 	u.dropOld()
 	u.Node.Conditions.HasGap = u.HasGap()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",
@@ -99,5 +110,5 @@ func (u *Upkeep) join(snapshot installed, term wire.Term) {
 
 // Base is the state as the start of a Raft log.
 func Base(s *state.State) raft.Base {
-	return raft.Base{Mark: s.Mark, Entries: s.Entries(), History: s.History, Membership: s.Membership}
+	return raft.Base{Mark: s.Mark, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership}
 }

@@ -33,7 +33,7 @@ func (u *Upkeep) scrub() {
 	local := store.Range{From: u.Store.Manifest().First.Start(), To: u.settled()}
 	if u.scrubbing.disk.due(u.now) {
 		u.sweepOn(&u.scrubbing.disk, local, u.config.ScrubPause,
-			func(devices store.Devices, _ wire.History) store.Medium { return store.OnDisk(devices.Disk) },
+			func(devices store.Devices, _ *store.ArchiveReader) store.Medium { return store.OnDisk(devices.Disk) },
 			func(at wire.Position, _ error) { u.reportDamage(at) })
 	}
 	if !u.config.HasArchive || u.config.Node.IsRelay() || !u.scrubbing.archive.due(u.now) {
@@ -41,8 +41,8 @@ func (u *Upkeep) scrub() {
 	}
 	archived := store.Range{From: u.State.Deleted.Start(), To: u.State.Archived.Start()}
 	u.sweepOn(&u.scrubbing.archive, archived, archivePauses*u.config.ScrubPause,
-		func(devices store.Devices, history wire.History) store.Medium {
-			return store.InArchive(devices.Archive, history)
+		func(devices store.Devices, reader *store.ArchiveReader) store.Medium {
+			return reader.Medium(devices.Archive)
 		},
 		func(at wire.Position, err error) {
 			if errors.Is(err, store.ErrDamaged) {
@@ -54,7 +54,7 @@ func (u *Upkeep) scrub() {
 }
 
 func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
-	medium func(store.Devices, wire.History) store.Medium, trouble func(wire.Position, error),
+	medium func(store.Devices, *store.ArchiveReader) store.Medium, trouble func(wire.Position, error),
 ) {
 	if whole.From >= whole.To {
 		return
@@ -76,13 +76,15 @@ func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	// A repair that a crash cut short may be only in the cache, where it would hide the damage beneath it for good.
 	syncs := s == &u.scrubbing.disk && s.at.Within() == 0
 	var syncErr error
+	reader := u.archiveReader()
 	store.Start(u.Jobs, store.JobScrub, func(devices store.Devices) (wire.Position, error) {
 		if syncs {
 			syncErr = store.SyncIfPresent(devices.Disk, store.SegmentName(rest.From.Segment()))
 		}
-		frames, err := medium(devices, history).Frames(history, rest, chunkBytes)
+		frames, err := medium(devices, &reader).Frames(history, rest, chunkBytes)
 		return endOf(frames, rest.From), err
 	}, func(reached wire.Position, err error) {
+		u.keepHashObjects(reader.Fetched)
 		s.at, s.busy, s.nextAt = reached, false, u.now+pause
 		if u.Store.Check(syncErr); err != nil {
 			trouble(reached, err)

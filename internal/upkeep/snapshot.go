@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tideline/internal/notice"
+	"tideline/internal/raft"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -16,9 +17,8 @@ const (
 	installBytesPerSecond = 40 << 20
 )
 
-// sending is a leader's snapshot, shared by all the followers that need one.
+// sending is this node's snapshot, shared by all the nodes that want one from it.
 type sending struct {
-	term      wire.Term
 	mark      wire.Mark
 	data      []byte // Nil while it is being encoded.
 	receivers []*receiver
@@ -32,38 +32,55 @@ type receiver struct {
 	retryAt  time.Duration
 }
 
-// CatchUpTime is how long a follower may fairly take to join by snapshot.
-func (u *Upkeep) CatchUpTime() time.Duration {
-	return time.Duration(u.Store.Manifest().Checkpoint.Length) * time.Second / installBytesPerSecond
+func (u *Upkeep) sendSnapshots() {
+	wanted, s := u.Node.SnapshotsWanted(), u.sending
+	if s != nil && s.data == nil {
+		return
+	}
+	if len(wanted) == 0 {
+		u.expireSnapshot()
+		return
+	}
+	servedBy := func(mark wire.Mark) []raft.SnapshotWanted {
+		return slices.DeleteFunc(slices.Clone(wanted), func(w raft.SnapshotWanted) bool { return w.After > mark.End })
+	}
+	// A snapshot that is of use to anyone is kept, since a new one would make that receiver start again.
+	if s == nil || len(servedBy(s.mark)) == 0 {
+		if len(servedBy(u.State.Mark)) > 0 {
+			u.takeSnapshot()
+		}
+		return
+	}
+	s.usedAt = u.now
+	var receivers []*receiver
+	for _, w := range servedBy(s.mark) {
+		r := s.find(w.Node)
+		if r == nil {
+			u.Board.Info(notice.SnapshotSent, "node %d is behind the cache; sending it the state as of %v (%d bytes)",
+				w.Node, s.mark, len(s.data))
+			r = &receiver{id: w.Node}
+		}
+		receivers = append(receivers, r)
+		u.sendChunks(r)
+	}
+	s.receivers = receivers
 }
 
-func (u *Upkeep) sendSnapshots() {
-	stragglers, s := u.Node.Stragglers(), u.sending
-	switch {
-	case s != nil && s.data == nil:
-	case len(stragglers) == 0:
-		if s != nil && u.now-s.usedAt > u.config.Retry+u.CatchUpTime() { // Taking it in may keep a receiver quiet.
-			u.sending = nil
-		}
-	case s == nil || s.term != u.Node.Term() || s.mark.End < u.Node.Log().CacheStart():
-		u.takeSnapshot()
-	default:
-		s.usedAt = u.now
-		s.receivers = slices.DeleteFunc(s.receivers, func(r *receiver) bool { return !slices.Contains(stragglers, r.id) })
-		for _, id := range stragglers {
-			if s.find(id) == nil {
-				u.Board.Info(notice.SnapshotSent, "replica %d is behind the cache; sending it the state as of %v (%d bytes)",
-					id, s.mark, len(s.data))
-				s.receivers = append(s.receivers, &receiver{id: id})
-			}
-			u.sendChunks(s.find(id))
-		}
+// expireSnapshot keeps a snapshot that nobody wants for a while, since taking it in may keep a receiver quiet.
+func (u *Upkeep) expireSnapshot() {
+	s := u.sending
+	if s == nil {
+		return
+	}
+	installTime := time.Duration(len(s.data)) * time.Second / installBytesPerSecond
+	if u.now-s.usedAt > u.config.Retry+installTime {
+		u.sending = nil
 	}
 }
 
 func (u *Upkeep) takeSnapshot() {
 	snapshot := u.State.Freeze()
-	s := &sending{term: u.Node.Term(), mark: snapshot.Mark}
+	s := &sending{mark: snapshot.Mark}
 	u.sending = s
 	store.Start(u.Jobs, store.JobSnapshot,
 		func(store.Devices) ([]byte, error) { return snapshot.Encode(), nil },
@@ -83,7 +100,7 @@ func (u *Upkeep) sendChunks(r *receiver) {
 	s, chunkBytes := u.sending, uint64(u.config.ChunkBytes)
 	total := uint64(len(s.data))
 	send := func(from, to uint64) {
-		u.Node.Send(r.id, &wire.SnapshotChunk{Mark: s.mark, Total: total, At: from, Data: s.data[from:to]})
+		u.Node.Send(r.id, &wire.SnapshotChunk{Mark: s.mark, Total: total, At: from, Data: s.data[from:to], Proof: u.Node.CommitProof()})
 	}
 	if u.now >= r.retryAt {
 		if r.sent, r.retryAt = r.received, u.now+u.config.Retry; r.received == total {

@@ -1,7 +1,7 @@
 // Package upkeep is the background work that keeps a replica's copy of the log whole and of bounded size.
 //
 //   - checkpoint.go saves the state now and then, so that a restart replays little, and drops old segments.
-//   - snapshot.go sends the state to a follower that is far behind, and install.go puts it in place there. The follower
+//   - snapshot.go sends the state to a node that is far behind, and install.go puts it in place there. The follower
 //     then acknowledges the live tail at once, with a gap behind it.
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges.
@@ -66,6 +66,7 @@ type Upkeep struct {
 	filling     filling
 	scrubbing   scrubbing
 	archiving   archiving
+	aging       aging
 }
 
 // New makes the upkeep of a replica.
@@ -76,7 +77,6 @@ func (u *Upkeep) SetTime(now time.Duration) { u.now = now }
 
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
-	u.checkpoints.bytesSince += frame.SlotBytes()
 	u.filling.grown += int64(frame.SlotBytes())
 }
 
@@ -127,21 +127,36 @@ func (u *Upkeep) MissingBytes() (total uint64) {
 	return total
 }
 
+// CacheStretch is how many times its usual size the cache may have, while its frames are young or a node needs them.
+const CacheStretch = 3
+
+// aging tells young frames from old. Those before old have been settled for between one and two periods.
+type aging struct {
+	old, young   wire.Position
+	periodEndsAt time.Duration
+}
+
 // evict trims the cache. Frames are kept longer for a follower that is still working through them, or whose snapshot is
-// on its way. Otherwise one that has just joined would find itself behind again, and need another.
+// on its way. Otherwise one that has just joined would find itself behind again, and need another. Young frames are kept
+// too, for the readers and relays that come here when their own node fails.
 func (u *Upkeep) evict() {
-	log, needed, stateBytes := u.Node.Log(), u.Node.Needed(), int(u.Store.Manifest().Checkpoint.Length)
+	const period = time.Second
+	if u.now >= u.aging.periodEndsAt {
+		u.aging = aging{old: u.aging.young, young: u.settled(), periodEndsAt: u.now + period}
+	}
+	needed := min(u.Node.Needed(), u.aging.old)
 	if u.sending != nil {
 		needed = min(needed, u.sending.mark.End)
 	}
+	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
 	log.Evict(min(u.settled(), needed), u.config.CacheBytes)
-	log.Evict(u.settled(), 3*u.config.CacheBytes+4*stateBytes)
+	log.Evict(u.settled(), CacheStretch*u.config.CacheBytes+4*stateBytes)
 }
 
 // NewReader makes a reader of the committed log as it now stands, for one job.
 func (u *Upkeep) NewReader() *store.Reader {
 	reader := &store.Reader{
-		History: u.State.History, First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.missing(),
+		Archive: u.archiveReader(), First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.missing(),
 	}
 	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
 		frame := u.Node.Log().FrameAt(at)
@@ -155,8 +170,11 @@ func (u *Upkeep) Review(reader *store.Reader) {
 	if reader.UsedArchive {
 		u.Board.Trace(notice.ReadFromArchive)
 	}
+	u.keepHashObjects(reader.Archive.Fetched)
 	for _, segment := range reader.Damaged {
-		if !u.missing().Overlaps(store.WholeSegment(segment)) {
+		// A read of a gap fails just as a read of damage does, and the gap may have been filled while the job ran.
+		whole := store.WholeSegment(segment)
+		if !reader.Missing.Overlaps(whole) && !u.missing().Overlaps(whole) {
 			u.reportDamage(segment.Start())
 		}
 	}

@@ -26,6 +26,7 @@ type receipt struct {
 	Outcome string       `json:"outcome"`
 	Index   *wire.Index  `json:"index,omitempty"`
 	Offset  *wire.Offset `json:"offset,omitempty"`
+	Repeat  bool         `json:"repeat,omitempty"`
 }
 
 func (v *visit) appendMany() error {
@@ -68,6 +69,7 @@ func (v *visit) appendRaw() error {
 	if err := v.hold(bodyCopies * lines * len(orZero(key))); err != nil {
 		return err
 	}
+	request.Entries = make([]record, 0, lines)
 	for line := range bytes.Lines(body) {
 		add(bytes.TrimSuffix(line, []byte("\n")))
 	}
@@ -85,10 +87,11 @@ func (v *visit) save(request *appendRequest) error {
 	if err := v.carry(&e); err != nil {
 		return err
 	}
-	if result := e.Outcome.Result; result.Code == wire.OK {
-		return v.reply(receipt{saved, &result.Index, &result.Offset})
+	result := e.Outcome.Result
+	if result.Code == wire.OK {
+		return v.reply(receipt{saved, &result.Index, &result.Offset, result.Repeat})
 	}
-	return v.reply(receipt{Outcome: saved})
+	return v.reply(receipt{Outcome: saved, Repeat: result.Repeat})
 }
 
 // encode makes one batch of each run of entries in the same stream.
@@ -97,7 +100,7 @@ func (r *appendRequest) encode() (*wire.AppendRequest, error) {
 		return nil, refuse(wire.Invalid, "client and sequence go together, and sequence numbers start at 1")
 	}
 	message := &wire.AppendRequest{Append: wire.Append{Sequence: wire.Sequence(r.Sequence)}}
-	var run []wire.Record
+	run := make([]wire.Record, 0, len(r.Entries))
 	now := time.Now().UnixMilli()
 	for i := range r.Entries {
 		decoded, err := r.Entries[i].decode(now)

@@ -28,14 +28,19 @@ const (
 // hold charges the visit for memory until it ends.
 func (v *visit) hold(size int) error {
 	charge := max(v.held+int64(size)-freeBytes, 0) - max(v.held-freeBytes, 0)
-	if !v.memory.TryAcquire(charge) {
+	if charge > 0 && !acquireBoth(v.share.memory, v.memory, charge) {
 		return refuse(wire.Busy, "too many large requests are in progress")
 	}
 	v.held += int64(size)
 	return nil
 }
 
-func (v *visit) releaseMemory() { v.memory.Release(max(v.held-freeBytes, 0)) }
+func (v *visit) releaseMemory() {
+	if charged := v.held - freeBytes; charged > 0 {
+		v.memory.Release(charged)
+		v.share.memory.Release(charged)
+	}
+}
 
 // body takes memory only as bytes arrive, so a client that promises much and sends nothing costs little.
 func (v *visit) body() ([]byte, error) {

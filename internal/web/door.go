@@ -45,6 +45,7 @@ type Options struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
 	Keyring *security.Keyring // Nil without security.
+	Hosts   []string          // Without security, the names that a request may call the replica, besides localhost and addresses.
 	Idle    time.Duration     // How long a connection may wait between requests, or 0 for ever.
 	Hub     *session.Hub
 	Monitor *monitor.Monitor
@@ -57,6 +58,8 @@ type door struct {
 	visits  *semaphore.Weighted
 	memory  *semaphore.Weighted
 	origins *http.CrossOriginProtection
+	shares  sync.Map // From a user's name to its *share.
+	meters  sync.Map // From a connection to its *headerMeter.
 	remotes sync.Map // From a member to its *Remote.
 }
 
@@ -80,13 +83,13 @@ func routes() []route {
 		{"GET /v1/hash", users, (*visit).hash},
 		{"GET /v1/status", users, (*visit).status},
 		{"GET /v1/openapi.yaml", anyone, (*visit).describe},
-		{"GET /healthz", anyone, (*visit).health},
-		{"GET /readyz", anyone, (*visit).readiness},
-		{"GET /metrics", users, (*visit).metrics},
+		{"GET /healthz", probes, (*visit).health},
+		{"GET /readyz", probes, (*visit).readiness},
+		{"GET /metrics", monitors, (*visit).metrics},
 		{"GET /debug/pprof/{name...}", admins, (*visit).profile},
 		{"GET /{$}", users, (*visit).asset},
 		{"GET /live/{name}", users, (*visit).asset},
-		{"GET /live/data/replica", users, (*visit).liveReplica},
+		{"GET /live/data/replica", usersAndPeers, (*visit).liveReplica},
 		{"GET /live/data/cluster", users, (*visit).liveCluster},
 		{"GET /live/data/catalog", users, (*visit).liveCatalog},
 	}
@@ -94,10 +97,12 @@ func routes() []route {
 
 // Serve serves the clients of a gate until the context ends.
 func Serve(ctx context.Context, listener net.Listener, options Options) {
+	d := newDoor(options)
 	server := &http.Server{
-		Handler:           newDoor(options).handler(),
+		Handler:           d.handler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       options.arrive,
+		ConnContext:       d.arrive,
+		ConnState:         d.noteState,
 		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelDebug), // Or any stranger could fill the log.
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
@@ -106,6 +111,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	server.Serve(listener)
 }
+
+// NewHandler is the door without a server or a gate before it. It cannot have security.
+func NewHandler(options Options) http.Handler { return newDoor(options).handler() }
 
 func newDoor(options Options) *door {
 	return &door{
@@ -128,17 +136,34 @@ func (d *door) serve(route route, response http.ResponseWriter, request *http.Re
 	v := newVisit(d, response, request)
 	defer v.releaseMemory()
 	err := v.admit(route.openTo)
-	switch {
-	case err != nil:
-	case d.visits.TryAcquire(1):
-		defer d.visits.Release(1)
-		err = route.handle(v)
-	default:
-		err = refuse(wire.Busy, "this replica is serving %d requests, which is its limit: try another", maxVisits)
+	if err == nil {
+		err = v.handle(route)
 	}
 	if err != nil {
 		v.fail(err)
 	}
+}
+
+// handle charges the user for a request, and serves it. Health checks and metrics are brief and take no place, so they
+// are answered whatever else is in progress.
+func (v *visit) handle(route route) error {
+	v.share = v.shareOf(v.user.Name)
+	if meter, found := v.meters.Load(v.connection()); found {
+		meter.(*headerMeter).reset(true, v.share)
+	}
+	if err := v.hold(headerBytes(v.request)); err != nil {
+		return err
+	}
+	if route.openTo == probes || route.openTo == monitors {
+		return route.handle(v)
+	}
+	if !acquireBoth(v.share.visits, v.visits, 1) {
+		return refuse(wire.Busy, "this replica serves %d requests at once, and with security %d for one user: try another",
+			maxVisits, userVisits)
+	}
+	defer v.share.visits.Release(1)
+	defer v.visits.Release(1)
+	return route.handle(v)
 }
 
 func (v *visit) describe() error { return v.send(http.StatusOK, "application/yaml", description) }

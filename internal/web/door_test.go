@@ -17,6 +17,9 @@ import (
 	"tideline/internal/wire"
 )
 
+// testHosts has the name that httptest gives its requests.
+var testHosts = []string{"example.com"}
+
 // The tests on real processes hold each answer to the description. This one sees that nothing is missing from either.
 func TestTheDescriptionListsExactlyTheRoutes(t *testing.T) {
 	loaded, err := openapi3.NewLoader().LoadFromData(description)
@@ -42,7 +45,7 @@ func TestTheDescriptionListsExactlyTheRoutes(t *testing.T) {
 
 // This door has no replica, so a request that got as far as a session would panic.
 func TestLargeBodiesShareBoundedMemoryAndGiveItBack(t *testing.T) {
-	d := newDoor(Options{Monitor: monitor.New()})
+	d := newDoor(Options{Hosts: testHosts, Monitor: monitor.New()})
 	post := func(bytes int) int {
 		response, body := httptest.NewRecorder(), strings.NewReader(strings.Repeat("x", bytes))
 		request := httptest.NewRequest("POST", "/v1/append", body)
@@ -65,7 +68,8 @@ func TestWithoutSecurityOnlyThisMachineGetsProfiles(t *testing.T) {
 	for sender, want := range map[string]int{"127.0.0.1:1": 200, "[::1]:1": 200, "192.0.2.1:1": 403} {
 		response, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/debug/pprof/heap", nil)
 		request.RemoteAddr = sender
-		if newDoor(Options{Monitor: monitor.New()}).handler().ServeHTTP(response, request); response.Code != want {
+		newDoor(Options{Hosts: testHosts, Monitor: monitor.New()}).handler().ServeHTTP(response, request)
+		if response.Code != want {
 			t.Errorf("%s got %d", sender, response.Code)
 		}
 	}
@@ -75,7 +79,7 @@ func TestRepliesInARequestsHandsCountTowardTheHubsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := session.DefaultLimits()
 		limits.Unsent = 1 << 20
-		hub := session.NewHub(limits, queue.New[replica.Event](1<<20, queue.NewBell()))
+		hub := session.NewHub(limits, session.NewInbox(queue.NewBell()))
 		v := newVisit(newDoor(Options{Hub: hub}), httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
 		v.user = security.Anyone
 		l := v.open()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"unicode/utf8"
 
-	"tideline/internal/caller"
 	"tideline/internal/wire"
 )
 
@@ -56,15 +55,9 @@ func (r *record) decode(now int64) (decoded wire.Record, err error) {
 	return decoded, err
 }
 
-func entryOf(from caller.Entry) *entry {
-	e := &entry{from.Index, from.Offset, record{Stream: from.Stream, Time: &from.Time}}
-	e.Key, e.KeyBase64 = split(from.Key)
-	e.Value, e.ValueBase64 = split(from.Value)
-	for _, h := range from.Headers {
-		text, binary := split(h.Value)
-		e.Headers = append(e.Headers, header{h.Name, value{text, binary}})
-	}
-	return e
+func headerOf(name, data []byte) header {
+	text, binary := split(data)
+	return header{string(name), value{text, binary}}
 }
 
 func split(data []byte) (text *string, binary []byte) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/caller"
 	"tideline/internal/wire"
 )
 
@@ -24,6 +23,7 @@ type eventStream struct {
 	*visit
 	part     bytes.Buffer
 	begun    bool
+	torn     bool // An event has been begun and not finished.
 	pushedAt time.Time
 	ledAt    time.Time // When the replica last knew of a leader.
 }
@@ -40,6 +40,9 @@ func (v *visit) follow() error {
 	err := v.carry(&e)
 	if !s.begun {
 		return err
+	}
+	if s.torn {
+		panic(http.ErrAbortHandler) // A client drops an event that the connection cuts short.
 	}
 	s.part.WriteString("event: problem\ndata: ")
 	appendJSON(&s.part, problemOf(err))
@@ -69,10 +72,15 @@ func (s *eventStream) add(entries *wire.Entries) error {
 		// An ID without data lets a client that is cut off before its first entry resume without a gap.
 		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.Cluster, entries.From)
 	}
-	err := s.unpack(entries, &s.part, func(entry caller.Entry) {
-		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.Cluster, entry.Index+1)
-		appendJSON(&s.part, entryOf(entry))
+	err := s.unpack(entries, func(entry *rawEntry) error {
+		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.Cluster, entry.index+1)
+		s.torn = true
+		if err := s.writeEntry(&s.part, entry); err != nil {
+			return err
+		}
 		s.part.WriteString("\n")
+		s.torn = false
+		return s.pushIfFull(&s.part)
 	})
 	if err != nil {
 		return err

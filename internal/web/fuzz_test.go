@@ -40,9 +40,11 @@ func standIn(message wire.Message) wire.Message {
 	return nil
 }
 
-func startStandIn(ctx context.Context) *session.Hub {
+func startStandIn(ctx context.Context) *session.Hub { return startAnswering(ctx, standIn) }
+
+func startAnswering(ctx context.Context, answer func(wire.Message) wire.Message) *session.Hub {
 	bell := queue.NewBell()
-	inbox := queue.New[replica.Event](1<<30, bell)
+	inbox := session.NewInbox(bell)
 	hub := session.NewHub(session.DefaultLimits(), inbox)
 	go func() {
 		for {
@@ -53,7 +55,7 @@ func startStandIn(ctx context.Context) *session.Hub {
 			}
 			for _, event := range inbox.Take(nil) {
 				if request, ok := event.(replica.FromClient); ok {
-					hub.Deliver([]replica.ToClient{{Connection: request.Connection, Message: standIn(request.Message)}})
+					hub.Deliver([]replica.ToClient{{Connection: request.Connection, Message: answer(request.Message)}})
 				}
 			}
 		}
@@ -73,7 +75,7 @@ func FuzzRequest(f *testing.F) {
 	} {
 		f.Add(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: h\r\nTideline-Cluster: 7\r\nLast-Event-ID: 3\r\n\r\n", line), []byte(body))
 	}
-	handler := newDoor(Options{Cluster: 7, Node: 1, Hub: startStandIn(f.Context()), Monitor: monitor.New()}).handler()
+	handler := newDoor(Options{Cluster: 7, Node: 1, Hosts: []string{"h"}, Hub: startStandIn(f.Context()), Monitor: monitor.New()}).handler()
 	f.Fuzz(func(t *testing.T, head, body []byte) {
 		request, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(head)))
 		if err != nil {

@@ -1,13 +1,13 @@
 package web
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"time"
 
-	"tideline/internal/caller"
 	"tideline/internal/wire"
 )
 
@@ -29,14 +29,14 @@ func (v *visit) hash() error {
 		v.note(errors.New("until is required, and is at least 1"))
 	}
 	reply, sum, movedAt := Hash{Node: v.Node, From: wire.Forever}, sha256.New(), time.Now()
-	var encoded []byte
+	encoded := bufio.NewWriter(sum)
 	var e exchange
 	e.Request = request
 	e.entries = func(entries *wire.Entries) error {
 		reply.From, reply.Until, movedAt = min(reply.From, entries.From), entries.Next, time.Now()
-		return caller.Unpack(entries, func(entry caller.Entry) {
-			encoded = appendCanonical(encoded[:0], &entry)
-			sum.Write(encoded)
+		return v.unpack(entries, func(entry *rawEntry) error {
+			writeCanonical(encoded, entry)
+			return nil
 		})
 	}
 	e.pulse = func(*wire.Pong) error {
@@ -49,31 +49,31 @@ func (v *visit) hash() error {
 	if err := v.carry(&e); err != nil {
 		return err
 	}
+	encoded.Flush()
 	reply.SHA256 = hex.EncodeToString(sum.Sum(nil))
 	return v.reply(reply)
 }
 
-// appendCanonical writes all that a reader can see of an entry, so that no two entries give the same bytes.
-func appendCanonical(out []byte, entry *caller.Entry) []byte {
-	number := func(value uint64) { out = binary.BigEndian.AppendUint64(out, value) }
+// writeCanonical writes all that a reader can see of an entry, so that no two entries give the same bytes.
+func writeCanonical(out *bufio.Writer, entry *rawEntry) {
+	number := func(value uint64) { out.Write(binary.BigEndian.AppendUint64(out.AvailableBuffer(), value)) }
 	nullable := func(data []byte) {
 		if data == nil {
 			number(^uint64(0))
 		} else {
 			number(uint64(len(data)))
 		}
-		out = append(out, data...)
+		out.Write(data)
 	}
-	number(uint64(entry.Index))
-	number(uint64(entry.Offset))
+	number(uint64(entry.index))
+	number(uint64(entry.offset))
 	number(uint64(entry.Time))
-	nullable([]byte(entry.Stream))
+	nullable([]byte(entry.stream))
 	nullable(entry.Key)
 	nullable(entry.Value)
-	number(uint64(len(entry.Headers)))
-	for _, h := range entry.Headers {
-		nullable([]byte(h.Name))
-		nullable(h.Value)
+	number(uint64(entry.HeaderCount))
+	for name, value := range entry.Headers() {
+		nullable(name)
+		nullable(value)
 	}
-	return out
 }

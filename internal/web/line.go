@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tideline/internal/assert"
@@ -25,7 +26,12 @@ type line struct {
 // open is the only way from a request to the replica.
 func (v *visit) open() *line {
 	ctx, cancel := context.WithCancel(v.request.Context())
-	l := &line{session: v.Hub.Open(v.user, func() {}), replies: make(chan []wire.Message), hangUp: cancel}
+	l := &line{replies: make(chan []wire.Message), hangUp: cancel}
+	if v.probe {
+		l.session = v.Hub.OpenInternal("health")
+	} else {
+		l.session = v.Hub.Open(v.user, v.interruptPush)
+	}
 	context.AfterFunc(ctx, func() { l.session.End(nil) })
 	go func() {
 		defer close(l.replies)
@@ -103,11 +109,14 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.understood(); err != nil {
 		return err
 	}
-	e.Seeds, e.Tethered, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected, windowBytes
+	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected, windowBytes
 	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
 	e.caller.Submit(0, &e.Call)
-	defer func() { e.line.close() }()
+	defer func() {
+		e.line.close()
+		v.session = nil
+	}()
 	alarm := time.NewTimer(caller.Never)
 	defer alarm.Stop()
 	for {
@@ -121,6 +130,10 @@ func (v *visit) carry(e *exchange) error {
 			if e.caller.Consumed(&e.Call, len(delivery.Entries.Data)) {
 				wakeAt = 0
 			}
+		}
+		if slices.Contains(effects.Closes, e.link) { // Only now, since the deliveries were charged to the session.
+			e.line.close()
+			e.line = nil
 		}
 		if len(effects.Done) > 0 {
 			return failureOf(&e.Outcome)
@@ -136,16 +149,11 @@ func (e *exchange) connect(v *visit, effects *caller.Effects) {
 	for _, dial := range effects.Dials {
 		e.line.close()
 		e.link, e.line = dial.Link, v.open()
+		v.session = e.line.session
 	}
 	for _, send := range effects.Sends {
 		if send.Link == e.link && e.line != nil {
 			e.line.submit(send.Message)
-		}
-	}
-	for _, link := range effects.Closes {
-		if link == e.link {
-			e.line.close()
-			e.line = nil
 		}
 	}
 }

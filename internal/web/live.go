@@ -72,7 +72,8 @@ type overviewRow struct {
 	Report *report `json:"report"` // Nil if the replica did not answer.
 }
 
-// liveCluster asks the other replicas as the browser's user, since it may have a tunnel to only this one.
+// liveCluster asks the other replicas, since the browser may have a tunnel to only this one. It shows them this
+// replica's certificate, and never the user's password.
 func (v *visit) liveCluster() error {
 	own, err := v.ownReport()
 	if err != nil {
@@ -85,14 +86,13 @@ func (v *visit) liveCluster() error {
 	ctx, cancel := context.WithTimeout(v.request.Context(), replicaPatience)
 	defer cancel()
 	rows := make([]overviewRow, len(members))
-	user, password, _ := v.request.BasicAuth()
 	var asking sync.WaitGroup
 	for i, m := range members {
 		rows[i] = overviewRow{member: m}
 		asking.Go(func() {
 			if theirs := new(report); m.ID == v.Node {
 				rows[i].Report = own
-			} else if v.remote(m).Get(ctx, Login{user, password}, "/live/data/replica", theirs) == nil {
+			} else if v.remote(m).Get(ctx, Login{}, "/live/data/replica", theirs) == nil {
 				rows[i].Report = theirs
 			}
 		})
@@ -114,10 +114,27 @@ type groupLag struct {
 	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
 }
 
+// maxGroupPages bounds what one refresh of the page looks at: some 16 MiB of groups.
+const maxGroupPages = 16
+
 func (v *visit) liveCatalog() error {
 	first, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListStreams: true, ListGroups: true})
 	if err != nil {
 		return err
+	}
+	if err := v.hold(first.Size()); err != nil {
+		return err
+	}
+	for next, pages := first.Next, 1; next != 0 && pages < maxGroupPages; pages++ {
+		page, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListGroups: true, From: next})
+		if err != nil {
+			return err
+		}
+		if err := v.hold(page.Size()); err != nil {
+			return err
+		}
+		first.Groups = append(first.Groups, page.Groups...)
+		next = page.Next
 	}
 	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: []groupLag{}, GroupCount: len(first.Groups)}
 	for _, stream := range first.Topics {
@@ -150,6 +167,9 @@ func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, er
 	}
 	catalog, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, Topics: slices.Collect(maps.Keys(topics))})
 	if err != nil {
+		return nil, err
+	}
+	if err := v.hold(catalog.Size()); err != nil {
 		return nil, err
 	}
 	for _, topic := range catalog.Topics {

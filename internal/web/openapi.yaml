@@ -307,6 +307,7 @@ components:
         outcome: {type: string, enum: [saved]}
         index: {$ref: "#/components/schemas/Number"}
         offset: {$ref: "#/components/schemas/Number"}
+        repeat: {type: boolean, description: "Present if an earlier try had saved the append, so that this one added nothing."}
     Refusal:
       type: object
       additionalProperties: false
@@ -315,8 +316,8 @@ components:
         outcome: {type: string, enum: [refused]}
         reason:
           type: string
-          enum: [invalid, unauthenticated, denied, forbidden,
-                 sequence_gap, wrong_cluster, client_retired, gone, condition_failed, too_large,
+          enum: [invalid, unauthenticated, denied, forbidden, over_quota,
+                 sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  beyond_the_end, busy, unavailable, disk_full]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}

@@ -20,10 +20,11 @@ func (v *visit) health() error {
 
 // readiness says whether to send clients here.
 func (v *visit) readiness() error {
-	switch pong, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); {
+	pong, err := ask[*wire.Pong](v, &wire.Ping{ID: 1})
+	switch {
 	case err != nil:
 		return err
-	case !pong.Reading:
+	case !pong.Reading && !v.Node.IsGateway():
 		return refuse(wire.Unavailable, "this replica has not caught up since it started")
 	case pong.Leader == 0:
 		return refuse(wire.Unavailable, "this replica is not in touch with a leader")

@@ -35,17 +35,19 @@ func (p *problem) Error() string { return p.Outcome + ": " + p.Detail }
 
 // refusalStatuses leaves out the refusals that pass, which are 503. None is 504, which is kept for unknown.
 var refusalStatuses = map[wire.Code]int{
-	wire.Invalid:         http.StatusBadRequest,
-	wire.Unauthenticated: http.StatusUnauthorized,
-	wire.Denied:          http.StatusForbidden,
-	wire.SequenceGap:     http.StatusConflict,
-	wire.WrongCluster:    http.StatusConflict,
-	wire.ClientRetired:   http.StatusGone,
-	wire.Gone:            http.StatusGone,
-	wire.ConditionFailed: http.StatusPreconditionFailed,
-	wire.TooLarge:        http.StatusRequestEntityTooLarge,
-	wire.BeyondEnd:       http.StatusRequestedRangeNotSatisfiable,
-	wire.DiskFull:        http.StatusInsufficientStorage,
+	wire.Invalid:          http.StatusBadRequest,
+	wire.Unauthenticated:  http.StatusUnauthorized,
+	wire.Denied:           http.StatusForbidden,
+	wire.OverQuota:        http.StatusForbidden,
+	wire.SequenceGap:      http.StatusConflict,
+	wire.SequenceConflict: http.StatusConflict,
+	wire.WrongCluster:     http.StatusConflict,
+	wire.ClientRetired:    http.StatusGone,
+	wire.Gone:             http.StatusGone,
+	wire.ConditionFailed:  http.StatusPreconditionFailed,
+	wire.TooLarge:         http.StatusRequestEntityTooLarge,
+	wire.BeyondEnd:        http.StatusRequestedRangeNotSatisfiable,
+	wire.DiskFull:         http.StatusInsufficientStorage,
 }
 
 func refuse(code wire.Code, format string, args ...any) *problem {

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/caller"
 	"tideline/internal/wire"
 )
 
@@ -51,19 +50,6 @@ func asBound(number *uint64) uint64 {
 		return math.MaxUint64
 	}
 	return *number
-}
-
-// unpack writes entries into the buffer, and sends it whenever it is full: a compressed message may expand greatly.
-func (v *visit) unpack(entries *wire.Entries, part *bytes.Buffer, write func(caller.Entry)) (err error) {
-	damage := caller.Unpack(entries, func(entry caller.Entry) {
-		if err != nil {
-			return
-		}
-		if write(entry); part.Len() >= windowBytes {
-			err = v.push(part)
-		}
-	})
-	return errors.Join(err, damage)
 }
 
 // listing is the answer to a read. It is sent as the entries arrive, so its length costs no memory.
@@ -108,19 +94,23 @@ func (l *listing) add(entries *wire.Entries) error {
 	}
 	l.begun, l.end = true, entries.Until
 	l.next = max(entries.From, min(entries.Next, l.until))
-	err := l.unpack(entries, &l.part, func(entry caller.Entry) {
-		if l.left == 0 || entry.Index >= l.until {
-			l.next = min(l.next, entry.Index)
-			return
+	err := l.unpack(entries, func(entry *rawEntry) error {
+		if l.left == 0 || entry.index >= l.until {
+			l.next = min(l.next, entry.index)
+			return errEnough
 		}
-		if l.left--; l.plain {
+		l.left--
+		if l.plain {
 			l.part.Write(entry.Value)
 			l.part.WriteByte('\n')
-			return
+			return l.pushIfFull(&l.part)
 		}
 		l.part.WriteString(l.separator)
-		appendJSON(&l.part, entryOf(entry))
 		l.separator = ","
+		if err := l.writeEntry(&l.part, entry); err != nil {
+			return err
+		}
+		return l.pushIfFull(&l.part)
 	})
 	if err == nil && (l.left == 0 || entries.Next >= l.until) {
 		return errEnough

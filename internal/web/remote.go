@@ -17,6 +17,9 @@ import (
 // maxRemoteBytes is far more than any answer that a Remote asks for.
 const maxRemoteBytes = 1 << 20
 
+// remoteConnections keeps a flood of requests for the live page from becoming one of handshakes at every other door.
+const remoteConnections = 8
+
 // Remote is the only way in which the program calls on a replica's HTTP door: for the live page, and to verify.
 type Remote struct {
 	cluster, address string
@@ -27,7 +30,7 @@ type Remote struct {
 // NewRemote is the door at host:port, which must belong to the cluster. Without security, trust returns nil. It is
 // called for each connection, since certificates change.
 func NewRemote(cluster, address string, trust func() *tls.Config) *Remote {
-	r := &Remote{cluster, address, "http", &http.Transport{IdleConnTimeout: time.Minute}}
+	r := &Remote{cluster, address, "http", &http.Transport{IdleConnTimeout: time.Minute, MaxConnsPerHost: remoteConnections}}
 	if trust() != nil {
 		r.scheme = "https"
 		r.transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -53,7 +56,7 @@ func (r *Remote) Get(ctx context.Context, login Login, path string, into any) er
 		return err
 	}
 	request.Header.Set(clusterHeader, r.cluster)
-	if r.scheme == "https" {
+	if r.scheme == "https" && login != (Login{}) {
 		request.SetBasicAuth(login.User, login.Password)
 	}
 	response, err := r.transport.RoundTrip(request)
@@ -71,14 +74,13 @@ func (r *Remote) Get(ctx context.Context, login Login, path string, into any) er
 	return fmt.Errorf("it answered %s", response.Status)
 }
 
-// remote keeps connections to the other members. It trusts only the certificate of the very replica that it calls,
-// since it is about to pass on a user's password.
+// remote keeps connections to the other members. It trusts only the certificate of the very replica that it calls.
 func (d *door) remote(m member) *Remote {
 	remote, _ := d.remotes.LoadOrStore(m, NewRemote(d.Cluster.String(), m.HTTP, func() *tls.Config {
 		if d.Keyring == nil {
 			return nil
 		}
-		return d.Keyring.ToPeer(m.ID)
+		return d.Keyring.ToPeersDoor(m.ID)
 	}))
 	return remote.(*Remote)
 }

@@ -4,16 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/security"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 
@@ -29,6 +30,7 @@ const (
 type visit struct {
 	*door
 	user     *security.User // Set by admit.
+	probe    bool           // It is a health check, which no user is charged for.
 	request  *http.Request
 	response http.ResponseWriter
 	control  *http.ResponseController
@@ -38,7 +40,12 @@ type visit struct {
 
 	expected wire.ClusterID // The history that the client has seen, or 0.
 	timeout  time.Duration
-	held     int64 // Of the door's memory.
+	share    *share // Set once the user is known.
+	held     int64  // Of the door's memory.
+
+	session  *session.Session // The latest that is open, or nil.
+	expanded int              // What that is charged for the batch in hand.
+	pushing  atomic.Bool
 }
 
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {
@@ -137,11 +144,4 @@ func (v *visit) begin(status int, contentType string) {
 	v.response.Header().Set("Content-Type", contentType)
 	v.response.WriteHeader(status)
 	v.Monitor.CountRequest(v.request.Pattern, status)
-}
-
-// push sends the next part of a long response at once, and empties the buffer.
-func (v *visit) push(part *bytes.Buffer) error {
-	v.control.SetWriteDeadline(time.Now().Add(transferTimeout))
-	_, err := part.WriteTo(v.response)
-	return errors.Join(err, v.control.Flush())
 }

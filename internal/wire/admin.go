@@ -34,6 +34,8 @@ type Status struct {
 type HandoverRequest struct {
 	Route
 	To NodeID // 0 lets the leader choose.
+	// Term, if it is set, makes a retry safe when To is 0: a leader of a later term has nothing left to do.
+	Term Term
 }
 
 // MemberRequest changes the membership. Asking for what is already so succeeds, which makes it safe to retry.
@@ -44,6 +46,8 @@ type MemberRequest struct {
 	Route
 	Add    Member
 	Remove NodeID
+	// MayFork is the operator's word that no removed replica will start again, and no disk be rolled back to before now.
+	MayFork bool
 }
 
 func (r *StatusRequest) Fields(c *Codec) { Uint(c, &r.ID) }
@@ -75,10 +79,12 @@ func (s *Status) Fields(c *Codec) {
 func (r *HandoverRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.To)
+	Uint(c, &r.Term)
 }
 
 func (r *MemberRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Add.Fields(c)
 	Uint(c, &r.Remove)
+	c.Bool(&r.MayFork)
 }

@@ -63,16 +63,59 @@ func NewBatchIn(memory []byte, records []Record) Batch {
 	for i := range records {
 		batch, maxTime = records[i].appendTo(batch, records[0].Time, i), max(maxTime, records[i].Time)
 	}
-	binary.BigEndian.PutUint32(batch[batchLengthAt:], uint32(len(batch)-batchTermAt))
-	batch[batchMagicAt] = batchMagic
-	binary.BigEndian.PutUint32(batch[batchLastDeltaAt:], uint32(len(records)-1))
-	binary.BigEndian.PutUint64(batch[batchFirstTimeAt:], uint64(records[0].Time))
-	for at := batchProducerAt; at < batchCountAt; at++ {
-		batch[at] = 0xff // Kafka's way to say that there is no idempotent producer.
-	}
-	binary.BigEndian.PutUint32(batch[batchCountAt:], uint32(len(records)))
-	batch.setMaxTime(maxTime)
+	batch.finish(len(records), records[0].Time, maxTime)
 	return batch
+}
+
+// finish fills in the header, which must be all zeros, once the records follow it.
+func (b Batch) finish(count int, firstTime, maxTime int64) {
+	binary.BigEndian.PutUint32(b[batchLengthAt:], uint32(len(b)-batchTermAt))
+	b[batchMagicAt] = batchMagic
+	binary.BigEndian.PutUint32(b[batchLastDeltaAt:], uint32(count-1))
+	binary.BigEndian.PutUint64(b[batchFirstTimeAt:], uint64(firstTime))
+	for at := batchProducerAt; at < batchCountAt; at++ {
+		b[at] = 0xff // Kafka's way to say that there is no idempotent producer.
+	}
+	binary.BigEndian.PutUint32(b[batchCountAt:], uint32(count))
+	b.setMaxTime(maxTime)
+}
+
+// BatchBuilder copies records from other batches into a new one, without decoding their headers.
+type BatchBuilder struct {
+	batch              Batch
+	count              int
+	firstTime, maxTime int64
+}
+
+// NewBatchBuilder makes room for a batch of about this size.
+func NewBatchBuilder(bytes int) *BatchBuilder {
+	return &BatchBuilder{batch: make(Batch, BatchHeaderBytes, max(bytes, BatchHeaderBytes))}
+}
+
+// Grow makes room for this many more bytes, if that is positive.
+func (b *BatchBuilder) Grow(bytes int) { b.batch = slices.Grow(b.batch, max(bytes, 0)) }
+
+// Add copies a record, and gives it one more header.
+func (b *BatchBuilder) Add(record *RawRecord, extra Header) {
+	if b.count == 0 {
+		b.firstTime = record.Time
+		b.maxTime = record.Time
+	}
+	b.batch = record.appendTo(b.batch, b.firstTime, b.count, extra)
+	b.maxTime = max(b.maxTime, record.Time)
+	b.count++
+}
+
+// Count is the number of records so far.
+func (b *BatchBuilder) Count() int { return b.count }
+
+// Size is the length of the batch so far.
+func (b *BatchBuilder) Size() int { return len(b.batch) }
+
+// Finish returns the batch, which must have a record.
+func (b *BatchBuilder) Finish() Batch {
+	b.batch.finish(b.count, b.firstTime, b.maxTime)
+	return b.batch
 }
 
 // Offset is the first record's place in its stream, once the batch is in the log.
@@ -121,25 +164,54 @@ func (b Batch) shaped() bool {
 }
 
 // Records calls visit for each record of an intact batch, in order. The bytes that a record points to belong to the
-// batch, or if that is compressed, to nobody.
+// batch, or if that is compressed, to nobody. A replica uses Scan instead, whose memory is bounded.
 func (b Batch) Records(visit func(Record)) error {
+	return b.Scan(func(record RawRecord) { visit(record.Decode()) })
+}
+
+// Scan is Records without the decoding of headers. It allocates no more than Expand does.
+func (b Batch) Scan(visit func(RawRecord)) error {
+	expanded, err := b.Expand()
+	if err != nil {
+		return err
+	}
+	return expanded.Scan(visit)
+}
+
+// Expanded is the records of a batch, uncompressed.
+type Expanded struct {
+	records   []byte
+	count     int
+	firstTime int64
+}
+
+// Expand decompresses an intact batch, to at most compression.MaxBytes. It copies nothing of one that is not compressed.
+func (b Batch) Expand() (Expanded, error) {
 	attributes := binary.BigEndian.Uint16(b[batchAttributesAt:])
 	if attributes&^batchCodecMask != 0 {
-		return fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
+		return Expanded{}, fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
 	}
 	count := b.Count()
 	if count < 1 || int(binary.BigEndian.Uint32(b[batchLastDeltaAt:])) != count-1 {
-		return fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
+		return Expanded{}, fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
 	}
-	firstTime := int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:]))
 	records, err := compression.Expand(compression.Codec(attributes), b[BatchHeaderBytes:])
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMalformed, err)
+		return Expanded{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	c := Codec{data: records, decoding: true}
-	var record Record
-	for delta := range count {
-		if record.readFrom(&c, firstTime, delta); c.failed {
+	return Expanded{records, count, int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:]))}, nil
+}
+
+// Size is the length of the records, with their framing.
+func (e Expanded) Size() int { return len(e.records) }
+
+// Scan calls visit for each record, in order.
+func (e Expanded) Scan(visit func(RawRecord)) error {
+	c := Codec{data: e.records, decoding: true}
+	var record RawRecord
+	for delta := range e.count {
+		record.readFrom(&c, e.firstTime, delta)
+		if c.failed {
 			return fmt.Errorf("%w: record %d of the batch does not parse", ErrMalformed, delta)
 		}
 		visit(record)

@@ -3,6 +3,9 @@ package wire
 // MaxCatalogTopics bounds the topics that one CatalogRequest names, and one page of a listing.
 const MaxCatalogTopics = 1 << 14
 
+// MaxCatalogOffsets bounds the starts and ends of partitions in one Catalog. A topic that is named twice counts twice.
+const MaxCatalogOffsets = 1 << 20
+
 // SampledStreams is few enough to list every second without holding up appends.
 const SampledStreams = 256
 
@@ -15,12 +18,13 @@ type CatalogRequest struct {
 	ListTopics bool
 	From       uint64
 	Group      string // If not empty, asks for this group's bookmarks, but for those in deleted topics.
-	ListGroups bool   // Asks for every group instead, whole.
+	ListGroups bool   // Asks for a page of whole groups instead, beginning at From. It cannot go with ListTopics.
 	// ListStreams asks for the first SampledStreams streams instead of topics, each shown as a topic of one partition.
 	ListStreams bool
 }
 
-// Catalog answers a CatalogRequest with figures from one instant.
+// Catalog answers a CatalogRequest. A large one is put together over some milliseconds: the figures of each topic and
+// of each group are from one instant, and none is from before the Term and the Leader were noted.
 type Catalog struct {
 	ID      RequestID
 	Cluster ClusterID
@@ -28,7 +32,8 @@ type Catalog struct {
 	Leader  NodeID
 	Members []Member // And after them, the relays.
 	Alive   []NodeID // This replica, those that it is in touch with, and the relays.
-	Readers []NodeID // Followers and relays that are fit to take readers. Only the leader knows them.
+	Lapsed  []NodeID // Replicas that it was in touch with until a few seconds ago.
+	Readers []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
 	Trimmed bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
 	Listing bool        // It answers ListTopics.
@@ -36,6 +41,24 @@ type Catalog struct {
 	Next    uint64      // Where the next page of a listing begins, or 0 after the last.
 	Groups  []GroupView
 }
+
+// Size is about how much memory the catalog takes, and no less than its encoding.
+func (catalog *Catalog) Size() int {
+	size := 0
+	for _, member := range catalog.Members {
+		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
+	}
+	for i := range catalog.Topics {
+		size += viewBytes + len(catalog.Topics[i].Name) + 8*catalog.Topics[i].Offsets()
+	}
+	for i := range catalog.Groups {
+		size += catalog.Groups[i].Size()
+	}
+	return size
+}
+
+// viewBytes is about the fixed size of one item in a Catalog.
+const viewBytes = 96
 
 // TopicView is a topic, and where each of its partitions ends.
 type TopicView struct {
@@ -48,11 +71,17 @@ type TopicView struct {
 // Has reports whether the topic exists and has the partition.
 func (v *TopicView) Has(partition int) bool { return 0 <= partition && partition < int(v.Partitions) }
 
+// Offsets is how many starts and ends the view holds.
+func (v *TopicView) Offsets() int { return len(v.Starts) + len(v.Ends) }
+
 // GroupView is a group and its name.
 type GroupView struct {
 	Name string
 	Group
 }
+
+// Size is about how much memory the view takes.
+func (v *GroupView) Size() int { return viewBytes + len(v.Name) + v.size() }
 
 func (r *CatalogRequest) Fields(c *Codec) {
 	Uint(c, &r.ID)
@@ -72,6 +101,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Uint(c, &catalog.Leader)
 	List(c, &catalog.Members)
 	Each(c, &catalog.Alive, Uint)
+	Each(c, &catalog.Lapsed, Uint)
 	Each(c, &catalog.Readers, Uint)
 	c.Bool(&catalog.Trimmed)
 	c.Bool(&catalog.Listing)

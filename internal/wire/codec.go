@@ -45,6 +45,15 @@ func Unmarshal(data []byte, value Value) error {
 	return c.finish()
 }
 
+// StartEncoding readies a codec to append to a buffer, for a caller that codes so many small values that it keeps its own.
+func (c *Codec) StartEncoding(buffer []byte) { *c = Codec{data: buffer} }
+
+// Encoded is the buffer, with what has been encoded since StartEncoding.
+func (c *Codec) Encoded() []byte { return c.data }
+
+// StartDecoding is StartEncoding's counterpart.
+func (c *Codec) StartDecoding(data []byte) { *c = Codec{data: data, decoding: true} }
+
 func (c *Codec) finish() error {
 	if c.failed || c.remaining() != 0 {
 		return ErrMalformed

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -19,6 +21,17 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case Batch:
 		v.SetBytes(NewBatch(Record{Time: int64(f.next)}))
+		return
+	case BundleID:
+		v.Set(reflect.ValueOf(Bundle{byte(f.next)}.ID()))
+		return
+	case CompactFrame:
+		compact := CompactFrame{Literal: SealFrame(FrameHeader{Term: Term(f.next)}, nil)}
+		f.fill(reflect.ValueOf(&compact.Bundles).Elem())
+		f.fill(reflect.ValueOf(&compact.References).Elem())
+		compact.References[0].Bundle = 1
+		compact.References[1].Bundle = 0
+		v.Set(reflect.ValueOf(compact))
 		return
 	}
 	switch v.Kind() {
@@ -57,9 +70,6 @@ func everyMessage() (messages []Message) {
 		if body := freshBody(tag); body != nil {
 			envelope := filled(new(Envelope))
 			envelope.Body = filled(body)
-			if forward, ok := body.(*Forward); ok {
-				forward.Request = filled(new(ClientRequest))
-			}
 			messages = append(messages, envelope)
 		}
 	}
@@ -70,6 +80,7 @@ func everyCommand() []Command {
 	return []Command{
 		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
+		filled(new(SetTopic)), filled(new(ChangeGroup)),
 	}
 }
 
@@ -193,4 +204,29 @@ func FuzzFrame(f *testing.F) {
 			_ = frame.Batches(func(Delivery) {})
 		}
 	})
+}
+
+// The leader relies on the estimates to keep a frame within MaxFrameBytes.
+func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
+	name := strings.Repeat("n", MaxNameBytes)
+	starts := slices.Repeat([]Offset{ToEnd}, MaxPartitions)
+	bookmark := Bookmark{Topic: name, Partition: 1<<32 - 1, Offset: -1 << 63, Epoch: -1 << 63, Note: name}
+	for _, command := range append(everyCommand(),
+		&Append{Client: name, Sequence: 1<<64 - 1, Keep: 1<<16 - 1, Owner: name, Digest: 1<<32 - 1},
+		&SetTopic{Name: name, Owner: name, Topic: Topic{Starts: starts}},
+		&ChangeGroup{Name: name, Owner: name, Group: Group{Bookmarks: slices.Repeat([]Bookmark{bookmark}, 100)}},
+		&ForgetProducer{Owner: name, Stream: name}, &RetireClient{Client: name, Owner: name},
+	) {
+		if size := len(SealFrame(FrameHeader{}, []Command{command})) - FrameHeaderBytes; size > EstimateSize(command) {
+			t.Errorf("a %T takes %d bytes, and is estimated at %d", command, size, EstimateSize(command))
+		}
+	}
+}
+
+func TestABundleIsBoundedApartFromItsLastWrite(t *testing.T) {
+	large := BundledWrite{Request: &ClientRequest{Client: string(make([]byte, MaxBundleBytes))}}
+	small := BundledWrite{Request: new(ClientRequest)}
+	if len(Bundle{}.Add(small).Add(large).decode()) != 2 || len(Bundle{}.Add(large).Add(small).decode()) != 0 {
+		t.Error("a large write must be the last of its bundle")
+	}
 }

@@ -10,42 +10,62 @@ type Command interface {
 }
 
 const (
-	tagAppend = iota + 1
+	tagAppendV1 = iota + 1
 	tagMembership
 	tagOpenClient
-	tagRetireClient
+	tagRetireClientV1
 	tagIndexBlock
 	tagUnconfirmed
 	tagArchived
 	tagDeleted
-	tagSetTopic
-	tagChangeGroup
+	tagSetTopicV1
+	tagChangeGroupV1
 	tagForgetProducer
 )
+
+// These replace the V1 commands, which lack the user and the digest. Those are still read, but no longer written.
+const (
+	tagAppend = iota + 20
+	tagSetTopic
+	tagChangeGroup
+	tagRetireClient
+)
+
+const tagArchivedSegment = 32
 
 func codeCommand(c *Codec, command *Command) {
 	tagged(c, command, Command.commandTag, func(tag uint8) Command {
 		switch tag {
 		case tagAppend:
 			return new(Append)
+		case tagAppendV1:
+			return &Append{v1: true}
 		case tagMembership:
 			return new(Membership)
 		case tagOpenClient:
 			return new(OpenClient)
 		case tagRetireClient:
 			return new(RetireClient)
+		case tagRetireClientV1:
+			return &RetireClient{v1: true}
 		case tagIndexBlock:
 			return new(IndexBlock)
 		case tagUnconfirmed:
 			return new(Unconfirmed)
 		case tagArchived:
 			return new(Archived)
+		case tagArchivedSegment:
+			return new(ArchivedSegment)
 		case tagDeleted:
 			return new(Deleted)
 		case tagSetTopic:
 			return new(SetTopic)
+		case tagSetTopicV1:
+			return &SetTopic{v1: true}
 		case tagChangeGroup:
 			return new(ChangeGroup)
+		case tagChangeGroupV1:
+			return &ChangeGroup{v1: true}
 		case tagForgetProducer:
 			return new(ForgetProducer)
 		}
@@ -53,22 +73,25 @@ func codeCommand(c *Codec, command *Command) {
 	})
 }
 
-// EstimateSize is about how many bytes the command takes in a frame. For the large kinds it is never too low.
+// EstimateSize is about how many bytes the command takes in a frame. It is never too low.
 func EstimateSize(command Command) int {
 	const framing = 24
 	switch command := command.(type) {
 	case *Append:
-		size := framing + len(command.Client) + len(command.Owner)
+		size := framing + binary.MaxVarintLen32 + len(command.Client) + len(command.Owner)
 		for _, part := range command.Batches {
 			size += framing/2 + len(part.Stream) + len(part.Batch)
 		}
 		return size
 	case *IndexBlock:
 		return framing + len(command.Stream) + len(command.Data)
+	case *ArchivedSegment:
+		return framing + len(command.Hash) + len(command.StateHash)
 	case *ChangeGroup:
-		return framing + len(command.Name) + command.size()
+		return framing + len(command.Name) + len(command.Owner) + command.size()
 	}
-	return framing
+	const tagBytes = 1
+	return tagBytes + len(Marshal(nil, command))
 }
 
 // Append saves some batches together.
@@ -77,16 +100,16 @@ type Append struct {
 	Sequence Sequence
 	Keep     uint16 // How many of this client's latest results to remember, this one included.
 	Batches  []StreamBatch
-	Owner    string // The user whose Kafka producer marked the batch, if there is security.
+	Owner    string // The user who made the append, if there is security. The session sets it.
+	// Digest identifies the append's contents, so that a retry can be told from another append under the same number.
+	// AppendRequest.Check sets it. It is 0 if the append has no number, or IsV1.
+	Digest uint32
+	// v1 marks an append that was read from the log under the older tag.
+	v1 bool
 }
 
-// Digest tells one append's records from another's, wherever they are placed. It is never zero.
-func (a *Append) Digest() (digest uint32) {
-	for _, part := range a.Batches {
-		digest = 31*digest + binary.BigEndian.Uint32(part.Batch[batchChecksumAt:])
-	}
-	return max(digest, 1)
-}
+// IsV1 reports whether the append was written under the older tag, before appends had digests.
+func (a *Append) IsV1() bool { return a.v1 }
 
 // StreamBatch is a batch and the stream that it belongs to.
 type StreamBatch struct {
@@ -99,7 +122,12 @@ type StreamBatch struct {
 type OpenClient struct{ Owner string }
 
 // RetireClient ends a client ID for ever, at its owner's wish or because it expired.
-type RetireClient struct{ Client string }
+type RetireClient struct {
+	Client string
+	Owner  string // The user who asked, if there is security. Empty if it expired.
+
+	v1 bool // It was read from the log under the older tag, which has no owner.
+}
 
 // IndexBlock moves part of a stream's index from memory into the log. Package index defines Data.
 type IndexBlock struct {
@@ -111,13 +139,20 @@ type IndexBlock struct {
 // Unconfirmed records that the frame's leader was elected by replicas that could not prove their disks current.
 type Unconfirmed struct{ Voters []NodeID }
 
-// Archived records that the archive holds a verified copy of every segment before this one.
+// Archived records that the archive holds a verified copy of every segment before this one. It is found only in logs
+// from before ArchivedSegment replaced it.
 type Archived struct{ Before Segment }
 
 // Deleted records that the operator's retention rule gave up every segment before this one.
 type Deleted struct{ Before Segment }
 
-func (*Append) commandTag() uint8         { return tagAppend }
+func (a *Append) commandTag() uint8 {
+	if a.v1 {
+		return tagAppendV1
+	}
+	return tagAppend
+}
+
 func (*Membership) commandTag() uint8     { return tagMembership }
 func (*OpenClient) commandTag() uint8     { return tagOpenClient }
 func (*RetireClient) commandTag() uint8   { return tagRetireClient }
@@ -135,6 +170,9 @@ func (a *Append) Fields(c *Codec) {
 	Uint(c, &a.Keep)
 	List(c, &a.Batches)
 	c.Text(&a.Owner)
+	if !a.v1 {
+		Uint(c, &a.Digest)
+	}
 }
 
 func (b *StreamBatch) Fields(c *Codec) {
@@ -152,8 +190,14 @@ func (b *IndexBlock) Fields(c *Codec) {
 	}
 }
 
-func (o *OpenClient) Fields(c *Codec)   { c.Text(&o.Owner) }
-func (r *RetireClient) Fields(c *Codec) { c.Text(&r.Client) }
-func (u *Unconfirmed) Fields(c *Codec)  { Each(c, &u.Voters, Uint) }
-func (a *Archived) Fields(c *Codec)     { Uint(c, &a.Before) }
-func (d *Deleted) Fields(c *Codec)      { Uint(c, &d.Before) }
+func (r *RetireClient) Fields(c *Codec) {
+	c.Text(&r.Client)
+	if !r.v1 {
+		c.Text(&r.Owner)
+	}
+}
+
+func (o *OpenClient) Fields(c *Codec)  { c.Text(&o.Owner) }
+func (u *Unconfirmed) Fields(c *Codec) { Each(c, &u.Voters, Uint) }
+func (a *Archived) Fields(c *Codec)    { Uint(c, &a.Before) }
+func (d *Deleted) Fields(c *Codec)     { Uint(c, &d.Before) }

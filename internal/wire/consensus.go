@@ -4,16 +4,37 @@ package wire
 
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
-	Outline            // Of the sender's log.
-	Whole     Position // It has synced the committed log up to here, with no gap. 0 while it has any.
-	Seats     uint64   // How many votes there are, by that log.
-	SentAt    uint64   // By the sender's clock.
-	Echo      uint64   // The SentAt of the latest pulse from the receiver.
-	HearsYou  bool
-	Leads     bool
-	DiskFull  bool
-	SeesRoom  bool // The sender is in touch with a majority whose disks have room, its own among them.
-	Sightings []Sighting
+	Outline             // Of the sender's log.
+	Whole      Position // It has synced the committed log up to here, with no gap. 0 while it has any.
+	Seats      uint64   // How many votes there are, by that log.
+	Number     uint64   // Counts the pulses to this run of the receiver, so that a lost one is noticed.
+	Packets    uint64   // How many the sender has counted on its link with the receiver,
+	Lost       uint64   // and how many of those were lost.
+	SentAt     uint64   // By the sender's clock.
+	Echo       uint64   // The SentAt of the latest pulse from the receiver.
+	EchoHeld   uint64   // How long ago that pulse arrived.
+	RoundTrip  uint64   // The sender's, to the nearest majority.
+	QuorumSync uint64   // The longest sync in the quickest majority that the sender is in touch with.
+	LossRate   uint64   // The packets in a million that the sender's links to the best majority are losing.
+	SyncTime   uint64   // How long the sender's disk is taking to write and sync.
+	Distrusts  Term     // The term of a leader that the sender has judged unhealthy, or 0.
+	HearsYou   bool
+	Leads      bool
+	DiskFull   bool
+	SeesRoom   bool // The sender is in touch with a majority whose disks have room, its own among them.
+	Sightings  []Sighting
+
+	CacheStart Position // The sender could feed a follower from here on, if it led.
+	StateBytes uint64   // About how large a snapshot from it would be.
+	AtSnapshot bool     // The sender's log ends with a snapshot, so it will not stand for election.
+	// The sender waits for a snapshot that reaches SnapshotAfter, unless that is 0. It has asked SnapshotFrom, if anyone.
+	SnapshotAfter Position
+	SnapshotFrom  NodeID
+
+	Evidence Outline // The longest committed log that the sender has heard of, if that is beyond its own commit.
+	ProofKey ProofKey
+	// KeyGeneration is from the sender's configuration. The key and the evidence count only under the same one.
+	KeyGeneration uint32
 }
 
 // Outline is enough of a log to rank it against another.
@@ -25,7 +46,29 @@ type Outline struct {
 
 // Lacks reports whether the outline shows that the log does not pass through a mark.
 func (o *Outline) Lacks(mark Mark) bool {
-	return len(o.Reigns) > 0 && mark.End > o.Reigns[0].Start && !o.Reigns.Passes(mark, o.Last.End)
+	if mark.End > o.Last.End {
+		return true
+	}
+	if len(o.Reigns) == 0 || mark.End == 0 {
+		return false
+	}
+	if oldest := o.Reigns[0]; mark.End <= oldest.Start {
+		return mark.Term >= oldest.Term // The outline does not reach back so far, but terms only rise along a log.
+	}
+	return !o.Reigns.Passes(mark, o.Last.End)
+}
+
+// HasForkedFrom reports whether two logs have committed different frames at the same position.
+func (o *Outline) HasForkedFrom(other *Outline) bool {
+	if other.Commit.End <= o.Commit.End {
+		return o.Lacks(other.Commit)
+	}
+	return other.Lacks(o.Commit)
+}
+
+// Committed outlines the committed part of the log.
+func (o *Outline) Committed() Outline {
+	return Outline{Last: o.Commit, Commit: o.Commit, Reigns: o.Reigns.Before(o.Commit.End)}
 }
 
 // Outranks reports whether this is the better log to go on from. What is known to be committed comes before terms.
@@ -47,7 +90,7 @@ type VoteRequest struct {
 	Term     Term
 	Outline       // Of the candidate's log.
 	Trial    bool // A pre-vote: would you? It changes nothing.
-	Transfer bool // The leader asked for this election or is being challenged, so loyalty is no reason to refuse.
+	Transfer bool // The leader asked for this election, so trust in it is no reason to refuse.
 	Again    bool // The candidate stood in the term before, and has not won.
 }
 
@@ -57,37 +100,23 @@ type Ballot struct {
 	Trial   bool
 	Granted bool
 	Waited  bool // The voter has given any replica with a better log its grace period to come forward.
+	// WaitLeft is how much of that period remains, if this is a pre-vote and the period is nearly over. Otherwise it is 0.
+	WaitLeft uint64
+	Lacks    []Span // If it is granted, the parts of the candidate's log that the voter does not hold.
 }
+
+// Span is the log from one position up to another.
+type Span struct{ From, To Position }
 
 // Replicate extends a follower's log. With no frames it only asks whether the log passes through After.
 type Replicate struct {
 	Attempt uint64
 	After   Mark
 	Commit  Position
+	Proof   CommitProof // The sender's latest.
 	Frames  []Frame
-	Early   bool // The frames before these may still be coming through other followers, so their lack calls for no Reject.
-	PassTo  []Recipient
-}
-
-// Recipient is a run of a follower that gets some frames through another.
-type Recipient struct {
-	Node NodeID
-	Boot Boot
-}
-
-// Passed is a Replicate that one follower passes on to another. It is answered to the leader.
-type Passed struct {
-	Leader NodeID
-	After  Mark
-	Commit Position
-	Frames []Frame
-}
-
-// Receipt tells the leader that a Passed has arrived, so that it can favour the followers that are quick. It vouches
-// for nothing.
-type Receipt struct {
-	Via NodeID
-	End Position
+	// Compact takes the place of Frames on the way. Package compact restores them before Raft sees the message.
+	Compact []CompactFrame
 }
 
 // Ack says that the follower's log matches the leader's, on disk, up to a position.
@@ -100,17 +129,20 @@ type Reject struct {
 	Commit  Mark
 }
 
-// Heartbeat keeps followers loyal and tells them what is committed.
+// Heartbeat tells followers that the leader is alive, and what is committed.
 type Heartbeat struct {
-	Commit    Position
-	Last      Position // The end of the leader's log.
-	Round     uint64   // If not 0, the follower replies. Replies confirm leadership for reads.
-	Confirmed uint64   // The latest round that a majority has replied to.
-	Open      bool     // The leader is taking writes.
-	Backlog   bool     // Writes have long been waiting for room in the log.
-	Yielding  bool     // The leader is handing over.
-	Admit     bool     // The receiver has caught up enough to become Proven.
-	Reached   Mark     // The leader's sighting of the receiver.
+	Commit Position
+	Proof  CommitProof // Of that commit, for a follower that lacks the frames.
+	Last   Position    // The end of the leader's log.
+	Round  uint64      // If not 0, the follower replies. Replies confirm leadership for reads.
+	// ReplicatedBytes counts what the leader has got onto a majority in this term.
+	ReplicatedBytes uint64
+	DiskLag         uint64 // How long after a majority's disks the leader's own has the same frames.
+	// SnapshotAfter, if not 0, says that the receiver has fallen out of the leader's cache, which starts there.
+	SnapshotAfter Position
+	Yielding      bool // The leader is handing over.
+	Admit         bool // The receiver has caught up enough to become Proven.
+	Reached       Mark // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -125,7 +157,7 @@ type ReadQuery struct{ Number uint64 }
 // ReadAnswer answers a ReadQuery after a majority has confirmed the leader.
 type ReadAnswer struct {
 	Number uint64
-	Commit Position
+	Commit Tip
 }
 
 // Expel tells a replica to stop: it was removed, or else it holds committed entries that the cluster has lost.
@@ -141,13 +173,30 @@ func (p *Pulse) Fields(c *Codec) {
 	p.Outline.Fields(c)
 	Uint(c, &p.Whole)
 	Uint(c, &p.Seats)
+	Uint(c, &p.Number)
+	Uint(c, &p.Packets)
+	Uint(c, &p.Lost)
 	Uint(c, &p.SentAt)
 	Uint(c, &p.Echo)
+	Uint(c, &p.EchoHeld)
+	Uint(c, &p.RoundTrip)
+	Uint(c, &p.QuorumSync)
+	Uint(c, &p.LossRate)
+	Uint(c, &p.SyncTime)
+	Uint(c, &p.Distrusts)
 	c.Bool(&p.HearsYou)
 	c.Bool(&p.Leads)
 	c.Bool(&p.DiskFull)
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
+	Uint(c, &p.CacheStart)
+	Uint(c, &p.StateBytes)
+	c.Bool(&p.AtSnapshot)
+	Uint(c, &p.SnapshotAfter)
+	Uint(c, &p.SnapshotFrom)
+	p.Evidence.Fields(c)
+	p.ProofKey.Fields(c)
+	Uint(c, &p.KeyGeneration)
 }
 
 func (s *Sighting) Fields(c *Codec) {
@@ -168,32 +217,22 @@ func (b *Ballot) Fields(c *Codec) {
 	c.Bool(&b.Trial)
 	c.Bool(&b.Granted)
 	c.Bool(&b.Waited)
+	Uint(c, &b.WaitLeft)
+	List(c, &b.Lacks)
+}
+
+func (s *Span) Fields(c *Codec) {
+	Uint(c, &s.From)
+	Uint(c, &s.To)
 }
 
 func (r *Replicate) Fields(c *Codec) {
 	Uint(c, &r.Attempt)
 	r.After.Fields(c)
 	Uint(c, &r.Commit)
-	c.Bool(&r.Early)
-	List(c, &r.PassTo)
+	r.Proof.Fields(c)
+	List(c, &r.Compact)
 	Each(c, &r.Frames, codeFrame)
-}
-
-func (r *Recipient) Fields(c *Codec) {
-	Uint(c, &r.Node)
-	Uint(c, &r.Boot)
-}
-
-func (p *Passed) Fields(c *Codec) {
-	Uint(c, &p.Leader)
-	p.After.Fields(c)
-	Uint(c, &p.Commit)
-	Each(c, &p.Frames, codeFrame)
-}
-
-func (r *Receipt) Fields(c *Codec) {
-	Uint(c, &r.Via)
-	Uint(c, &r.End)
 }
 
 // codeFrame verifies a frame as it is decoded, so that every Frame in memory has passed its checksum.
@@ -212,11 +251,12 @@ func (r *Reject) Fields(c *Codec) {
 
 func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Commit)
+	h.Proof.Fields(c)
 	Uint(c, &h.Round)
-	Uint(c, &h.Confirmed)
+	Uint(c, &h.ReplicatedBytes)
+	Uint(c, &h.DiskLag)
+	Uint(c, &h.SnapshotAfter)
 	Uint(c, &h.Last)
-	c.Bool(&h.Open)
-	c.Bool(&h.Backlog)
 	c.Bool(&h.Yielding)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
@@ -224,7 +264,7 @@ func (h *Heartbeat) Fields(c *Codec) {
 
 func (a *ReadAnswer) Fields(c *Codec) {
 	Uint(c, &a.Number)
-	Uint(c, &a.Commit)
+	a.Commit.Fields(c)
 }
 
 func (a *Ack) Fields(c *Codec)            { Uint(c, &a.Match) }

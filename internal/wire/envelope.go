@@ -9,6 +9,7 @@ const (
 	ControlLane Lane = iota // Votes, heartbeats and acknowledgements.
 	DataLane                // The live tail of the log.
 	BulkLane                // Snapshots and old segments.
+	CopyLane                // Copies of bundles, which are only a cache, and must not hold up the log.
 	LaneCount
 )
 
@@ -17,7 +18,7 @@ type Envelope struct {
 	From     NodeID
 	FromBoot Boot
 	To       NodeID
-	ToBoot   Boot // Only a Pulse or a Visit may be addressed to a run that has ended, or to none.
+	ToBoot   Boot // Only a Pulse, a Visit or a BundleCopy may be addressed to a run that has ended, or to none.
 	Term     Term
 	Standing Standing // The sender's.
 	Body     Body
@@ -32,8 +33,10 @@ type Body interface {
 // Lane is the connection that the envelope belongs on.
 func (e *Envelope) Lane() Lane {
 	switch e.Body.(type) {
-	case *Replicate, *Passed, *Forward, *Forwarded:
+	case *Replicate, *Repair, *Forward, *Forwarded:
 		return DataLane
+	case *BundleCopy:
+		return CopyLane
 	case *SnapshotChunk, *Fetched:
 		return BulkLane
 	}
@@ -42,20 +45,26 @@ func (e *Envelope) Lane() Lane {
 
 // EstimateSize is about how much memory the envelope holds, for bounding queues.
 func (e *Envelope) EstimateSize() int {
+	const resultBytes = 160
 	size := 128
 	switch body := e.Body.(type) {
 	case *Replicate:
 		size += totalLength(body.Frames)
-	case *Passed:
-		size += totalLength(body.Frames)
+		for i := range body.Compact {
+			size += body.Compact[i].Size()
+		}
+	case *Repair:
+		size += body.Frame.Size()
 	case *Fetched:
 		size += totalLength(body.Frames)
 	case *SnapshotChunk:
 		size += len(body.Data)
 	case *Forward:
-		if request, ok := body.Request.(*AppendRequest); ok {
-			size += EstimateSize(&request.Append)
-		}
+		size += len(body.Bundle)
+	case *BundleCopy:
+		size += len(body.Bundle)
+	case *Forwarded:
+		size += resultBytes * len(body.Results)
 	}
 	return size
 }
@@ -100,8 +109,9 @@ const (
 	tagArchiveReport
 	tagVisit
 	tagBeacon
-	tagPassed
-	tagReceipt
+	tagBundleCopy
+	tagRepairRequest
+	tagRepair
 )
 
 func freshBody(tag uint8) Body {
@@ -150,10 +160,12 @@ func freshBody(tag uint8) Body {
 		return new(Visit)
 	case tagBeacon:
 		return new(Beacon)
-	case tagPassed:
-		return new(Passed)
-	case tagReceipt:
-		return new(Receipt)
+	case tagBundleCopy:
+		return new(BundleCopy)
+	case tagRepairRequest:
+		return new(RepairRequest)
+	case tagRepair:
+		return new(Repair)
 	}
 	return nil
 }
@@ -180,5 +192,6 @@ func (*ArchiveOrder) bodyTag() uint8   { return tagArchiveOrder }
 func (*ArchiveReport) bodyTag() uint8  { return tagArchiveReport }
 func (*Visit) bodyTag() uint8          { return tagVisit }
 func (*Beacon) bodyTag() uint8         { return tagBeacon }
-func (*Passed) bodyTag() uint8         { return tagPassed }
-func (*Receipt) bodyTag() uint8        { return tagReceipt }
+func (*BundleCopy) bodyTag() uint8     { return tagBundleCopy }
+func (*RepairRequest) bodyTag() uint8  { return tagRepairRequest }
+func (*Repair) bodyTag() uint8         { return tagRepair }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"tideline/internal/assert"
 	"tideline/internal/prefetch"
 )
 
@@ -74,6 +75,7 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 		codeCommand(&c, &commands[i])
 	}
 	f := Frame(c.data)
+	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")
 	binary.LittleEndian.PutUint32(f[frameLengthAt:], uint32(len(f)))
 	f[frameVersionAt] = FrameVersion
 	if header.EndsSegment {
@@ -143,11 +145,14 @@ func (f Frame) Address() Position { return f.Start() + StampBytes }
 func (f Frame) SlotBytes() int { return WholeBlocks(StampBytes + len(f)) }
 
 // End is where the next frame's slot begins.
-func (f Frame) End() Position {
+func (f Frame) End() Position { return f.endWithLength(len(f)) }
+
+// endWithLength needs only the frame's header.
+func (f Frame) endWithLength(length int) Position {
 	if f[frameFlagsAt]&flagEndsSegment != 0 {
 		return (f.Start().Segment() + 1).Start()
 	}
-	return f.Start() + Position(f.SlotBytes())
+	return f.Start() + Position(WholeBlocks(StampBytes+length))
 }
 
 // After is the log that the frame extends.
@@ -188,8 +193,10 @@ func (f Frame) Commands(visit func(Command)) error {
 	var reused Append // Appends are nearly all of the log, so they do not each get an allocation.
 	for c.remaining() > 0 {
 		var command Command = &reused
-		if f[c.at] == tagAppend {
+		if tag := f[c.at]; tag == tagAppend || tag == tagAppendV1 {
 			from := c.at
+			reused.v1 = tag == tagAppendV1
+			reused.Digest = 0
 			c.at++
 			reused.Fields(&c)
 			f.foresee(c.at, c.at-from)

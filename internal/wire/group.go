@@ -5,8 +5,9 @@ import "cmp"
 const (
 	// MaxGroups bounds the consumer groups that the log remembers.
 	MaxGroups = 100_000
-	// MaxGroupBytes bounds one change to a consumer group.
-	MaxGroupBytes = 4 << 20
+	// MaxGroupBytes and MaxGroupOffsets bound a consumer group, and one change to it. A replica lists a group in one step.
+	MaxGroupBytes   = 4 << 20
+	MaxGroupOffsets = 1 << 15
 )
 
 // Group is what the log remembers of a Kafka consumer group. Its slices are never changed in place.
@@ -34,6 +35,9 @@ type ChangeGroup struct {
 	Name   string
 	Delete bool
 	Group
+	Owner string // The user who is charged if this creates the group. The coordinator sets it.
+
+	v1 bool // It was read from the log under the older tag, which has no owner.
 }
 
 // GroupRequest is a coordinator's request to change a group. It is refused as NotLeader in any other term than the
@@ -70,6 +74,9 @@ func (g *ChangeGroup) Fields(c *Codec) {
 	c.Text(&g.Name)
 	c.Bool(&g.Delete)
 	g.Group.Fields(c)
+	if !g.v1 {
+		c.Text(&g.Owner)
+	}
 }
 
 func (r *GroupRequest) Fields(c *Codec) {

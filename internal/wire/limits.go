@@ -12,12 +12,24 @@ import (
 const (
 	// MaxEntryBytes bounds one entry's key, value and headers together.
 	MaxEntryBytes = 1 << 20
+	// MaxHeaders bounds the number of one entry's headers.
+	MaxHeaders = 1024
 	// MaxAppendBytes bounds the keys, values and headers of one append.
 	MaxAppendBytes = 8 << 20
-	// MaxEncodedAppendBytes bounds the same append with its framing, which matters when entries are tiny.
+	// MaxEncodedAppendBytes bounds the same append with its framing, which matters when entries are tiny. It holds
+	// both for the append as it is sent, and for what it costs a reader: its expanded size, and HeaderCost for each header.
 	MaxEncodedAppendBytes = 10 << 20
-	// MaxMessageBytes bounds any message, and so any frame.
+	// HeaderCost is about the memory that a header takes once it is decoded, beyond its name and value.
+	HeaderCost = 32
+	// MaxMessageBytes bounds any message, and any frame that is read.
 	MaxMessageBytes = 16 << 20
+	// MaxWriteBytes bounds any write. It leaves room for the envelope in which one replica passes a write to another.
+	MaxWriteBytes = MaxMessageBytes - 64<<10
+	// MaxSmallWriteBytes bounds the writes that hold only a few names: all but appends and changes to groups.
+	MaxSmallWriteBytes = 4 << 10
+	// MaxFrameBytes bounds a frame that is sealed. It has room for the largest command, and leaves room in a message for
+	// the envelope and for the smaller frames that may be sent with it.
+	MaxFrameBytes = 12 << 20
 	// MaxNameBytes bounds a stream's name and a client ID.
 	MaxNameBytes = 255
 	// MaxStreamsPerRead bounds how many streams one read may name.
@@ -30,6 +42,9 @@ const (
 	MaxMembers = 16
 	// MaxRelays bounds the relays that a cluster serves at once.
 	MaxRelays = 256
+
+	// MaxTimeAhead is how far into the future, in milliseconds, an entry's time can move a search of the whole log.
+	MaxTimeAhead = 60 * 60 * 1000
 
 	maxOwnerBytes = 64
 )

@@ -23,13 +23,16 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of all messages. A connection's first message states it. Raise it with
 	// any change to a message's fields.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )
 
 // ErrTooLarge reports a message over MaxMessageBytes.
 var ErrTooLarge = errors.New("message too large")
+
+// ErrNotARequest reports a message that only replicas send, from a client.
+var ErrNotARequest = errors.New("no client may send that message")
 
 const (
 	tagHello = iota + 1
@@ -56,13 +59,16 @@ const (
 	tagCatalogRequest
 	tagCatalog
 	tagLogin
-	tagReachRequest
 )
 
 func freshMessage(tag uint8) Message {
 	switch tag {
 	case tagHello:
 		return new(Hello)
+	case tagVoucher:
+		return new(Voucher)
+	case tagCommitted:
+		return new(Committed)
 	case tagWelcome:
 		return new(Welcome)
 	case tagPeerHello:
@@ -109,8 +115,6 @@ func freshMessage(tag uint8) Message {
 		return new(Catalog)
 	case tagLogin:
 		return new(Login)
-	case tagReachRequest:
-		return new(ReachRequest)
 	}
 	return nil
 }
@@ -136,12 +140,31 @@ func (*HandoverRequest) messageTag() uint8 { return tagHandoverRequest }
 func (*MemberRequest) messageTag() uint8   { return tagMemberRequest }
 func (*TopicRequest) messageTag() uint8    { return tagTopicRequest }
 func (*GroupRequest) messageTag() uint8    { return tagGroupRequest }
-func (*ReachRequest) messageTag() uint8    { return tagReachRequest }
 func (*CatalogRequest) messageTag() uint8  { return tagCatalogRequest }
 func (*Catalog) messageTag() uint8         { return tagCatalog }
 func (*Login) messageTag() uint8           { return tagLogin }
 
 func codeMessage(c *Codec, message *Message) { tagged(c, message, Message.messageTag, freshMessage) }
+
+// CheckRequest refuses a message that a client may not send, by its header and tag alone, so that it is not decoded.
+// It returns the most memory that decoding can take. An element of a list may take 16 times more than it took bytes.
+func CheckRequest(start []byte) (decodedBytes int, err error) {
+	const listFactor = 16
+	length, err := MessageLength(start)
+	if err != nil || length == MessageHeaderBytes {
+		return 0, err
+	}
+	switch start[MessageHeaderBytes] {
+	case tagAppendRequest:
+		return length, nil // Only one that Check refuses takes much more, and that is dropped at once.
+	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest:
+		return min(listFactor*length, length+MaxMessageBytes), nil
+	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
+		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest:
+		return length, nil
+	}
+	return 0, ErrNotARequest
+}
 
 // Coder holds the little memory that coding a message needs, for whoever codes too many to allocate it each time.
 type Coder struct {

@@ -14,7 +14,8 @@ const (
 	FromOffset
 	// FromTime starts at the first batch by which an entry's time had reached From, in milliseconds since 1970.
 	// If none has, it starts at the end, which the replica first confirms as for a linearizable read. The read must name
-	// one stream, or none.
+	// one stream, or none. In a read of the whole log, a batch that is dated more than MaxTimeAhead after it was saved
+	// counts as of when it was saved.
 	FromTime
 	// FromOldest starts at the oldest entry that has not been deleted. From is ignored.
 	FromOldest
@@ -22,6 +23,9 @@ const (
 
 // Forever, as a ReadRequest's Until, follows the log without end.
 const Forever = ^Index(0)
+
+// MaxStripes is how many stripes of one read a client has open at once, over all nodes.
+const MaxStripes = 32
 
 // ReadRequest opens a read. The replica sends Entries for as long as it has credit, the first of them at once even
 // if it is empty. The read ends with an Entries that is Done, with a Result, or with a Cancel.
@@ -36,6 +40,10 @@ type ReadRequest struct {
 	Linearizable bool
 	// Credit is how many bytes of Entries.Data the reader will accept. One message may overdraw it.
 	Credit uint32
+	// Stripe marks one of several reads that cover the log between them, each from the index where another ends. It is sent
+	// the batches that begin in its range, so that none is sent twice, and its last Next is where the last of them ends. If
+	// it starts beyond the end of the log, it waits.
+	Stripe bool
 }
 
 // Credit lets a read send that many more bytes.
@@ -58,6 +66,10 @@ type Entries struct {
 	Next  Index
 	Until Index
 	Data  []byte // Deliveries, one after another.
+	// Clock is the leader's wall clock as this node saw it on sending the message, in milliseconds since 1970, or 0. It is
+	// late by as much as frames have lately been in reaching the node's readers. So of two nodes, the one whose Clock is
+	// further on when it arrives is the better to read from.
+	Clock int64
 
 	// lent takes the place of Data in a message that a replica has just made. It points into the log, so that the
 	// replica's thread copies nothing, and it is encoded as Data would be.
@@ -94,6 +106,9 @@ func uintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 // Size is the length of Data, or what that will be once the message is settled.
 func (e *Entries) Size() int { return len(e.Data) + e.lentBytes }
+
+// LentBatches is how many deliveries the message has been lent.
+func (e *Entries) LentBatches() int { return len(e.lent) }
 
 // Settle copies what was lent into Data.
 func (e *Entries) Settle() {
@@ -139,6 +154,30 @@ func (e *Entries) Deliveries(visit func(Delivery)) error {
 	return nil
 }
 
+// Pieces cuts a message that has been received after each compressed batch. Any of those may expand ten thousand
+// times, so a reader that decodes one piece at a time needs memory for only one. The pieces share the message's memory.
+func (e *Entries) Pieces(yield func(*Entries) bool) {
+	rest := e
+	c := Codec{data: e.Data, decoding: true}
+	for start, afterCompressed := 0, false; c.remaining() > 0; {
+		at := c.at
+		var stream, batch []byte
+		var index Index
+		c.Bytes(&stream)
+		Uint(&c, &index)
+		c.Bytes(&batch)
+		if afterCompressed && !c.failed && rest.From < index && index < rest.Next {
+			if !yield(&Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at]}) {
+				return
+			}
+			rest = &Entries{ID: e.ID, From: index, Next: e.Next, Until: e.Until, Data: e.Data[at:]}
+			start = at
+		}
+		afterCompressed = Batch(batch).Compressed()
+	}
+	yield(rest)
+}
+
 // EndRequest asks where the log and some of its streams end.
 type EndRequest struct {
 	ID           RequestID
@@ -167,6 +206,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
+	c.Bool(&r.Stripe)
 }
 
 func (credit *Credit) Fields(c *Codec) {
@@ -181,6 +221,7 @@ func (e *Entries) Fields(c *Codec) {
 	Uint(c, &e.From)
 	Uint(c, &e.Next)
 	Uint(c, &e.Until)
+	Int(c, &e.Clock)
 	if e.lentBytes == 0 {
 		c.Bytes(&e.Data)
 		return

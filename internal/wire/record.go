@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/bits"
 )
 
@@ -23,10 +24,47 @@ type Header struct {
 	Value []byte
 }
 
-const (
-	recordFramingEstimate = 16
-	leastRecordFraming    = 7
-)
+const recordFramingEstimate = 16
+
+// RawRecord is a record whose headers are left encoded. Decoded, a header takes twenty times more memory than it may
+// take in a batch, and an entry that was saved before MaxHeaders existed can have millions.
+type RawRecord struct {
+	Time        int64
+	Key, Value  []byte
+	HeaderCount int
+
+	headers     []byte
+	headerBytes int // Of their names and values.
+}
+
+// Size is what the record counts toward MaxEntryBytes.
+func (r *RawRecord) Size() int { return len(r.Key) + len(r.Value) + r.headerBytes }
+
+// Headers yields each header's name and value.
+func (r *RawRecord) Headers() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		c := Codec{data: r.headers, decoding: true}
+		for range r.HeaderCount {
+			name := readNullable(&c)
+			value := readNullable(&c)
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+// Decode is the record with its headers in a slice.
+func (r *RawRecord) Decode() Record {
+	record := Record{Time: r.Time, Key: r.Key, Value: r.Value}
+	if r.HeaderCount > 0 {
+		record.Headers = make([]Header, 0, r.HeaderCount)
+	}
+	for name, value := range r.Headers() {
+		record.Headers = append(record.Headers, Header{Name: string(name), Value: value})
+	}
+	return record
+}
 
 // Size is what the record counts toward MaxEntryBytes.
 func (r *Record) Size() int {
@@ -55,8 +93,28 @@ func (r *Record) appendTo(out []byte, firstTime int64, delta int) []byte {
 	return out
 }
 
-func (r *Record) readFrom(c *Codec, firstTime int64, wantDelta int) {
-	var length, delta, headers int
+// appendTo encodes the record with one more header at the end.
+func (r *RawRecord) appendTo(out []byte, firstTime int64, delta int, extra Header) []byte {
+	numbers := [...]int64{
+		r.Time - firstTime, int64(delta), int64(len(r.Key)), int64(len(r.Value)),
+		int64(r.HeaderCount + 1), int64(len(extra.Name)), int64(len(extra.Value)),
+	}
+	length := 1 + len(r.Key) + len(r.Value) + len(r.headers) + len(extra.Name) + len(extra.Value)
+	for _, number := range numbers {
+		length += varintSize(number)
+	}
+	out = append(binary.AppendVarint(out, int64(length)), 0)
+	out = binary.AppendVarint(out, r.Time-firstTime)
+	out = binary.AppendVarint(out, int64(delta))
+	out = appendNullable(appendNullable(out, r.Key), r.Value)
+	out = binary.AppendVarint(out, int64(r.HeaderCount+1))
+	out = append(out, r.headers...)
+	out = append(binary.AppendVarint(out, int64(len(extra.Name))), extra.Name...)
+	return appendNullable(out, extra.Value)
+}
+
+func (r *RawRecord) readFrom(c *Codec, firstTime int64, wantDelta int) {
+	var length, delta int
 	Int(c, &length)
 	start := c.at
 	c.take(1)
@@ -65,14 +123,17 @@ func (r *Record) readFrom(c *Codec, firstTime int64, wantDelta int) {
 	Int(c, &delta)
 	r.Key = readNullable(c)
 	r.Value = readNullable(c)
-	Int(c, &headers)
-	c.Require(delta == wantDelta && headers >= 0)
-	r.Headers = nil
-	for i := 0; i < headers && !c.failed; i++ {
+	Int(c, &r.HeaderCount)
+	c.Require(delta == wantDelta && r.HeaderCount >= 0)
+	headersAt := c.at
+	r.headerBytes = 0
+	for i := 0; i < r.HeaderCount && !c.failed; i++ {
 		name := readNullable(c)
 		c.Require(name != nil)
-		r.Headers = append(r.Headers, Header{Name: string(name), Value: readNullable(c)})
+		value := readNullable(c)
+		r.headerBytes += len(name) + len(value)
 	}
+	r.headers = c.data[headersAt:c.at]
 	c.Require(c.at-start == length)
 }
 

@@ -15,6 +15,7 @@ func (r *AppendRequest) Room() int { return len(r.memory) }
 // what the request held before.
 func (c *Coder) Refill(r *AppendRequest, data []byte) error {
 	r.checked, r.refusal = false, nil
+	r.expandedBytes = 0
 	_, err := c.decode(r.memory[:copy(r.memory, data)], func(uint8) Message { return r })
 	return err
 }

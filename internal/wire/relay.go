@@ -1,26 +1,48 @@
 package wire
 
+import "time"
+
 // The bodies in this file keep relays supplied, and belong to package raft. The frames themselves travel in a Replicate.
+
+// Tip identifies the end of a committed log, so that another node can tell whether its own log passes through it.
+// The mark is enough as long as no term is used twice. The digest also covers disks that forgot a term altogether.
+type Tip struct {
+	Mark
+	Digest uint32 // Of the frame that ends at the mark, or 0 if that is not known.
+}
+
+func (t *Tip) Fields(c *Codec) {
+	t.Mark.Fields(c)
+	Uint(c, &t.Digest)
+}
 
 // Visit goes from a relay to every replica now and then, and often to its source. It is how a relay is known at all.
 type Visit struct {
 	Self    Member
-	Reading bool   // It answers readers, and is keeping up.
-	Readers uint64 // How many it has.
-	Taken   Mark   // The end of its log, all of which is committed.
+	Reading bool        // It answers readers, and is keeping up.
+	Readers uint64      // How many it has.
+	Taken   Tip         // The end of its log, all of which is committed.
+	Proof   CommitProof // The latest that it has been given.
 	// Follows asks for the frames after Taken. Attempt rises each time that they should be sent afresh, or no longer.
 	Follows bool
 	Attempt uint64
 	Curious bool // It asks for the list of relays.
 }
 
-// Beacon answers a Visit.
+// Beacon answers a Visit, or announces that the leader has changed.
 type Beacon struct {
-	Commit     Position
-	Leader     NodeID // 0 unless the sender is in touch with one, or is a relay that keeps up with a source which is.
+	Commit     Tip
+	Proof      CommitProof // The sender's latest, if the relay follows it.
+	FalseProof bool        // The proof in the visit does not verify.
+	Leader     NodeID      // 0 unless the sender is in touch with one, or is a relay that keeps up with a source which is.
 	LeaderBoot Boot
-	Share      uint64   // How many readers a fit relay has on average.
-	Relays     []Member // In order of ID, if they were asked for.
+	Behind     bool   // The sender lags, or has a gap to fill.
+	Share      uint64 // How many readers a fit relay has on average.
+	// WriteTime is the least that a write takes by way of the sender. A relay has no way to measure that for itself.
+	WriteTime time.Duration
+	Relays    []Member // In order of ID, if they were asked for.
+	// Members comes with Relays, for a gateway, which has no log to find them in.
+	Members []Member
 }
 
 func (v *Visit) Fields(c *Codec) {
@@ -28,18 +50,34 @@ func (v *Visit) Fields(c *Codec) {
 	c.Bool(&v.Reading)
 	Uint(c, &v.Readers)
 	v.Taken.Fields(c)
+	v.Proof.Fields(c)
 	c.Bool(&v.Follows)
 	Uint(c, &v.Attempt)
 	c.Bool(&v.Curious)
 }
 
 func (b *Beacon) Fields(c *Codec) {
-	Uint(c, &b.Commit)
+	b.Commit.Fields(c)
+	b.Proof.Fields(c)
+	c.Bool(&b.FalseProof)
 	Uint(c, &b.Leader)
 	Uint(c, &b.LeaderBoot)
+	c.Bool(&b.Behind)
 	Uint(c, &b.Share)
+	Int(c, &b.WriteTime)
 	List(c, &b.Relays)
+	List(c, &b.Members)
 }
 
-// SparesReplicas reports whether there are so many relays that readers should leave the followers to their appends.
+// SparesReplicas reports whether there are so many relays that writers should use only those.
 func SparesReplicas(replicas, relays int) bool { return relays > 0 && relays >= replicas-1 }
+
+// FollowerWeight is how many relays a follower counts as, when readers are spread over them. A relay that takes writes sends
+// a copy of each to every voter, while a follower's outgoing link is nearly idle.
+const FollowerWeight = 4
+
+// RelaysTakeAllReaders reports whether the relays outweigh the followers. So many are there for more readers than the
+// followers could serve a share of without slowing appends.
+func RelaysTakeAllReaders(replicas, relays int) bool {
+	return relays > 0 && relays >= FollowerWeight*(replicas-1)
+}

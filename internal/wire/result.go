@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Code says how one try of a request ended. For a write, OK and Duplicate mean saved, Unknown means unknown, and
 // every other code means refused: this try put nothing in the log and never will. A refusal says nothing about
 // earlier tries.
@@ -11,9 +13,9 @@ const (
 	// Duplicate is success for a retry so old that its index is no longer remembered. Of a Kafka producer's
 	// batch only the offset is ever remembered, and if it still is, Result.Stream and Result.Offset give it.
 	Duplicate
-	// Unknown means that the leader lost its place while the write was in flight. It may yet commit.
+	// Unknown means that the leader was lost, or did not answer, while the write was in flight. It may yet commit.
 	Unknown
-	// NotLeader asks the client to try the leader, which the result names if the replica knows it.
+	// NotLeader refuses a write that found no leader, or reached one that had just been replaced.
 	NotLeader
 	// Busy asks the client to try again later.
 	Busy
@@ -54,16 +56,26 @@ const (
 	Denied
 	// Superseded turns away a replica of a dead cluster, from which the one that it dialled carries on.
 	Superseded
+	// SequenceConflict refuses an append whose sequence number has already been saved with other contents.
+	SequenceConflict
+	// OverQuota refuses a write that would give its user more lasting state than the quotas allow.
+	OverQuota
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
-		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded")
+		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
+		"sequence conflict", "over quota")
 }
 
 // Saved reports whether a write with this code is in the log.
 func (c Code) Saved() bool { return c == OK || c == Duplicate }
+
+// Retriable reports whether the same request may well succeed soon, on this node or another.
+func (c Code) Retriable() bool {
+	return c == Unknown || c == NotLeader || c == Busy || c == Unavailable
+}
 
 // Result answers a write or an operator's request, and ends any other request that fails.
 // Results need not come in the order of their requests.
@@ -73,25 +85,19 @@ type Result struct {
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
 	Offset   Offset   // Of that same entry.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble.
-	Digest   uint32   // With OK for a number that was saved before: the Append.Digest of what was saved. Otherwise 0.
+	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	Client   string   // A newly issued client ID.
 	Stream   string
 	Detail   string // For people: what happened and what to do.
 
-	Leader     NodeID // With NotLeader, Unknown, a handover and any forwarded result, if known.
+	Leader     NodeID // With NotLeader, Unknown and a handover, if known.
 	LeaderAddr string
-	Advice     Advice
+
+	// LeaderTime is how long a write spent at the leader. The rest of its latency is due to the path that it took.
+	LeaderTime time.Duration
+	// UseProxy says that the leader is busy, and asks the client to write through another node.
+	UseProxy bool
 }
-
-// Advice is how the leader would like to get a client's next writes. A client may ignore it.
-type Advice uint8
-
-// The advice.
-const (
-	NoAdvice Advice = iota
-	GoRound         // Through a follower, which passes many clients' writes on together.
-	ComeDirectly
-)
 
 func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.ID)
@@ -99,11 +105,12 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
-	Uint(c, &r.Digest)
+	c.Bool(&r.Repeat)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)
 	Uint(c, &r.Leader)
 	c.Text(&r.LeaderAddr)
-	Uint(c, &r.Advice)
+	Int(c, &r.LeaderTime)
+	c.Bool(&r.UseProxy)
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // RequestID pairs a reply with its request. The client chooses it, and does not reuse it on a connection.
 // A Result with ID 0 is about the connection itself, which then closes.
 type RequestID uint64
@@ -30,7 +32,15 @@ type Login struct{ User, Password string }
 type Hello struct {
 	Version uint32
 	Cluster ClusterID // The history that the client has seen so far, or 0. Any other cluster turns it away.
+
+	user string
 }
+
+// SetUser is how a session tells the replica who logged in. That is never sent, so a client cannot claim it.
+func (h *Hello) SetUser(name string) { h.user = name }
+
+// User is what SetUser was given. It is empty without security.
+func (h *Hello) User() string { return h.user }
 
 // Welcome accepts a Hello. It comes again, unasked, whenever the members change, and before a Pong if the
 // relays have.
@@ -57,8 +67,11 @@ type PeerHello struct {
 // Ping asks whether a quiet replica is still there.
 type Ping struct {
 	ID RequestID
-	// Watch asks for a further Pong, with an ID of 0, whenever the leader changes or is about to.
+	// Watch asks for a further Pong, with an ID of 0, whenever the node finds a leader.
 	Watch bool
+	// Witness asks for proofs of the commits that the client is told of. Proof is the latest that it has been given.
+	Witness bool
+	Proof   CommitProof
 }
 
 // Pong answers a Ping at once, ahead of any request that is waiting.
@@ -67,10 +80,21 @@ type Pong struct {
 	Term       Term
 	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
 	LeaderAddr string
-	Successor  NodeID // Set by a leader that is about to hand over.
-	Reading    bool   // Whether the replica answers readers.
-	Behind     bool   // Its copy has not been keeping up with the leader's, or has a gap.
-	Crowded    bool   // This relay has more than its share of readers, and asks this one to try another.
+	// Forwards says that the node has somewhere to send writes. A relay may have, although it lags and so names no leader.
+	Forwards bool
+	// Saving says that it has just had a write saved. If a client's own are waiting, they are probably in a queue.
+	Saving bool
+	// Lossy says that the node's own link keeps losing packets. That delays only a few writes, so a client would be slow to notice.
+	Lossy bool
+	// UseProxy is as in the latest Result that this node passed on.
+	UseProxy bool
+	// WriteLatency is how long this node has lately taken to answer a write, or would take if it has had none.
+	WriteLatency time.Duration
+	Reading      bool  // Whether the replica answers readers.
+	Behind       bool  // Its copy has not been keeping up with the leader's, or has a gap.
+	Crowded      bool  // This relay has more than its share of readers, and asks this one to try another.
+	FalseProof   bool  // The proof in the ping does not verify.
+	Clock        int64 // As in Entries.
 }
 
 func (l *Login) Fields(c *Codec) {
@@ -104,6 +128,8 @@ func (h *PeerHello) Fields(c *Codec) {
 func (p *Ping) Fields(c *Codec) {
 	Uint(c, &p.ID)
 	c.Bool(&p.Watch)
+	c.Bool(&p.Witness)
+	p.Proof.Fields(c)
 }
 
 func (p *Pong) Fields(c *Codec) {
@@ -111,8 +137,14 @@ func (p *Pong) Fields(c *Codec) {
 	Uint(c, &p.Term)
 	Uint(c, &p.Leader)
 	c.Text(&p.LeaderAddr)
-	Uint(c, &p.Successor)
+	c.Bool(&p.Forwards)
+	c.Bool(&p.Saving)
+	c.Bool(&p.Lossy)
+	c.Bool(&p.UseProxy)
+	Int(c, &p.WriteLatency)
 	c.Bool(&p.Reading)
 	c.Bool(&p.Behind)
 	c.Bool(&p.Crowded)
+	c.Bool(&p.FalseProof)
+	Int(c, &p.Clock)
 }

@@ -66,6 +66,9 @@ func (t Topic) Start(partition int) Offset {
 type SetTopic struct {
 	Name string
 	Topic
+	Owner string // The user who asked, if there is security.
+
+	v1 bool // It was read from the log under the older tag, which has no owner.
 }
 
 // TopicAction is what a TopicRequest does.
@@ -93,7 +96,8 @@ type TopicRequest struct {
 	Partitions uint32
 	Partition  uint32
 	Before     Offset
-	DryRun     bool // Answer as usual, but change nothing.
+	DryRun     bool   // Answer as usual, but change nothing.
+	Owner      string // The user who asks, if there is security. The session sets it.
 }
 
 func (t *Topic) Fields(c *Codec) {
@@ -104,6 +108,9 @@ func (t *Topic) Fields(c *Codec) {
 func (s *SetTopic) Fields(c *Codec) {
 	c.Text(&s.Name)
 	s.Topic.Fields(c)
+	if !s.v1 {
+		c.Text(&s.Owner)
+	}
 }
 
 func (r *TopicRequest) Fields(c *Codec) {
@@ -114,4 +121,5 @@ func (r *TopicRequest) Fields(c *Codec) {
 	Uint(c, &r.Partition)
 	Uint(c, &r.Before)
 	c.Bool(&r.DryRun)
+	c.Text(&r.Owner)
 }

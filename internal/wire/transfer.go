@@ -1,7 +1,6 @@
 package wire
 
-// The bodies in this file move state, old log and requests between replicas. They belong to packages upkeep
-// and replica.
+// The bodies in this file move state and old log between replicas. They belong to package upkeep.
 
 // SnapshotChunk is part of the encoded state as of a committed mark.
 type SnapshotChunk struct {
@@ -9,6 +8,7 @@ type SnapshotChunk struct {
 	Total uint64
 	At    uint64
 	Data  []byte
+	Proof CommitProof // The sender's latest, for a relay to keep.
 }
 
 // SnapshotAck says how much of a snapshot has arrived without a gap.
@@ -29,27 +29,14 @@ type Fetched struct {
 	Frames []Frame
 }
 
-// Forward passes a client's request from a follower to the leader.
-type Forward struct {
-	Number     uint64 // Rises with each Forward, so that a repeated envelope cannot turn one try into two.
-	Connection uint64
-	Request    Write
-}
-
-// Forwarded carries the result back.
-type Forwarded struct {
-	Connection uint64
-	Result     Result
-}
-
 // ArchiveOrder asks a replica to copy a sealed segment to the archive and verify the copy.
 type ArchiveOrder struct{ Segment Segment }
 
 // ArchiveReport answers an ArchiveOrder. It is repeated, with neither flag set, while the work goes on.
 type ArchiveReport struct {
-	Segment  Segment
-	Verified bool
-	Failed   bool
+	ArchivedSegment // What the leader should record. Only its Segment is set unless Verified is.
+	Verified        bool
+	Failed          bool
 }
 
 func (s *SnapshotChunk) Fields(c *Codec) {
@@ -57,6 +44,7 @@ func (s *SnapshotChunk) Fields(c *Codec) {
 	Uint(c, &s.Total)
 	Uint(c, &s.At)
 	c.Bytes(&s.Data)
+	s.Proof.Fields(c)
 }
 
 func (a *SnapshotAck) Fields(c *Codec) {
@@ -75,24 +63,10 @@ func (f *Fetched) Fields(c *Codec) {
 	Each(c, &f.Frames, codeFrame)
 }
 
-func (f *Forward) Fields(c *Codec) {
-	Uint(c, &f.Number)
-	Uint(c, &f.Connection)
-	tagged(c, &f.Request, Write.messageTag, func(tag uint8) Write {
-		request, _ := freshMessage(tag).(Write)
-		return request
-	})
-}
-
-func (f *Forwarded) Fields(c *Codec) {
-	Uint(c, &f.Connection)
-	f.Result.Fields(c)
-}
-
 func (o *ArchiveOrder) Fields(c *Codec) { Uint(c, &o.Segment) }
 
 func (r *ArchiveReport) Fields(c *Codec) {
-	Uint(c, &r.Segment)
+	r.ArchivedSegment.Fields(c)
 	c.Bool(&r.Verified)
 	c.Bool(&r.Failed)
 }

@@ -27,6 +27,12 @@ const FirstRelay NodeID = 1001
 // IsRelay tells a relay, which only copies the committed log, from a replica.
 func (id NodeID) IsRelay() bool { return id >= FirstRelay }
 
+// FirstGateway is the lowest ID of a gateway.
+const FirstGateway NodeID = 9001
+
+// IsGateway reports whether a relay only takes writes. It keeps no log and serves no readers, so nobody sends it copies.
+func (id NodeID) IsGateway() bool { return id >= FirstGateway }
+
 // Boot is a random number that a replica draws each time it starts. It is never zero.
 type Boot uint64
 

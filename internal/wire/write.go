@@ -8,15 +8,9 @@ import (
 	"tideline/internal/compression"
 )
 
-// Route is the start of every request that only the leader can decide.
+// Route is the start of every request that only the leader can decide. Any node takes one, and always answers it.
 type Route struct {
 	ID RequestID
-	// Forward asks a follower to pass the request on instead of answering NotLeader. It is for a client that cannot
-	// reach the leader itself. A forwarded request can be lost without any reply.
-	Forward bool
-	// ByChoice goes with Forward when the client only takes the leader's Advice. It then gets an unasked Pong for each
-	// new leader.
-	ByChoice bool
 }
 
 // Write is a request that only the leader can decide. A Result answers it.
@@ -38,9 +32,10 @@ type AppendRequest struct {
 	// carry a Producer, which then does the work of a client ID.
 	ToTopic bool
 
-	checked bool
-	refusal *Result
-	memory  []byte // See Refill.
+	checked       bool
+	expandedBytes int // Of the records in compressed batches.
+	refusal       *Result
+	memory        []byte // See Refill.
 }
 
 // Condition requires that a stream's next offset is exactly this.
@@ -65,18 +60,13 @@ const (
 type ClientRequest struct {
 	Route
 	Action ClientAction
-	Client string // With OpenID, the user who is to own it, which the session fills in.
-}
-
-// ReachRequest says whose connection this is, for a client that goes only where it is sent. With Forward it also asks
-// the leader whether that client seems unable to reach it. The Result's Advice is then GoRound.
-type ReachRequest struct {
-	Route
-	Client string
+	Client string // Empty with OpenID.
+	Owner  string // The user who asks, if there is security. The session sets it.
 }
 
 // Check returns the refusal that the request has earned by its form alone, or nil. It reads every byte, and
-// remembers its verdict, so that a connection's own thread can call it first and spare the replica's.
+// remembers its verdict, so that a connection's own thread can call it first and spare the replica's. It also sets the
+// Digest, whatever the sender put there.
 func (r *AppendRequest) Check() *Result {
 	if !r.checked {
 		r.checked = true
@@ -87,11 +77,23 @@ func (r *AppendRequest) Check() *Result {
 	return r.refusal
 }
 
+// DropContents frees the memory of a request that Check has refused.
+func (r *AppendRequest) DropContents() {
+	r.Batches = nil
+	r.Conditions = nil
+	r.memory = nil
+}
+
+// ExpandedBytes is how much Check had to decompress. It is 0 before Check, and if no batch is compressed.
+func (r *AppendRequest) ExpandedBytes() int { return r.expandedBytes }
+
 func (r *AppendRequest) check() (Code, error) {
 	if err := r.checkNames(); err != nil {
 		return Invalid, err
 	}
-	total, largest, expanded := 0, 0, 0
+	var total, largest, expanded, mostHeaders int
+	numbered := r.Client != ""
+	var contents contentDigest
 	for _, part := range r.Batches {
 		if !part.Batch.Intact() {
 			return Invalid, fmt.Errorf("the batch for stream %q has a wrong length or checksum", part.Stream)
@@ -100,19 +102,41 @@ func (r *AppendRequest) check() (Code, error) {
 		if marked && (!r.ToTopic || mark.Epoch > math.MaxInt16 || mark.Sequence > math.MaxInt32) {
 			return Invalid, fmt.Errorf("the batch for stream %q has a producer's mark that is not allowed", part.Stream)
 		}
+		numbered = numbered || marked
+		stream := streamDigest(part.Stream)
 		maxTime := int64(math.MinInt64)
-		err := part.Batch.Records(func(record Record) {
-			total, largest, maxTime = total+record.Size(), max(largest, record.Size()), max(maxTime, record.Time)
-			expanded += record.Size() + leastRecordFraming
-		})
+		records, err := part.Batch.Expand()
+		if err == nil {
+			expanded += records.Size()
+			err = records.Scan(func(record RawRecord) {
+				mostHeaders = max(mostHeaders, record.HeaderCount)
+				if numbered && mostHeaders <= MaxHeaders {
+					contents.addRecord(stream, &record)
+				}
+				total += record.Size()
+				expanded += HeaderCost * record.HeaderCount
+				largest = max(largest, record.Size())
+				maxTime = max(maxTime, record.Time)
+			})
+		}
+		if part.Batch.Compressed() {
+			r.expandedBytes += records.Size()
+		}
 		switch {
+		case mostHeaders > MaxHeaders:
+			return TooLarge, fmt.Errorf("an entry has %d headers, and the limit is %d", mostHeaders, MaxHeaders)
 		case errors.Is(err, compression.ErrTooLarge) || expanded > MaxEncodedAppendBytes:
-			return TooLarge, fmt.Errorf("the append expands to more than %d bytes with framing", MaxEncodedAppendBytes)
+			return TooLarge, fmt.Errorf("the append expands to more than %d bytes, with its framing and %d for each header",
+				MaxEncodedAppendBytes, HeaderCost)
 		case err != nil:
 			return Invalid, err
 		case r.ToTopic && maxTime != part.Batch.MaxTime():
 			part.Batch.setMaxTime(maxTime) // Some Kafka clients leave this to the broker, and seeking by time needs it.
 		}
+	}
+	r.Digest = 0
+	if numbered {
+		r.Digest = contents.sum()
 	}
 	switch encoded := EstimateSize(&r.Append); {
 	case largest > MaxEntryBytes:
@@ -132,8 +156,8 @@ func (r *AppendRequest) checkNames() error {
 		return fmt.Errorf("an append needs at least one entry")
 	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
 		return fmt.Errorf("an append to a topic has one batch and no client ID")
-	case r.Owner != "" && (!r.ToTopic || CheckOwner(r.Owner) != nil):
-		return fmt.Errorf("only an append to a topic has an owner, who is a user")
+	case r.Owner != "" && CheckOwner(r.Owner) != nil:
+		return fmt.Errorf("the append's owner is not a user")
 	case len(r.Conditions) > MaxStreamsPerRead:
 		return fmt.Errorf("an append has at most %d conditions", MaxStreamsPerRead)
 	case (r.Client == "") != (r.Sequence == 0):
@@ -158,13 +182,13 @@ func (r *AppendRequest) checkNames() error {
 
 func (r *Route) code(c *Codec) {
 	Uint(c, &r.ID)
-	c.Bool(&r.Forward)
-	c.Bool(&r.ByChoice)
 }
 
 func (r *AppendRequest) Fields(c *Codec) {
 	r.code(c)
 	r.Append.Fields(c)
+	// The batches keep the whole message in memory. The session overwrites the owner, so a long one would be charged to nobody.
+	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
 	c.Bool(&r.ToTopic)
 }
@@ -178,9 +202,5 @@ func (r *ClientRequest) Fields(c *Codec) {
 	r.code(c)
 	Uint(c, &r.Action)
 	c.Text(&r.Client)
-}
-
-func (r *ReachRequest) Fields(c *Codec) {
-	r.code(c)
-	c.Text(&r.Client)
+	c.Text(&r.Owner)
 }

@@ -1,7 +1,6 @@
 package fuzz
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -76,7 +75,7 @@ func FuzzKafkaRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		d := &kafkaDoor{rig: newRig(t), coordinator: group.NewCoordinator(1), conversation: broker.New(broker.Config{
 			Node: 1, CreateTopics: true, MayUseGroup: func(name string) bool { return name != "barred" },
-			StandIn: func(string) broker.Cell { return new(atomic.Int64) },
+			NextTurn: func() int { return 0 },
 		})}
 		d.rounds()
 		for data := range requestsIn(input) {

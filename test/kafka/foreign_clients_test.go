@@ -61,6 +61,11 @@ func (p program) produce(ctx context.Context, brokers []string, id, topic string
 	return err
 }
 
+func (p program) produceWithDefaults(ctx context.Context, brokers []string, topic string, lines io.Reader) error {
+	_, err := execute(ctx, lines, p.words("produce-with-defaults BROKERS TOPIC", brokers, topic, "", 0)...)
+	return err
+}
+
 func (p program) consume(ctx context.Context, brokers []string, topic, group string, count int) ([]string, error) {
 	out, err := execute(ctx, nil, p.words(p.consuming, brokers, topic, group, count)...)
 	return strings.Fields(out), err

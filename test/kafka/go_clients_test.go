@@ -20,9 +20,17 @@ func TestSarama(t *testing.T)  { trial(t, saramaClient{}) }
 
 type franz struct{}
 
-func (franz) produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) (failure error) {
-	kafka, err := kgo.NewClient(append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic),
-		kgo.ClientID(id))...)
+func (f franz) produce(ctx context.Context, brokers []string, id, topic string, lines io.Reader) error {
+	options := append(record.KafkaTiming(nil), kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic), kgo.ClientID(id))
+	return f.produceWith(ctx, lines, options...)
+}
+
+func (f franz) produceWithDefaults(ctx context.Context, brokers []string, topic string, lines io.Reader) error {
+	return f.produceWith(ctx, lines, kgo.SeedBrokers(brokers...), kgo.DefaultProduceTopic(topic))
+}
+
+func (franz) produceWith(ctx context.Context, lines io.Reader, options ...kgo.Opt) (failure error) {
+	kafka, err := kgo.NewClient(options...)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,14 +30,18 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, changes ...func(*config.Config)) *cluster {
+	return startClusterWith(t, local.Options{}, changes...)
+}
+
+func startClusterWith(t *testing.T, options local.Options, changes ...func(*config.Config)) *cluster {
 	t.Parallel()
-	c := &cluster{t: t, Cluster: localtest.Start(t, local.Options{Configure: func(settings *config.Config) {
-		settings.SpareLeader = new(true) // As on separate machines.
+	options.Configure = func(settings *config.Config) {
 		settings.SegmentMB = 2
 		for _, change := range changes {
 			change(settings)
 		}
-	}})}
+	}
+	c := &cluster{t: t, Cluster: localtest.Start(t, options)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*localtest.Patience)
 	t.Cleanup(cancel)
 	c.ctx, c.native = ctx, localtest.Get(client.New(client.Config{Addrs: c.Addrs()}))(t)
@@ -127,7 +132,7 @@ func (l line) receive(request kmsg.Request) kmsg.Response {
 	l.t.Helper()
 	var header [8]byte
 	_, err := io.ReadFull(l, header[:])
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil
 	}
 	localtest.Must(l.t, err)
@@ -142,4 +147,13 @@ func (l line) ask(request kmsg.Request) kmsg.Response {
 	l.t.Helper()
 	l.send(request)
 	return l.receive(request)
+}
+
+// brokerCount is how many brokers this one lists, or 0 if it hangs up. It closes the line.
+func (l line) brokerCount() int {
+	defer l.Close()
+	if listed, ok := l.ask(&kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{}}).(*kmsg.MetadataResponse); ok {
+		return len(listed.Brokers)
+	}
+	return 0
 }

@@ -1,11 +1,15 @@
 package kafka
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/assay/record"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
@@ -30,7 +34,7 @@ func (c *cluster) saves(batch wire.Batch) {
 	c.eventually("the batch is saved", func() bool { return c.dial(c.leader()).produce(batch).ErrorCode == 0 })
 }
 
-func TestAFollowerStandsInForALeaderThatAClientNeverReaches(t *testing.T) {
+func TestAFollowerServesAProducerThatNeverReachesTheLeader(t *testing.T) {
 	c := startCluster(t)
 	c.createTopic("t", 1)
 	c.eventually("a follower names itself, and passes a batch on", func() bool {
@@ -43,6 +47,26 @@ func TestAFollowerStandsInForALeaderThatAClientNeverReaches(t *testing.T) {
 		return ok && told.Topics[0].Partitions[0].Leader == id && told.ControllerID != id &&
 			l.produce(wire.NewBatch(wire.Record{})).ErrorCode == 0
 	})
+}
+
+func TestEveryReplicaAndRelayTakesAProduce(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	relay := localtest.Get(c.AddRelay())(t)
+	localtest.Must(t, relay.Start())
+	batch := c.numbered()
+	for sequence, node := range append(c.Nodes(), relay) {
+		var answer kmsg.ProduceResponseTopicPartition
+		c.eventually("the batch is saved through "+node.String(), func() bool {
+			l := c.dial(node)
+			defer l.Close()
+			answer = l.produce(batch(uint32(sequence)))
+			return answer.ErrorCode == 0
+		})
+		if answer.BaseOffset != int64(sequence) {
+			t.Errorf("%v saved batch %d at offset %d", node, sequence, answer.BaseOffset)
+		}
+	}
 }
 
 func TestARetryOfACommittedBatchNeedsNoLeader(t *testing.T) {
@@ -64,5 +88,71 @@ func TestARetryOfACommittedBatchNeedsNoLeader(t *testing.T) {
 	})
 	if code := c.dial(survivor).produce(batch(2)).ErrorCode; code == 0 || code == kerr.DuplicateSequenceNumber.Code {
 		t.Error("a lone replica called a new batch saved")
+	}
+}
+
+func TestARetryWithOtherContentsIsRefused(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	original := c.numbered()(0)
+	c.saves(original)
+	mark, _ := original.Producer()
+	other := wire.NewBatch(wire.Record{Value: []byte("other")})
+	other.Mark(mark)
+	c.eventually("the retry is called a repeat", func() bool {
+		answer := c.dial(c.leader()).produce(original)
+		return answer.ErrorCode == 0 && answer.ErrorMessage != nil && strings.HasPrefix(*answer.ErrorMessage, "repeat")
+	})
+	c.eventually("the other batch is refused", func() bool {
+		code := c.dial(c.leader()).produce(other).ErrorCode
+		if code == 0 {
+			t.Fatal("a batch that is not in the log was called saved")
+		}
+		return code == kerr.InvalidRecord.Code
+	})
+}
+
+func TestAProducerStartsWhileEveryCommitOutlastsItsTimeout(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	for _, node := range c.Nodes() {
+		localtest.Must(t, node.SlowDisk(700*time.Millisecond))
+	}
+	options := append(record.KafkaTiming(nil), kgo.SeedBrokers(c.brokers...)) // It waits 500 ms for an answer.
+	producer := localtest.Get(kgo.NewClient(options...))(t)
+	defer producer.Close()
+	localtest.Must(t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: "t"}).FirstErr())
+	if entries := c.entries("t"); len(entries) != 1 {
+		t.Fatalf("the log has %d records", len(entries))
+	}
+}
+
+// With no majority no commit can succeed, so the IDs can only be spare ones.
+func TestProducersGetDistinctIDsWithoutWaitingForACommit(t *testing.T) {
+	c := startCluster(t)
+	survivor := c.follower()
+	l, request := c.dial(survivor), new(kmsg.InitProducerIDRequest)
+	askID := func() *kmsg.InitProducerIDResponse { return l.ask(request).(*kmsg.InitProducerIDResponse) }
+	given := make(map[int64]bool)
+	c.eventually("the log has issued a few spare IDs", func() bool {
+		const spares = 6
+		answer := askID()
+		if answer.ErrorCode != 0 {
+			return false
+		}
+		given[answer.ProducerID] = true
+		return answer.ProducerID >= int64(len(given)+spares)
+	})
+	for _, node := range c.Nodes() {
+		if node != survivor {
+			node.Kill()
+		}
+	}
+	for range 2 {
+		answer := askID()
+		if answer.ErrorCode != 0 || given[answer.ProducerID] {
+			t.Fatalf("after the IDs %v a producer got %+v", given, answer)
+		}
+		given[answer.ProducerID] = true
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -184,7 +185,7 @@ func (l line) fetch(topic string, offset int64) kmsg.FetchResponseTopicPartition
 	return l.ask(fetchFrom(topic, offset)).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
-func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
+func TestTheLeaderSteersFetchesToFollowers(t *testing.T) {
 	c := startCluster(t)
 	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
 	leader, steered := c.leader(), map[int32]bool{}
@@ -207,14 +208,6 @@ func TestTheLeaderSteersFetchesToFollowersAndHintsAtItself(t *testing.T) {
 			t.Errorf("a fetch beyond the true end gave %+v", part)
 		}
 	}
-
-	request := produceOf("s", wire.NewBatch(wire.Record{}))
-	response := localtest.Get(request.RequestWith(c.ctx, c.franz().Broker(int(c.follower().ID()))))(t)
-	part := response.Topics[0].Partitions[0]
-	if part.ErrorCode != kerr.NotLeaderForPartition.Code || part.CurrentLeader.LeaderID != int32(leader.ID()) ||
-		fmt.Sprintf("%s:%d", response.Brokers[0].Host, response.Brokers[0].Port) != leader.Config.Kafka {
-		t.Errorf("a follower answered a produce with %+v", response)
-	}
 }
 
 // TestALaggingReplicaNeverSaysOutOfRange has a frozen follower wake to a fetch of an offset that it has not heard of.
@@ -231,8 +224,13 @@ func TestALaggingReplicaNeverSaysOutOfRange(t *testing.T) {
 			last = localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s", Value: make([]byte, 100_000)}))(t)
 		}
 		request := fetchFrom("s", int64(last.Offset))
-		consumer.send(request)
+		// After 1.5 s the watchdog resets a frozen replica's connections. That is a hang-up, here as when receiving.
+		_, err := consumer.Write(encode(request))
 		localtest.Must(t, follower.Resume())
+		if errors.Is(err, syscall.ECONNRESET) {
+			continue
+		}
+		localtest.Must(t, err)
 		if response, ok := consumer.receive(request).(*kmsg.FetchResponse); ok {
 			if code := response.Topics[0].Partitions[0].ErrorCode; code != 0 && code != kerr.NotLeaderForPartition.Code {
 				t.Fatal(kerr.ErrorForCode(code))

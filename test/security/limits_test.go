@@ -22,14 +22,16 @@ type visit struct {
 	sign    string
 }
 
-func (c *cluster) visits() []visit {
-	node, password := c.Node(1).Config, c.passwords["admin"]
-	basic := base64.StdEncoding.EncodeToString([]byte("admin:" + password))
+func (c *cluster) visits() []visit { return c.visitsAs("admin") }
+
+func (c *cluster) visitsAs(user string) []visit {
+	node, password := c.Node(1).Config, c.passwords[user]
+	basic := base64.StdEncoding.EncodeToString([]byte(user + ":" + password))
 	return []visit{
-		{node.Addr, wire.Encode(wire.Encode(nil, &wire.Login{User: "admin", Password: password}), hello()), node.Peer},
+		{node.Addr, wire.Encode(wire.Encode(nil, &wire.Login{User: user, Password: password}), hello()), node.Peer},
 		{node.HTTP, fmt.Appendf(nil, "GET /v1/status HTTP/1.1\r\nHost: h\r\nAuthorization: Basic %s\r\n\r\n", basic), "200 OK"},
 		{node.Kafka, slices.Concat(encode(&kmsg.SASLHandshakeRequest{Version: 1, Mechanism: "PLAIN"}),
-			encode(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00admin\x00" + password)}),
+			encode(&kmsg.SASLAuthenticateRequest{SASLAuthBytes: []byte("\x00" + user + "\x00" + password)}),
 			encode(&kmsg.MetadataRequest{Version: 2})), node.Cluster.String()},
 	}
 }
@@ -49,7 +51,10 @@ func (c *cluster) enter(v visit) io.ReadCloser {
 
 func TestEachDoorLimitsItsConnections(t *testing.T) {
 	const limit = 4
-	c := startCluster(t, func(settings *config.Config) { settings.Limits.Connections = limit })
+	c := startCluster(t, func(settings *config.Config) {
+		settings.Limits.Connections = limit
+		settings.Quotas.Connections = 2 * limit
+	})
 	for _, v := range c.visits() {
 		var open io.Closer
 		for range limit {
@@ -63,6 +68,28 @@ func TestEachDoorLimitsItsConnections(t *testing.T) {
 		}
 		open.Close()
 		c.eventually(v.address+" has room again", func() bool { return c.enter(v) != nil })
+	}
+}
+
+func TestOneUserCannotTakeAllOfADoorsConnections(t *testing.T) {
+	const limit, quota = 10, 6
+	c := startCluster(t, func(settings *config.Config) { settings.Limits.Connections = limit })
+	for door, v := range c.visitsAs("alice") {
+		var open io.Closer
+		for range quota {
+			c.eventually(v.address+" has room", func() bool {
+				open = c.enter(v)
+				return open != nil
+			})
+		}
+		if c.enter(v) != nil {
+			t.Errorf("%s let alice exceed her quota", v.address)
+		}
+		if c.enter(c.visitsAs("bob")[door]) == nil {
+			t.Errorf("%s turned bob away", v.address)
+		}
+		open.Close()
+		c.eventually(v.address+" has room for alice again", func() bool { return c.enter(v) != nil })
 	}
 }
 
@@ -84,5 +111,14 @@ func TestAStrangersLargeRequestIsNotWaitedFor(t *testing.T) {
 	large.Write(wire.Encode(nil, saving("", 0, "s", strings.Repeat("v", 1<<20)))[:100])
 	if result := large.result(); result.Code != wire.Unauthenticated {
 		t.Errorf("got %+v", result)
+	}
+}
+
+func TestHealthChecksAnswerAUserWhoHasNoConnectionLeft(t *testing.T) {
+	c := startCluster(t, func(settings *config.Config) { settings.Quotas.Connections = 1 })
+	v := c.visitsAs("alice")[1]
+	c.eventually("alice has her one connection", func() bool { return c.enter(v) != nil })
+	for line, want := range map[string]int{"GET /healthz": 200, "GET /metrics": 200, "GET /v1/status": 503} {
+		c.answers(c.browser(c.Admin().TLS), "alice", c.passwords["alice"], line, want)
 	}
 }

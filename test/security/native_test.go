@@ -44,7 +44,7 @@ func (l line) result() *wire.Result {
 // ask puts one request to the leader.
 func (c *cluster) ask(user string, request wire.Message) *wire.Result {
 	if write, ok := request.(wire.Write); ok {
-		*write.Routing() = wire.Route{ID: 1, Forward: true}
+		*write.Routing() = wire.Route{ID: 1}
 	}
 	credentials := socket.Credentials{TLS: c.Admin().TLS, User: user, Password: c.passwords[user]}
 	return c.dial(c.leader().Config.Addr, credentials, hello(), request).result()

@@ -111,6 +111,8 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 	succeed(t, nil, "add-host", host(6), "--relay", "--dir", dir, "--data-dir", ".")
 	addPIDFile(1001)
 	addPIDFile(1002)
+	succeed(t, nil, "add-host", host(7), "--gateway", "--dir", dir, "--data-dir", ".")
+	addPIDFile(9001)
 	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".")
 	if code, _, _ := run(t, nil, "", "init", host(1), "--dir", dir); code != 2 {
 		t.Errorf("a second init in the same directory exits with %d", code)
@@ -138,5 +140,8 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 		if values := succeed(t, admin, "read", "--addr", host(1), "--node", node, "--linearizable", "--timeout", "2m"); values != "v" {
 			t.Errorf("node %s has %q", node, values)
 		}
+	}
+	if code, _, complaint := run(t, billing, "v\n", "append", "--addr", host(7), "--stream", "invoices.paid", "--timeout", "2m"); code != 0 {
+		t.Errorf("appending at the gateway exits with %d: %s", code, complaint)
 	}
 }

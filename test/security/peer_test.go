@@ -45,6 +45,10 @@ func TestPeerPortTurnsAwayAllButTheReplicaItself(t *testing.T) {
 func TestReplicasSendNothingToAnImpostor(t *testing.T) {
 	c := startCluster(t)
 	c.Node(3).Kill()
+	// One listener serves every case. A closed port cannot always be taken again at once: a child that another test has
+	// just forked holds it until that child starts its own program.
+	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
+	defer listener.Close()
 	for who, example := range map[string]struct {
 		settings *tls.Config
 		trusted  bool
@@ -53,18 +57,19 @@ func TestReplicasSendNothingToAnImpostor(t *testing.T) {
 		"replica 2":                     {c.files().Keyring(2).ForDoors(), false},
 		"another authority's replica 3": {c.foreign().Keyring(3).ForDoors(), false},
 	} {
-		listener := localtest.Get(tls.Listen("tcp", c.Node(3).Config.Peer, example.settings))(t)
 		for decided := false; !decided; {
-			connection := localtest.Get(listener.Accept())(t)
+			connection := tls.Server(localtest.Get(listener.Accept())(t), example.settings)
 			message, err := socket.NewReader(connection, nil).Next()
 			connection.Close()
 			// On a busy machine a replica may give up on a handshake, which says nothing either way.
 			alert, _ := errors.AsType[*net.OpError](err)
-			if decided = err == nil || alert != nil && alert.Op == "remote error"; decided && (err == nil) != example.trusted {
+			trusted := err == nil
+			rejected := alert != nil && alert.Op == "remote error"
+			decided = trusted || rejected
+			if decided && trusted != example.trusted {
 				t.Errorf("%s: got %+v, %v", who, message, err)
 			}
 		}
-		listener.Close()
 	}
 }
 
@@ -100,4 +105,36 @@ func TestARelayServesUsersAndCannotPassForAReplica(t *testing.T) {
 	if result.Code != wire.Unauthenticated {
 		t.Errorf("a relay that claims to be replica 2 got %+v", result)
 	}
+}
+
+func TestARelayPassesOnItsUsersWritesButNoChangeOfMembers(t *testing.T) {
+	c := startCluster(t)
+	relay := localtest.Get(c.AddRelay())(t)
+	localtest.Must(t, relay.Start())
+	// ask gives the first answer that is neither a wait for the relay to find a leader nor a sign of a busy machine.
+	ask := func(user string, write func() wire.Write) (result *wire.Result) {
+		credentials := socket.Credentials{TLS: c.Admin().TLS, User: user, Password: c.passwords[user]}
+		c.eventually("the relay has an answer from the leader", func() bool {
+			result = c.dial(relay.Config.Addr, credentials, &wire.Hello{Version: wire.ProtocolVersion}, write()).result()
+			return result.Code != wire.NotLeader && result.Code != wire.Unknown
+		})
+		return result
+	}
+	localtest.Get(c.Settle(c.ctx))(t)
+	route := wire.Route{ID: 1}
+	if result := ask("alice", func() wire.Write { return &wire.ClientRequest{Route: route} }); result.Code != wire.OK {
+		t.Errorf("alice asked the relay for a client ID, and got %+v", result)
+	}
+	removed := c.leader().ID()%3 + 1
+	result := ask("admin", func() wire.Write { return &wire.MemberRequest{Route: route, Remove: removed} })
+	if !strings.Contains(result.Detail, "send it to a replica") {
+		t.Errorf("a relay passed on the removal of a member, and got %+v", result)
+	}
+
+	// The Go client goes round the relay by itself.
+	admin := localtest.Get(client.New(client.Config{
+		Addrs: []string{relay.Config.Addr}, TLS: c.Admin().TLS, User: "admin", Password: c.passwords["admin"],
+	}))(t)
+	defer admin.Close()
+	c.expect("a removal by a client that knows only the relay", admin.RemoveMember(c.ctx, int(removed)), nil)
 }

@@ -5,7 +5,8 @@
 // connections and metadata, a producer is idempotent with acks=all and five requests in flight, and a consumer polls
 // and goes where it is sent. It asks for nothing newer than Kafka 2.3.
 //
-// Every topic has one partition. There is one way to recover from anything: end the [session], and begin another.
+// Every topic has one partition. A producer that is refused asks its broker who leads, and keeps its connection if that
+// has not changed. There is one way to recover from anything else: end the [session], and begin another.
 package kafkaclient
 
 import (
@@ -149,6 +150,11 @@ func (s *session) survey(ctx context.Context, seed string, topics []string) erro
 	if err != nil {
 		return err
 	}
+	return s.learn(l, topics)
+}
+
+// learn asks a broker who leads the topics.
+func (s *session) learn(l *link, topics []string) error {
 	request := &kmsg.MetadataRequest{Version: 7, Topics: make([]kmsg.MetadataRequestTopic, len(topics))}
 	for i := range topics {
 		request.Topics[i].Topic = &topics[i]
@@ -165,6 +171,7 @@ func (s *session) survey(ctx context.Context, seed string, topics []string) erro
 	for i, topic := range response.Topics {
 		described[*topic.Topic] = &response.Topics[i]
 	}
+	s.leaders = nil
 	for _, name := range topics {
 		topic := described[name]
 		if topic == nil || len(topic.Partitions) == 0 || s.brokers[topic.Partitions[0].Leader] == "" {

@@ -64,10 +64,18 @@ var (
 	spareBatches = sync.Pool{New: func() any { return new(batch) }}
 )
 
+// attempt lasts until a batch is refused. The producer then waits for the answers that it is owed, and begins another.
+type attempt struct {
+	inFlight int // On all lanes.
+	refused  bool
+	drained  chan *link // Is given the link that brought the last answer.
+}
+
 // lane is the way to one leader.
 type lane struct {
 	*link
 	session  *session
+	attempt  *attempt
 	inFlight int
 	waiting  []*queue // Those with a batch to send.
 	answer   func(body []byte)
@@ -97,13 +105,10 @@ func (p *Producer) Close() {
 func (p *Producer) run(ctx context.Context) {
 	defer close(p.stopped)
 	announce := sync.OnceFunc(func() { close(p.ready) })
-	for s, err := p.cluster.begin(ctx, ctx, p.topics, nil); err == nil; s, err = p.cluster.begin(ctx, ctx, p.topics, s) {
-		if err := p.connect(s); err != nil {
-			s.fail(err)
-			continue
-		}
-		announce()
-		<-s.ctx.Done()
+	s, err := p.cluster.begin(ctx, ctx, p.topics, nil)
+	for err == nil {
+		s = p.use(ctx, s, announce)
+		s, err = p.cluster.begin(ctx, ctx, p.topics, s)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -115,8 +120,35 @@ func (p *Producer) run(ctx context.Context) {
 	clear(p.queues)
 }
 
+// use produces until a connection fails. It returns the session that has ended.
+func (p *Producer) use(life context.Context, s *session, announce func()) *session {
+	for {
+		attempt := &attempt{drained: make(chan *link, 1)}
+		if err := p.connect(s, attempt); err != nil {
+			s.fail(err)
+			return s
+		}
+		announce()
+		var broker *link
+		select {
+		case broker = <-attempt.drained:
+		case <-s.ctx.Done():
+			return s
+		}
+		time.Sleep(backOff)
+		before := s.leaders
+		if err := s.learn(broker, p.topics); err != nil {
+			s.fail(err)
+			return s
+		}
+		if !slices.Equal(before, s.leaders) {
+			s = s.renew(life)
+		}
+	}
+}
+
 // connect reaches every leader, and then sends again all that is unanswered.
-func (p *Producer) connect(s *session) error {
+func (p *Producer) connect(s *session, attempt *attempt) error {
 	lanes, byLeader := make([]*lane, len(p.topics)), make(map[int32]*lane)
 	for topic, leader := range s.leaders {
 		if byLeader[leader] == nil {
@@ -124,7 +156,7 @@ func (p *Producer) connect(s *session) error {
 			if err != nil {
 				return err
 			}
-			byLeader[leader] = &lane{link: link, session: s}
+			byLeader[leader] = &lane{link: link, session: s, attempt: attempt}
 		}
 		lanes[topic] = byLeader[leader]
 	}
@@ -188,7 +220,7 @@ func (p *Producer) list(q *queue) {
 func (p *Producer) send(l *lane) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for ; l.session.live() && l.inFlight < maxInFlight && len(l.waiting) > 0; l.inFlight++ {
+	for ; l.session.live() && !l.attempt.refused && l.inFlight < maxInFlight && len(l.waiting) > 0; l.inFlight++ {
 		topics, waiting := p.request.Topics[:0], len(l.waiting)
 		bytes := partBytes
 		for len(topics) < waiting && bytes < requestBytes {
@@ -202,6 +234,7 @@ func (p *Producer) send(l *lane) {
 			p.list(q)
 		}
 		p.request.Topics, l.waiting = topics, slices.Delete(l.waiting, 0, len(topics))
+		l.attempt.inFlight++
 		l.send(&p.request, bytes, l.answer)
 	}
 }
@@ -225,9 +258,10 @@ func (p *Producer) receive(l *lane, body []byte) {
 	}
 	for _, topic := range p.response.Topics {
 		q := p.queues[topic.Topic]
-		if !l.session.live() {
-			return
-		} else if q == nil || q.sent == 0 || len(topic.Partitions) != 1 {
+		if !l.session.live() || l.attempt.refused {
+			break // Whatever else was saved is sent again, and recognised.
+		}
+		if q == nil || q.sent == 0 || len(topic.Partitions) != 1 {
 			l.fail(errUnasked)
 			return
 		}
@@ -237,8 +271,15 @@ func (p *Producer) receive(l *lane, body []byte) {
 		case kerr.DuplicateSequenceNumber.Code:
 			p.settle(q, audit.Answer{Outcome: audit.SavedWithoutIndex})
 		default:
-			l.session.fail(kerr.ErrorForCode(part.ErrorCode))
+			l.attempt.refused = true
+			if err := kerr.ErrorForCode(part.ErrorCode); !kerr.IsRetriable(err) {
+				l.session.fail(err)
+			}
 		}
+	}
+	l.attempt.inFlight--
+	if l.attempt.refused && l.attempt.inFlight == 0 {
+		l.attempt.drained <- l.link
 	}
 	if l.inFlight--; len(l.waiting) > 0 {
 		l.duty.Ring()

@@ -34,6 +34,8 @@ type Figures struct {
 	DeliveryP99      score.Milliseconds `json:"delivery_p99_ms"`
 	LongestPause     score.Milliseconds `json:"longest_pause_ms"`
 	DiskCeiling      float64            `json:"disk_ceiling_entries_per_s"`
+	// LogWriteP99 is how long the replicas' writes of the log took, if they said.
+	LogWriteP99 score.Milliseconds `json:"log_write_p99_ms,omitzero"`
 
 	Appends      score.Figures `json:"append"`
 	Deliveries   score.Figures `json:"delivery"`
@@ -45,9 +47,11 @@ type Figures struct {
 	ElectionsWithoutFault int                `json:"elections_without_fault"`
 
 	Replicas  []Replica `json:"replicas"`
-	Generator Generator `json:"generator"`
-	Machine   Machine   `json:"machine"`
+	Generator Generator `json:"generator,omitzero"`
+	Machine   Machine   `json:"machine,omitzero"`
 	Timeline  Timeline  `json:"timeline"`
+	// Simulated is set, in place of Generator and Machine, for a run in virtual time.
+	Simulated *Simulated `json:"simulated,omitempty"`
 }
 
 // Kind is what a client waits for.
@@ -58,6 +62,8 @@ const (
 	Append           Kind = "append"
 	Delivery         Kind = "delivery"
 	LinearizableRead Kind = "linearizable read"
+	// CatchUp is how long a reader that replays takes to come level with the log.
+	CatchUp Kind = "catch-up"
 )
 
 // Group is one kind of wait of one group of clients.
@@ -84,6 +90,9 @@ type Fault struct {
 	LevelAfter     score.Milliseconds `json:"level_after_ms"`
 	LevelWithinRun bool               `json:"level_within_run"`
 	CatchUpP99     score.Milliseconds `json:"catch_up_append_p99_ms"`
+	// These are of a fault that slows a machine, from when the others should have adapted until it was undone.
+	SlowAppendP99   score.Milliseconds `json:"while_slow_append_p99_ms"`
+	SlowDeliveryP99 score.Milliseconds `json:"while_slow_delivery_p99_ms"`
 }
 
 // Replica is how one replica fared. Its costs may not be known.

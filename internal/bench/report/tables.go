@@ -29,7 +29,13 @@ func whole[T float64 | uint64 | int64](number T) string {
 }
 
 func (r *Report) tables() (tables []table) {
-	for _, t := range []table{r.waitsTable(), r.faultsTable(), r.replicasTable()} {
+	all := []table{r.waitsTable(), r.faultsTable(), r.slowMachinesTable()}
+	if r.Simulated != nil {
+		all = append(all, r.secondsTable(), r.usageTable())
+	} else {
+		all = append(all, r.replicasTable())
+	}
+	for _, t := range all {
 		if len(t) > 1 {
 			tables = append(tables, t)
 		}
@@ -64,6 +70,11 @@ func (r *Report) waitsTable() (t table) {
 			}
 		}
 	}
+	for _, group := range r.Groups {
+		if group.Kind == CatchUp {
+			add(string(CatchUp)+" of "+group.Name, group.Figures)
+		}
+	}
 	return t
 }
 
@@ -75,6 +86,16 @@ func (r *Report) faultsTable() (t table) {
 			level += " (after the run)"
 		}
 		t.row(f.name(), fmt.Sprintf("%.1f s", f.At), f.ProducerPause, f.ConsumerPause, f.NormalAfter, level)
+	}
+	return t
+}
+
+func (r *Report) slowMachinesTable() (t table) {
+	t.row("once adapted to", "at", "append p99", "before any fault", "delivery p99")
+	for _, f := range r.Faults {
+		if f.SlowAppendP99.Known() || f.SlowDeliveryP99.Known() {
+			t.row(f.name(), fmt.Sprintf("%.1f s", f.At), f.SlowAppendP99, r.UsualP99, f.SlowDeliveryP99)
+		}
 	}
 	return t
 }
@@ -125,6 +146,9 @@ func (r *Report) notes() (notes []string) {
 		}
 	}
 	note("Longest pause at any client: %v. Elections without a fault: %d.", r.LongestPause, r.ElectionsWithoutFault)
+	if r.Simulated != nil {
+		return append(notes, r.Simulated.notes()...)
+	}
 	late, m := r.Generator.Lateness, r.Machine
 	note("The generator's own lateness: p50 %v, p99 %v, worst %v. Its garbage collections: %d.",
 		late.P50, late.P99, late.Worst, r.Generator.Collections)
@@ -135,6 +159,13 @@ func (r *Report) notes() (notes []string) {
 	}
 	note("This machine: %d cores, fsync %v, round trip %v, %s MB/s of synced writes by five writers.",
 		m.Cores, m.Sync, m.RoundTrip, whole(m.WriteMBPerS))
+	if r.LogWriteP99 > 0 {
+		note("A majority's writes of the log, each with its sync, had a p99 of %v.", r.LogWriteP99)
+	}
+	// An append waits for the rest of the write that is under way, and then for its own.
+	if r.LogWriteP99 > 0 && 2*r.LogWriteP99 >= r.AppendP99 {
+		note("That is half of the append p99 or more, so the disk set the tail.")
+	}
 	if !m.DirectWrites {
 		note("Its file system does not allow direct writes.")
 	}

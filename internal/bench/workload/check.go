@@ -58,7 +58,8 @@ func oneOf[T comparable](c *complaints, key string, value T, choices ...T) {
 	c.require(slices.Contains(choices, value), "%s must be one of %v, not \"%v\"", key, choices, value)
 }
 
-func (w *Workload) check() error {
+// Check says all that is wrong with the workload.
+func (w *Workload) Check() error {
 	var c complaints
 	c.require(w.Seconds > 0 && w.Seconds < 1e7, "seconds is required, and must be above 0")
 	c.notNegative("warmup_seconds", float64(w.Warmup))
@@ -120,8 +121,17 @@ func (g *Consumers) check(c *complaints, w *Workload) {
 
 func (f *Fault) check(c *complaints, w *Workload) {
 	c.require(0 <= f.At && f.At < w.Seconds, "at_s must be within the run")
-	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk)
-	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All)
+	oneOf(c, "do", f.Do, Kill, Pause, Isolate, Handover, Wipe, OldDisk, SlowDisk, SlowNetwork, SlowCPU)
+	oneOf(c, "target", f.Target, Leader, Follower, TwoFollowers, LeaderAndFollower, All, Relay, TwoRelays, FollowerAndRelay)
+	c.require(f.Do != Handover || f.Target.relays() == 0, "a relay cannot be handed leadership")
 	c.require(f.For == nil || *f.For >= 0, "for_s must be 0 or more")
 	c.require((f.Do == SlowDisk) == (f.FsyncMS > 0), "slow_disk and an fsync_ms above 0 go together")
+	c.notNegative("fsync_ms", f.FsyncMS)
+	c.notNegative("delay_ms", f.DelayMS)
+	c.notNegative("mbit_s", f.MbitPerS)
+	c.require(0 <= f.LossPercent && f.LossPercent < 100, "loss_percent must be from 0 to under 100")
+	c.require(0 <= f.CPUPercent && f.CPUPercent < 100, "cpu_percent must be above 0 and under 100")
+	impairsNetwork := f.DelayMS > 0 || f.LossPercent > 0 || f.MbitPerS > 0
+	c.require((f.Do == SlowNetwork) == impairsNetwork, "slow_network goes with any of delay_ms, loss_percent and mbit_s")
+	c.require((f.Do == SlowCPU) == (f.CPUPercent > 0), "slow_cpu and a cpu_percent above 0 go together")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // DefaultEntryBytes is the size of entries unless a group says otherwise.
 const DefaultEntryBytes = 1024
+
+// EntryOverheadBytes is about what a client holds for an entry besides its value.
+const EntryOverheadBytes = 64
 
 // Seconds is a time as workload files write it.
 type Seconds float64
@@ -77,41 +81,6 @@ type Consumers struct {
 	Linearizable float64  `toml:"linearizable_per_s"`
 }
 
-// Fault is something done to some replicas, and undone after For. Without For it lasts until the load ends.
-type Fault struct {
-	At      Seconds  `toml:"at_s"`
-	Do      Action   `toml:"do"`
-	Target  Target   `toml:"target"`
-	For     *Seconds `toml:"for_s"`
-	FsyncMS float64  `toml:"fsync_ms"`
-}
-
-// Action is what a fault does.
-type Action string
-
-// The actions.
-const (
-	Kill     Action = "kill"
-	Pause    Action = "pause"
-	Isolate  Action = "isolate"
-	Handover Action = "handover"
-	Wipe     Action = "wipe"
-	OldDisk  Action = "old_disk"
-	SlowDisk Action = "slow_disk"
-)
-
-// Target is whom a fault is done to.
-type Target string
-
-// The targets.
-const (
-	Leader            Target = "leader"
-	Follower          Target = "follower"
-	TwoFollowers      Target = "two_followers"
-	LeaderAndFollower Target = "leader_and_follower"
-	All               Target = "all"
-)
-
 // Load reads a workload file.
 func Load(path string) (*Workload, error) {
 	text, err := os.ReadFile(path)
@@ -141,7 +110,7 @@ func Parse(text []byte) (*Workload, error) {
 		return nil, err
 	}
 	w.fillDefaults()
-	return w, w.check()
+	return w, w.Check()
 }
 
 // Clients is how many producers and readers there are at once.
@@ -153,6 +122,64 @@ func (w *Workload) Clients() (count int) {
 		count += g.Count
 	}
 	return count
+}
+
+// SetSeconds changes the measured time, and drops the faults and readers that would begin after it.
+func (w *Workload) SetSeconds(seconds Seconds) {
+	w.Seconds = seconds
+	w.Faults = slices.DeleteFunc(w.Faults, func(f Fault) bool { return f.At >= seconds })
+	w.Consumers = slices.DeleteFunc(w.Consumers, func(c Consumers) bool { return c.Start != nil && *c.Start >= seconds })
+}
+
+// SetRate scales the groups that have a rate, so that they offer this many entries a second between them.
+func (w *Workload) SetRate(total float64) error {
+	var present float64
+	for _, g := range w.Producers {
+		present += g.Rate
+	}
+	if present == 0 || total <= 0 {
+		return errors.New("to change the rate, give one above 0, and a workload whose producers have one")
+	}
+	for i := range w.Producers {
+		w.Producers[i].Rate *= total / present
+	}
+	return nil
+}
+
+// MeanEntryBytes is the average size of an entry in the producers' mix.
+func (w *Workload) MeanEntryBytes() float64 {
+	var bytes, entries float64
+	for _, g := range w.Producers {
+		bytes += g.Share() * max(g.MeanEntryBytes(), 1)
+		entries += g.Share()
+	}
+	if entries == 0 {
+		return DefaultEntryBytes
+	}
+	return bytes / entries
+}
+
+// MeanEntriesPerAppend is the average number of entries in an append of the producers' mix.
+func (w *Workload) MeanEntriesPerAppend() float64 {
+	var entries, appends float64
+	for _, g := range w.Producers {
+		entries += g.Share()
+		appends += g.Share() / float64(g.EntriesPerAppend)
+	}
+	if appends == 0 {
+		return 1
+	}
+	return entries / appends
+}
+
+// BufferBytes is how much a producer with this share of its group's rate keeps unanswered: a second's worth at its peak,
+// up to the Go client's default. The rest wait their turn as mere times. As entries they would take gigabytes of fresh
+// memory in a stall, which is slow enough to prolong it.
+func (p *Producers) BufferBytes(share float64) int {
+	if p.InFlight > 0 {
+		return math.MaxInt
+	}
+	return int(min(max(p.PeakRate()*share*(p.MeanEntryBytes()+EntryOverheadBytes), 64<<10), 16<<20))
 }
 
 // MeanEntryBytes is the average size of the group's entries.
@@ -194,6 +221,3 @@ func (c *Consumers) Dawdles() bool { return c.Stall != nil || c.MaxMBPerS > 0 }
 
 // Live reports whether the readers try to keep up, and so count in the overall delivery figures.
 func (c *Consumers) Live() bool { return !c.Replays() && !c.Dawdles() }
-
-// LosesDisk reports whether the fault takes away what its target had saved.
-func (f *Fault) LosesDisk() bool { return f.Do == Wipe || f.Do == OldDisk }

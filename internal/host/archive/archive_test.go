@@ -41,7 +41,7 @@ func TestArchivesKeepTheContract(t *testing.T) {
 		"s3":        {S3: serveBucket(t, gofakes3.New(backend).Server())},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archive, err := Open(settings, disk.ObjectsBeside(t.TempDir(), disk.NewTurnstile()))
+			archive, err := Open(settings, disk.ObjectsBeside(t.TempDir(), new(disk.Turnstile).Lane(disk.Archiving)))
 			must(t, err)
 			checkReads(t, archive)
 			checkListing(t, archive)
@@ -110,6 +110,8 @@ func TestSilentBucketIsDown(t *testing.T) {
 }
 
 type hung chan struct{}
+
+func (h hung) Sync(string) error { return h.Put("") }
 
 func (h hung) Put(string, ...[]byte) error            { <-h; return nil }
 func (h hung) Get(string, int64, int) ([]byte, error) { <-h; return nil, nil }

@@ -62,6 +62,9 @@ func (b *bucket) Put(name string, parts ...[]byte) error {
 	return b.explain(name, err)
 }
 
+// Sync has nothing to do: an object is durable before it can be read.
+func (b *bucket) Sync(string) error { return nil }
+
 func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(length))
 	defer cancel()

@@ -46,7 +46,7 @@ func (d directory) Put(name string, parts ...[]byte) error {
 		return err
 	}
 	parent := filepath.Dir(target)
-	if err := os.MkdirAll(parent, 0o755); err != nil {
+	if err := os.MkdirAll(parent, disk.SharedDirectory); err != nil {
 		return err
 	}
 	partial := filepath.Join(parent, partialPrefix+rand.Text())
@@ -57,7 +57,13 @@ func (d directory) Put(name string, parts ...[]byte) error {
 	if err := os.Rename(partial, target); err != nil {
 		return err
 	}
-	// Another replica may have made a parent and died before syncing it, so all of them are synced every time.
+	return d.Sync(name)
+}
+
+// Sync need not sync the content, since an object gets its name only after that. Another replica may have made a parent
+// and died before syncing it, so all of them are synced every time.
+func (d directory) Sync(name string) error {
+	_, err := d.locate(name)
 	for name != "." && err == nil {
 		name = filepath.Dir(name)
 		err = disk.SyncPath(filepath.Join(d.root, name))

@@ -27,6 +27,11 @@ func (i impatient) Put(name string, parts ...[]byte) error {
 	return err
 }
 
+func (i impatient) Sync(name string) error {
+	_, err := await(i, 0, func() (any, error) { return nil, i.archive.Sync(name) })
+	return err
+}
+
 func (i impatient) Get(name string, offset int64, length int) ([]byte, error) {
 	return await(i, length, func() ([]byte, error) { return i.archive.Get(name, offset, length) })
 }

@@ -43,7 +43,7 @@ func (c *fileCache) use(name string, flags int, act func(*file) error) error {
 	var err error
 	held.opening.Lock()
 	if held.file.handle == nil {
-		err = held.file.open(filepath.Join(c.path, name), flags, c.direct)
+		err = held.file.open(filepath.Join(c.path, name), flags, privateFile, c.direct)
 	}
 	held.opening.Unlock()
 	if err == nil {

@@ -90,7 +90,7 @@ func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 
 // Read implements store.Disk.
 func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
-	return d.read(name, offset, length, gentleReads)
+	return d.read(name, offset, length, Lane{}.reads())
 }
 
 func (d *Disk) read(name string, offset int64, length int, steps stride) (data []byte, err error) {
@@ -204,7 +204,7 @@ func MakeDirectory(path string) error {
 	if err := MakeDirectory(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Mkdir(path, privateDirectory); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return SyncPath(parent)

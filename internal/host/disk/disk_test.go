@@ -220,8 +220,8 @@ func TestYieldingWritesAndReadsTheSameBytes(t *testing.T) {
 	directory, err := Open(t.TempDir(), true)
 	must(t, err)
 	defer directory.Close()
-	turnstile := NewTurnstile()
-	patient, want := directory.Yielding(turnstile), make([]byte, 3*turnBytes+wire.BlockBytes)
+	turnstile := new(Turnstile)
+	patient, want := directory.Yielding(turnstile.Lane(CatchUp)), make([]byte, 3*turnBytes+wire.BlockBytes)
 	rand.NewChaCha8([32]byte{}).Read(want)
 	must(t, patient.Allocate("file", 0))
 	must(t, patient.Write("file", wire.BlockBytes, want[:24], nil, want[24:turnBytes], want[turnBytes:]))
@@ -232,17 +232,31 @@ func TestYieldingWritesAndReadsTheSameBytes(t *testing.T) {
 
 	// The log itself waits for no turn, and nor does the renaming that it might queue behind.
 	for range turnstilePlaces {
-		turnstile.places <- struct{}{}
+		<-turnstile.join(Replay, slotsPerPlace)
 	}
 	waiting := make(chan error)
 	go func() { waiting <- patient.Write("file", 0, want) }()
 	must(t, directory.Allocate("old", wire.BlockBytes))
 	must(t, directory.Reuse("old", "new"))
-	must(t, directory.Write("file", 0, want))
+	must(t, directory.ForLog(turnstile).Write("file", 0, want))
 	select {
 	case <-waiting:
 		t.Fatal("a write did not wait its turn")
-	case <-turnstile.places:
+	default:
+		turnstile.leave(slotsPerPlace)
 		must(t, <-waiting)
 	}
+}
+
+func TestOnlyTheOwnerCanReadTheDirectory(t *testing.T) {
+	inBothModes(t, func(t *testing.T, d *Disk) {
+		must(t, d.Allocate("file", block))
+		for _, path := range []string{d.path, filepath.Join(d.path, "file")} {
+			info, err := os.Stat(path)
+			must(t, err)
+			if info.Mode().Perm()&0o077 != 0 {
+				t.Errorf("%s has the mode %v", path, info.Mode())
+			}
+		}
+	})
 }

@@ -18,15 +18,25 @@ type file struct {
 	handle *os.File
 	dirty  atomic.Bool
 
-	growing sync.RWMutex // Keeps writes away while zeros are being appended.
+	growing sync.RWMutex // Keeps writes away while room is being reserved.
 
 	syncing sync.Mutex
 	// suspect says that the page cache may hold bytes which an earlier process wrote and the device lost.
 	suspect bool
 }
 
-func (f *file) open(path string, flags int, direct bool) (err error) {
-	if f.handle, err = os.OpenFile(path, os.O_RDWR|flags, 0o644); err != nil {
+// Only the replica's own user may read its directory. The archive's group may read that too, since relays and backups
+// may run as other users.
+const (
+	privateFile      = 0o600
+	privateDirectory = 0o700
+	sharedFile       = 0o640
+	// SharedDirectory is the mode of a folder in the archive.
+	SharedDirectory = 0o750
+)
+
+func (f *file) open(path string, flags int, mode os.FileMode, direct bool) (err error) {
+	if f.handle, err = os.OpenFile(path, os.O_RDWR|flags, mode); err != nil {
 		return err
 	}
 	f.suspect = !direct || f.control("bypass the cache of", bypassCache) != nil
@@ -50,10 +60,29 @@ func (f *file) control(action string, call func(descriptor int) error) error {
 	return nil
 }
 
+// allocate is all or nothing. A file system such as ext4 keeps what it could reserve before it ran out, which would leave
+// no room at all for the checkpoint that lets old segments be dropped.
 func (f *file) allocate(size int64) error {
-	if size <= 0 {
-		return nil
+	info, err := f.handle.Stat()
+	if err != nil || size <= 0 {
+		return err
 	}
+	if info.Size() >= size {
+		return f.reserve(size) // It will not grow, so writes may go on. But a copy of a file can have holes.
+	}
+	f.growing.Lock()
+	defer f.growing.Unlock()
+	before, err := f.handle.Stat() // A write may have lengthened it meanwhile.
+	if err != nil {
+		return err
+	}
+	if err := f.reserve(size); err != nil {
+		return errors.Join(err, f.handle.Truncate(before.Size()))
+	}
+	return nil
+}
+
+func (f *file) reserve(size int64) error {
 	err := f.control("allocate", func(descriptor int) error { return reserve(descriptor, size) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return f.appendZeros(size)
@@ -61,10 +90,8 @@ func (f *file) allocate(size int64) error {
 	return err
 }
 
-// appendZeros reserves room the slow way, on a file system that has no other.
+// appendZeros reserves room the slow way, on a file system that has no other. No write may run while the file grows.
 func (f *file) appendZeros(size int64) error {
-	f.growing.Lock()
-	defer f.growing.Unlock()
 	info, err := f.handle.Stat()
 	if err != nil || info.Size() >= size {
 		return err
@@ -124,7 +151,7 @@ func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
 		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), steps.next())))]
 		var count int
 		// File.ReadAt would follow a short read with another, at an offset that direct I/O may reject.
-		err := steps.turnstile.pass(func() error {
+		err := steps.lane.passRead(len(blocks), func() error {
 			return f.control("read", func(descriptor int) (err error) {
 				count, err = syscall.Pread(descriptor, blocks, at)
 				return err

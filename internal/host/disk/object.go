@@ -13,14 +13,14 @@ import (
 // Objects reads and writes whole files outside a replica's directory, bypassing the cache where it can.
 type Objects struct {
 	logDevice uint64
-	turnstile *Turnstile
+	lane      Lane
 }
 
-// ObjectsBeside is for files that yield to the log in a directory, if they turn out to be on its device. Their reads
-// then also go through the turnstile, unless that is nil.
-func ObjectsBeside(logDirectory string, turnstile *Turnstile) Objects {
+// ObjectsBeside is for files that yield to the log in a directory, if they turn out to be on its device. They then
+// move in small steps, each through the lane.
+func ObjectsBeside(logDirectory string, lane Lane) Objects {
 	info, _ := os.Stat(logDirectory)
-	return Objects{deviceOf(info), turnstile}
+	return Objects{deviceOf(info), lane}
 }
 
 func deviceOf(info fs.FileInfo) uint64 {
@@ -33,17 +33,18 @@ func deviceOf(info fs.FileInfo) uint64 {
 // Write makes a new file whose content is durable.
 func (o Objects) Write(path string, data store.Parts) error {
 	var f file
-	if err := f.open(path, os.O_CREATE|os.O_EXCL, true); err != nil {
+	if err := f.open(path, os.O_CREATE|os.O_EXCL, sharedFile, true); err != nil {
 		return err
 	}
 	return errors.Join(o.fill(&f, data), f.handle.Close())
 }
 
 func (o Objects) fill(f *file, data store.Parts) error {
-	at, steps := int64(0), o.stride(f, gentleWrites)
+	at, steps := int64(0), o.stride(f, o.lane.uploads())
 	for step := range data.Steps(steps.next) {
 		size := step.Bytes()
-		if err := f.write(at, append(step, make([]byte, wire.WholeBlocks(size)-size))); err != nil {
+		padded := append(step, make([]byte, wire.WholeBlocks(size)-size))
+		if err := steps.lane.pass(func() error { return f.write(at, padded) }); err != nil {
 			return err
 		}
 		at += int64(size)
@@ -63,11 +64,7 @@ func (o Objects) Read(path string, offset int64, length int) ([]byte, error) {
 	defer handle.Close()
 	f := file{handle: handle}
 	_ = f.control("bypass the cache of", bypassCache) // Otherwise the read goes through it.
-	steps := gentleReads
-	if o.turnstile != nil {
-		steps = o.turnstile.stride()
-	}
-	return f.read(offset, length, o.stride(&f, steps))
+	return f.read(offset, length, o.stride(&f, o.lane.reads()))
 }
 
 func (o Objects) stride(f *file, gentle stride) stride {

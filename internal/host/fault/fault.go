@@ -1,6 +1,6 @@
-// Package fault is for tests and benchmarks only. It lets another process cut a replica off or spoil its disk,
-// without root. It works by wrapping the replica's network and disk, and a replica whose configuration has no
-// testing.fault_addr runs none of it.
+// Package fault is for tests and benchmarks only. It lets another process cut a replica off, slow its network
+// or spoil its disk, without root. It works by wrapping the replica's network and disk, and a replica whose
+// configuration has no testing.fault_addr runs none of it.
 package fault
 
 import (
@@ -19,6 +19,8 @@ type Set struct {
 	Isolated bool `json:"isolated"`
 	// KafkaDeaf makes the Kafka door lose all that is sent to it, while the replica carries on.
 	KafkaDeaf bool `json:"kafka_deaf"`
+	// Slowness applies only to a SlowNetwork.
+	Slowness Slowness `json:"slowness"`
 	// SyncDelay makes each sync finish this much later.
 	SyncDelay time.Duration `json:"sync_delay_ns"`
 	// SyncFails breaks the next sync and, as on a real disk, all after it.
@@ -32,6 +34,8 @@ type Injector struct {
 	mutex  sync.Mutex
 	set    Set
 	healed chan struct{} // Not nil while isolated, and closed when that ends.
+
+	inbound, outbound link
 }
 
 // Inject replaces the faults in force.

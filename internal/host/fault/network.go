@@ -85,6 +85,15 @@ func (c *connection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// TryWrite is for socket.TryWrite.
+func (c *connection) TryWrite(data []byte) (written int) {
+	_, healed := c.injector.current()
+	if healed != nil {
+		return 0
+	}
+	return socket.TryWrite(c.Conn, data)
+}
+
 // NetConn is the connection beneath. If a poller serves that, isolation holds up the poller too, which harms only this
 // replica's other connections.
 func (c *connection) NetConn() net.Conn { return c.Conn }

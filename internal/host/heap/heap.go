@@ -1,4 +1,4 @@
-// Package heap keeps the cost of Go's heap low and steady, with huge pages and by holding on to them.
+// Package heap keeps the cost of Go's heap low and steady, with huge pages and by sizing it to the load.
 //
 // A log streams through its heap, so nearly every access is to a page that the processor has not seen lately, and under
 // a hypervisor finding a small page is slow. Many systems give huge pages only on request, and Go does not ask.

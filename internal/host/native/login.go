@@ -21,7 +21,7 @@ var (
 func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring) *security.User {
 	user, err := identify(connection, reader, keyring)
 	if err == nil {
-		if err = gate.Admit(connection); err == nil {
+		if err = gate.AdmitUser(connection, user.Name); err == nil {
 			return user
 		}
 	}

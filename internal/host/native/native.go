@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"slices"
 	"time"
 
 	"tideline/internal/security"
@@ -17,11 +16,6 @@ import (
 )
 
 const (
-	// arrivingBytes bounds the large messages that have only partly arrived, on all connections together.
-	arrivingBytes = 128 << 20
-	// A message over largeBytes must arrive within arrivalTimeout, because others may be waiting for its memory.
-	largeBytes     = 64 << 10
-	arrivalTimeout = 30 * time.Second
 	// bulkyBytes of entries take a poller about a fifth of a millisecond.
 	bulkyBytes = 256 << 10
 	// partingTimeout is how long a client has to take the last replies of a session that has ended.
@@ -30,9 +24,8 @@ const (
 
 // Serve serves the clients of a gate until the context ends. Without security the keyring is nil.
 func Serve(ctx context.Context, listener net.Listener, keyring *security.Keyring, hub *session.Hub, log *slog.Logger) {
-	allowance := socket.NewAllowance(arrivingBytes)
 	socket.Accept(ctx, listener, log, func(connection net.Conn) {
-		reader := socket.NewReader(connection, allowance)
+		reader := socket.NewReader(connection, nil) // A login is too short to need an allowance.
 		if user := admit(connection, reader, keyring); user != nil {
 			converse(connection, reader, user, hub)
 		}
@@ -44,16 +37,30 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 		connection.SetReadDeadline(time.Now())
 		connection.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
+	client.ChargeReader(reader)
+	poll.ChargeTo(connection, user.Name)
 	poll.NeverWait(connection)
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
 		sendReplies(connection, client)
 	}()
-	client.End(socket.Complaint(submitRequests(connection, reader, client)))
+	requests := intake{connection: connection, reader: reader, client: client}
+	client.End(complaintTo(user, requests.run()))
+	reader.Close()
 	<-sent
 	client.Close()
 	socket.Linger(connection)
+}
+
+// complaintTo says why a connection is being ended. With security, a message that only replicas may send is a matter of rights.
+func complaintTo(user *security.User, err error) *wire.Result {
+	complaint := socket.Complaint(err)
+	loggedIn := user.Name != ""
+	if loggedIn && errors.Is(err, wire.ErrNotARequest) {
+		complaint.Code = wire.Denied
+	}
+	return complaint
 }
 
 // sendReplies leaves small replies to a poller, if there is one, and itself takes those that would keep the poller's
@@ -91,48 +98,4 @@ func entryBytes(replies []wire.Message) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-// submitRequests returns nil if it was the session that ended first. It leaves small requests to a poller, if there is
-// one, and itself takes those that must be waited for or expanded.
-func submitRequests(connection net.Conn, reader *socket.Reader, client *session.Session) (err error) {
-	var batch []wire.Message
-	submit := func() bool {
-		open := len(batch) == 0 || client.Submit(batch...)
-		clear(batch)
-		batch = batch[:0]
-		return open
-	}
-	for {
-		poll.LendReads(connection, func() bool {
-			batch, err = reader.Arrived(batch, client.Admits)
-			return !slices.ContainsFunc(batch, expands) && submit() && errors.Is(err, poll.ErrWouldBlock)
-		})
-		if !submit() {
-			return nil
-		}
-		if err != nil && !errors.Is(err, poll.ErrWouldBlock) {
-			return err
-		}
-		var length int
-		if length, err = reader.Length(); err != nil || !client.Wait(length) {
-			return err
-		}
-		if length > largeBytes {
-			connection.SetReadDeadline(time.Now().Add(arrivalTimeout))
-		}
-		batch, err = reader.Batch(batch)
-		if length > largeBytes {
-			connection.SetReadDeadline(time.Time{})
-		}
-		if !submit() || err != nil {
-			return err
-		}
-	}
-}
-
-// expands reports whether a message, however small, may take as long to check as the largest append.
-func expands(message wire.Message) bool {
-	request, ok := message.(*wire.AppendRequest)
-	return ok && slices.ContainsFunc(request.Batches, func(part wire.StreamBatch) bool { return part.Batch.Compressed() })
 }

@@ -34,7 +34,7 @@ func startDoor(tb testing.TB) (address string, answered *atomic.Int64) {
 		tb.Fatal(err)
 	}
 	ctx, bell := tb.Context(), queue.NewBell()
-	inbox := queue.New[replica.Event](4<<20, bell)
+	inbox := session.NewInbox(bell)
 	hub := session.NewHub(session.DefaultLimits(), inbox)
 	go Serve(ctx, gate.Guard(listener, gate.Options{Connections: 10_000}), nil, hub, slog.New(slog.DiscardHandler))
 	go func() {

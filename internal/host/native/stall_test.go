@@ -39,7 +39,7 @@ func TestAStalledReaderUnderTLSHoldsUpNobodyElse(t *testing.T) {
 		t.Fatal(err)
 	}
 	bell := queue.NewBell()
-	inbox := queue.New[replica.Event](4<<20, bell)
+	inbox := session.NewInbox(bell)
 	hub := session.NewHub(session.DefaultLimits(), inbox)
 	door := gate.Guard(listener, gate.Options{Connections: 2, TLS: &tls.Config{Certificates: certified.TLS.Certificates}})
 	go Serve(t.Context(), shaking{door}, nil, hub, slog.New(slog.DiscardHandler))

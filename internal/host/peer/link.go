@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	longestPause = 50 * time.Millisecond
 	// A connection that has lasted for soundAfter was sound, so its end is news and not more of the same trouble.
 	soundAfter = 250 * time.Millisecond
+	// directBytes take about as long to write as a goroutine takes to wake.
+	directBytes = 64 << 10
 )
 
 var errNoAddress = errors.New("its address is not known")
@@ -36,6 +40,30 @@ type link struct {
 	alsoWake queue.Bell // A link to dial once this one has a sound connection.
 
 	trouble string // What the log last said was wrong.
+
+	sending sync.Mutex // Held from taking envelopes until they are written, which keeps them in order.
+	stream  *stream    // Nil unless a connection has been opened with a hello.
+	batch   []*wire.Envelope
+}
+
+// stream is one connection of a link. Its Write never blocks.
+type stream struct {
+	net.Conn
+	spool      *socket.Spool // It is Conn, or lies beneath Conn's TLS.
+	vouchedFor uint64        // See vouch.
+	losses     lossMeter
+	sampledAt  time.Time // When the losses last were.
+}
+
+// blocking is a stream whose Write waits for the kernel, so that no more than one write is ever spooled.
+type blocking struct{ *stream }
+
+func (b blocking) Write(data []byte) (int, error) {
+	written, err := b.stream.Write(data)
+	if err != nil {
+		return written, err
+	}
+	return written, b.spool.Wait()
 }
 
 // run dials whenever there is something to send, so a link to a replica that has left the cluster falls idle.
@@ -62,7 +90,7 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-func (l *link) dial(ctx context.Context) (net.Conn, error) {
+func (l *link) dial(ctx context.Context) (*stream, error) {
 	if l.mesh.Keyring == nil {
 		return l.open(ctx, nil)
 	}
@@ -73,7 +101,7 @@ func (l *link) dial(ctx context.Context) (net.Conn, error) {
 	return connection, err
 }
 
-func (l *link) open(ctx context.Context, settings *tls.Config) (net.Conn, error) {
+func (l *link) open(ctx context.Context, settings *tls.Config) (*stream, error) {
 	address := l.mesh.addressOf(l.node)
 	if address == "" {
 		return nil, errNoAddress
@@ -81,15 +109,19 @@ func (l *link) open(ctx context.Context, settings *tls.Config) (net.Conn, error)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	connection, err := l.mesh.Network.Dial(ctx, address)
-	if err != nil || settings == nil {
-		return connection, err
+	if err != nil {
+		return nil, err
 	}
-	secured := tls.Client(connection, settings)
+	spool := socket.NewSpool(connection)
+	if settings == nil {
+		return &stream{Conn: spool, spool: spool}, nil
+	}
+	secured := tls.Client(spool, settings)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		connection.Close()
 		return nil, err
 	}
-	return secured, nil
+	return &stream{Conn: secured, spool: spool}, nil
 }
 
 // greetOtherCluster sends nothing but a hello, to hear whether that cluster carries on from this one.
@@ -121,7 +153,7 @@ func (l *link) dialFailed(err error) {
 	l.report("cannot reach a replica", err)
 }
 
-// report logs trouble when it begins, not each time that it is met, and for one lane of the three.
+// report logs trouble when it begins, not each time that it is met, and for one lane only.
 func (l *link) report(trouble string, err error) {
 	if l.lane != wire.ControlLane || trouble == l.trouble || l.mesh.ctx.Err() != nil {
 		return
@@ -134,7 +166,7 @@ func (l *link) report(trouble string, err error) {
 }
 
 // carry sends envelopes until the connection breaks.
-func (l *link) carry(ctx context.Context, connection net.Conn) {
+func (l *link) carry(ctx context.Context, connection *stream) {
 	defer context.AfterFunc(ctx, func() { connection.Close() })()
 	// The other side says nothing unless it turns this one away. Reading is how a break is noticed at once.
 	broken := make(chan struct{})
@@ -164,17 +196,18 @@ func (l *link) hello() *wire.PeerHello {
 	}
 }
 
-func (l *link) send(connection net.Conn, broken <-chan struct{}) {
+// send writes what trySend has left, until the connection breaks.
+func (l *link) send(connection *stream, broken <-chan struct{}) {
 	err := socket.Write(connection, l.hello())
+	if err != nil {
+		return
+	}
+	connection.sampledAt = time.Now()
+	l.setStream(connection)
+	defer l.setStream(nil)
 	sound := time.NewTimer(soundAfter)
 	defer sound.Stop()
-	var batch []*wire.Envelope
-	for err == nil {
-		batch = l.waiting.Take(batch)
-		if len(batch) > 0 {
-			err = socket.Write(connection, batch...)
-			continue
-		}
+	for l.sendWaiting() == nil {
 		select {
 		case <-l.bell:
 		case <-sound.C:
@@ -184,4 +217,44 @@ func (l *link) send(connection net.Conn, broken <-chan struct{}) {
 			return
 		}
 	}
+}
+
+func (l *link) setStream(connection *stream) {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	l.stream = connection
+}
+
+// sendWaiting blocks for as long as the peer is slow.
+func (l *link) sendWaiting() error {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	return l.writeWaiting(blocking{l.stream})
+}
+
+// trySend never blocks. It reports false if the link's own goroutine must do the work.
+func (l *link) trySend() bool {
+	if !l.sending.TryLock() {
+		return false
+	}
+	defer l.sending.Unlock()
+	if l.stream == nil || !l.stream.spool.Idle() || l.waiting.Bytes() > directBytes {
+		return false
+	}
+	return l.writeWaiting(l.stream) == nil
+}
+
+func (l *link) writeWaiting(destination io.Writer) error {
+	l.batch = l.waiting.Take(l.batch)
+	defer clear(l.batch)
+	if len(l.batch) == 0 {
+		return nil
+	}
+	err := l.vouch(destination, &l.stream.vouchedFor)
+	if err != nil {
+		return err
+	}
+	err = socket.Write(destination, l.batch...)
+	l.sampleLosses()
+	return err
 }

@@ -8,6 +8,7 @@ package peer
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"tideline/internal/replica"
@@ -31,16 +32,18 @@ type Options struct {
 	WindowBytes int
 	Network     socket.Network
 	Keyring     *security.Keyring // Nil without security.
-	// Urgent gets control envelopes and PeerGone. Data gets the other lanes.
+	// Urgent gets control envelopes, PeerGone and SegmentsSent. Data gets the other lanes.
 	Urgent, Data *queue.Queue[replica.Event]
-	Log          *slog.Logger
+	// Arrived is called, in place of ringing their bells, when envelopes have been put in either.
+	Arrived func()
+	Log     *slog.Logger
 }
 
 // Mesh is one replica's connections to all the others.
 type Mesh struct {
 	Options
 	ctx   context.Context
-	links map[wire.NodeID]*[wire.LaneCount]*link // Only Send uses it.
+	links map[wire.NodeID]*[wire.LaneCount]*link // Only Enqueue uses it.
 
 	mutex     sync.Mutex
 	addresses map[wire.NodeID]string
@@ -80,14 +83,42 @@ func (m *Mesh) addressOf(node wire.NodeID) string {
 	return m.addresses[node]
 }
 
-// Send queues an envelope or drops it, and never blocks. Only one goroutine may call it.
-func (m *Mesh) Send(envelope *wire.Envelope) {
-	lanes := m.links[envelope.To]
-	if lanes == nil {
-		lanes = m.connect(envelope.To)
-		m.links[envelope.To] = lanes
+// Enqueue queues each envelope or drops it. They leave once the result has been flushed. Only one goroutine at a time may
+// call it.
+func (m *Mesh) Enqueue(envelopes ...*wire.Envelope) Unflushed {
+	var unflushed Unflushed
+	for _, envelope := range envelopes {
+		lanes := m.links[envelope.To]
+		if lanes == nil {
+			lanes = m.connect(envelope.To)
+			m.links[envelope.To] = lanes
+		}
+		link := lanes[envelope.Lane()]
+		link.waiting.Offer(envelope.EstimateSize(), envelope)
+		if !slices.Contains(unflushed, link) {
+			unflushed = append(unflushed, link)
+		}
 	}
-	lanes[envelope.Lane()].waiting.Offer(envelope.EstimateSize(), envelope)
+	return unflushed
+}
+
+// Unflushed is the links that have been given envelopes.
+type Unflushed []*link
+
+// Flush never blocks, and any goroutine may call it. It writes to the first few links itself if they have only a little to
+// send, since that takes less time than waking their goroutines.
+func (u Unflushed) Flush() {
+	const mostDirectWrites = 8
+	direct := min(len(u), mostDirectWrites)
+	for _, link := range u[direct:] {
+		link.bell.Ring()
+	}
+	for _, link := range u[:direct] {
+		sent := link.trySend()
+		if !sent {
+			link.bell.Ring()
+		}
+	}
 }
 
 func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
@@ -96,12 +127,13 @@ func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
 		// A healthy follower must never lose a frame here, even with forwarded requests beside a full window.
 		wire.DataLane: m.WindowBytes + 2*wire.MaxMessageBytes,
 		wire.BulkLane: 2 * wire.MaxMessageBytes,
+		// A copy that waits long is of no use: the receiver has asked for a repair by then.
+		wire.CopyLane: m.WindowBytes / 2,
 	}
 	lanes := new([wire.LaneCount]*link)
 	for lane := range wire.LaneCount {
-		bell := queue.NewBell()
-		waiting := queue.New[*wire.Envelope](limits[lane], bell)
-		lanes[lane] = &link{mesh: m, node: node, lane: lane, bell: bell, waiting: waiting}
+		waiting := queue.New[*wire.Envelope](limits[lane], nil)
+		lanes[lane] = &link{mesh: m, node: node, lane: lane, bell: queue.NewBell(), waiting: waiting}
 	}
 	// A replica that has just been elected should not have to dial before it can send its first frame.
 	lanes[wire.ControlLane].alsoWake = lanes[wire.DataLane].bell

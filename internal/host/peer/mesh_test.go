@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +26,7 @@ type station struct {
 
 func startStation(t *testing.T, node wire.NodeID, address string) *station {
 	s := &station{faults: new(fault.Injector), bell: queue.NewBell()}
-	network := s.faults.Network(socket.TCP{})
+	network := s.faults.Network(socket.TCP{Direct: true})
 	listener, err := network.Listen(address)
 	if err != nil {
 		t.Fatal(err)
@@ -33,7 +35,7 @@ func startStation(t *testing.T, node wire.NodeID, address string) *station {
 	inbox := queue.New[replica.Event](1<<30, s.bell)
 	s.Mesh = NewMesh(ctx, Options{
 		Cluster: 7, Node: node, Address: listener.Addr().String(), WindowBytes: 1 << 20,
-		Network: network, Urgent: inbox, Data: inbox, Log: slog.New(slog.DiscardHandler),
+		Network: network, Urgent: inbox, Data: inbox, Arrived: s.bell.Ring, Log: slog.New(slog.DiscardHandler),
 	})
 	s.stop = func() {
 		listener.Close()
@@ -42,6 +44,8 @@ func startStation(t *testing.T, node wire.NodeID, address string) *station {
 	go s.Serve(gate.Guard(listener, gate.Options{Connections: MaxConnections, Log: s.Log}))
 	return s
 }
+
+func (s *station) Send(envelope *wire.Envelope) { s.Enqueue(envelope).Flush() }
 
 // startPair makes two stations, of which only the first knows where the other is.
 func startPair(t *testing.T) (*station, *station) {
@@ -157,4 +161,62 @@ func TestWrongCallersAreTurnedAway(t *testing.T) {
 	if events := s.Urgent.Take(nil); len(events) > 0 {
 		t.Errorf("the replica was given %v", events)
 	}
+}
+
+// Small envelopes are written by the caller, and large ones by the link's goroutine. Neither may overtake the other.
+func TestSmallAndLargeEnvelopesKeepTheirOrder(t *testing.T) {
+	one, two := startPair(t)
+	reach(t, one, two, 0, new(wire.Fetched))
+	const sent = 1000
+	large := &wire.SnapshotChunk{Data: make([]byte, 2*directBytes)}
+	for term := wire.Term(1); term <= sent; term++ {
+		envelope := &wire.Envelope{From: 1, To: 2, Term: term, Body: new(wire.Fetched)}
+		if term%10 == 0 {
+			envelope.Body = large
+		}
+		one.Send(envelope)
+	}
+	var last wire.Term
+	two.await(t, func() {}, func(event replica.Event) bool {
+		arrival, ok := event.(replica.FromPeer)
+		if !ok || arrival.Envelope.Term == 0 {
+			return false
+		}
+		last++
+		if arrival.Envelope.Term != last {
+			t.Fatalf("envelope %d arrived in place of %d", arrival.Envelope.Term, last)
+		}
+		return last == sent
+	})
+}
+
+// The caller's own writes must be held up by a partition as the link's are, but without blocking the caller.
+func TestAnIsolatedSenderNeitherBlocksNorGetsThrough(t *testing.T) {
+	one, two := startPair(t)
+	reach(t, one, two, 1, new(wire.Pulse))
+	one.faults.Inject(fault.Set{Isolated: true})
+	for range 100 {
+		one.Send(&wire.Envelope{From: 1, To: 2, Term: 2, Body: new(wire.Pulse)})
+	}
+	isHeldUp := func(event replica.Event) bool {
+		arrival, ok := event.(replica.FromPeer)
+		return ok && arrival.Envelope.Term == 2
+	}
+	time.Sleep(100 * time.Millisecond)
+	if slices.ContainsFunc(two.Urgent.Take(nil), isHeldUp) {
+		t.Fatal("an envelope crossed the partition")
+	}
+	one.faults.Inject(fault.Set{})
+	two.await(t, func() {}, isHeldUp)
+}
+
+func TestALinkReportsItsSegmentsThroughTheSpool(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux counts segments")
+	}
+	one, _ := startPair(t)
+	one.await(t, func() { one.Send(&wire.Envelope{From: 1, To: 2, Body: new(wire.Pulse)}) }, func(event replica.Event) bool {
+		report, ok := event.(replica.SegmentsSent)
+		return ok && report.Packets.Total > 0
+	})
 }

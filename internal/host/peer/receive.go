@@ -50,21 +50,29 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 	if hello.Lane == wire.ControlLane {
 		inbox = m.Urgent
 	}
+	vouched := m.vouchedBy(hello.From)
 	var batch []wire.Message
 	var events []replica.Event
 	for err == nil {
 		batch, err = reader.Batch(batch)
 		bytes := 0
 		for _, message := range batch {
+			if voucher, ok := message.(*wire.Voucher); ok && vouched != nil {
+				vouched.Add(voucher)
+				continue
+			}
 			envelope, ok := message.(*wire.Envelope)
 			if !ok || envelope.From != hello.From || envelope.To != m.Node {
 				return refuse(wire.Invalid, "only envelopes from replica %d to replica %d belong here", hello.From, m.Node)
 			}
 			precheck(envelope)
+			if vouched != nil {
+				judgeRelayed(envelope, vouched)
+			}
 			bytes += envelope.EstimateSize()
 			events = append(events, replica.FromPeer{Envelope: envelope})
 		}
-		inbox.Put(bytes, events...)
+		inbox.PutAndCall(m.Arrived, bytes, events...)
 		clear(batch)
 		clear(events)
 		events = events[:0]
@@ -125,11 +133,12 @@ func refuse(code wire.Code, format string, arguments ...any) *wire.Result {
 	return &wire.Result{Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-// precheck spares the replica's goroutine from reading every byte of a forwarded append.
+// precheck spares the replica's goroutine from reading every byte of a bundle.
 func precheck(envelope *wire.Envelope) {
-	if forward, ok := envelope.Body.(*wire.Forward); ok {
-		if request, ok := forward.Request.(*wire.AppendRequest); ok {
-			request.Check()
-		}
+	switch body := envelope.Body.(type) {
+	case *wire.Forward:
+		body.Open(envelope.From)
+	case *wire.BundleCopy:
+		body.ID()
 	}
 }

@@ -43,6 +43,32 @@ func (c *Conversation) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
 	})
 }
 
+// deleteBookmarks refuses the topics that the user has no right to, and gives the rest to the coordinator.
+func (c *Conversation) deleteBookmarks(x *exchange, request *kmsg.OffsetDeleteRequest) {
+	names := mapped(request.Topics, func(topic kmsg.OffsetDeleteRequestTopic) string { return topic.Topic })
+	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
+		passed := *request
+		passed.Topics = nil
+		var refused []kmsg.OffsetDeleteResponseTopic
+		refuse := func(part kmsg.OffsetDeleteRequestTopicPartition) kmsg.OffsetDeleteResponseTopicPartition {
+			return kmsg.OffsetDeleteResponseTopicPartition{Partition: part.Partition, ErrorCode: protocol.TopicAuthorizationFailed}
+		}
+		for i, topic := range request.Topics {
+			if catalog.Topics[i].Denied {
+				refused = append(refused, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: mapped(topic.Partitions, refuse)})
+			} else {
+				passed.Topics = append(passed.Topics, topic)
+			}
+		}
+		x.Body = &passed
+		x.amend = func() {
+			response := x.response.(*kmsg.OffsetDeleteResponse)
+			response.Topics = append(response.Topics, refused...)
+		}
+		c.coordinate(x)
+	})
+}
+
 // bookmarks reads groups' committed offsets. They are in the log, so it needs no coordinator.
 func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) {
 	response := x.response.(*kmsg.OffsetFetchResponse)

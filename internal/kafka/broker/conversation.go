@@ -29,6 +29,9 @@ const (
 	Never = time.Duration(1<<63 - 1)
 )
 
+// ErrUnavailable is in the reason for a hang-up that is no fault of the client's, and that it should simply retry.
+var ErrUnavailable = errors.New("this node cannot answer now")
+
 // Config is what is decided about one conversation.
 type Config struct {
 	Node wire.NodeID
@@ -36,16 +39,22 @@ type Config struct {
 	CreateTopics bool
 	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
 	TopicPartitions int
+	// DeleteBeyondBytes is how much of the newest log is kept if the rest is deleted. It is 0 if nothing is ever lost.
+	DeleteBeyondBytes int64
+	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
+	MayBeProxied bool
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int
+	// NextTurn counts from 0, for all of a door's conversations together. It spreads clients over the nodes.
+	NextTurn func() int
+	// SpareID takes a producer ID that the log issued earlier and nobody has had, if the door has one. It may be nil.
+	SpareID func() (id int64, found bool)
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
-	// Host is the client's address, without its port.
-	Host string
-	// StandIn gives the door's cell for a client. Clients may share one, which at worst costs them a hop or a retry.
-	StandIn func(client string) Cell
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
 	MayUseGroup func(name string) bool
+	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead. Nil is never.
+	ShortOfMemory func() bool
 }
 
 // Conversation is the state of one connection. Only one thread may call it at a time.
@@ -53,15 +62,21 @@ type Conversation struct {
 	config Config
 	now    time.Duration
 
-	exchanges  []*exchange // In the order of their requests.
-	unbegun    int
-	lastID     wire.RequestID
-	questions  map[wire.RequestID]question
-	fetcher    fetcher
-	forwarding forwarding
-	batches    int // How many have been produced.
-	gaps       gaps
-	standIn    standIn
+	exchanges   []*exchange // In the order of their requests.
+	unbegun     int
+	lastID      wire.RequestID
+	questions   map[wire.RequestID]question
+	fetcher     fetcher
+	batches     int // How many have been produced.
+	resubmitted int // How many times one has been sent again.
+	gaps        gaps
+	producerIDs producerIDs
+	steering    steering
+
+	exchangeBytes int // The sum of the exchanges' bytes.
+
+	welcome *wire.Welcome // The replica's latest.
+	served  bool          // Some request other than ApiVersions has been answered.
 
 	effects Effects
 }
@@ -84,6 +99,7 @@ type exchange struct {
 	protocol.Request
 	response  kmsg.Response // Nil if the client wants none.
 	amend     func()        // If not nil, completes the coordinator's response.
+	bytes     int           // About how much memory the request and the response hold.
 	arrivedAt time.Duration
 	begun     bool
 	awaited   int
@@ -107,6 +123,14 @@ func New(config Config) *Conversation {
 
 // Full reports that the connection should not be read for now. So a produce that is read begins at once.
 func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
+
+// Held is about how much memory the conversation holds. A response counts until Flush has returned it.
+func (c *Conversation) Held() int { return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes }
+
+func (c *Conversation) grow(x *exchange, bytes int) {
+	x.bytes += bytes
+	c.exchangeBytes += bytes
+}
 
 // Laborious reports whether a request, however small, may take far longer to serve than to read: it has batches
 // expanded or encoded anew, or makes each fetch a walk over many partitions.
@@ -137,12 +161,9 @@ func Laborious(request protocol.Request) bool {
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 	c.now = now
-	// An ApiVersions request that is too new cannot be read, not even for its client's ID.
-	if c.standIn.until == nil && request.Body.Key() != kmsg.ApiVersions.Int16() {
-		c.introduce(request.Client)
-	}
 	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
+	c.grow(x, request.Bytes)
 	c.unbegun++
 	c.beginEarly()
 }
@@ -184,6 +205,8 @@ func (c *Conversation) begin(x *exchange) {
 		c.epochEnds(x, request)
 	case *kmsg.OffsetFetchRequest:
 		c.bookmarks(x, request)
+	case *kmsg.OffsetDeleteRequest:
+		c.deleteBookmarks(x, request)
 	case *kmsg.OffsetCommitRequest:
 		c.commit(x, request)
 	case *kmsg.CreateTopicsRequest:
@@ -208,9 +231,12 @@ func (c *Conversation) begin(x *exchange) {
 // FromCoordinator takes in the response to the last ToCoordinator.
 func (c *Conversation) FromCoordinator(response kmsg.Response) {
 	x := c.exchanges[0]
-	if x.response, x.awaited = response, 0; x.amend != nil {
+	x.response = response
+	x.awaited = 0
+	if x.amend != nil {
 		x.amend()
 	}
+	c.grow(x, protocol.GroupResponseBytes(response))
 }
 
 // FromReplica takes in a reply, whose entries may be only lent: then the next Flush's responses are too.
@@ -220,9 +246,22 @@ func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
 	if result, ok := reply.(*wire.Result); ok && id == 0 {
 		c.hangUp(errors.New(result.Detail))
 	}
+	if welcome, ok := reply.(*wire.Welcome); ok {
+		c.welcome = welcome
+		return
+	}
 	if pong, ok := reply.(*wire.Pong); ok {
-		c.noteLeader(pong)
-	} else if !c.settle(id, reply) {
+		c.observePong(pong)
+		return
+	}
+	if id != 0 && id == c.steering.catalogID {
+		c.evict(reply)
+		return
+	}
+	if c.producerIDs.receive(reply) {
+		return
+	}
+	if !c.settle(id, reply) {
 		c.fetcher.receive(id, reply)
 	}
 }
@@ -241,7 +280,6 @@ func (c *Conversation) settle(id wire.RequestID, reply wire.Message) bool {
 // Flush returns all effects since the last Flush.
 func (c *Conversation) Flush(now time.Duration) Effects {
 	c.now, c.effects.WakeAt = now, Never
-	c.giveUpForwards()
 	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
 		x := c.exchanges[0]
 		if !x.begun {
@@ -249,15 +287,18 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 			c.beginEarly()
 		}
 		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
+		wakeAt = min(wakeAt, c.producerIDs.advance(now, c.config.SpareID))
 		if x.awaited > 0 {
-			if c.effects.WakeAt = min(wakeAt, x.deadline, c.forwarding.wakeAt()); now >= x.deadline {
+			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
 				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
 			}
 			break
 		}
 		if x.response != nil && c.effects.HangUp == nil {
-			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response})
+			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
 		}
+		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
+		c.exchangeBytes -= x.bytes
 		c.exchanges[0], c.exchanges = nil, c.exchanges[1:]
 	}
 	c.fetcher.endTurn()
@@ -294,9 +335,10 @@ func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID
 func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
 	c.ask(x, request, &request.ID, func(reply wire.Message) {
 		if catalog, ok := reply.(*wire.Catalog); ok {
+			c.grow(x, catalog.Size())
 			then(catalog)
-		} else {
-			c.hangUp(errors.New(reply.(*wire.Result).Detail))
+		} else if !c.excuse(x, request.Topics) {
+			c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, reply.(*wire.Result).Detail))
 		}
 	})
 }
@@ -312,4 +354,9 @@ func mapped[From, To any](from []From, convert func(From) To) []To {
 		to[i] = convert(from[i])
 	}
 	return to
+}
+
+// write has the leader decide a write. This node forwards it if need be, and always answers.
+func (c *Conversation) write(x *exchange, request wire.Write, then func(*wire.Result)) {
+	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
 }

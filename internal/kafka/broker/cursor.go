@@ -11,6 +11,13 @@ import (
 // StreamHeader is the header that names each record's stream in the topic of the whole log.
 const StreamHeader = "tideline-stream"
 
+const (
+	// recordFraming is more than the lengths and numbers of most records take.
+	recordFraming = 32
+	// wholeLogBytes bounds one fetch of the topic of the whole log, whose records are expanded and copied for each.
+	wholeLogBytes = 8 << 20
+)
+
 // partition is one partition of a topic.
 type partition struct {
 	topic  string
@@ -39,8 +46,10 @@ func (p partition) span(delivery wire.Delivery) (first, end wire.Offset) {
 // replica no more than a native one, and one that is behind finds its next batches waiting.
 type cursor struct {
 	partition
-	read   wire.RequestID
-	usedAt time.Duration
+	read       wire.RequestID
+	usedAt     time.Duration
+	place      int // In the fetcher's cursors.
+	pollNumber int // Of the latest fetch that named it.
 
 	next     wire.Offset // Where the client's next fetch should begin.
 	end      wire.Offset // Where what has arrived ends.
@@ -75,9 +84,12 @@ func (r *cursor) receive(reply wire.Message) {
 
 // take removes whole batches that fit in room, and returns their size. If it must, it takes one that does not fit.
 func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
+	if r.isWholeLog() {
+		room = min(room, wholeLogBytes)
+	}
 	batches = make([]wire.Batch, 0, min(len(r.waiting), max(room, 0)/wire.BatchHeaderBytes))
 	taken := 0
-	for taken < len(r.waiting) {
+	for taken < len(r.waiting) && (size < room || size == 0 && must) {
 		batch := r.waiting[taken].Batch
 		if r.isWholeLog() {
 			batch = label(r.waiting[taken:], wire.Index(r.next), room-size)
@@ -113,30 +125,40 @@ func (r *cursor) keep() {
 }
 
 // label encodes deliveries anew as one batch of the topic of the whole log, from an index on and to about a size. The
-// limit matters: a compressed batch of tiny records can grow ten thousand times.
+// limit matters: a compressed batch can grow ten thousand times.
 func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
 	// A batch takes no further delivery once it has enoughRecords.
-	const framing, enoughRecords = 32, 256
-	expected, term := min(len(deliveries), enoughRecords), deliveries[0].Batch.Term()
-	records, headers, names := make([]wire.Record, 0, expected), make([]wire.Header, 0, expected), []byte(nil)
-	room -= wire.BatchHeaderBytes
+	const enoughRecords = 256
+	deliveries = deliveries[:min(len(deliveries), enoughRecords)]
+	expected := 0
 	for _, delivery := range deliveries {
-		if len(records) >= enoughRecords || len(records) > 0 && room <= 0 || delivery.Batch.Term() != term {
+		expected += len(delivery.Batch) + len(delivery.Stream)
+	}
+	builder := wire.NewBatchBuilder(min(expected, room))
+	hasRoom := func() bool { return builder.Count() == 0 || builder.Size() < room }
+	term, header := deliveries[0].Batch.Term(), wire.Header{Name: StreamHeader}
+	for _, delivery := range deliveries {
+		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Term() != term {
 			break
 		}
-		names = append(names, delivery.Stream...)
-		index, header := delivery.Index, wire.Header{Name: StreamHeader, Value: names[len(names)-len(delivery.Stream):]}
+		header.Value = append(header.Value[:0], delivery.Stream...)
+		index, full := delivery.Index, false
 		// The records were parsed before they entered the log, and their checksum still holds.
-		delivery.Batch.Records(func(record wire.Record) {
-			if index++; index > from && (room > 0 || len(records) == 0) {
-				first := len(headers)
-				headers = append(append(headers, record.Headers...), header)
-				record.Headers = headers[first:]
-				records, room = append(records, record), room-record.Size()-framing
+		records, _ := delivery.Batch.Expand()
+		builder.Grow(min(records.Size(), room-builder.Size()))
+		records.Scan(func(record wire.RawRecord) {
+			framing := len(header.Name) + len(header.Value) + 2*record.HeaderCount + recordFraming
+			full = full || builder.Count() > 0 && builder.Size()+record.Size()+framing > room
+			if index >= from && !full {
+				builder.Add(&record, header)
 			}
+			index++
 		})
+		if full {
+			break
+		}
 	}
-	batch := wire.NewBatch(records...)
+	batch := builder.Finish()
 	batch.Place(wire.Offset(from), term)
 	return batch
 }

@@ -35,13 +35,16 @@ const (
 // fetcher serves a connection's fetches, one at a time.
 type fetcher struct {
 	*Conversation
-	poll *poll // The fetch that is waiting for entries.
+	poll  *poll // The fetch that is waiting for entries.
+	polls int   // How many there have been.
 
-	catalog   *wire.Catalog
-	topics    map[string]*wire.TopicView // The catalog's.
-	catalogAt time.Duration
-	adriftAt  time.Duration // When a catalog first showed no leader, or Never.
-	steerAt   time.Duration // When a fetch may next be sent elsewhere, or Never before the first.
+	catalog      *wire.Catalog
+	topics       map[string]*wire.TopicView // The catalog's.
+	catalogBytes int
+	catalogAt    time.Duration
+	adriftAt     time.Duration // When a catalog first showed no leader, or Never.
+	steerAt      time.Duration // When a fetch may next be sent elsewhere, or Never before the first.
+	steered      int           // How many times one has been.
 
 	cursors      []*cursor
 	fed          []*cursor // Those that got entries in this turn.
@@ -100,6 +103,7 @@ func (f *fetcher) refresh(x *exchange, request *kmsg.FetchRequest, linearizable 
 	names := mapped(request.Topics, func(topic kmsg.FetchRequestTopic) string { return topic.Topic })
 	f.consult(x, &wire.CatalogRequest{Linearizable: linearizable, Topics: names}, func(catalog *wire.Catalog) {
 		f.catalog, f.catalogAt, f.topics = catalog, f.now, make(map[string]*wire.TopicView, len(names))
+		f.catalogBytes = catalog.Size()
 		for i, name := range names {
 			f.topics[name] = &catalog.Topics[i]
 		}
@@ -121,8 +125,10 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	response.Version = request.Version
 	x.response = response
 	x.awaited++
+	f.polls++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
 	f.poll = &poll{exchange: x, request: request, began: f.now, until: f.now + wait}
+	evicted := !f.admit()
 	readFrom := int32(-1)
 	if f.steerAt == Never && !f.config.Crowded {
 		f.steerAt = f.now + steerEvery
@@ -143,10 +149,12 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 				part.Code = absent(view)
 			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
 				part.Code = protocol.OffsetOutOfRange
-			case f.now-f.adriftAt > leaderlessLimit:
+			case evicted, f.now-f.adriftAt > leaderlessLimit:
 				part.Code = protocol.NotLeaderOrFollower
 			case readFrom >= 0 && asked.FetchOffset <= part.End:
 				part.ReadFrom = readFrom
+			case f.byPartition[at] != nil && f.byPartition[at].pollNumber == f.polls:
+				continue // A partition that is named twice is served once.
 			default:
 				maxBytes := int(asked.PartitionMaxBytes)
 				r := f.seek(at, wire.Offset(asked.FetchOffset), maxBytes)
@@ -159,13 +167,17 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	}
 }
 
-// steer chooses a follower for a consumer that has come to the leader, or returns -1. It takes them in turn, so that
-// a consumer that is sent back by one gets another.
+// steer chooses another node for a consumer to fetch from, or returns -1. It takes them in turn, so that a consumer that
+// is sent back by one gets another.
 func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
-	for range f.catalog.Readers {
-		f.config.Spread++
-		id := f.catalog.Readers[f.config.Spread%len(f.catalog.Readers)]
-		if _, found := findBroker(f.catalog, id); found && request.Version >= 11 {
+	if request.Version < 11 {
+		return -1
+	}
+	sources := f.betterSources(f.catalog)
+	for range sources {
+		f.steered++
+		id := sources[(f.config.Spread+f.steered)%len(sources)]
+		if _, found := findBroker(f.catalog, id); found {
 			return int32(id)
 		}
 	}
@@ -179,7 +191,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	if r == nil || r.next != offset {
 		f.close(r)
 		window := max(1, min(openingBytes, allowed, shareBytes-f.credit))
-		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window}
+		r = &cursor{partition: at, read: f.nextID(), next: offset, window: window, place: len(f.cursors)}
 		f.cursors, f.byPartition[at], f.byRead[r.read] = append(f.cursors, r), r, r
 		f.credit += r.window
 		read := &wire.ReadRequest{
@@ -192,7 +204,9 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 		f.tell(read)
 	}
 	r.usedAt, r.allowed = f.now, max(r.allowed, allowed)
+	r.pollNumber = f.polls
 	f.widen(r)
+	f.returnCredit(r)
 	return r
 }
 
@@ -211,7 +225,11 @@ func (f *fetcher) close(r *cursor) {
 		return
 	}
 	f.tell(&wire.Cancel{ID: r.read})
-	f.cursors = slices.DeleteFunc(f.cursors, func(other *cursor) bool { return other == r })
+	last := len(f.cursors) - 1
+	f.cursors[r.place] = f.cursors[last]
+	f.cursors[r.place].place = r.place
+	f.cursors[last] = nil
+	f.cursors = f.cursors[:last]
 	delete(f.byPartition, r.partition)
 	delete(f.byRead, r.read)
 	f.held, f.credit = f.held-r.waitingBytes, f.credit-r.window
@@ -273,6 +291,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	room, must := min(int(p.request.MaxBytes), heldBytes), true
 	for _, part := range p.parts {
 		size := f.fill(part, min(room, part.maxBytes), must)
+		f.grow(p.exchange, 2*size) // The batches, and their encoding.
 		room, must = room-size, must && size == 0
 	}
 	p.awaited--
@@ -293,9 +312,16 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 	part.Batches, size = r.take(room, must)
 	f.held += r.waitingBytes
 	part.End = max(part.End, int64(r.end))
-	if len(r.waiting) == 0 && r.spent > r.window/2 {
+	if f.config.ShortOfMemory == nil || !f.config.ShortOfMemory() {
+		f.returnCredit(r) // Otherwise the next fetch does, and nothing is held while the client works through this one.
+	}
+	return size
+}
+
+// returnCredit lets a read go on once all that it sent has been taken.
+func (f *fetcher) returnCredit(r *cursor) {
+	if len(r.waiting) == 0 && r.spent > r.window/2 && r.failure == protocol.None {
 		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(r.spent)})
 		r.spent = 0
 	}
-	return size
 }

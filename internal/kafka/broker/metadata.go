@@ -11,12 +11,14 @@ import (
 	"tideline/internal/wire"
 )
 
-// metadata is linearizable. So it never names a deposed leader or misses a topic that was just created, and during
-// an election it waits instead of using up the client's retries. Only a client that names its topics may be given a
-// [standIn] for their leader. A listing of all topics, and the controller, always show the true one.
+// partitionBytes is about what one partition takes in a metadata response, built and then encoded.
+const partitionBytes = 160
+
+// metadata is linearizable. So it never misses a topic that was just created, and during an election it waits instead
+// of using up the client's retries. The controller is Raft's leader. The partitions' leader is chosen in steering.go.
 func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
-		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true})
+		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
 		return
 	}
 	names := mapped(request.Topics, func(topic kmsg.MetadataRequestTopic) string { return protocol.Text(topic.Topic) })
@@ -30,37 +32,68 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 			}
 			creating++
 			create := &wire.TopicRequest{Name: topic.Name, Partitions: uint32(c.config.TopicPartitions)}
-			c.forward(x, create, forwardPatience, func(result *wire.Result) {
-				if result.Code == wire.Denied {
+			c.write(x, create, func(result *wire.Result) {
+				switch result.Code {
+				case wire.Denied:
 					ifMissing = protocol.UnknownTopicOrPartition
+				case wire.OverQuota:
+					ifMissing = protocol.PolicyViolation
 				}
 				if creating--; creating == 0 {
-					c.consult(x, current(names), func(catalog *wire.Catalog) { c.direct(x, catalog, ifMissing) })
+					c.consult(x, current(names), func(catalog *wire.Catalog) { c.describeNamed(x, catalog, names, ifMissing) })
 				}
 			})
 		}
 		if creating == 0 {
-			c.direct(x, catalog, protocol.UnknownTopicOrPartition)
+			c.describeNamed(x, catalog, names, protocol.UnknownTopicOrPartition)
 		}
 	})
 }
 
-func (c *Conversation) direct(x *exchange, catalog *wire.Catalog, ifMissing protocol.Code) {
-	if len(catalog.Topics) == 0 {
-		c.describe(x, catalog, catalog.Leader, ifMissing)
-		return
+func (c *Conversation) describeNamed(x *exchange, catalog *wire.Catalog, names []string, ifMissing protocol.Code) {
+	leader := catalog.Leader
+	if len(names) > 0 { // A request for the brokers alone must not use up a turn.
+		leader = c.partitionLeader(catalog, names)
+	} else {
+		// This answer moves no partition, so it must not take away a broker that the client has just been given. franz-go
+		// would wait up to 5 s for another, though a watchdog or a balancer serves it at that broker's address.
+		catalog.Alive = slices.Concat(catalog.Alive, catalog.Lapsed)
 	}
-	c.chooseLeader(x, catalog, func(leader wire.NodeID) { c.describe(x, catalog, leader, ifMissing) })
+	c.describe(x, catalog, leader, ifMissing)
+}
+
+// excuse answers a metadata request with "no leader" where the conversation would otherwise hang up, and reports whether
+// it has. Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
+// fail its buffered records. Without a proxy it is better to hang up, since the client then asks another node at once.
+func (c *Conversation) excuse(x *exchange, topics []string) bool {
+	response, isMetadata := x.response.(*kmsg.MetadataResponse)
+	if !isMetadata || len(topics) == 0 || !c.config.MayBeProxied || c.served || c.welcome == nil || len(c.welcome.Members) == 0 {
+		return false
+	}
+	known := &wire.Catalog{Cluster: c.welcome.Cluster, Members: c.welcome.Members}
+	for _, member := range known.Members {
+		known.Alive = append(known.Alive, member.ID) // Any of them may be, for all that this node can tell.
+	}
+	for _, name := range topics {
+		known.Topics = append(known.Topics, wire.TopicView{Name: name})
+	}
+	c.describe(x, known, 0, protocol.LeaderNotAvailable)
+	return len(response.Brokers) > 0
 }
 
 func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
 	return c.config.CreateTopics && (request.AllowAutoTopicCreation || request.Version < 4)
 }
 
-func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest) {
+// listTopics describes every topic, a page at a time. The leader is 0 until the first page has chosen it.
+func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader wire.NodeID) {
 	c.consult(x, page, func(catalog *wire.Catalog) {
-		if c.describe(x, catalog, catalog.Leader, protocol.None); catalog.Next != 0 {
-			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next})
+		if leader == 0 {
+			leader = c.partitionLeader(catalog, nil)
+		}
+		c.describe(x, catalog, leader, protocol.None)
+		if catalog.Next != 0 {
+			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next}, leader)
 		}
 	})
 }
@@ -98,6 +131,8 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 		topic := kmsg.NewMetadataResponseTopic()
 		// Being internal keeps the whole log out of subscriptions by pattern.
 		topic.Topic, topic.IsInternal = new(view.Name), view.Name == wire.WholeLogTopic
+		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, 0, view.Partitions)
+		c.grow(x, partitionBytes*int(view.Partitions))
 		for each.Partition = 0; view.Has(int(each.Partition)); each.Partition++ {
 			topic.Partitions = append(topic.Partitions, each)
 		}

@@ -18,6 +18,7 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 	response := x.response.(*kmsg.ListOffsetsResponse)
 	names := mapped(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) string { return topic.Topic })
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		searched := make(map[partition]bool)
 		for i, topic := range request.Topics {
 			view, parts := &catalog.Topics[i], make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
 			response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: parts})
@@ -34,7 +35,10 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term)
 				case asked.Timestamp == earliest && !catalog.Trimmed:
 					part.Offset = int64(view.Start(at.number))
+				case searched[at]: // Or a small request could have one batch read and expanded without end.
+					part.ErrorCode = protocol.InvalidRequest
 				default:
+					searched[at] = true
 					c.search(x, view, at, asked.Timestamp, part)
 				}
 			}
@@ -74,7 +78,7 @@ func (c *Conversation) search(
 		found := false
 		if !ok || entries.Deliveries(func(delivery wire.Delivery) {
 			offset, _ := at.span(delivery)
-			delivery.Batch.Records(func(record wire.Record) {
+			delivery.Batch.Scan(func(record wire.RawRecord) {
 				if !found && (time == earliest || record.Time >= time) && start < end {
 					found, part.Offset = true, int64(max(offset, start))
 					if time != earliest {

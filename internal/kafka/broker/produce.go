@@ -2,15 +2,18 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
-	"tideline/internal/state"
 	"tideline/internal/wire"
 )
 
 const noTransactions = "Tideline has no transactions: leave transactional.id unset"
+
+// repeatMessage goes with the success of a retry, for which Kafka has no code. Only an error message can say it.
+const repeatMessage = "repeat: an earlier try saved this batch"
 
 // produce makes each partition's batch an append of its own, since Kafka lets them fail apart. Whatever acks says,
 // a success means that a majority has the batch on disk.
@@ -19,23 +22,24 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 	if request.Acks == 0 {
 		x.response = nil
 	}
-	hinting := false
 	answer := func(part *kmsg.ProduceResponseTopicPartition, code protocol.Code, detail string) {
 		part.ErrorCode, part.ErrorMessage = code, protocol.Nullable(detail)
-		switch {
-		case request.Acks == 0 && code != protocol.None:
+		if request.Acks == 0 && code != protocol.None {
 			c.hangUp(fmt.Errorf("a batch sent with acks=0 failed with code %d", code)) // There is no other way to tell.
-		case code == protocol.NotLeaderOrFollower && !hinting && !c.standsIn():
-			hinting = true
-			c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) { c.redirect(x, response, catalog) })
 		}
 	}
+	evicted := false
+	if request.Acks != 0 { // A producer that reads no responses would lose what was refused.
+		evicted = !c.admit()
+	}
+	requestBytes := x.Bytes + batchBytes(request)
 	response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for i, topic := range request.Topics {
 		parts := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
 		response.Topics[i].Topic, response.Topics[i].Partitions = topic.Topic, parts
 		for j, sent := range topic.Partitions {
 			part, batch := &parts[j], wire.Batch(sent.Records)
+			topic.Partitions[j].Records = nil // The exchange may wait long, and is not charged for the batch.
 			part.Default()
 			// A log start of -1 would make Java retry for ever after UnknownProducerID, without raising its epoch.
 			part.Partition, part.BaseOffset, part.LogStartOffset = sent.Partition, -1, 0
@@ -43,40 +47,42 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 				answer(part, code, detail)
 				continue
 			}
+			if evicted {
+				answer(part, protocol.NotLeaderOrFollower, "this node is slow: use another")
+				continue
+			}
+			batch = detach(batch, requestBytes)
 			c.save(x, wire.PartitionStream(topic.Topic, int(sent.Partition)), batch, func(code protocol.Code, result *wire.Result) {
 				if code == protocol.None {
 					part.BaseOffset = int64(result.Offset)
 				}
-				answer(part, code, result.Detail)
+				detail := result.Detail
+				if result.Repeat {
+					detail = repeatMessage
+				}
+				answer(part, code, detail)
 			})
-			topic.Partitions[j].Records = nil
 		}
 	}
 }
 
-func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then func(protocol.Code, *wire.Result)) {
-	saving := &wire.AppendRequest{ToTopic: true}
-	saving.Batches = []wire.StreamBatch{{Stream: stream, Batch: batch}}
-	c.batches++
-	sent := sentBatch{stream: stream, ordinal: c.batches, at: x.arrivedAt}
-	if len(batch) >= wire.BatchHeaderBytes {
-		sent.mark, _ = batch.Producer()
+func batchBytes(request *kmsg.ProduceRequest) (bytes int) {
+	for _, topic := range request.Topics {
+		for _, part := range topic.Partitions {
+			bytes += len(part.Records)
+		}
 	}
-	if !c.standsIn() {
-		c.ask(x, saving, &saving.ID, func(reply wire.Message) {
-			result := reply.(*wire.Result)
-			then(c.gaps.revise(protocol.ProduceCode(result, batch), sent), result)
-		})
-		return
+	return bytes
+}
+
+// detach copies a batch that is the lesser part of its request. A batch is charged only for its own bytes, but would keep
+// the whole request in memory while it waits, long after the rest had been answered.
+func detach(batch wire.Batch, requestBytes int) wire.Batch {
+	const negligibleBytes = 4 << 10
+	if requestBytes > 2*len(batch)+negligibleBytes {
+		return slices.Clone(batch)
 	}
-	// A batch that is passed on may never be answered, so no limit counts it, and nothing here may keep a good one.
-	var damaged wire.Batch
-	if batch.Damaged() {
-		damaged = batch
-	}
-	c.forward(x, saving, forwardPatience, func(result *wire.Result) {
-		then(c.gaps.revise(protocol.ProduceCode(result, damaged), sent), result)
-	})
+	return batch
 }
 
 func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (protocol.Code, string) {
@@ -93,48 +99,4 @@ func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (
 		return protocol.UnknownTopicOrPartition, ""
 	}
 	return protocol.None, ""
-}
-
-// redirect asks about the client just as metadata does. So one that keeps coming back is served in the end, even if it
-// has another address on each connection.
-func (c *Conversation) redirect(x *exchange, response *kmsg.ProduceResponse, catalog *wire.Catalog) {
-	c.chooseLeader(x, catalog, func(leader wire.NodeID) {
-		if leader == catalog.Leader {
-			hintAtLeader(response, catalog)
-		}
-	})
-}
-
-// hintAtLeader spares a client its pause and its round of metadata after a handover.
-func hintAtLeader(response *kmsg.ProduceResponse, catalog *wire.Catalog) {
-	leader, found := findBroker(catalog, catalog.Leader)
-	if !found {
-		return
-	}
-	response.Brokers = []kmsg.ProduceResponseBroker{{NodeID: leader.NodeID, Host: leader.Host, Port: leader.Port}}
-	for _, topic := range response.Topics {
-		for i := range topic.Partitions {
-			if part := &topic.Partitions[i]; part.ErrorCode == protocol.NotLeaderOrFollower {
-				part.CurrentLeader.LeaderID, part.CurrentLeader.LeaderEpoch = leader.NodeID, int32(catalog.Term)
-			}
-		}
-	}
-}
-
-func (c *Conversation) initProducer(x *exchange, request *kmsg.InitProducerIDRequest) {
-	response := x.response.(*kmsg.InitProducerIDResponse)
-	if request.TransactionalID != nil {
-		response.ErrorCode = protocol.TransactionalIDAuthorizationFailed
-		return
-	}
-	c.forward(x, &wire.ClientRequest{Action: wire.OpenID}, forwardPatience, func(result *wire.Result) {
-		switch result.Code {
-		case wire.OK:
-			response.ProducerID = state.ProducerID(result.Client)
-		case wire.Denied:
-			response.ErrorCode = protocol.ClusterAuthorizationFailed
-		default:
-			response.ErrorCode = protocol.CoordinatorLoadInProgress // Every client takes this to mean "ask again".
-		}
-	})
 }

@@ -15,7 +15,7 @@ func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then
 		then(protocol.InvalidTopic, new("a topic's name has up to 249 letters, digits, '.', '_' and '-', and is not _all"), 0)
 		return
 	}
-	c.forward(x, request, forwardPatience, func(result *wire.Result) {
+	c.write(x, request, func(result *wire.Result) {
 		then(protocol.TopicCode(result.Code), protocol.Nullable(result.Detail), result.Offset)
 	})
 }
@@ -27,7 +27,7 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 	for _, topic := range request.Topics {
 		mentions[topic.Topic]++
 	}
-	configs := mapped(topicSettings, func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
+	configs := mapped(c.topicSettings(), func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
 		return kmsg.CreateTopicsResponseTopicConfig{
 			Name: fixed.name, Value: &fixed.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig),
 		}
@@ -39,7 +39,7 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 		if topic.NumPartitions == -1 {
 			answer.NumPartitions = int32(cmp.Or(len(topic.ReplicaAssignment), c.config.TopicPartitions))
 		}
-		switch err := checkSettings(topic.Configs); {
+		switch err := c.checkSettings(topic.Configs); {
 		case mentions[topic.Topic] > 1:
 			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("the request names this topic twice")
 		case err != nil:

@@ -48,8 +48,12 @@ func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
 		return len(filter) == 0 ||
 			slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
 	}
+	var listed [stable + 1]bool
+	for p := range listed {
+		listed[p] = passes(request.StatesFilter, phase(p).String()) && passes(request.TypesFilter, classic)
+	}
 	for _, g := range c.sorted() {
-		if passes(request.StatesFilter, g.phase.String()) && passes(request.TypesFilter, classic) {
+		if listed[g.phase] {
 			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
 				Group: g.name, ProtocolType: g.kind, GroupState: g.phase.String(), GroupType: classic,
 			})
@@ -60,12 +64,13 @@ func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
 
 func (c *Coordinator) deleteGroups(call Call, request *kmsg.DeleteGroupsRequest) {
 	response := request.ResponseKind().(*kmsg.DeleteGroupsResponse)
-	response.Groups = make([]kmsg.DeleteGroupsResponseGroup, len(request.Groups))
-	left := len(request.Groups)
+	names := slices.Compact(slices.Sorted(slices.Values(request.Groups))) // Each name is a write.
+	response.Groups = make([]kmsg.DeleteGroupsResponseGroup, len(names))
+	left := len(names)
 	if left == 0 {
 		call.Answer(response)
 	}
-	for i, name := range request.Groups {
+	for i, name := range names {
 		finish := func(code protocol.Code) {
 			response.Groups[i].Group, response.Groups[i].ErrorCode = name, code
 			if left--; left == 0 {
@@ -75,7 +80,7 @@ func (c *Coordinator) deleteGroups(call Call, request *kmsg.DeleteGroupsRequest)
 		switch g, code := c.find(name, protocol.GroupIDNotFound); {
 		case g == nil:
 			finish(code)
-		case g.phase != empty:
+		case g.phase != empty || len(g.departures.next) > 0: // A departure that was written later would revive the group.
 			finish(protocol.NonEmptyGroup)
 		default:
 			g.delete(finish)

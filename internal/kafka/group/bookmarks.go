@@ -1,8 +1,6 @@
 package group
 
 import (
-	"slices"
-
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
@@ -57,10 +55,11 @@ func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteReque
 		return
 	}
 	var batch bookmarking
+	subscribed := g.subscribed(request.Topics)
 	for _, topic := range request.Topics {
 		parts := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
 		response.Topics = append(response.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: parts})
-		inUse := g.subscribesTo(topic.Topic)
+		inUse := subscribed(topic.Topic)
 		for i, part := range topic.Partitions {
 			if parts[i].Partition = part.Partition; inUse {
 				parts[i].ErrorCode = protocol.GroupSubscribedToTopic
@@ -72,12 +71,25 @@ func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteReque
 	batch.save(g, code, func() { call.Answer(response) })
 }
 
-// subscribesTo assumes the worst of a subscription that it cannot read.
-func (g *group) subscribesTo(topic string) bool {
-	return slices.ContainsFunc(g.members, func(m *member) bool {
-		topics, known := m.topics(g.strategy)
-		return !known || slices.Contains(topics, topic)
-	})
+// subscribed tells which of the topics some member subscribes to. It assumes the worst of a subscription that it
+// cannot read.
+func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic string) bool {
+	inUse := make(map[string]bool, len(topics))
+	for _, topic := range topics {
+		inUse[topic.Topic] = false
+	}
+	for _, m := range g.members {
+		names, known := m.topics(g.strategy)
+		if !known {
+			return func(string) bool { return true }
+		}
+		for _, name := range names {
+			if _, asked := inUse[name]; asked {
+				inUse[name] = true
+			}
+		}
+	}
+	return func(topic string) bool { return inUse[topic] }
 }
 
 // bookmarking is the bookmarks of one request, and where the response wants each one's outcome.
@@ -109,5 +121,5 @@ func (b *bookmarking) save(g *group, refusal protocol.Code, then func()) {
 		finish(refusal)
 		return
 	}
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Group: wire.Group{Bookmarks: b.bookmarks}}, finish)
+	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Bookmarks: b.bookmarks}}, finish)
 }

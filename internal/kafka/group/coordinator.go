@@ -10,8 +10,9 @@
 //	              └─────────────┴─────────────┘
 //
 // Heartbeats stay in memory. Committed offsets go to the log, and so does the roster of each generation before any
-// member hears its assignment. A new leader loads the rosters, so an election causes no rebalance. Every write names the
-// term that it was decided in, so a coordinator that has been deposed without knowing it can change nothing.
+// member hears its assignment, and a member's departure before it is answered. A new leader loads the rosters, so an
+// election causes no rebalance. Every write names the term that it was decided in, so a coordinator that has been deposed
+// without knowing it can change nothing.
 package group
 
 import (
@@ -36,14 +37,20 @@ const (
 type Call struct {
 	protocol.Request
 	Host string // Where it came from, for people to read.
+	User string // Who sent it, if there is security.
 	// Answer is called exactly once, during some call of the coordinator. It must not block.
 	Answer func(kmsg.Response)
 }
 
 // Coordinator holds the groups while its replica leads. Only one thread may call it at a time.
 type Coordinator struct {
+	// UserBytes bounds the memory that one user's groups and members hold.
+	UserBytes int
+	usage     map[string]int
+
 	node wire.NodeID
 	now  time.Duration
+	user string // Whose request is being handled.
 
 	leader  wire.NodeID
 	term    wire.Term
@@ -62,6 +69,7 @@ type Coordinator struct {
 // NewCoordinator makes the coordinator of a replica.
 func NewCoordinator(node wire.NodeID) *Coordinator {
 	return &Coordinator{
+		UserBytes: DefaultUserBytes, usage: make(map[string]int),
 		node: node, questions: make(map[wire.RequestID]func(wire.Message)),
 		toReplica: []wire.Message{&wire.Hello{Version: wire.ProtocolVersion}},
 	}
@@ -82,7 +90,9 @@ func (c *Coordinator) Tick(now time.Duration) {
 		ping := new(wire.Ping)
 		c.ask(ping, &ping.ID, func(reply wire.Message) {
 			c.pinging = false
-			c.follow(reply.(*wire.Pong))
+			if pong, ok := reply.(*wire.Pong); ok {
+				c.follow(pong)
+			}
 		})
 	}
 	for ; len(c.held) > 0 && now >= c.held[0].heldUntil; c.held = c.held[1:] {
@@ -91,9 +101,20 @@ func (c *Coordinator) Tick(now time.Duration) {
 	}
 	if now >= c.sweepAt {
 		c.sweepAt = now + 4*TickEvery
-		for _, g := range c.sorted() {
+		groups := c.sorted()
+		for _, g := range groups {
 			g.expire()
 		}
+		c.recount(groups)
+	}
+}
+
+// Abandon answers every call that is waiting, for a driver that has lost its connection to the replica. The coordinator
+// cannot be used afterwards. Its clients find the next one, as they do after an election.
+func (c *Coordinator) Abandon() {
+	c.follow(new(wire.Pong))
+	for _, id := range slices.Sorted(maps.Keys(c.questions)) {
+		c.FromReplica(c.now, &wire.Result{ID: id, Code: wire.Unknown})
 	}
 }
 
@@ -110,6 +131,7 @@ func (c *Coordinator) FromReplica(now time.Duration, reply wire.Message) {
 // FromClient takes in a request.
 func (c *Coordinator) FromClient(now time.Duration, call Call) {
 	c.now = now
+	c.user = call.User
 	switch request := call.Body.(type) {
 	case *kmsg.JoinGroupRequest:
 		c.join(call, request)
@@ -149,14 +171,28 @@ func (c *Coordinator) follow(pong *wire.Pong) {
 		return
 	}
 	c.loading = true
-	request := &wire.CatalogRequest{Linearizable: true, ListGroups: true}
+	c.load(c.term, 0, nil)
+}
+
+// load reads the saved groups, a page at a time. Only this coordinator changes groups in its term, so pages from one term
+// agree. If the term ends first it gives up, and the next Pong starts it again.
+func (c *Coordinator) load(term wire.Term, from uint64, loaded []wire.GroupView) {
+	request := &wire.CatalogRequest{Linearizable: true, ListGroups: true, From: from}
 	c.ask(request, &request.ID, func(reply wire.Message) {
+		catalog, ok := reply.(*wire.Catalog)
+		if !ok || catalog.Term != term || c.term != term || catalog.Leader != c.node {
+			c.loading = false
+			return
+		}
+		loaded = append(loaded, catalog.Groups...)
+		if catalog.Next != 0 {
+			c.load(term, catalog.Next, loaded)
+			return
+		}
 		c.loading = false
-		if catalog, ok := reply.(*wire.Catalog); ok && catalog.Term == c.term && catalog.Leader == c.node {
-			c.groups = make(map[string]*group, len(catalog.Groups))
-			for _, saved := range catalog.Groups {
-				c.create(saved.Name).restore(saved.Group)
-			}
+		c.groups = make(map[string]*group, len(loaded))
+		for _, saved := range loaded {
+			c.create(saved.Name).restore(saved.Group)
 		}
 	})
 }
@@ -200,7 +236,12 @@ func (c *Coordinator) findOrCreate(name string) (*group, protocol.Code) {
 	case len(c.groups) >= wire.MaxGroups:
 		return nil, protocol.GroupMaxSizeReached
 	}
-	return c.create(name), protocol.None
+	if !c.reserve(c.user, groupBytes) {
+		return nil, protocol.GroupMaxSizeReached
+	}
+	g = c.create(name)
+	g.creator = c.user
+	return g, protocol.None
 }
 
 func (c *Coordinator) create(name string) *group {

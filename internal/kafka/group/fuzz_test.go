@@ -21,7 +21,7 @@ func FuzzRoster(f *testing.F) {
 		c.groups = map[string]*group{}
 		g := c.create("g")
 		g.restore(wire.Group{Roster: data})
-		g.subscribesTo("t")
+		g.subscribed([]kmsg.OffsetDeleteRequestTopic{{Topic: "t"}})
 		c.Tick(time.Hour)
 	})
 }

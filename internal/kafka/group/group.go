@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
@@ -27,8 +28,11 @@ func (p phase) String() string {
 
 type group struct {
 	coordinator *Coordinator
+	creator     string // The user who is charged for the group. Empty if it was loaded, since the log then knows.
 	name        string
 	roster
+	logged       loggedRoster
+	departures   departures
 	phase        phase
 	deadline     time.Duration // When the phase has lasted too long.
 	heldUntil    time.Duration // If not 0, when its first gathering may end.
@@ -41,6 +45,7 @@ type group struct {
 type invitation struct {
 	id    string
 	until time.Duration
+	user  string
 }
 
 // roster is what the log keeps of a generation.
@@ -59,7 +64,10 @@ type member struct {
 	strategies       []kmsg.JoinGroupRequestProtocol // In order of preference, each with the member's subscription.
 	assignment       []byte
 
-	heardAt time.Duration
+	user         string // Who is charged for it.
+	requestBytes int    // The size of its JoinGroup.
+	heardAt      time.Duration
+	unheard      bool // It was loaded from the log, and has not spoken to this coordinator.
 	// The request that the member is waiting on, if any. It cannot send heartbeats meanwhile.
 	joining, syncing *Call
 }
@@ -87,21 +95,6 @@ func (r *roster) Fields(c *wire.Codec) {
 	})
 }
 
-// restore gives each member a whole session in which to find the new coordinator.
-func (g *group) restore(saved wire.Group) {
-	g.hasBookmarks = len(saved.Bookmarks) > 0
-	if wire.Unmarshal(saved.Roster, &g.roster) != nil {
-		g.roster = roster{} // A group that has only ever committed offsets has none.
-	}
-	for _, m := range g.members {
-		g.phase, m.heardAt = stable, g.coordinator.now
-	}
-}
-
-func (g *group) saveRoster(then func(protocol.Code)) {
-	g.coordinator.save(wire.ChangeGroup{Name: g.name, Group: wire.Group{Roster: wire.Marshal(nil, &g.roster)}}, then)
-}
-
 // subscription is what the member said along with a strategy, if it offered that one.
 func (m *member) subscription(strategy string) (metadata []byte, offered bool) {
 	for _, offer := range m.strategies {
@@ -112,12 +105,20 @@ func (m *member) subscription(strategy string) (metadata []byte, offered bool) {
 	return nil, false
 }
 
-// topics is what the member subscribes to under a strategy, in order, if it speaks as consumers do.
+// topics is what the member subscribes to under a strategy, if it speaks as consumers do. It reads no further than the
+// topics, with which every version of a subscription begins.
 func (m *member) topics(strategy string) (names []string, known bool) {
-	var subscription kmsg.ConsumerMemberMetadata
 	metadata, _ := m.subscription(strategy)
-	err := subscription.ReadFrom(metadata)
-	return slices.Sorted(slices.Values(subscription.Topics)), err == nil
+	reader := kbin.Reader{Src: metadata}
+	reader.Int16() // The version.
+	count := reader.ArrayLen()
+	if count > wire.MaxCatalogTopics {
+		return nil, false
+	}
+	for i := int32(0); i < count && reader.Ok(); i++ {
+		names = append(names, reader.String())
+	}
+	return names, reader.Ok()
 }
 
 // identify finds a member by its instance, if it has one, and otherwise by its ID.
@@ -150,6 +151,7 @@ func (c *Coordinator) hear(name, id string, instance *string, generation int32) 
 		return nil, nil, protocol.IllegalGeneration
 	}
 	m.heardAt = c.now
+	m.unheard = false
 	return g, m, protocol.None
 }
 
@@ -195,6 +197,7 @@ func (g *group) expire() {
 	g.dismiss(protocol.UnknownMemberID, func(m *member) bool {
 		return m.joining == nil && m.syncing == nil && (late || c.now-m.heardAt > m.sessionTimeout)
 	})
+	g.saveSilences()
 	if g.phase == empty && c.now > g.deadline && !g.hasBookmarks && len(g.invited) == 0 {
 		g.delete(func(protocol.Code) {})
 	}

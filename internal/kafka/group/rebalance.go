@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	maxSession = 30 * time.Minute
 	// maxMembers bounds a group's members and invitations together.
 	maxMembers = 4096
+	// maxStrategies bounds the ways of assigning that one member offers. Clients offer up to four.
+	maxStrategies = 16
 	// firstGathering is how long an empty group waits for more members, so that those who start together need only one
 	// generation. Applications written for Kafka, which waits 3 s, can hang without it.
 	firstGathering = 50 * time.Millisecond
@@ -27,9 +30,15 @@ func (c *Coordinator) join(call Call, request *kmsg.JoinGroupRequest) {
 		sessionTimeout:   time.Duration(request.SessionTimeoutMillis) * time.Millisecond,
 		rebalanceTimeout: time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond,
 		strategies:       request.Protocols, heardAt: c.now, joining: &call,
+		user: call.User, requestBytes: call.Bytes,
 	}
 	if joiner.rebalanceTimeout <= 0 {
 		joiner.rebalanceTimeout = joiner.sessionTimeout
+	}
+	tooLong := func(offer kmsg.JoinGroupRequestProtocol) bool { return len(offer.Name) > wire.MaxNameBytes }
+	if len(request.Protocols) > maxStrategies || slices.ContainsFunc(request.Protocols, tooLong) || len(request.ProtocolType) > wire.MaxNameBytes {
+		refuseJoin(call, joiner.id, protocol.InconsistentGroupProtocol)
+		return
 	}
 	g, code := c.findOrCreate(request.Group)
 	if g != nil {
@@ -50,6 +59,8 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 		return protocol.InvalidSessionTimeout
 	case request.ProtocolType == "" || len(g.members) > 0 && request.ProtocolType != g.kind || g.commonStrategy(joiner, known) == "":
 		return protocol.InconsistentGroupProtocol
+	case g.offeredBytes(known)+joiner.offerBytes() > wire.MaxGroupBytes:
+		return protocol.GroupMaxSizeReached // The log would refuse its roster.
 	case invitedAt >= 0 && known == nil:
 		g.invited = slices.Delete(g.invited, invitedAt, invitedAt+1)
 	case joiner.id != "" && known == nil:
@@ -61,9 +72,19 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 		joiner.id = fmt.Sprintf("%.64s-%d-%d", joiner.client, c.term, c.members)
 		if request.Version >= 4 && joiner.instance == "" {
 			// The client comes again with the ID, so one that gives up and retries leaves no ghost to be waited for.
-			g.invited = append(g.invited, invitation{joiner.id, c.now + joiner.sessionTimeout})
+			if !c.reserve(joiner.user, invitationBytes) {
+				return protocol.GroupMaxSizeReached
+			}
+			g.invited = append(g.invited, invitation{joiner.id, c.now + joiner.sessionTimeout, joiner.user})
 			return protocol.MemberIDRequired
 		}
+	}
+	more := joiner.size()
+	if known != nil && known.user == joiner.user {
+		more = joiner.requestBytes - known.requestBytes
+	}
+	if !c.reserve(joiner.user, more) {
+		return protocol.GroupMaxSizeReached
 	}
 	g.kind = request.ProtocolType
 	if known == nil {
@@ -100,6 +121,8 @@ func (g *group) readmit(known, joiner *member) {
 func (g *group) wantSameTopics(a, b *member) bool {
 	before, knownBefore := a.topics(g.strategy)
 	after, knownAfter := b.topics(g.strategy)
+	slices.Sort(before)
+	slices.Sort(after)
 	return knownBefore && knownAfter && slices.Equal(before, after)
 }
 
@@ -154,7 +177,7 @@ func (g *group) rebalance() {
 	g.generation++
 	if len(g.members) == 0 {
 		g.phase, g.strategy, g.deadline = empty, "", g.coordinator.now+emptyLife
-		g.saveRoster(func(protocol.Code) {}) // If this is lost, the next coordinator waits out the old members' sessions.
+		g.saveRoster(func(protocol.Code) {}) // If this is lost, the next coordinator times the silent members out again.
 		return
 	}
 	g.enter(assigning)
@@ -200,6 +223,9 @@ func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
 	if code == protocol.None && g.phase == gathering {
 		code = protocol.RebalanceInProgress
 	}
+	if code == protocol.None && g.phase == assigning && !c.reserve(call.User, call.Bytes) {
+		code = protocol.GroupMaxSizeReached
+	}
 	if code != protocol.None {
 		response := request.ResponseKind().(*kmsg.SyncGroupResponse)
 		response.ErrorCode = code
@@ -222,7 +248,7 @@ func (g *group) assign(assignments []kmsg.SyncGroupRequestGroupAssignment) {
 		byMember[given.MemberID] = given.MemberAssignment
 	}
 	for _, m := range g.members {
-		m.assignment = byMember[m.id]
+		m.assignment = bytes.Clone(byMember[m.id]) // Or it would keep the whole request.
 	}
 	g.saving = true
 	generation := g.generation
@@ -255,29 +281,4 @@ func (c *Coordinator) heartbeat(call Call, request *kmsg.HeartbeatRequest) {
 		response.ErrorCode = protocol.RebalanceInProgress
 	}
 	call.Answer(response)
-}
-
-func (c *Coordinator) leave(call Call, request *kmsg.LeaveGroupRequest) {
-	response := request.ResponseKind().(*kmsg.LeaveGroupResponse)
-	defer call.Answer(response)
-	if response.ErrorCode = c.readiness(); response.ErrorCode != protocol.None {
-		return
-	}
-	leave := func(id string, instance *string) protocol.Code {
-		g, code := c.find(request.Group, protocol.UnknownMemberID)
-		if g == nil {
-			return code
-		}
-		leaver, code := g.identify(id, instance)
-		g.dismiss(protocol.UnknownMemberID, func(m *member) bool { return m == leaver })
-		return code
-	}
-	if request.Version < 3 {
-		response.ErrorCode = leave(request.MemberID, nil)
-	}
-	for _, m := range request.Members {
-		response.Members = append(response.Members, kmsg.LeaveGroupResponseMember{
-			MemberID: m.MemberID, InstanceID: m.InstanceID, ErrorCode: leave(m.MemberID, m.InstanceID),
-		})
-	}
 }

@@ -9,11 +9,7 @@ import (
 	"tideline/internal/wire"
 )
 
-const (
-	// maxProduceParts bounds the topics and partitions of one produce request, together.
-	maxProduceParts = 1 << 15
-	noTags          = 0
-)
+const noTags = 0
 
 func decodeProduce(request *kmsg.ProduceRequest, reader *kbin.Reader) error {
 	nullableText, text, count, data := reader.NullableString, reader.String, reader.ArrayLen, reader.NullableBytes
@@ -26,7 +22,7 @@ func decodeProduce(request *kmsg.ProduceRequest, reader *kbin.Reader) error {
 	parts := 0
 	allowed := func() int {
 		claimed := max(0, int(count()))
-		if parts += claimed; parts > maxProduceParts {
+		if parts += claimed; parts > maxItems {
 			return 0
 		}
 		return claimed
@@ -46,10 +42,66 @@ func decodeProduce(request *kmsg.ProduceRequest, reader *kbin.Reader) error {
 		}
 		skipTags()
 	}
-	if skipTags(); parts > maxProduceParts {
-		return fmt.Errorf("it names more than %d topics and partitions", maxProduceParts)
+	skipTags()
+	if parts > maxItems {
+		return fmt.Errorf("it names more than %d topics and partitions", maxItems)
 	}
 	return reader.Complete()
+}
+
+// CountBatches says how many batches a whole request has, without allocating anything for them. It is 0 unless the request
+// is a produce, and means little if Decode would refuse it.
+func CountBatches(data []byte) (batches int) {
+	if !IsProduce(data) {
+		return 0
+	}
+	reader := kbin.Reader{Src: data[6:]}
+	request := kmsg.ProduceRequest{Version: reader.Int16()}
+	flexible := request.IsFlexible()
+	skipText := func() {
+		if flexible {
+			reader.CompactNullableBytes()
+		} else {
+			reader.Span(max(0, int(reader.Int16())))
+		}
+	}
+	count := func() int32 {
+		if flexible {
+			return reader.CompactArrayLen()
+		}
+		return reader.ArrayLen()
+	}
+	skipTags := func() {
+		if flexible {
+			kmsg.SkipTags(&reader)
+		}
+	}
+	reader.Int32()                           // The correlation ID.
+	reader.Span(max(0, int(reader.Int16()))) // The client's name.
+	skipTags()
+	if request.Version >= 3 {
+		skipText() // The transactional ID.
+	}
+	reader.Span(2 + 4) // The acks and the timeout.
+	for range min(count(), maxItems) {
+		skipText()
+		partitions := max(0, int(count()))
+		batches += partitions
+		if batches > maxItems {
+			return maxItems
+		}
+		for range partitions {
+			reader.Int32()
+			if flexible {
+				reader.CompactNullableBytes()
+			} else {
+				reader.NullableBytes()
+			}
+			skipTags()
+		}
+		skipTags()
+	}
+	return batches
 }
 
 // Fetched is a fetch response. The embedded one gives only the version.

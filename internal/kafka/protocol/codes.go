@@ -40,6 +40,7 @@ const (
 	InvalidConfig                      Code = 40
 	NotController                      Code = 41
 	InvalidRequest                     Code = 42
+	PolicyViolation                    Code = 44
 	OutOfOrderSequenceNumber           Code = 45
 	DuplicateSequenceNumber            Code = 46
 	InvalidProducerEpoch               Code = 47
@@ -86,6 +87,10 @@ func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 		return UnknownTopicOrPartition
 	case wire.Denied:
 		return TopicAuthorizationFailed
+	case wire.SequenceConflict:
+		return InvalidRecord // No client retries this, and it fails only that batch.
+	case wire.OverQuota:
+		return PolicyViolation
 	case wire.TooLarge:
 		return MessageTooLarge
 	case wire.Invalid:
@@ -118,6 +123,8 @@ func TopicCode(code wire.Code) Code {
 		return UnknownTopicOrPartition
 	case wire.Denied:
 		return TopicAuthorizationFailed
+	case wire.OverQuota:
+		return PolicyViolation
 	case wire.TopicExists:
 		return TopicAlreadyExists
 	case wire.Invalid:
@@ -137,6 +144,8 @@ func GroupCode(code wire.Code) Code {
 		return None
 	case wire.NotLeader, wire.Unknown:
 		return NotCoordinator
+	case wire.OverQuota:
+		return PolicyViolation
 	case wire.TooLarge:
 		return InvalidCommitOffsetSize
 	}

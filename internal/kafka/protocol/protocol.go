@@ -72,18 +72,20 @@ type Request struct {
 	Correlation int32
 	Client      string // What the client calls itself. It proves nothing.
 	Body        kmsg.Request
+	Bytes       int // About how much memory it holds until it is answered.
 }
 
 // Response answers the request with the same Correlation.
 type Response struct {
 	Correlation int32
 	Body        kmsg.Response
+	Bytes       int // About how much memory it holds, and takes to encode.
 }
 
 // RequestLength reads a request's whole length from its first PrefixBytes.
 func RequestLength(prefix []byte) (int, error) {
 	length, limit := int64(binary.BigEndian.Uint32(prefix)), int64(maxSmallBytes)
-	if kmsg.Key(binary.BigEndian.Uint16(prefix[4:])) == kmsg.Produce {
+	if IsProduce(prefix) {
 		limit = wire.MaxMessageBytes
 	}
 	if length < PrefixBytes || length > limit {
@@ -124,6 +126,12 @@ func Decode(data []byte) (Request, error) {
 	if err != nil {
 		return Request{}, fmt.Errorf("%w: %s: %w", ErrRefused, kmsg.NameForKey(key), err)
 	}
+	items := countItems(request.Body)
+	if items > maxItems {
+		return Request{}, fmt.Errorf("%w: %s has %d items, and the limit is %d: split it",
+			ErrRefused, kmsg.NameForKey(key), items, maxItems)
+	}
+	request.Bytes = heldBytes(request.Body, len(data), items)
 	return request, nil
 }
 

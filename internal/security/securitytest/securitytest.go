@@ -40,6 +40,9 @@ func (c Cluster) Enrol(id wire.NodeID) config.Config {
 	settings.Cluster, settings.DataDir = c.ID, name
 	settings.Member = config.Member{ID: id, Addr: "127.0.0.1:1", Peer: "127.0.0.1:2"}
 	settings.Members = []config.Member{settings.Member}
+	if id.IsRelay() {
+		settings.Members = []config.Member{{ID: 1, Addr: "127.0.0.1:3", Peer: "127.0.0.1:4"}}
+	}
 	c.must(security.Enrol(c.Dir, name, settings))
 	settings, err := config.Load(filepath.Join(c.Dir, name+".toml"))
 	c.must(err)

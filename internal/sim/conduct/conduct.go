@@ -16,8 +16,9 @@ import (
 
 // Monitor watches one cluster.
 type Monitor struct {
-	ledger         *ledger.Ledger
-	grace, hearing time.Duration
+	ledger              *ledger.Ledger
+	grace, hearing      time.Duration
+	configuredRoundTrip time.Duration
 
 	runs   [place.Limit]*run // The latest of each replica.
 	byBoot map[wire.Boot]*run
@@ -41,6 +42,11 @@ type run struct {
 	acked     wire.Position
 	addressed place.Set // Those that have sent this very run something other than a pulse.
 	peers     [place.Limit]peer
+
+	answeredAt time.Duration // While it leads: when another replica last answered a heartbeat, or else when it began to lead.
+
+	longestRoundTrip time.Duration // That any pulse to it has shown.
+	roundTrip        time.Duration // To a majority, by its own latest pulse, as far as that can be true.
 }
 
 // peer is what a run has heard from another replica.
@@ -73,9 +79,10 @@ type Round struct {
 
 // New returns a monitor. The grace period is the replicas', and so is the time for which one that has restarted listens
 // for its witnesses.
-func New(ledger *ledger.Ledger, grace, hearing time.Duration) *Monitor {
+func New(ledger *ledger.Ledger, grace, hearing, configuredRoundTrip time.Duration) *Monitor {
 	return &Monitor{
-		ledger: ledger, grace: grace, hearing: hearing, byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
+		ledger: ledger, grace: grace, hearing: hearing, configuredRoundTrip: configuredRoundTrip,
+		byBoot: map[wire.Boot]*run{}, terms: map[wire.Term]*term{},
 		acks: map[wire.Sighting]bool{}, answers: map[forwarded]bool{},
 	}
 }
@@ -113,6 +120,7 @@ func (m *Monitor) Check(round Round) {
 	if status.Role == wire.Leader {
 		m.checkMandate(r, status)
 		m.checkCommit(r, round)
+		m.checkAnswered(r, round)
 	}
 }
 
@@ -124,6 +132,10 @@ func (r *run) hear(envelope *wire.Envelope, round Round) {
 	from.lost = from.lost || envelope.Standing == wire.Lost
 	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
 		from.last, from.pulsedAt = pulse.Last, round.Clock
+		if envelope.ToBoot == r.boot && pulse.Echo != 0 {
+			roundTrip := round.Clock - time.Duration(pulse.Echo+pulse.EchoHeld)
+			r.longestRoundTrip = max(r.longestRoundTrip, roundTrip)
+		}
 	} else if envelope.ToBoot == r.boot {
 		r.addressed |= place.SetOf(envelope.From)
 		r.witness(from, envelope, round)
@@ -133,6 +145,7 @@ func (r *run) hear(envelope *wire.Envelope, round Round) {
 func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	switch body := envelope.Body.(type) {
 	case *wire.Pulse:
+		r.roundTrip = min(time.Duration(body.RoundTrip), r.longestRoundTrip)
 		m.checkMembers(body, round.After)
 		m.checkSightings(r, envelope, body, round.After)
 	case *wire.VoteRequest:
@@ -149,8 +162,6 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 	case *wire.Ack:
 		m.answer(r, envelope)
 		m.checkAck(r, envelope, body.Match)
-	case *wire.Receipt:
-		r.checkReceipt(envelope, body, round)
 	case *wire.HeartbeatReply:
 		m.answer(r, envelope)
 	case *wire.Heartbeat:

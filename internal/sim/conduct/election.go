@@ -2,6 +2,7 @@ package conduct
 
 import (
 	"slices"
+	"time"
 
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
@@ -72,7 +73,7 @@ func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
 	if running < m.grace {
 		failure.Raise(failure.Patient, "replica %v says that it has waited, and has run for %v", r.place, running)
 	}
-	if running >= 2*m.grace || len(round.Heard) != 1 { // In a longer round, a pulse may have come after the request.
+	if running >= m.grace+m.betterLogWait(r) || len(round.Heard) != 1 { // In a longer round, a pulse may have come after the request.
 		return
 	}
 	request, asked := round.Heard[0].Body.(*wire.VoteRequest)
@@ -82,6 +83,33 @@ func (m *Monitor) checkWaited(r *run, ballot *wire.Envelope, round Round) {
 			failure.Raise(failure.Patient, "replica %v would settle for a log at %v, and has just heard of %v from replica %v",
 				r.place, request.Last, p.last, other)
 		}
+	}
+}
+
+// betterLogWait is what a better log is owed after the grace period. That is a second grace period, except between sites so
+// far apart that promise 5 cannot spare one.
+func (m *Monitor) betterLogWait(r *run) time.Duration {
+	const farApart, costPerMillisecond = 100 * time.Millisecond, 14
+	excess := max(r.roundTrip, m.configuredRoundTrip, farApart) - farApart
+	return max(m.grace-costPerMillisecond*excess, m.grace/2)
+}
+
+// checkAnswered is check-quorum (see section 6.2 of the Raft dissertation). The followers replace an isolated leader in any
+// case, so no promise shows whether it steps down. But until it does, it keeps its clients' writes waiting.
+func (m *Monitor) checkAnswered(leader *run, round Round) {
+	justElected := round.Before == nil || round.Before.Role != wire.Leader || round.Before.Term != round.After.Term
+	answered := slices.ContainsFunc(round.Heard, func(envelope *wire.Envelope) bool {
+		_, isReply := envelope.Body.(*wire.HeartbeatReply)
+		return isReply
+	})
+	voters, _ := ledger.SplitMembers(round.After.Members)
+	alone := voters&^place.SetOf(leader.place) == 0
+	if justElected || answered || alone || round.Halted {
+		leader.answeredAt = round.Clock
+	}
+	limit := 2*time.Second + 4*max(m.configuredRoundTrip, leader.longestRoundTrip) // Twice the replicas' own.
+	if silence := round.Clock - leader.answeredAt; silence > limit {
+		failure.Raise(failure.StepsDown, "replica %v still leads term %d, and nobody has answered it for %v", leader.place, round.After.Term, silence)
 	}
 }
 

@@ -47,17 +47,6 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 	m.acks[wire.Sighting{Node: envelope.From, Reached: wire.Mark{Term: envelope.Term, End: match}}] = true
 }
 
-// checkReceipt sees that frames which come by way of a follower are taken only in their own term, from its leader.
-func (r *run) checkReceipt(envelope *wire.Envelope, receipt *wire.Receipt, round Round) {
-	if !slices.ContainsFunc(round.Heard, func(heard *wire.Envelope) bool {
-		passed, isPassed := heard.Body.(*wire.Passed)
-		return isPassed && heard.From == receipt.Via && heard.Term == envelope.Term && passed.Leader == envelope.To
-	}) {
-		failure.Raise(failure.Acknowledged, "replica %v took frames up to %v from %d, which were not those of %d in term %d",
-			r.place, receipt.End, receipt.Via, envelope.To, envelope.Term)
-	}
-}
-
 // checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader
 // by all, or on a bet that the committed log records.
 func (m *Monitor) checkCommit(leader *run, round Round) {
@@ -81,16 +70,16 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 
 // forwarded names a write that a follower passed on.
 type forwarded struct {
-	by, via    wire.Boot
-	connection uint64
-	id         wire.RequestID
+	by, via wire.Boot
+	id      wire.RequestID
 }
 
 func (m *Monitor) checkAnsweredOnce(envelope *wire.Envelope, answer *wire.Forwarded) {
-	write := forwarded{envelope.FromBoot, envelope.ToBoot, answer.Connection, answer.Result.ID}
-	if m.answers[write] {
-		failure.Raise(failure.DecidedOnce, "replica %d answered request %d, passed on by %d, twice",
-			envelope.From, write.id, envelope.To)
+	for _, result := range answer.Results {
+		write := forwarded{envelope.FromBoot, envelope.ToBoot, result.ID}
+		if m.answers[write] {
+			failure.Raise(failure.DecidedOnce, "replica %d answered write %d of proxy %d twice", envelope.From, write.id, envelope.To)
+		}
+		m.answers[write] = true
 	}
-	m.answers[write] = true
 }

@@ -111,6 +111,11 @@ func TestAFailureIsExplainedInBrowser(t *testing.T) {
 	b.expect(`stage.pen.getImageData(stage.x(run.end), stage.y(run.broken.place), 1, 1).data.join() === "255,99,105,255"`)
 }
 
+func TestAnExcusedLossIsShownAsALossInBrowser(t *testing.T) {
+	b := open(t, load(t, "unwinnable"))
+	b.expect(`element("verdict").textContent === "ENTRIES LOST" && !element("check").textContent.includes("held")`)
+}
+
 func TestARunIsExploredInBrowser(t *testing.T) {
 	b := open(t, load(t, "power-loss"))
 	b.expect(`element("verdict").textContent === "PASSED" && view.from <= 0 && view.until >= run.end`)

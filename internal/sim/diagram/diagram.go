@@ -34,6 +34,7 @@ type recording struct {
 	Replay  string           `json:"replay"`
 	Plan    string           `json:"plan"`
 	Failure *failure.Failure `json:"failure"`
+	Lost    bool             `json:"lost"` // Entries were lost in the one way that is excused.
 	End     time.Duration    `json:"end"`
 	// DetailFrom is when the details that were kept begin.
 	DetailFrom time.Duration `json:"detailFrom"`
@@ -61,6 +62,7 @@ func Draw(out io.Writer, p *plan.Plan, replay string) error {
 	r := &recording{Replay: replay, Plan: p.String()}
 	outcome := sim.Run(p, r.observe)
 	r.Failure, r.End = outcome.Failure, outcome.Elapsed
+	r.Lost = outcome.Excused
 
 	// Base64 also keeps anything in the run's text from being read as markup.
 	var packed bytes.Buffer

@@ -43,6 +43,9 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	return failure
 }
 
+// Sync implements store.Archive. As in S3, an object is durable before it can be read.
+func (a *Archive) Sync(string) error { return nil }
+
 // Get implements store.Archive.
 func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 	operation := Operation{Verb: Get, Name: name, Offset: offset, Length: length}

@@ -72,3 +72,14 @@ func (d *disk) finishWrite() {
 	}
 	d.pending = d.pending[1:]
 }
+
+// SetAside is never called, since the search holds no unconfirmed elections.
+func (d *disk) SetAside([]wire.Frame) string {
+	panic("frames were set aside without an unconfirmed election")
+}
+
+// Missing is empty, since the search has no snapshots and no damage.
+func (d *disk) Skipped() []wire.Span { return nil }
+
+// SaveProof is only for relays, and there are none.
+func (d *disk) SaveProof(wire.CommitProof) {}

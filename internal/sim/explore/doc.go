@@ -32,7 +32,7 @@
 //
 // # What lies outside
 //
-// Time stands still. A follower may stand at any moment and nobody is loyal, which is what timeouts, pre-vote and
+// Time stands still. A follower may stand at any moment and nobody trusts a leader, which is what timeouts, pre-vote and
 // handovers could at worst allow. So there are no unconfirmed elections, as under strict recovery, and no witnesses.
 // A leader steps down only for a later term, or by losing power. Each event is a round of its own. Reads, snapshots,
 // membership changes and package store do not occur. The first election is run in one order only.

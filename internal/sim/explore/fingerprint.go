@@ -12,8 +12,9 @@ import (
 
 // irrelevant names the fields that only decide what a leader sends when, or that feed what the search leaves out.
 var irrelevant = []string{
-	"attempt", "windowStart", "next", "probeAt", "toldCommit", "fitness", "sightings", "config", "Conditions", "pulse",
-	"pulsedLast", "excuses", "chased",
+	"attempt", "windowStart", "next", "probeAt", "toldCommit", "diskLag", "sightings", "config", "Conditions", "pulse",
+	"pulsedLast", "request", "monitor", "surroundings", "timers", "link", "probes", "report", "replicatedBytes", "judgedBytes",
+	"chased", "quorumHeld", "pulsesSent", "preVoteAskedAt",
 }
 
 // hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.

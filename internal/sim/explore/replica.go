@@ -3,10 +3,10 @@ package explore
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"tideline/internal/notice"
 	"tideline/internal/raft"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -75,8 +75,7 @@ func (r *replica) start() {
 	config := raft.Config{
 		Cluster: 1, ID: r.id, Boot: r.runs[r.id], StrictRecovery: true,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 30, MessageBytes: 1, // One frame a message, so that each can be lost alone.
-		Heartbeat: time.Second, ElectionTimeout: time.Minute, Patience: time.Minute, Grace: time.Hour,
-		SendingBytes: 1 << 30, TwoCopiesBytes: 1 << 30, // A frame that is passed on does what a late one from the leader does.
+		Timers: timing.For,
 	}
 	r.node = raft.New(config, r.disk.hard, nil, raft.NewLog(base, r.disk.frames, 0), &r.disk, new(notice.Board),
 		rand.New(rand.NewPCG(1, 1)))
@@ -167,7 +166,7 @@ func (r *replica) frames() (frames []wire.Frame) {
 func (r *replica) offers(sent []*wire.Envelope, restarted bool) (offers []*wire.Envelope) {
 	for _, envelope := range sent {
 		switch body := envelope.Body.(type) {
-		case *wire.Pulse, *wire.HeartbeatReply, *wire.Reject:
+		case *wire.Pulse, *wire.HeartbeatReply, *wire.Reject, *wire.Forward, *wire.Forwarded:
 			continue // They serve timers, reads and resending.
 		case *wire.Ballot:
 			if !body.Granted {

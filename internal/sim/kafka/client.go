@@ -23,16 +23,12 @@ type client struct {
 	random *chance.Stream
 
 	connections [place.Limit]*connection
-	leader      place.Place       // 0 if it must be looked up.
-	standIns    [place.Limit]cell // What each door remembers of it.
-	// barred keeps it from whichever replica leads, so it keeps promise 5 only if another stands in.
+	leader      place.Place // Of the partitions. It is 0 if it must be looked up.
+	coordinator place.Place // Of the group. It is looked up together with the leader.
+
+	// barred keeps it from whichever replica leads, so it keeps promise 5 only through another node.
 	barred bool
 }
-
-type cell int64
-
-func (c *cell) Load() int64       { return int64(*c) }
-func (c *cell) Store(value int64) { *c = cell(value) }
 
 func (c *client) barredFrom(to place.Place) bool {
 	m := c.machines[to]
@@ -63,7 +59,8 @@ func (c *client) withLeader(then func()) {
 	}
 	request := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topic)}}}
 	send(c, c.anyBroker(), request, time.Second, func(response *kmsg.MetadataResponse) {
-		if response != nil && len(response.Topics[0].Partitions) > 0 {
+		if response != nil && len(response.Topics[0].Partitions) > 0 && response.ControllerID > 0 {
+			c.coordinator = place.Of(wire.NodeID(response.ControllerID))
 			c.leader = place.Of(wire.NodeID(max(0, response.Topics[0].Partitions[0].Leader)))
 		}
 		c.later(func() { c.withLeader(then) })
@@ -90,7 +87,7 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 			client: c,
 			to:     to,
 			conversation: broker.New(broker.Config{
-				Node: to.Node(), Spread: c.random.Below(8), StandIn: func(string) broker.Cell { return &c.standIns[to] },
+				Node: to.Node(), Spread: c.random.Below(8), NextTurn: func() int { return c.random.Below(64) },
 			}),
 		}
 		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)

@@ -31,7 +31,7 @@ type consumer struct {
 	hops        bool        // It is no member of the group: see hopper.go.
 }
 
-// coordinate sends a request to the leader, and deals with the codes that every request about a group can get.
+// coordinate sends a request to the coordinator, and deals with the codes that every request about a group can get.
 func coordinate[Response kmsg.Response](
 	c *consumer,
 	request kmsg.Request,
@@ -41,7 +41,7 @@ func coordinate[Response kmsg.Response](
 	then func(Response),
 ) {
 	c.withLeader(func() {
-		send(c.client, c.leader, request, timeout, func(response kmsg.Response) {
+		send(c.client, c.coordinator, request, timeout, func(response kmsg.Response) {
 			code := protocol.NotCoordinator
 			if response != nil {
 				code = codeOf(response.(Response))

@@ -24,6 +24,8 @@ type clients struct {
 
 	// elapsed is the time that the log can vouch for, in milliseconds. A leap between two frames' dates is not time.
 	elapsed, lastDate int64
+	// bornAt is the latest date for the log's start that any append's frame has implied.
+	bornAt int64
 }
 
 // The documented rules of expiry that no setting changes.
@@ -62,6 +64,7 @@ func (l *Ledger) forget(producer wire.ForgetProducer, frame *sealed) {
 type client struct {
 	id             string
 	saved          []wire.Index  // By sequence number, from 1.
+	contents       []Content     // Likewise.
 	forgettable    wire.Sequence // The results up to this one need no longer be remembered.
 	usedAt         int64
 	named, retired wire.Position // The ends of the frames that did so, or 0.
@@ -72,6 +75,7 @@ func (l *Ledger) use(id string, frame *sealed) *client {
 	if c == nil {
 		c = &client{id: id, named: frame.End()}
 		l.byID[id], l.known = c, append(l.known, c)
+		l.countClientID(id, 1, frame)
 	}
 	c.usedAt = l.elapsed
 	return c
@@ -93,6 +97,7 @@ func (l *Ledger) number(saving *wire.Append, index wire.Index, frame *sealed) {
 		l.fail(failure.Numbered, "number %d of client %q follows number %d", saving.Sequence, c.id, len(c.saved))
 	}
 	keep := wire.Sequence(min(max(saving.Keep, wire.MinKeep), wire.MaxKeep))
+	c.contents = append(c.contents, ContentOf(saving))
 	c.saved, c.forgettable = append(c.saved, index), max(c.forgettable+keep, saving.Sequence)-keep
 }
 
@@ -102,6 +107,10 @@ func (l *Ledger) retire(id string, frame *sealed) {
 	if c := l.byID[id]; c != nil && wire.IsIssued(id) {
 		l.living--
 		mayExpire = l.idleSince(c.usedAt) || frame.Commit() < l.crowdedUntil
+		if _, user := wire.SplitOwner(id); l.holdingOf(user) != nil { // It may have been short of quota.
+			mayExpire = mayExpire || l.elapsed-c.usedAt > l.rules.ClientIdle.Milliseconds()/state.PressedIdleDivisor
+		}
+		l.countClientID(id, -1, frame)
 	}
 	if l.use(id, frame).retired = frame.End(); !mayExpire && !slices.Contains(l.Retiring, id) {
 		l.fail(failure.DeletedByRule, "the frame %v retires the client ID %q", frame.Mark(), id)
@@ -114,6 +123,18 @@ func (l *Ledger) Client(id string) (last wire.Sequence, ended bool) {
 		return wire.Sequence(len(c.saved)), c.retired != 0
 	}
 	return 0, false
+}
+
+// Living reports whether the log has named a client ID, and certainly not retired it.
+func (l *Ledger) Living(id string) bool {
+	c := l.byID[id]
+	return c != nil && c.retired == 0 && !l.forked
+}
+
+// Holds reports whether a client's number was certainly committed with these contents.
+func (l *Ledger) Holds(id string, sequence wire.Sequence, content Content) bool {
+	c := l.byID[id]
+	return c != nil && int(sequence) <= len(c.contents) && c.contents[sequence-1] == content && !l.forked
 }
 
 // Remembers reports whether a retry of an append is still owed its index.
@@ -145,4 +166,11 @@ func (l *Ledger) Implies(saved *state.State) error {
 		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.Mark, count, rows)
 	}
 	return nil
+}
+
+// Inherit notes that a second process uses a client ID.
+func (l *Ledger) Inherit(id string) {
+	if !slices.Contains(l.Inherited, id) {
+		l.Inherited = append(l.Inherited, id)
+	}
 }

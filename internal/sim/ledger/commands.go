@@ -12,6 +12,7 @@ import (
 // implied is what the committed frames add up to.
 type implied struct {
 	batches  []batch
+	holdings holdings
 	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
@@ -19,12 +20,19 @@ type implied struct {
 	deleted  wire.Segment
 }
 
-// Content identifies an append by its first batch's records, which no replica changes.
+// Content identifies an append by what its first batch's records say. Their times may change in an honest retry.
 type Content uint32
 
 // ContentOf identifies an append.
-func ContentOf(saved *wire.Append) Content {
-	return Content(wire.Checksum(saved.Batches[0].Batch[wire.BatchHeaderBytes:]))
+func ContentOf(saved *wire.Append) (content Content) {
+	_ = saved.Batches[0].Batch.Records(func(record wire.Record) { // A batch that does not parse is caught elsewhere.
+		content = 31*content + Content(wire.Checksum(record.Key))
+		content = 31*content + Content(wire.Checksum(record.Value))
+		for _, header := range record.Headers {
+			content = 31*content + Content(wire.Checksum([]byte(header.Name)))
+		}
+	})
+	return content
 }
 
 // placement is one frame in which an append was sealed.
@@ -80,6 +88,7 @@ func (l *Ledger) apply(frame *sealed) {
 			l.number(command, index, frame)
 			for _, part := range command.Batches {
 				l.produce(part, command.Owner)
+				l.useStream(part.Stream, command.Owner, frame)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
@@ -93,9 +102,11 @@ func (l *Ledger) apply(frame *sealed) {
 			l.removed, l.learners = place.SetOf(command.Removed...), frame.learners|frame.voters&^frame.sides[0]
 		case *wire.Archived:
 			l.checkArchive(command.Before)
+		case *wire.ArchivedSegment:
+			l.checkArchive(command.Segment + 1)
 		case *wire.Deleted:
 			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld ||
-				command.Before+l.rules.RetainSegments > frame.Start().Segment() {
+				command.Before > l.RetainedFrom(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
 		}
@@ -119,6 +130,19 @@ func (l *Ledger) checkArchive(before wire.Segment) {
 		}
 	}
 	l.archived = max(l.archived, before)
+}
+
+// RetainedFrom is the oldest segment that the operator asked to keep, of a log that ends at a position.
+func (l *Ledger) RetainedFrom(end wire.Position) wire.Segment {
+	if l.rules.RetainBytes == 0 {
+		return 0
+	}
+	from := end.Segment()
+	for bytes := int64(0); from > 0 && bytes < l.rules.RetainBytes; from-- {
+		last := l.committed[l.find(from.Start()-1)] // Of the segment before.
+		bytes += last.Start().Within() + int64(wire.WholeBlocks(wire.StampBytes+last.length))
+	}
+	return from
 }
 
 // kept is where the part of the log begins that replicas may not drop.

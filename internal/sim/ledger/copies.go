@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,6 +18,8 @@ const segmentSuffix = ".segment"
 type watchedDisk struct {
 	*disk.Disk
 	rewritten []*sealed // Committed frames that it held and has written again, so that a power loss could tear them.
+	// tornStamps are the slots where a power loss tore a stamp, and spared the unsynced frame behind it.
+	tornStamps []wire.Position
 }
 
 // Watch adds a machine's disk.
@@ -101,6 +104,8 @@ func (l *Ledger) Operated(where place.Place, operation disk.Operation) {
 		l.readFrames(where, operation)
 		from += wire.Position(operation.Offset)
 		to = from + wire.Position(operation.Length)
+		rewritten := func(slot wire.Position) bool { return from <= slot && slot < to }
+		l.disks[where].tornStamps = slices.DeleteFunc(l.disks[where].tornStamps, rewritten)
 	}
 	for at := l.find(from); at < len(l.committed) && l.committed[at].Start() < to; at++ {
 		frame := l.committed[at]
@@ -144,6 +149,40 @@ func (l *Ledger) recheck(where place.Place, frame *sealed) bool {
 		l.fail(failure.StaysSynced, "replica %v gave up its copy: %s", where, l.describeCopies(frame))
 	}
 	return false
+}
+
+// LosePower cuts a disk's power. A write that was never synced may land in part, so that its frame is whole and its stamp is
+// not. Nothing then shows that the frame belongs to the log, so a forced restart does not owe it.
+func (l *Ledger) LosePower(where place.Place, cut func()) {
+	const mostUnsynced = 4096 // Frames.
+	watched := l.disks[where]
+	recent := slices.Clone(l.sealed[max(0, len(l.sealed)-mostUnsynced):])
+	unsynced := slices.DeleteFunc(recent, func(frame *sealed) bool { return l.holds(where, frame) })
+	var written []string
+	for _, frame := range unsynced {
+		written = append(written, l.stampOf(where, frame))
+	}
+	cut()
+	for i, frame := range unsynced {
+		if l.holds(where, frame) && l.stampOf(where, frame) != written[i] {
+			watched.tornStamps = append(watched.tornStamps, frame.Start())
+		}
+	}
+}
+
+func (l *Ledger) stampOf(where place.Place, frame *sealed) string {
+	return string(l.disks[where].Visible(l.nameOf(frame.Start().Segment()), frame.Start().Within(), wire.StampBytes))
+}
+
+// FirstUnsalvageable is FirstMissing, for a disk whose replica may not have started since it lost power.
+func (l *Ledger) FirstUnsalvageable(where place.Place, from wire.Position) wire.Position {
+	end := l.FirstMissing(where, from)
+	for _, torn := range l.disks[where].tornStamps {
+		if torn >= from {
+			end = min(end, torn)
+		}
+	}
+	return end
 }
 
 // CacheLost is told when a disk has lost what it had not synced.

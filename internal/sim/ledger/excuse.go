@@ -10,19 +10,31 @@ import (
 	"tideline/internal/wire"
 )
 
-// excuses tracks the one case that no protocol can win: a rollback that nobody can witness, while every intact holder
-// is out of reach. A frame's loss is excused only if a leader was elected without it, later in time or in term,
-// by an unconfirmed quorum that really held a rolled-back disk, and had no such holder within reach.
+// excuses tracks the one case that no protocol can win: a rollback of which nobody within reach knows anything. The loss
+// of a committed frame is excused only if all of these hold:
+//
+//   - a leader was elected without it, later in time or in term, by an unconfirmed quorum;
+//   - a voter of that quorum had synced the frame, and had lost it to a rollback that could pass unnoticed;
+//   - no voter of that quorum had heard, by the time that it was asked for its vote, that the frame was committed;
+//   - no intact holder of the frame was within the quorum's reach.
+//
+// Evidence that comes between the vote and the first commit is judged in evidence.go.
 type excuses struct {
 	bets    []*sealed // The frames that record an unconfirmed term.
-	tainted []*sealed // Those that can excuse a loss.
+	tainted []tainted // Those that might excuse a loss.
 	forked  bool
-	refusal string // Why the latest bet that passed over a holder excuses nothing.
+	refusal string // Why the latest bet that was examined excuses nothing.
 
 	// OnFork is called as a loss is excused, while the ledger still holds the history that clients were shown.
 	OnFork func()
 	// InReach names the intact replicas that have had the time and the means to win these voters' election instead.
 	InReach func(voters place.Set) place.Set
+}
+
+// tainted is an unconfirmed election in which a rolled-back disk voted.
+type tainted struct {
+	opening            *sealed
+	voters, rolledBack place.Set
 }
 
 func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
@@ -32,7 +44,7 @@ func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
 	l.bets = append(l.bets, frame)
 	// A later record follows an election by the proven, which can have lost nothing.
 	if frame == frame.opening && voters&l.RolledBack != 0 && !l.passedOverHolder(frame, voters) {
-		l.tainted = append(l.tainted, frame)
+		l.tainted = append(l.tainted, tainted{opening: frame, voters: voters, rolledBack: voters & l.RolledBack})
 	}
 }
 
@@ -60,15 +72,47 @@ func (l *Ledger) UnconfirmedBy(term wire.Term, end wire.Position) bool {
 }
 
 func (l *Ledger) excuse(lost *sealed) bool {
-	return l.excuseIf(fmt.Sprintf("the loss of the frame %v", lost.Mark()), func(election *sealed) bool {
-		later := election.order > lost.order || election.Term() >= lost.Term()
-		return later && !election.extends(lost) && !lost.extends(election)
+	return l.excuseIf(fmt.Sprintf("the loss of the frame %v", lost.Mark()), func(election tainted) bool {
+		opening := election.opening
+		later := opening.order > lost.order || opening.Term() >= lost.Term()
+		if !later || opening.extends(lost) || lost.extends(opening) {
+			return false
+		}
+		first := lost // The frame at which the two histories part. The rest are lost with it.
+		for first.parent != nil && !opening.extends(first.parent) {
+			first = first.parent
+		}
+		return l.wasForgotten(first, election) && !l.wasKnownCommitted(first, election)
 	})
 }
 
+// wasForgotten reports whether a rolled-back voter had once synced the frame, and had started without it in its log.
+func (l *Ledger) wasForgotten(frame *sealed, election tainted) bool {
+	if frame.forgottenBy&election.rolledBack == 0 {
+		l.refusal = fmt.Sprintf("\nno loss is excused by term %d: none of {%v} forgot the frame %v",
+			election.opening.Term(), election.voters, frame.Mark())
+		return false
+	}
+	return true
+}
+
+// wasKnownCommitted reports whether a voter had evidence of the frame's commit when it was asked for its vote.
+func (l *Ledger) wasKnownCommitted(frame *sealed, election tainted) bool {
+	for voter := range election.voters.All() {
+		heard := l.votes[vote{election.opening.Term(), voter}].heard
+		if heard.extends(frame) {
+			l.refusal = fmt.Sprintf("\nno loss is excused by term %d: replica %v had heard that the log is committed to %v",
+				election.opening.Term(), voter, heard.Mark())
+			return true
+		}
+	}
+	return false
+}
+
+// excuseTerm allows a second leader only if one of its voters had voted in that term before it was rolled back.
 func (l *Ledger) excuseTerm(term wire.Term) bool {
-	return l.excuseIf(fmt.Sprintf("a second leader in term %d", term), func(election *sealed) bool {
-		return election.Term() == term
+	return l.excuseIf(fmt.Sprintf("a second leader in term %d", term), func(election tainted) bool {
+		return election.opening.Term() == term && l.forgotTerm[term]&election.rolledBack != 0
 	})
 }
 
@@ -83,7 +127,7 @@ func (l *Ledger) excuseTwin(known *sealed, twin wire.Frame) bool {
 	return l.excuseTerm(twin.Term())
 }
 
-func (l *Ledger) excuseIf(what string, explains func(election *sealed) bool) bool {
+func (l *Ledger) excuseIf(what string, explains func(election tainted) bool) bool {
 	if !l.forked && slices.ContainsFunc(l.tainted, explains) {
 		l.recorder.Say(trace.Broken, 0, what+" is excused: an unconfirmed quorum held a rolled-back disk")
 		l.forked = true

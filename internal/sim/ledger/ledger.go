@@ -18,6 +18,7 @@ import (
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
+	"tideline/internal/state"
 	"tideline/internal/wire"
 )
 
@@ -26,11 +27,13 @@ type Rules struct {
 	Founders       place.Set
 	StrictRecovery bool
 	DeleteOld      bool
-	RetainSegments wire.Segment  // The least that DeleteOld leaves before the newest.
+	RetainBytes    int64         // The least that is kept before the newest segment. Zero keeps everything.
 	Archive        *disk.Archive // Nil if there is none.
 	// An issued client ID may expire once it has been idle this long, or while there are more than this many.
 	ClientIdle    time.Duration
 	IssuedClients int
+	// Quotas are the users who have any. Only streams and client IDs are counted.
+	Quotas map[string]state.Quota
 }
 
 // Ledger watches one cluster.
@@ -64,6 +67,7 @@ type Ledger struct {
 	implied
 	clients
 	excuses
+	knowledge
 }
 
 // sealed is a frame that some leader sealed.
@@ -79,8 +83,9 @@ type sealed struct {
 	opening   *sealed       // The first frame of its term.
 	changedAt wire.Position // The end of the last frame, up to this one, that changed the voters.
 
-	holders   place.Set // Disks on which it was last seen synced.
-	destroyed place.Set // Disks on which it was synced until an injected fault.
+	holders     place.Set // Disks on which it was last seen synced.
+	destroyed   place.Set // Disks on which it was synced until an injected fault.
+	forgottenBy place.Set // Rolled-back replicas that had synced it, and started without it.
 }
 
 // identity tells a frame by its header, which spares reading each follower's copy of it.
@@ -95,9 +100,10 @@ func identify(header wire.Frame) identity { return identity{header.Start(), head
 func New(rules Rules, recorder *trace.Recorder) *Ledger {
 	return &Ledger{
 		rules: rules, recorder: recorder,
-		implied: implied{expiries: map[wire.ForgetProducer]int{}},
-		clients: clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
-		byMark:  map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
+		knowledge: newKnowledge(),
+		implied:   implied{expiries: map[wire.ForgetProducer]int{}},
+		clients:   clients{byID: map[string]*client{}, producers: map[wire.ForgetProducer]int64{}},
+		byMark:    map[wire.Mark]*sealed{}, latest: map[wire.Term]*sealed{}, byContent: map[Content][]placement{},
 		leaders: map[wire.Term]place.Place{}, seen: map[identity]bool{}, electorates: []Sides{{rules.Founders, rules.Founders}},
 	}
 }
@@ -145,6 +151,11 @@ func (l *Ledger) Leads(leader place.Place, term wire.Term) {
 
 // Believes checks a replica's commit position. It can have news only about the term that it led last.
 func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Term, leading bool) {
+	if leading && !l.established[led] {
+		if last := l.latest[led].endingBy(commit); last != nil && last.Term() == led {
+			l.checkResumption(replica, last)
+		}
+	}
 	if l.forked || commit == 0 || commit <= l.End() && !leading {
 		return
 	}
@@ -157,6 +168,18 @@ func (l *Ledger) Believes(replica place.Place, commit wire.Position, led wire.Te
 	case commit > l.End():
 		l.fail(failure.CommitIsReal, "replica %v says %v is committed, but the log ends at %v", replica, commit, l.End())
 	}
+}
+
+// MarkAt is the mark at a position in the log of a term's leader. It is zero if no frame is known to end there.
+func (l *Ledger) MarkAt(term wire.Term, end wire.Position) wire.Mark {
+	frame := l.byMark[wire.Mark{Term: term, End: end}]
+	if frame == nil {
+		frame = l.latest[term].endingBy(end)
+	}
+	if frame == nil || frame.End() != end {
+		return wire.Mark{}
+	}
+	return frame.Mark()
 }
 
 // endingBy is the last frame on the way to this one that ends by a position, or nil.

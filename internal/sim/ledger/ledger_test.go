@@ -21,6 +21,7 @@ type cluster struct {
 	*ledger.Ledger
 	disks   [4]*disk.Disk
 	inReach place.Set
+	told    place.Place // The replica, if any, that hears of the forgotten frame's commit.
 }
 
 func newCluster(strict bool) *cluster {
@@ -80,7 +81,70 @@ func (c *cluster) forget(rolledBack place.Set) {
 	c.commit(first(1, numbered(1)), 1, 2)
 	c.Harm(2, func() { c.disks[2].RollBack(image) })
 	c.RolledBack = rolledBack
+	c.Started(2, 0)
+	c.Started(3, 0)
+	c.AskedToVote(2, 2) // It stands. What 3 hears after that still counts.
+	c.HeardCommit(c.told, first(1, numbered(1)).Mark())
+	c.AskedToVote(3, 2)
 	c.commit(first(2, &wire.Unconfirmed{Voters: []wire.NodeID{2, 3}}), 2, 3)
+}
+
+// bet is the first frame of an unconfirmed term of 2 and 3, after another frame or at the start of the log.
+func bet(term wire.Term, after wire.Frame) wire.Frame {
+	header := wire.FrameHeader{Term: term}
+	if after != nil {
+		header.After, header.FirstIndex = after.Mark(), after.EndIndex()
+	}
+	return wire.SealFrame(header, []wire.Command{&wire.Unconfirmed{Voters: []wire.NodeID{2, 3}}})
+}
+
+// rollBack starts 2 again from an image, with a log that ends at a position.
+func (c *cluster) rollBack(image disk.Image, logEnd wire.Position) {
+	c.Harm(2, func() { c.disks[2].RollBack(image) })
+	c.RolledBack = place.SetOf[place.Place](2)
+	c.Started(2, logEnd)
+}
+
+// dropAfterRepair has 2 lose a frame, get it back, and then be rolled back to a time when it had it. So it has forgotten nothing.
+func (c *cluster) dropAfterRepair() {
+	frame, empty := first(1, numbered(1)), c.disks[2].Image()
+	c.commit(frame, 1, 2)
+	c.Harm(2, func() { c.disks[2].RollBack(empty) })
+	c.save(frame, 2)
+	c.rollBack(c.disks[2].Image(), frame.End())
+	c.commit(bet(2, nil), 2, 3)
+}
+
+// leadTwice has 1 and then 2 lead term 1. The one that is named voted for 1.
+func (c *cluster) leadTwice(firstVoter place.Place) {
+	c.AskedToVote(firstVoter, 1)
+	c.Granted(firstVoter, 1)
+	c.Leads(1, 1)
+	c.rollBack(c.disks[2].Image(), 0)
+	c.AskedToVote(2, 1)
+	c.Saw(bet(1, nil))
+	c.Leads(2, 1)
+}
+
+// hearAfterVoting has 3 hear of a forgotten frame between its vote and its acknowledgement.
+func (c *cluster) hearAfterVoting() {
+	frame, empty := first(1, numbered(1)), c.disks[2].Image()
+	c.commit(frame, 1, 2)
+	c.rollBack(empty, 0)
+	c.AskedToVote(3, 2)
+	c.save(bet(2, nil), 2, 3)
+	c.HeardCommit(3, frame.Mark())
+	c.Acknowledges(3, 2, bet(2, nil).End())
+}
+
+// resumeOverAGap has 2 and 3 go on from the end of a frame that neither holds.
+func (c *cluster) resumeOverAGap() {
+	frame, empty := first(1, numbered(1)), c.disks[2].Image()
+	c.commit(frame, 1, 2)
+	c.rollBack(empty, 0)
+	c.Granted(2, 2)
+	c.Granted(3, 2)
+	c.commit(bet(2, frame), 2, 3)
 }
 
 func TestEachCheckFires(t *testing.T) {
@@ -109,6 +173,12 @@ func TestEachCheckFires(t *testing.T) {
 		"loss excused":           {story: func(c *cluster) { c.forget(place.SetOf[place.Place](2)) }, want: passes},
 		"loss with no rollback":  {story: func(c *cluster) { c.forget(0) }, want: failure.OneFrame},
 		"rollback not in quorum": {story: func(c *cluster) { c.forget(place.SetOf[place.Place](1)) }, want: failure.OneFrame},
+		"rolled-back voter never had the frame": {
+			story: func(c *cluster) { c.forget(place.SetOf[place.Place](3)) }, want: failure.OneFrame,
+		},
+		"a voter heard of the commit": {
+			story: func(c *cluster) { c.told = 3; c.forget(place.SetOf[place.Place](2)) }, want: failure.OneFrame,
+		},
 		"holder in reach": {
 			story: func(c *cluster) { c.inReach = place.SetOf[place.Place](1); c.forget(place.SetOf[place.Place](2)) },
 			want:  failure.OneFrame,
@@ -117,6 +187,11 @@ func TestEachCheckFires(t *testing.T) {
 			story: func(c *cluster) { c.inReach = place.SetOf[place.Place](3); c.forget(place.SetOf[place.Place](2)) },
 			want:  passes,
 		},
+		"the voter had the frame again": {story: (*cluster).dropAfterRepair, want: failure.OneFrame},
+		"a vote was forgotten":          {story: func(c *cluster) { c.leadTwice(2) }, want: passes},
+		"no vote was forgotten":         {story: func(c *cluster) { c.leadTwice(3) }, want: failure.OneLeader},
+		"evidence after the vote":       {story: (*cluster).hearAfterVoting, want: failure.HeedsEvidence},
+		"no voter has a copy":           {story: (*cluster).resumeOverAGap, want: failure.QuorumHoldsLog},
 		"loss under strict": {
 			strict: true, story: func(c *cluster) { c.forget(place.SetOf[place.Place](2)) }, want: failure.StrictWaits,
 		},

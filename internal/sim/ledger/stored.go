@@ -42,11 +42,18 @@ type batch struct {
 	stream string
 	index  wire.Index
 	time   int64
-	latest int64 // The latest time in the log up to here.
+	// believed is its time for a search of the whole log.
+	believed int64
+	latest   int64 // The latest believed time in the log up to here.
 }
 
 func (l *Ledger) addBatch(added wire.Delivery) {
-	fresh := batch{added.Stream, added.Index, added.Batch.MaxTime(), added.Batch.MaxTime()}
+	fresh := batch{stream: added.Stream, index: added.Index, time: added.Batch.MaxTime(), believed: added.Batch.MaxTime()}
+	l.bornAt = max(l.bornAt, l.lastDate-l.elapsed)
+	if present := l.bornAt + l.elapsed; fresh.time > present+wire.MaxTimeAhead {
+		fresh.believed = l.lastDate
+	}
+	fresh.latest = fresh.believed
 	if len(l.batches) > 0 {
 		fresh.latest = max(fresh.latest, l.batches[len(l.batches)-1].latest)
 	}
@@ -59,9 +66,12 @@ func (l *Ledger) addBatch(added wire.Delivery) {
 // FirstBatch is the index of the first committed batch of some streams, or with none of any, that lies at or after an
 // index and has reached a time. It is wire.Forever if there is none.
 func (l *Ledger) FirstBatch(streams []string, from wire.Index, time int64) wire.Index {
-	at := sort.Search(len(l.batches), func(i int) bool { return l.batches[i].index >= from && l.batches[i].latest >= time })
+	wholeLog := len(streams) == 0
+	at := sort.Search(len(l.batches), func(i int) bool {
+		return l.batches[i].index >= from && (!wholeLog || l.batches[i].latest >= time)
+	})
 	for _, b := range l.batches[at:] {
-		if b.time >= time && (len(streams) == 0 || slices.Contains(streams, b.stream)) {
+		if wholeLog && b.believed >= time || b.time >= time && slices.Contains(streams, b.stream) {
 			return b.index
 		}
 	}

@@ -81,6 +81,9 @@ func (c *Cluster) round() error {
 	return nil
 }
 
+// Now is the virtual time.
+func (c *Cluster) Now() time.Duration { return c.now }
+
 // Until runs rounds until the condition holds.
 func (c *Cluster) Until(met func() bool) error {
 	for deadline := c.now + patience; !met(); {

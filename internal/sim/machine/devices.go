@@ -58,12 +58,8 @@ func (m *Machine) beforeOperation(operation disk.Operation) error {
 	if t == nil {
 		return nil // The cluster is being founded.
 	}
-	typical := m.site.Speeds.Disk
-	if operation.Verb == disk.Sync || operation.Verb == disk.SyncDirectory {
-		typical = m.site.Speeds.Sync
-	}
 	t.onDisk = true
-	takes := m.diskRandom.Latency(typical) + chance.Between(m.diskRandom, 0, m.trouble.slowness)
+	takes := m.diskLatency(operation) + chance.Between(m.diskRandom, 0, m.trouble.slowness)
 	if now := m.site.Timeline.Now(); operation.Verb == disk.Read || operation.Verb == disk.Write {
 		takes += m.bandwidth.Pass(now, operation.Length) - now
 	}
@@ -103,7 +99,8 @@ func (s *Site) AddArchive() {
 	a := &Archive{Archive: disk.NewArchive(random.Uint64())}
 	a.Before = func(operation disk.Operation) error {
 		s.running.onDisk = false
-		err := s.running.await(operation, random.Latency(s.Speeds.Archive)+chance.Between(random, 0, a.Slowness))
+		takes := random.Latency(s.Speeds.Archive) + chance.Between(random, 0, a.Slowness)
+		err := s.running.await(operation, s.running.overlap.Wait(takes))
 		if random.Percent(a.FailPercent) {
 			return disk.ErrDevice
 		}
@@ -125,4 +122,17 @@ func (s *Site) scratch() *disk.Scratch {
 		t.scratch = new(disk.Scratch)
 	}
 	return t.scratch
+}
+
+// diskLatency draws how long an operation takes on a healthy disk, apart from moving its bytes.
+func (m *Machine) diskLatency(operation disk.Operation) time.Duration {
+	speeds := &m.site.Speeds
+	switch {
+	case operation.Verb != disk.Sync && operation.Verb != disk.SyncDirectory:
+		return m.diskRandom.Latency(speeds.Disk)
+	case speeds.SteadySyncs:
+		return chance.Between(m.diskRandom, speeds.Sync/2, speeds.Sync*3/2)
+	default:
+		return m.diskRandom.Latency(speeds.Sync)
+	}
 }

@@ -46,6 +46,8 @@ type Speeds struct {
 	NetworkBytes, DiskBytes int
 	// Backlog is how long a background job now and then waits for a thread, while the replica moves on without it.
 	Backlog time.Duration
+	// SteadySyncs keeps every sync within half of Sync either way. Otherwise one in 128 takes up to 32 times as long.
+	SteadySyncs bool
 }
 
 // Watcher is told what the checks need to know.

@@ -36,15 +36,19 @@ type process struct {
 	writeFailed  bool
 }
 
-// lastFirst stands in for tasks that run at the same time, in the order that would least be expected.
-func lastFirst(count int, task func(int)) {
+// together stands in for calls that run at the same time. It makes them in the order that would least be expected, and lets
+// their round trips to the archive overlap.
+func (s *Site) together(count int, call func(int)) {
+	t := s.running
 	for i := count - 1; i >= 0; i-- {
-		task(i)
+		t.overlap.NextCall()
+		call(i)
 	}
+	t.overlap = timeline.Overlap{}
 }
 
 func (m *Machine) newProcess() *process {
-	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: lastFirst}}
+	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: m.site.together}}
 	if m.site.Archive != nil {
 		p.devices.Archive = m.site.Archive
 	}

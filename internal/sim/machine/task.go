@@ -14,6 +14,7 @@ import (
 
 // task is a job, or recovery, in progress.
 type task struct {
+	overlap   timeline.Overlap
 	process   *process
 	kind      string
 	coroutine *timeline.Coroutine // Nil once the work is done.

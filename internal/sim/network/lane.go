@@ -20,6 +20,9 @@ const (
 // Send carries an envelope from one replica to another, or loses it.
 func (n *Network) Send(envelope *wire.Envelope) {
 	l := n.link(place.Of(envelope.From), place.Of(envelope.To))
+	if l.forge > 0 && l.random.Percent(l.forge) {
+		envelope = forge(l.random, envelope)
+	}
 	lane, sent := &l.lanes[envelope.Lane()], n.encode(l, envelope)
 	switch {
 	case l.cut:
@@ -32,6 +35,8 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		n.drop(l, sent, "lost")
 	case l.random.Percent(l.garble):
 		n.mangle(l, sent)
+	case l.holdsFor(envelope) > 0:
+		n.timeline.After(l.holdsFor(envelope), func() { n.arrive(l, sent) })
 	case l.random.Percent(l.reorder):
 		n.straggle(l, sent)
 	default:

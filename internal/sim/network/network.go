@@ -35,6 +35,8 @@ type Network struct {
 	// ByReference hands over messages that are mostly log, as they are. They take the time that their bytes would, but
 	// are encoded only to be mangled. It halves the cost of moving 90 GB, and leaves their codec to other runs.
 	ByReference bool
+	// Distance is added to the time of every message, as if each machine and client were in a site of its own.
+	Distance time.Duration
 
 	timeline *timeline.Timeline
 	recorder *trace.Recorder
@@ -45,7 +47,7 @@ type Network struct {
 	outlets     [place.Limit]timeline.Bandwidth
 	links       [place.Limit][place.Limit]*link
 	troubles    []*Trouble
-	protected   place.Set
+	protected   []place.Set
 	stalled     []*pipe
 	connections []*Connection
 	coder       wire.Coder
@@ -135,7 +137,7 @@ func logBytes(message wire.Message) int {
 		return len(message.Data)
 	case *wire.Envelope:
 		switch message.Body.(type) {
-		case *wire.Replicate, *wire.Passed, *wire.Fetched:
+		case *wire.Replicate, *wire.Fetched:
 			return message.EstimateSize()
 		}
 	}

@@ -38,7 +38,7 @@ func (n *Network) carry(p *pipe, sent packet, extra time.Duration, arrive func(p
 	if queuedUntil := n.outlets[l.from].Pass(now, bytes); bytes > packetBytes {
 		leftAt = max(leftAt, queuedUntil)
 	}
-	p.lastAt = max(p.lastAt, leftAt+l.random.Latency(n.latency)+l.delay+extra)
+	p.lastAt = max(p.lastAt, leftAt+l.random.Latency(n.latency)+n.Distance+l.delay+extra)
 	if p.land == nil {
 		p.land = func() { n.land(p) }
 	}

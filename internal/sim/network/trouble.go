@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tideline/internal/sim/place"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
 )
 
 // Trouble is something wrong with the links from some places to others. Its zero fields do no harm.
@@ -15,6 +17,11 @@ type Trouble struct {
 	Cut     bool   // Lanes lose everything, and connections stall.
 	Stalled bool   // Everything waits, and arrives when the trouble ends.
 	Filter  string // Lanes lose envelopes of this kind.
+
+	// Lanes deliver envelopes of the kind Held this much later, so that others overtake them.
+	Held    string
+	HeldFor time.Duration
+	Forge   int // A percentage: see forge.go.
 
 	// Percentages. On a connection, a loss is a delay, garbling breaks it, and the others cannot happen.
 	Lose, Garble, Duplicate, Reorder, Echo int
@@ -28,9 +35,20 @@ type conditions struct {
 	troubled                               bool
 	cut, stalled                           bool
 	filtered                               []string
+	held                                   []*Trouble
+	forge                                  int
 	lose, garble, duplicate, reorder, echo int
 	delay                                  time.Duration
 	bytesPerSecond                         int
+}
+
+func (c *conditions) holdsFor(envelope *wire.Envelope) (delay time.Duration) {
+	for _, t := range c.held {
+		if t.Held == trace.KindOf(envelope) {
+			delay = max(delay, t.HeldFor)
+		}
+	}
+	return delay
 }
 
 // Begin adds a trouble, until it is given to End.
@@ -45,9 +63,9 @@ func (n *Network) End(trouble *Trouble) {
 	n.update()
 }
 
-// Protect exempts the links among these places from every trouble, present or future.
-func (n *Network) Protect(places place.Set) {
-	n.protected = places
+// Protect exempts the links within each of these groups from every trouble, present or future.
+func (n *Network) Protect(groups ...place.Set) {
+	n.protected = groups
 	n.update()
 }
 
@@ -84,8 +102,10 @@ func (n *Network) update() {
 }
 
 func (n *Network) conditionsOf(from, to place.Place) (c conditions) {
-	if n.protected.Has(from) && n.protected.Has(to) {
-		return c
+	for _, group := range n.protected {
+		if group.Has(from) && group.Has(to) {
+			return c
+		}
 	}
 	for _, t := range n.troubles {
 		if !(t.From.Has(from) && t.To.Has(to) || t.BothWays && t.From.Has(to) && t.To.Has(from)) {
@@ -96,6 +116,10 @@ func (n *Network) conditionsOf(from, to place.Place) (c conditions) {
 		c.duplicate, c.reorder = max(c.duplicate, t.Duplicate), max(c.reorder, t.Reorder)
 		c.troubled, c.echo = true, max(c.echo, t.Echo)
 		c.bytesPerSecond = max(c.bytesPerSecond, t.BytesPerSecond)
+		c.forge = max(c.forge, t.Forge)
+		if t.Held != "" {
+			c.held = append(c.held, t)
+		}
 		if t.Filter != "" {
 			c.filtered = append(c.filtered, t.Filter)
 		}

@@ -19,12 +19,16 @@ const (
 	East        Place = 14
 	West        Place = 15
 	FirstRelay  Place = 16
+	Gateway     Place = 20 // It counts as one of the relays.
 	// Limit is one more than the last place.
-	Limit = 20
+	Limit = 21
 )
 
 // Node is the replica or relay at a machine's place.
 func (p Place) Node() wire.NodeID {
+	if p == Gateway {
+		return wire.FirstGateway
+	}
 	if p >= FirstRelay {
 		return wire.FirstRelay + wire.NodeID(p-FirstRelay)
 	}
@@ -33,6 +37,9 @@ func (p Place) Node() wire.NodeID {
 
 // Of undoes Node.
 func Of(node wire.NodeID) Place {
+	if node == wire.FirstGateway {
+		return Gateway
+	}
 	if node.IsRelay() {
 		return FirstRelay + Place(node-wire.FirstRelay)
 	}

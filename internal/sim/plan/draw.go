@@ -17,6 +17,7 @@ import (
 // hide one another: a cluster that is always being partitioned never gets far into a snapshot.
 func Draw(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
+	d.steadiness = chance.New(seed, "steadiness", 0)
 	d.drawSwarm()
 	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
 	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
@@ -25,6 +26,8 @@ func Draw(seed uint64) *Plan {
 	d.add(Step{Verb: BackUp, Who: All})
 	if d.Replicas == 5 && chance.New(seed, "opening", 0).OneIn(20) {
 		d.outrunCommit()
+	} else if rollback := chance.New(seed, "unwitnessed rollback", 0); d.Replicas == 5 && rollback.OneIn(8) {
+		d.rollBackUnwitnessed(rollback)
 	}
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
@@ -36,6 +39,13 @@ func Draw(seed uint64) *Plan {
 			chance.Pick(d.random, d.swarm...)()
 		}
 		d.rescue(0, 1, 1, 1, 2)
+	}
+	d.proxyRounds()
+	if index := chance.New(seed, "index damage", 0); index.OneIn(12) {
+		d.readDamagedIndex(index)
+	}
+	if chance.New(seed, "liar", 0).OneIn(8) {
+		d.add(Step{Verb: Lie, Who: All})
 	}
 	d.note = "Everything is mended, and must come right."
 	d.add(Step{Verb: Heal})
@@ -78,6 +88,8 @@ func DrawRescues(seed uint64) *Plan {
 	d.swarm = append(d.episodes(), d.stopOne, d.stopOne, d.stopMany, d.stopMany, d.stopMany)
 	d.pace, d.aimPercent = chance.Scale(d.random, 30*time.Millisecond, 300*time.Millisecond), 30
 	d.nagging = d.random.OneIn(2)
+	d.steadiness = chance.New(seed, "steadiness", 0)
+	d.drawDistance()
 
 	d.wait(time.Second)
 	d.add(Step{Verb: BackUp, Who: All})
@@ -92,7 +104,31 @@ func DrawRescues(seed uint64) *Plan {
 		}
 		d.rescue(1, 1, 2, 2, 3)
 	}
+	if d.Relays > 0 {
+		d.add(Step{Verb: Crash, Who: chance.Pick(d.random, Follower, d.relay(), All), For: time.Second})
+		d.wait(d.pace)
+		d.rescueBehindRelay(1, 1, 2, 2, 3)
+	}
 	return d.Plan
+}
+
+// drawDistance puts one cluster in eight in sites up to 150 ms apart, with windows large enough for such links.
+func (d *drawing) drawDistance() {
+	const block = wire.BlockBytes
+	random := chance.New(d.Seed, "distance", 0)
+	if !random.OneIn(8) {
+		return
+	}
+	d.Distance = chance.Pick[time.Duration](random, 15, 40, 75) * time.Millisecond
+	limits := &d.Replica.Limits
+	limits.FramesInFlight = 64
+	limits.UncommittedBytes = 256 * block
+	limits.WindowBytes = 256 * block
+	limits.UsualFlightBytes = 256 * block
+	limits.ChunkBytes = 64 * block
+	limits.CacheBytes = max(limits.CacheBytes, 256*block)
+	// With room for fewer IDs than there are clients, each new one would expire in the round trip before its first use.
+	limits.IssuedClients = max(limits.IssuedClients, 16)
 }
 
 // DrawWithKafka is the plan of a seed, with Kafka's clients beside the native ones.
@@ -127,8 +163,22 @@ func drawSettings(seed uint64) Settings {
 	s.Replica.Limits.ServedFetches = chance.Pick(scarce, 1, 2, 8, 8)
 	s.Replica.Limits.MissingRanges = chance.Pick(scarce, 1, 2, 3, store.MaxRanges, store.MaxRanges, store.MaxRanges)
 	s.Traffic.Miser = scarce.OneIn(8)
+	s.Traffic.Witnesses = !chance.New(seed, "witnesses", 0).OneIn(3)
 	s.Replica.Limits.ConvoyReads = chance.Pick(chance.New(seed, "convoys", 0), 1, 2, 16)
+	s.Traffic.StripedReads = !s.Traffic.Miser && chance.New(seed, "stripes", 0).OneIn(4)
+	bundles := chance.New(seed, "bundles", 0)
+	s.Replica.Limits.BundleCacheBytes = chance.Pick(bundles, 1, chance.Scale(bundles, 512, 16<<10), 256<<10, 256<<10)
 	s.Relays = chance.Pick(chance.New(seed, "relays", 0), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 4)
+	s.Gateway = s.Relays > 0 && chance.New(seed, "gateway", 0).OneIn(3)
+	s.Replica.Limits.CachedRows = chance.Pick(chance.New(seed, "cached rows", 0), 0, 1, 2, 8)
+	s.Replica.Limits.WideBatches = chance.Pick(chance.New(seed, "wide appends", 0), 1, 2, 2048)
+	if quotas := chance.New(seed, "quotas", 0); quotas.OneIn(4) {
+		s.Traffic.HoarderStreams = int64(chance.Scale(quotas, 1, 30))
+		s.Traffic.HoarderIDs = int64(chance.Scale(quotas, 2, 30))
+	}
+	if timers := chance.New(seed, "timers", 0); timers.OneIn(6) {
+		s.Replica.Timing.RoundTrip = chance.Scale(timers, time.Millisecond, 150*time.Millisecond)
+	}
 	// A heavier load would make each seed longer without making it stranger.
 	const leastPausePerAppend = 5 * time.Millisecond
 	s.Traffic.Pause = max(s.Traffic.Pause, time.Duration(s.Traffic.Writers*s.Traffic.Burst)*leastPausePerAppend)
@@ -171,8 +221,9 @@ func drawLimits(r *chance.Stream) replica.Limits {
 		limits.FramesInFlight, limits.UncommittedBytes = chance.Scale(r, 4, 64), block*chance.Scale(r, 16, 64)
 		limits.CacheBytes = block * chance.Scale(r, 2, 32)
 	}
-	limits.TwoCopiesBytes, limits.OneCopyBytes = block*chance.Scale(r, 1, 8), block*chance.Scale(r, 1, 32)
-	limits.SendingBytes, limits.CrowdedBursts = block*chance.Scale(r, 4, 256), chance.Scale(r, 4, 2000)
+	limits.UsualFlightBytes = block * chance.Scale(r, 2, 256)
+	limits.DirectRate = chance.Pick(r, 0, 0, 256, 1<<20)
+	limits.CopiedBundleBytes = chance.Scale(r, 1, block/4)
 	limits.SliceBytes = chance.Scale(r, block/2, 16*block)
 	return limits
 }

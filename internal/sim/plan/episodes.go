@@ -14,6 +14,7 @@ import (
 type drawing struct {
 	*Plan
 	random     *chance.Stream
+	steadiness *chance.Stream // Picks the rescues that are watched for longer.
 	swarm      []func()
 	pace       time.Duration // Between faults.
 	aimPercent int
@@ -61,6 +62,9 @@ func (d *drawing) one() Target {
 }
 
 func (d *drawing) relay() Target {
+	if d.Gateway && d.random.OneIn(2) {
+		return Target(strconv.Itoa(int(wire.FirstGateway)))
+	}
 	return Target(strconv.Itoa(int(wire.FirstRelay) + d.random.Below(d.Relays)))
 }
 
@@ -91,7 +95,8 @@ func (d *drawing) choose() {
 }
 
 const peerMessages = "Pulse VoteRequest Ballot Replicate Ack Reject Heartbeat HeartbeatReply TakeOver ReadQuery " +
-	"ReadAnswer SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport Passed"
+	"ReadAnswer SnapshotChunk SnapshotAck Fetch Fetched Forward Forwarded ArchiveOrder ArchiveReport " +
+	"BundleCopy RepairRequest Repair"
 
 // aim makes the next victim whoever meets an await, at that instant or a few operations later.
 func (d *drawing) aim(verb Verb, what string, within time.Duration) {

@@ -87,6 +87,7 @@ const (
 	Skew        Verb = "skew the date of WHO by TIME"
 	CrashClient Verb = "crash client N"
 	Quiet       Verb = "quiet the clients"
+	Lie         Verb = "show false proofs to WHO" // Of commits that have not happened.
 )
 
 // Faults of the network. Those that name only WHO affect all of its links.
@@ -96,6 +97,8 @@ const (
 	Stall            Verb = "stall WHO to WHOM"
 	Flap             Verb = "flap WHO from WHOM every TIME"
 	Filter           Verb = "drop WHAT from WHO"
+	Hold             Verb = "hold WHAT from WHO by TIME"
+	Forge            Verb = "forge N percent of the bundles of WHO" // And of its copies, compact frames and repairs.
 	Lose             Verb = "lose N percent at WHO"
 	Garble           Verb = "garble N percent at WHO"
 	Duplicate        Verb = "duplicate N percent at WHO"
@@ -133,6 +136,8 @@ const (
 	Misdirect Verb = "misdirect a block into the WHAT of WHO at N"
 	// Spoil makes reads of a block fail. Given a length the fault passes, and otherwise what the block held is gone.
 	Spoil Verb = "spoil a block in the WHAT of WHO at N"
+	// DamageIndex flips a bit in each block of the streams' indexes, which other damage to the log seldom hits.
+	DamageIndex Verb = "damage the index blocks of WHO at N"
 	// Scatter damages a different frame, from before the checkpoint, on each disk. It may be done to a majority.
 	Scatter Verb = "scatter damage over WHO at N"
 )
@@ -149,12 +154,17 @@ const (
 	// Rescue heals a bare majority of intact voters and their links to one another and to the clients. It prefers to
 	// leave out WHO. All other faults then stay for good, and the five seconds of promise 5 begin.
 	Rescue Verb = "rescue a majority without WHO"
+	// RescueBehind also heals the relay WHOM and its links to the majority. Clients can then reach that relay alone.
+	RescueBehind Verb = "rescue a majority without WHO behind WHOM"
 )
 
 // Expectations. A run fails if one is not met.
 const (
-	ExpectAppends     Verb = "expect N appends"           // New ones, each within 5 seconds.
-	ExpectResumption  Verb = "expect appends to resume"   // Within 5 seconds of the last rescue.
+	ExpectAppends     Verb = "expect N appends"            // New ones, each within 5 seconds.
+	ExpectResumption  Verb = "expect appends to resume"    // Within 5 seconds of the last rescue.
+	ExpectSteadiness  Verb = "expect steadiness over TIME" // After a resumption: appends go on, and elections stop.
+	ExpectNoElection  Verb = "expect no election in TIME"
+	ExpectNewLeader   Verb = "expect a new leader within TIME"
 	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
 	ExpectNotice      Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds.
 	ExpectState       Verb = "expect WHO to be WHAT"      // Within 5 seconds: a standing, a role, refused or forked.
@@ -181,6 +191,10 @@ const (
 	ExpectUnsynced       Verb = "expect WHO to have N bytes unsynced within TIME"
 	ExpectBehind         Verb = "expect WHO to lack N entries within TIME" // Committed ones, on its disk.
 	ExpectConflict       Verb = "expect WHO to hold N conflicting entries within TIME"
+	// ExpectPrompt watches the appends that begin in the next second.
+	ExpectPrompt Verb = "expect N percent of appends to take at most TIME"
+	// ExpectSettled counts how often a client sends an append to another node than its last. Here N is the most allowed.
+	ExpectSettled Verb = "expect at most N moves in TIME"
 	// ExpectLate counts messages of an earlier term, or results that say "saved", that arrive while another leads.
 	ExpectLate Verb = "expect WHO to deliver N late WHAT within TIME"
 )
@@ -189,13 +203,15 @@ const (
 func Verbs() []Verb {
 	return []Verb{
 		Wait, AwaitNotice, AwaitMessage, AwaitDisk,
-		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet,
-		Cut, Mute, Stall, Flap, Filter, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
+		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet, Lie,
+		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
-		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, Scatter,
-		Replay, HandOver, Add, Remove, Replace, Heal, Rescue,
+		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
+		Replay, HandOver, Add, Remove, Replace, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
+		ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
+		ExpectPrompt, ExpectSettled,
 	}
 }

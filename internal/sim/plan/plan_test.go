@@ -22,9 +22,9 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 	seen := map[plan.Verb]bool{
 		plan.SwapDisk: true, plan.AlienDisk: true, plan.ExpectAppends: true, plan.ExpectNoAppend: true,
 		plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
-		plan.ExpectConvergenceAt: true, plan.ExpectRate: true,
+		plan.ExpectConvergenceAt: true, plan.ExpectRate: true, plan.ExpectNoElection: true, plan.ExpectNewLeader: true,
 		plan.ExpectUncommitted: true, plan.ExpectUnacknowledged: true, plan.ExpectUnsynced: true, plan.ExpectBehind: true,
-		plan.ExpectConflict: true, plan.ExpectLate: true,
+		plan.ExpectConflict: true, plan.ExpectLate: true, plan.ExpectPrompt: true, plan.ExpectSettled: true,
 		plan.ExpectRestore: true, plan.ExpectForce: true, plan.ExpectMended: true, plan.ExpectSetAside: true,
 	}
 	for seed := range uint64(300) {

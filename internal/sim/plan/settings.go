@@ -7,6 +7,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
+	"tideline/internal/state"
 	"tideline/internal/store"
 )
 
@@ -16,12 +17,15 @@ type Settings struct {
 	Seed     uint64
 	Replicas int
 	// Relays start with the cluster. The second and the third each prefer the one before as their source.
-	Relays int
+	Relays  int
+	Gateway bool // There is also one, numbered 9001.
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
 	Latency time.Duration // Of the network.
-	Speeds  machine.Speeds
-	Traffic traffic.Mix
+	// Distance is added to every message's time, one way. Unlike a delay it is no fault, and no rescue ends it.
+	Distance time.Duration
+	Speeds   machine.Speeds
+	Traffic  traffic.Mix
 	// KafkaClients is how many Kafka producers there are, and how many members of a consumer group.
 	KafkaClients int
 
@@ -48,8 +52,8 @@ func Defaults() Settings {
 			SegmentBytes: 256 << 10, FrameBytes: 8 << 10, FramesInFlight: 3, UncommittedBytes: 128 << 10,
 			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,
-			SendingBytes: 64 << 10, TwoCopiesBytes: 8 << 10, OneCopyBytes: 32 << 10, CrowdedBursts: 2000,
-			ConvoyReads: 16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10,
+			UsualFlightBytes: 64 << 10, CopiedBundleBytes: 64, BundleCacheBytes: 512 << 10,
+			ConvoyReads: 16, ServedFetches: 8, MissingRanges: store.MaxRanges, SliceBytes: 16 << 10, WideBatches: 2048,
 		}},
 		Latency: 300 * time.Microsecond,
 		Speeds: machine.Speeds{
@@ -71,6 +75,13 @@ func Production() Settings {
 	return s
 }
 
+// Quotas are the ones that the traffic calls for.
+func (s *Settings) Quotas() state.Quotas {
+	quotas := state.DefaultQuotas()
+	quotas.Users = map[string]state.Quota{traffic.Hoarder: {Streams: s.Traffic.HoarderStreams, ClientIDs: s.Traffic.HoarderIDs}}
+	return quotas
+}
+
 // setting is a field and its name in the text. The field is a pointer to a bool, a number or a duration.
 type setting struct {
 	name  string
@@ -80,7 +91,7 @@ type setting struct {
 func (s *Settings) list() []setting {
 	config, limits, timing, mix := &s.Replica, &s.Replica.Limits, &s.Replica.Timing, &s.Traffic
 	return []setting{
-		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays},
+		{"seed", &s.Seed}, {"replicas", &s.Replicas}, {"relays", &s.Relays}, {"gateway", &s.Gateway},
 		{"may-lose", &s.MayLose}, {"may-halt", &s.MayHalt},
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
@@ -89,25 +100,31 @@ func (s *Settings) list() []setting {
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
 		{"window-bytes", &limits.WindowBytes}, {"cache-bytes", &limits.CacheBytes}, {"queue-bytes", &limits.QueueBytes},
-		{"two-copies-bytes", &limits.TwoCopiesBytes}, {"one-copy-bytes", &limits.OneCopyBytes},
+		{"direct-rate", &limits.DirectRate},
+		{"usual-flight-bytes", &limits.UsualFlightBytes}, {"copied-bundle-bytes", &limits.CopiedBundleBytes},
+		{"bundle-cache-bytes", &limits.BundleCacheBytes},
 		{"checkpoint-bytes", &limits.CheckpointBytes}, {"chunk-bytes", &limits.ChunkBytes},
 		{"convoy-reads", &limits.ConvoyReads},
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
-		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings},
-		{"issued-clients", &limits.IssuedClients}, {"crowded-bursts", &limits.CrowdedBursts}, {"sending-bytes", &limits.SendingBytes},
+		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings}, {"cached-rows", &limits.CachedRows},
+		{"issued-clients", &limits.IssuedClients}, {"wide-batches", &limits.WideBatches},
 
+		{"round-trip", &timing.RoundTrip}, {"distance", &s.Distance},
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},
 		{"scrub-pause", &timing.ScrubPause}, {"client-idle", &timing.ClientIdle},
 
 		{"network-time", &s.Latency}, {"step-time", &s.Speeds.Step}, {"disk-time", &s.Speeds.Disk},
 		{"sync-time", &s.Speeds.Sync}, {"archive-time", &s.Speeds.Archive}, {"backlog-time", &s.Speeds.Backlog},
+		{"steady-syncs", &s.Speeds.SteadySyncs},
 		{"network-bytes-a-second", &s.Speeds.NetworkBytes}, {"disk-bytes-a-second", &s.Speeds.DiskBytes},
 
 		{"writers", &mix.Writers}, {"readers", &mix.Readers}, {"followers", &mix.Followers},
 		{"streams", &mix.Streams}, {"append-pause", &mix.Pause},
 		{"burst", &mix.Burst}, {"value-bytes", &mix.ValueBytes}, {"conditional-percent", &mix.ConditionalPercent},
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
-		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"kafka-clients", &s.KafkaClients},
+		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
+		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
+		{"striped-reads", &mix.StripedReads},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"tideline/internal/notice"
@@ -203,6 +204,21 @@ func (d *drawing) outrunCommit() {
 	)
 }
 
+// readDamagedIndex has a replica read through its own index just after that is damaged, before the scrub can find it. Most
+// flipped bits only lead to a batch that fails its own check, so it takes several tries to get a wrong answer.
+func (d *drawing) readDamagedIndex(random *chance.Stream) {
+	const tries = 4
+	d.Replica.Limits.IndexFanout = min(d.Replica.Limits.IndexFanout, 4)
+	victim := Target(strconv.Itoa(chance.Between(random, 1, d.Replicas)))
+	for range tries {
+		d.add(
+			Step{Verb: DamageIndex, Who: victim, N: random.Below(1000)},
+			Step{Verb: Replay, Who: victim}, Step{Verb: Replay, Who: victim},
+			Step{Verb: Wait, Time: 300 * time.Millisecond},
+		)
+	}
+}
+
 // rescue tests promise 5, with the two outsiders left as they are or broken afresh.
 func (d *drawing) rescue(faultsEach ...int) {
 	if d.random.OneIn(2) { // Otherwise it meets the logs just as the last fault left them.
@@ -210,6 +226,27 @@ func (d *drawing) rescue(faultsEach ...int) {
 	}
 	d.note = "Promise 5: a bare majority is connected, and the rest stay broken."
 	d.add(Step{Verb: Rescue, Who: chance.Pick(d.random, Leader, Leader, d.one())})
+	d.resumeBesideOutsiders(faultsEach)
+}
+
+// rescueBehindRelay tests promise 5 for a client that can reach only a relay, which may not reach the leader.
+func (d *drawing) rescueBehindRelay(faultsEach ...int) {
+	relay := d.relay()
+	d.note = "Promise 5 through a relay, which reaches a bare majority."
+	d.add(Step{Verb: RescueBehind, Who: chance.Pick(d.random, Leader, Leader, d.one()), Whom: relay})
+	outsiders := OutsiderA + "," + OutsiderB
+	switch d.random.Below(4) {
+	case 0:
+		d.add(Step{Verb: Cut, Who: relay, Whom: outsiders})
+	case 1:
+		d.add(Step{Verb: Mute, Who: relay, Whom: outsiders})
+	case 2: // Only the links outside the majority lose these, so the leader seems well.
+		d.add(Step{Verb: Filter, What: pickWord(d.random, "Forward Forwarded"), Who: chance.Pick(d.random, relay, outsiders)})
+	}
+	d.resumeBesideOutsiders(faultsEach)
+}
+
+func (d *drawing) resumeBesideOutsiders(faultsEach []int) {
 	for _, outsider := range []Target{OutsiderA, OutsiderB} {
 		if d.nagging || d.random.OneIn(3) {
 			d.add(Step{Verb: Start, Who: outsider})
@@ -223,6 +260,9 @@ func (d *drawing) rescue(faultsEach ...int) {
 		}
 	}
 	d.add(Step{Verb: ExpectResumption})
+	if d.steadiness.OneIn(6) {
+		d.add(Step{Verb: ExpectSteadiness, Time: 4 * time.Second})
+	}
 	d.wait(d.pace)
 	d.add(Step{Verb: Heal})
 }

@@ -88,8 +88,8 @@ func Parse(text string) (*Plan, error) {
 	if p.Replicas < 1 || p.Replicas > int(place.LastMachine) {
 		return nil, fmt.Errorf("a plan has from 1 to %d replicas", place.LastMachine)
 	}
-	if p.Relays < 0 || p.Relays > place.Relays.Count() {
-		return nil, fmt.Errorf("a plan has at most %d relays", place.Relays.Count())
+	if most := int(place.Gateway - place.FirstRelay); p.Relays < 0 || p.Relays > most {
+		return nil, fmt.Errorf("a plan has at most %d relays", most)
 	}
 	return p, nil
 }

@@ -2,9 +2,11 @@ package sweep_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"tideline/internal/sim/plan"
+	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"
 )
 
@@ -26,5 +28,17 @@ func TestSplitSweepSumsToTheWhole(t *testing.T) {
 	want, _ := json.Marshal(whole)
 	if got, _ := json.Marshal(sweep.Sum(run(5, 6), run(1, 4))); string(got) != string(want) || whole.Failures == 0 {
 		t.Errorf("the parts sum to\n%s\nand the whole, in which some seeds should fail, is\n%s", got, want)
+	}
+}
+
+func TestAnExcusedLossIsReportedAsALoss(t *testing.T) {
+	written, err := scenario.Load("unwinnable")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	sweep.Run(t.Context(), sweep.Options{First: 1, Last: 1, Plan: written.WithSeed, Workers: 1}).Write(&text)
+	if !strings.Contains(text.String(), "ENTRIES LOST in 1 of the runs") {
+		t.Errorf("the report hides the loss:\n%s", &text)
 	}
 }

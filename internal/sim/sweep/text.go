@@ -28,6 +28,9 @@ func (r *Report) Write(out io.Writer) {
 			d.Count, d.Median, d.P90, d.P99, d.Longest, r.Slowest[0].Seed)
 	}
 	fmt.Fprintf(out, "rollbacks    %d unconfirmed elections, %d losses excused\n", r.Unconfirmed, r.Excused)
+	if r.Excused > 0 {
+		fmt.Fprintf(out, "ENTRIES LOST in %d of the runs, by the one exception: a rollback of which nobody in reach knew\n", r.Excused)
+	}
 	r.writeStates(out)
 	for _, gap := range r.Gaps {
 		fmt.Fprintf(out, "NOT TESTED   %s\n", gap)
@@ -46,7 +49,13 @@ func (r *Report) writeStates(out io.Writer) {
 	const rarestShown = 4
 	names := notice.All()
 	slices.SortStableFunc(names, func(a, b notice.Name) int { return cmp.Compare(r.Notices[a], r.Notices[b]) })
-	fmt.Fprintf(out, "states       %d of %d reached", len(r.Notices), len(names))
+	reached := 0
+	for _, name := range names {
+		if r.Notices[name] > 0 {
+			reached++
+		}
+	}
+	fmt.Fprintf(out, "states       %d of %d reached", reached, len(names))
 	if r.Seeds > 1 {
 		fmt.Fprint(out, "; the rarest:")
 		for _, name := range names[:rarestShown] {

@@ -69,16 +69,23 @@ func DescribeMessage(message wire.Message) string {
 func describeFields(value any) string {
 	switch v := value.(type) {
 	case *wire.Replicate:
-		return fmt.Sprintf("{Attempt:%d After:%v Commit:%v Early:%t PassTo:%v %s}", v.Attempt, v.After, v.Commit, v.Early,
-			v.PassTo, describeFrames(v.Frames...))
-	case *wire.Passed:
-		return fmt.Sprintf("{Leader:%d After:%v Commit:%v %s}", v.Leader, v.After, v.Commit, describeFrames(v.Frames...))
+		frames := describeFrames(v.Frames...)
+		if len(v.Compact) > 0 {
+			frames = describeCompact(v.Compact...)
+		}
+		return fmt.Sprintf("{Attempt:%d After:%v Commit:%v %s}", v.Attempt, v.After, v.Commit, frames)
+	case *wire.Repair:
+		return fmt.Sprintf("{%s}", describeCompact(v.Frame))
+	case *wire.RepairRequest:
+		return fmt.Sprintf("{Frame:%v Missing:%d}", v.Frame, len(v.Missing))
+	case *wire.BundleCopy:
+		return fmt.Sprintf("{Bytes:%d}", len(v.Bundle))
 	case *wire.Fetched:
 		return fmt.Sprintf("{From:%v %s}", v.From, describeFrames(v.Frames...))
 	case *wire.SnapshotChunk:
 		return fmt.Sprintf("{Mark:%v At:%d+%d Total:%d}", v.Mark, v.At, len(v.Data), v.Total)
 	case *wire.Forward:
-		return fmt.Sprintf("{Connection:%d %s}", v.Connection, DescribeMessage(v.Request))
+		return fmt.Sprintf("{Number:%d Copied:%t Bytes:%d}", v.Number, v.Copied, len(v.Bundle))
 	case *wire.AppendRequest:
 		return fmt.Sprintf("{%+v Client:%s Sequence:%d Batches:%d Conditions:%v}", v.Route, v.Client, v.Sequence,
 			len(v.Batches), v.Conditions)
@@ -93,4 +100,12 @@ func describeFrames(frames ...wire.Frame) string {
 		return "no frames"
 	}
 	return fmt.Sprintf("frames %v..%v", frames[0].Start(), frames[len(frames)-1].Mark())
+}
+
+func describeCompact(frames ...wire.CompactFrame) string {
+	references := 0
+	for _, frame := range frames {
+		references += len(frame.References)
+	}
+	return fmt.Sprintf("Compact:%d until %v, with %d references", len(frames), frames[len(frames)-1].Mark(), references)
 }

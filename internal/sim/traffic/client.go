@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"tideline/internal/access"
 	"tideline/internal/caller"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/network"
@@ -17,6 +18,7 @@ import (
 type client struct {
 	*Traffic
 	name    string
+	user    string // Empty for the anonymous user.
 	zone    place.Place
 	window  int  // In bytes, for each read.
 	flight  int  // In bytes, for the first flight of appends.
@@ -24,6 +26,9 @@ type client struct {
 	resumes bool // Its caller numbers appends under a named ID.
 	random  *chance.Stream
 	alarm   *timeline.Alarm
+
+	moreSeeds  place.Set // Besides the replicas.
+	appendedTo string    // The address that it last sent an append to.
 
 	caller *caller.Caller
 	links  []*link
@@ -39,6 +44,7 @@ type handlers struct {
 type link struct {
 	client     *client
 	number     caller.Link
+	addr       string
 	connection *network.Connection
 }
 
@@ -59,7 +65,11 @@ func (c *client) restart(clientID string) {
 		chance.Pick(c.random, stream.Close, stream.Abort, stream.Vanish)()
 	}
 	config := caller.Config{ClientID: clientID, WindowBytes: c.window, FlightBytes: c.flight, BufferBytes: c.buffer}
-	for machine := range c.Machines.All() {
+	config.Witness = c.mix.Witnesses
+	if c.mix.StripedReads {
+		config.StripeRate = c.window // So a read is striped as soon as it has had a quarter of its window at once.
+	}
+	for machine := range (c.Machines | c.moreSeeds).All() {
 		config.Seeds = append(config.Seeds, machine.Addr())
 	}
 	c.tries = newTries()
@@ -79,13 +89,14 @@ func (c *client) flush() {
 	effects := running.Flush(c.now())
 	c.alarm.Set(effects.WakeAt)
 	for _, dial := range effects.Dials {
-		l := &link{client: c, number: dial.Link}
+		l := &link{client: c, number: dial.Link, addr: dial.Addr}
 		l.connection, c.links = c.Network.Dial(c.zone, place.OfAddr(dial.Addr), l), append(c.links, l)
 	}
 	for _, send := range effects.Sends {
 		if at := c.find(send.Link); at >= 0 {
 			c.noteSent(send.Message)
-			c.links[at].connection.ToServer.Send(send.Message)
+			c.noteMove(c.links[at].addr, send.Message)
+			c.links[at].connection.ToServer.Send(c.asUser(send.Message))
 		}
 	}
 	for _, number := range effects.Closes {
@@ -105,6 +116,24 @@ func (c *client) flush() {
 			call.Tag.(handlers).done(&call.Outcome)
 		}
 	}
+}
+
+// asUser does to a message what a door's session would.
+func (c *client) asUser(message wire.Message) wire.Message {
+	if c.user == "" {
+		return message
+	}
+	return access.Own(c.user, message)
+}
+
+func (c *client) noteMove(addr string, message wire.Message) {
+	if _, isAppend := message.(*wire.AppendRequest); !isAppend {
+		return
+	}
+	if c.appendedTo != "" && c.appendedTo != addr {
+		c.Moves++
+	}
+	c.appendedTo = addr
 }
 
 func (c *client) find(number caller.Link) int {

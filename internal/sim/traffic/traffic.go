@@ -28,9 +28,15 @@ type Mix struct {
 	LongestReadBytes   int // A reader gives up a read that has brought it this much, unless this is 0.
 	// Alike gives every append one size, so that a stale or misplaced block has a whole batch where another should be.
 	Alike bool
+	// Witnesses has the clients keep and show proofs of commits, as the Go client does. Kafka and HTTP clients cannot.
+	Witnesses bool
 	// Miser has the first follower grant one byte of credit at a time, so that it stops if any is lost on either side.
 	Miser bool
-	Load  Load
+	// StripedReads makes even light reads spread over several nodes.
+	StripedReads bool
+	// HoarderStreams and HoarderIDs are the quota of the user Hoarder, who takes part only if they are set.
+	HoarderStreams, HoarderIDs int64
+	Load                       Load
 }
 
 // Setting is the world that clients live in.
@@ -42,6 +48,13 @@ type Setting struct {
 	Seed     uint64
 	Machines place.Set // Every machine that there will ever be.
 	Relays   place.Set // Clients are not told of these, and must find them.
+	Gateways place.Set // Nor of these, which serve no reads.
+}
+
+// Timing counts some appends, and those of them that were saved within a limit.
+type Timing struct {
+	Limit         time.Duration
+	Begun, Prompt int
 }
 
 // Traffic is all of the clients.
@@ -54,6 +67,10 @@ type Traffic struct {
 	LatestSaved time.Duration
 	// SavedEntries counts the entries of those appends, each once.
 	SavedEntries int
+	// Moves counts the appends that a client has sent to another node than its previous one.
+	Moves int
+	// Timing, while it is set, times the appends that begin.
+	Timing *Timing
 
 	mix       Mix
 	streams   []string
@@ -65,7 +82,8 @@ type Traffic struct {
 	ids       []string // The client IDs that appends have been saved under.
 	writers   []*writer
 	followers []*follower
-	probe     *writer
+	probe     *writer // One of probes.
+	probes    struct{ usual, knowsRelays *writer }
 	operator  *client
 }
 
@@ -78,7 +96,8 @@ func Start(setting Setting, mix Mix) *Traffic {
 	for number := range max(mix.Streams, 1) {
 		t.streams = append(t.streams, "s"+strconv.Itoa(number))
 	}
-	t.probe = t.newWriter(t.newClient("probe", 0), issued)
+	t.probes.usual = t.newWriter(t.newClient("probe", 0), issued)
+	t.probe = t.probes.usual
 	t.operator = t.newClient("operator", 0)
 	t.operator.window = max(t.operator.window, longReadWindowBytes)
 	t.operator.restart("")
@@ -90,6 +109,9 @@ func Start(setting Setting, mix Mix) *Traffic {
 		w.rest()
 	}
 	t.startProducers()
+	if mix.HoarderStreams > 0 {
+		t.startHoarder()
+	}
 	for number := range mix.Readers {
 		r := t.newReader(t.newClient("reader", number))
 		t.crashers = append(t.crashers, r.crash)
@@ -114,6 +136,20 @@ func Start(setting Setting, mix Mix) *Traffic {
 		inquirer.inquire()
 	}
 	return t
+}
+
+// ProbeRelays has Probe use a client that was given the relays' addresses as well, or the usual one again.
+func (t *Traffic) ProbeRelays(knowsRelays bool) {
+	t.probe = t.probes.usual
+	if !knowsRelays {
+		return
+	}
+	if t.probes.knowsRelays == nil {
+		c := t.newClient("probe", 2)
+		c.moreSeeds = t.Relays | t.Gateways
+		t.probes.knowsRelays = t.newWriter(c, issued)
+	}
+	t.probe = t.probes.knowsRelays
 }
 
 // Pause keeps the clients from starting anything new, or lets them.

@@ -51,6 +51,9 @@ func (c *client) noteSent(message wire.Message) {
 func (c *client) noteReceived(message wire.Message) {
 	if result, isResult := message.(*wire.Result); isResult && result.ID == c.asking && c.asking != 0 {
 		c.taken = result.Sequence
+		if result.Code == wire.OK {
+			c.asking = 0 // The client goes by this answer. A later one may count the appends that it sends from now on.
+		}
 	}
 	if result, isResult := message.(*wire.Result); isResult && result.Code != wire.Unknown && c.sent[result.ID] != nil {
 		key := c.sent[result.ID]

@@ -73,7 +73,7 @@ func (w *writer) resumeAs(id string) {
 // crash leaves the open calls open in the history, where they count as unknown.
 func (w *writer) crash() {
 	if w.identity == named && w.random.OneIn(2) { // Its last appends may yet land, under numbers that it will use again.
-		w.Ledger.Inherited = append(w.Ledger.Inherited, w.id)
+		w.Ledger.Inherit(w.id)
 		w.resumeAs(w.id)
 		return
 	} else if w.identity != numbered {
@@ -118,6 +118,8 @@ func (w *writer) act() {
 	case slices.ContainsFunc(w.journal[w.unsaved:], func(a *attempt) bool { return !a.open && !a.saved }):
 		w.resend()
 	case w.unsaved > 0 && w.open == 0 && w.random.OneIn(repeatOneIn):
+		w.repeatAsTwin()
+	case w.unsaved > 0 && w.open == 0 && w.random.OneIn(repeatOneIn):
 		w.retry(w.journal[w.unsaved-min(chance.Scale(w.random, 1, 4*wire.MinKeep), w.unsaved)])
 	default:
 		for range chance.Between(w.random, 1, 2*w.mix.Burst-1) {
@@ -145,6 +147,9 @@ func (w *writer) compose() *attempt {
 	fresh := &attempt{id: w.record.Begin(w.now()), request: new(wire.AppendRequest), began: w.now()}
 	for range w.vary(1, 1, 1, 1, 2, 4) {
 		stream := w.stream(w.random)
+		if w.user == Hoarder {
+			stream = w.hoardedName()
+		}
 		records := make([]wire.Record, w.vary(1, 1, 1, 2, 5))
 		for i := range records {
 			records[i] = w.drawRecord()
@@ -182,6 +187,7 @@ func (w *writer) vary(choices ...int) int {
 
 func (w *writer) drawRecord() wire.Record {
 	const largeOneIn, largeBytes, clockErrorMilliseconds = 200, 3 * wire.BlockBytes, 50
+	const wrongUnitOneIn = 2000
 	size := w.random.Below(2*w.mix.ValueBytes + 1)
 	if w.mix.Alike {
 		size = max(w.mix.ValueBytes, audit.StampBytes)
@@ -191,6 +197,9 @@ func (w *writer) drawRecord() wire.Record {
 	record := wire.Record{
 		Time:  machine.Epoch + w.now().Milliseconds() - int64(w.random.Below(clockErrorMilliseconds)),
 		Value: make([]byte, size),
+	}
+	if !w.mix.Alike && w.random.OneIn(wrongUnitOneIn) {
+		record.Time *= 1000 // Microseconds.
 	}
 	if !w.mix.Alike && w.random.OneIn(8) {
 		record.Key, record.Headers = []byte("key"), []wire.Header{{Name: "header"}}
@@ -202,11 +211,18 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	record := w.record
 	w.open++
 	sent.open = true
+	timing, sentAt := w.Timing, w.now()
+	if timing != nil {
+		timing.Begun++
+	}
 	w.submit(&caller.Call{Request: sent.request, Timeout: timeout}, handlers{done: func(outcome *caller.Outcome) {
 		w.open--
 		sent.open = false
+		if timing != nil && outcome.Verdict == caller.Succeeded && w.now()-sentAt <= timing.Limit {
+			timing.Prompt++
+		}
 		if !w.stopped {
-			w.judge(record.End(sent.id, w.now(), answerOf(outcome)))
+			w.judge(record.End(sent.id, w.now(), AnswerOf(outcome)))
 		}
 		w.learn(sent, outcome)
 		if then != nil {
@@ -215,7 +231,8 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	}})
 }
 
-func answerOf(outcome *caller.Outcome) audit.Answer {
+// AnswerOf is how the audit records the outcome of an append.
+func AnswerOf(outcome *caller.Outcome) audit.Answer {
 	switch {
 	case outcome.Verdict == caller.Refused:
 		return audit.Answer{Outcome: audit.Refused}

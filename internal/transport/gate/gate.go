@@ -45,6 +45,8 @@ var errTalkative = errors.New("it sent too much before logging in")
 type Options struct {
 	TLS         *tls.Config   // Nil for none.
 	Connections int           // How many may be admitted at once.
+	PerUser     int           // How many of those one user may have. Zero is all.
+	Users       *UserQuota    // How many one user may have at this port and others together. Nil is any number.
 	Strangers   int           // How many may be waiting for that, if not the default.
 	Idle        time.Duration // How long one may pass no byte in either direction. Zero is for ever.
 	Log         *slog.Logger
@@ -57,6 +59,7 @@ type gate struct {
 	mutex        sync.Mutex
 	strangers    list.List // Oldest first.
 	admitted     int
+	byUser       map[string]int // How many of those each user has.
 	complainedAt time.Time
 	unlogged     int
 }
@@ -64,7 +67,7 @@ type gate struct {
 // Guard puts a gate before a listener.
 func Guard(listener net.Listener, options Options) net.Listener {
 	options.Strangers = cmp.Or(options.Strangers, defaultStrangers)
-	return &gate{Listener: listener, Options: options}
+	return &gate{Listener: listener, Options: options, byUser: make(map[string]int)}
 }
 
 func (g *gate) Accept() (net.Conn, error) {
@@ -109,11 +112,13 @@ type connection struct {
 	cancel  context.CancelFunc
 	used    atomic.Bool
 	known   atomic.Bool // It has been admitted.
-	heard   int         // How much it sent before that. Only its reader touches this.
+	meter   func(bytes int) error
+	heard   int // How much it sent before that. Only its reader touches this.
 
 	// The gate's mutex guards these.
 	place    *list.Element // Among the strangers, or nil.
 	admitted bool
+	user     string
 	timer    *time.Timer
 	unused   int // How many checks in a row have found it so.
 }
@@ -131,6 +136,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.heard += count
 	}
 	c.used.Store(true)
+	if c.meter != nil && err == nil {
+		if err := c.meter(count); err != nil {
+			c.Close() // Or a caller that read again would miss these bytes.
+			return 0, err
+		}
+	}
 	return count, err
 }
 
@@ -158,6 +169,8 @@ func (c *connection) Close() error {
 	}
 	if c.admitted {
 		g.admitted--
+		g.byUser[c.user]--
+		g.Users.release(c.user)
 	}
 	c.place, c.admitted = nil, false
 	c.timer.Stop()
@@ -194,9 +207,15 @@ func within(accepted net.Conn) *connection {
 // Context ends when the connection is closed, so that no work is left waiting for a stranger who has been sent away.
 func Context(accepted net.Conn) context.Context { return within(accepted).ctx }
 
+// Meter has count told of every read from a connection, which fails if count does. Call it before the first.
+func Meter(accepted net.Conn, count func(bytes int) error) { within(accepted).meter = count }
+
 // Admit says that a connection has proved who it is, or need not. It fails if the port is full. To repeat it is
 // harmless.
-func Admit(accepted net.Conn) error {
+func Admit(accepted net.Conn) error { return AdmitUser(accepted, "") }
+
+// AdmitUser is Admit for a connection that counts toward a user's quota. The empty name has no quota.
+func AdmitUser(accepted net.Conn, user string) error {
 	c := within(accepted)
 	g := c.gate
 	g.mutex.Lock()
@@ -208,11 +227,18 @@ func Admit(accepted net.Conn) error {
 		return net.ErrClosed
 	case g.admitted >= g.Connections:
 		return fmt.Errorf("this port has %d connections, which is its limit", g.admitted)
+	case user != "" && g.PerUser > 0 && g.byUser[user] >= g.PerUser:
+		return fmt.Errorf("user %q has %d connections at this port: close some, or raise quotas.connections", user, g.PerUser)
+	}
+	if err := g.Users.take(user); err != nil {
+		return err
 	}
 	g.strangers.Remove(c.place)
 	c.place, c.admitted = nil, true
 	c.known.Store(true)
+	c.user = user
 	g.admitted++
+	g.byUser[user]++
 	if c.timer.Stop(); g.Idle > 0 {
 		c.timer.Reset(g.Idle / idleChecks)
 	}

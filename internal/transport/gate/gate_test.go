@@ -94,3 +94,18 @@ func TestIdleConnectionsAreClosed(t *testing.T) {
 		expect(t, !isOpen(server), "it is closed within a quarter as long again")
 	})
 }
+
+func TestAUserHasOneQuotaForAllDoors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := Options{Connections: 10, Users: NewUserQuota(1)}
+		native, kafka := start(options), start(options)
+		first, _ := native()
+		second, _ := kafka()
+		other, _ := kafka()
+		expect(t, AdmitUser(first, "mallory") == nil, "her first connection is admitted")
+		expect(t, AdmitUser(second, "mallory") != nil, "her second is refused, though it is at another door")
+		expect(t, AdmitUser(other, "bob") == nil, "another user's is admitted")
+		first.Close()
+		expect(t, AdmitUser(second, "mallory") == nil, "closing a connection frees its place for any door")
+	})
+}

@@ -51,7 +51,6 @@ func (c *Chore) Run(step Step) {
 	}
 	pacer, timer := Pacer{Period: roundPeriod}, time.NewTimer(0)
 	defer timer.Stop()
-	defer pacer.Close()
 	for {
 		c.rung.Store(false)
 		handled, next, more := step()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -18,6 +19,8 @@ type Conn struct {
 	poller        *poller
 	local, remote net.Addr
 	in, out       side
+	user          string   // See ChargeTo.
+	backlog       *backlog // That user's, once the poller has looked it up.
 
 	use        sync.RWMutex // Held for each system call, so that none can meet a descriptor that has been reused.
 	descriptor int
@@ -217,6 +220,15 @@ func (c *Conn) drain() error {
 // CloseWrite ends the sending side.
 func (c *Conn) CloseWrite() error {
 	_, err := c.call(endTransmission, nil)
+	return err
+}
+
+// SetLinger is as for a net.TCPConn, but the seconds may not be negative.
+func (c *Conn) SetLinger(seconds int) error {
+	_, err := c.call(func(descriptor int, _ []byte) (int, error) {
+		linger := &syscall.Linger{Onoff: 1, Linger: int32(seconds)}
+		return 0, syscall.SetsockoptLinger(descriptor, syscall.SOL_SOCKET, syscall.SO_LINGER, linger)
+	}, nil)
 	return err
 }
 

@@ -1,9 +1,6 @@
 package poll
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 const (
 	// roundPeriod is how long a busy poller or chore lets work gather.
@@ -29,7 +26,7 @@ type Pacer struct {
 func (p *Pacer) Rest(handled int) {
 	now := time.Now()
 	if p.count += handled; now.Sub(p.windowAt) >= busyWindow {
-		p.setBusy(p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow))
+		p.busy = p.count >= busyCount*int(now.Sub(p.windowAt)/busyWindow)
 		p.windowAt, p.count = now, 0
 	}
 	if left := p.Period - now.Sub(p.roundAt); p.busy && left > shortestNap {
@@ -37,18 +34,4 @@ func (p *Pacer) Rest(handled int) {
 		now = time.Now()
 	}
 	p.roundAt = now
-}
-
-// Close must be called before the loop's goroutine goes on to anything else.
-func (p *Pacer) Close() { p.setBusy(false) }
-
-// setBusy keeps a busy loop on one thread, which the kernel then keeps on one core, with its memory in the cache. A quiet
-// loop is woken sooner without that.
-func (p *Pacer) setBusy(busy bool) {
-	if busy && !p.busy {
-		runtime.LockOSThread()
-	} else if p.busy && !busy {
-		runtime.UnlockOSThread()
-	}
-	p.busy = busy
 }

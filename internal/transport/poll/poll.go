@@ -4,6 +4,8 @@
 // costs several times more than the message. So a connection's goroutines can lend their work to a poller, which does
 // it for many connections in one round, and sleeps between rounds instead of being woken.
 //
+// [Direct] and [Alarm] save wake-ups too, for the few connections and the timer of a process that is mostly quiet.
+//
 // This only saves time. A [Conn] is an ordinary net.Conn, TLS can run over it, and whatever may block is still done by
 // its goroutines. Code that uses [LendReads] and [Duty] works unchanged on any other connection, and on other systems.
 package poll

@@ -24,6 +24,7 @@ type poller struct {
 	behind       bool // This round has cut a connection short, so the next must not wait.
 	chore        atomic.Pointer[Chore]
 	spent        []*side // The memory of an earlier round's list.
+	turns        turns
 
 	mutex  sync.Mutex
 	conns  map[int32]*Conn
@@ -136,11 +137,19 @@ func (p *poller) serveDue() int {
 	p.mutex.Unlock()
 	for i, s := range p.spent {
 		if p.spent[i] = nil; s != nil {
-			s.serve()
+			p.turns.add(s)
 		}
 	}
-	return len(p.spent)
+	served := p.turns.serve(clock, (*side).serve)
+	if len(p.turns.waiting) > 0 {
+		p.behind = true
+	}
+	return max(served, len(p.spent))
 }
+
+var started = time.Now()
+
+func clock() time.Duration { return time.Since(started) }
 
 // await sleeps unless something is due, at most until a time that is not zero. An event can be for an earlier holder of
 // a descriptor, which does no harm.
@@ -148,7 +157,7 @@ func (p *poller) await(events []unix.EpollEvent, conns []*Conn, until time.Time)
 	p.mutex.Lock()
 	timeout := 0
 	chore := p.chore.Load()
-	if p.asleep = len(p.due) == 0 && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
+	if p.asleep = len(p.due)+len(p.turns.waiting) == 0 && (chore == nil || !until.IsZero() && !chore.rung.Load()); p.asleep {
 		timeout = -1
 	}
 	p.mutex.Unlock()

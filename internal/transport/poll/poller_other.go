@@ -27,3 +27,22 @@ func endTransmission(int, []byte) (int, error) { return 0, errors.ErrUnsupported
 
 // Nap sleeps for a short time.
 func Nap(length time.Duration) { time.Sleep(length) }
+
+// Direct returns the connection as it is.
+func Direct(connection net.Conn) net.Conn { return connection }
+
+// Alarm calls a function at a set time.
+type Alarm struct{ timer *time.Timer }
+
+// NewAlarm makes an alarm that is not set.
+func NewAlarm(call func()) (*Alarm, error) {
+	timer := time.AfterFunc(time.Hour, call)
+	timer.Stop()
+	return &Alarm{timer}, nil
+}
+
+// Set replaces any earlier setting.
+func (a *Alarm) Set(after time.Duration) { a.timer.Reset(after) }
+
+// Close does not wait for a call that has begun.
+func (a *Alarm) Close() { a.timer.Stop() }

@@ -17,7 +17,7 @@ func (b Bell) Ring() {
 	}
 }
 
-// Queue holds items in order. It rings its bell when it stops being empty.
+// Queue holds items in order. It rings its bell, if that is not nil, for the first item after each Take.
 type Queue[T any] struct {
 	bell  Bell
 	limit int
@@ -26,6 +26,7 @@ type Queue[T any] struct {
 	items []T
 	bytes int
 	taken chan struct{} // Not nil while givers are waiting. The next Take closes it.
+	rung  bool          // Since the last Take.
 	shut  bool
 }
 
@@ -37,14 +38,33 @@ func New[T any](limit int, bell Bell) *Queue[T] { return &Queue[T]{bell: bell, l
 func (q *Queue[T]) Put(bytes int, items ...T) {
 	q.mutex.Lock()
 	q.add(bytes, items...)
+	q.unlockAndAwaitRoom(func() {})
+}
+
+// PutAndCall is Put, but calls the taker in place of ringing its bell. So the taker can work on the giver's goroutine.
+func (q *Queue[T]) PutAndCall(taker func(), bytes int, items ...T) {
+	q.mutex.Lock()
+	q.addQuietly(bytes, items...)
+	q.unlockAndAwaitRoom(taker)
+}
+
+func (q *Queue[T]) unlockAndAwaitRoom(beforeWaiting func()) {
 	if q.bytes > q.limit && q.taken == nil {
 		q.taken = make(chan struct{})
 	}
 	taken := q.taken
 	q.mutex.Unlock()
+	beforeWaiting()
 	if taken != nil {
 		<-taken
 	}
+}
+
+// Bytes is the size of what the queue holds.
+func (q *Queue[T]) Bytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.bytes
 }
 
 // Offer adds an item unless the queue is full, and never waits.
@@ -58,6 +78,15 @@ func (q *Queue[T]) Offer(bytes int, item T) bool {
 	return true
 }
 
+// OfferQuietly is Offer for a small item that can wait until the taker comes anyway.
+func (q *Queue[T]) OfferQuietly(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.bytes < q.limit {
+		q.addQuietly(0, item)
+	}
+}
+
 // Insist adds an item however full the queue is, and never waits. Something else must bound how often it is called.
 func (q *Queue[T]) Insist(item T) {
 	q.mutex.Lock()
@@ -66,14 +95,18 @@ func (q *Queue[T]) Insist(item T) {
 }
 
 func (q *Queue[T]) add(bytes int, items ...T) {
-	if q.shut {
-		return
-	}
-	if len(q.items) == 0 {
+	if !q.rung && !q.shut {
+		q.rung = true
 		q.bell.Ring()
 	}
-	q.items = append(q.items, items...)
-	q.bytes += bytes
+	q.addQuietly(bytes, items...)
+}
+
+func (q *Queue[T]) addQuietly(bytes int, items ...T) {
+	if !q.shut {
+		q.items = append(q.items, items...)
+		q.bytes += bytes
+	}
 }
 
 // Take empties the queue. It reuses the memory of spent, an earlier result that the caller has finished with.
@@ -83,6 +116,7 @@ func (q *Queue[T]) Take(spent []T) []T {
 	defer q.mutex.Unlock()
 	items := q.items
 	q.items, q.bytes = spent[:0], 0
+	q.rung = false
 	if q.taken != nil {
 		close(q.taken)
 		q.taken = nil

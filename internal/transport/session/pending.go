@@ -7,55 +7,62 @@ import (
 	"tideline/internal/wire"
 )
 
-// pending is a write that waits for its result.
+// pending is a request that waits for its reply.
 type pending struct {
 	id    wire.RequestID
-	size  int           // What it was charged. 0 if it may be forwarded, and so may never be answered.
+	size  int           // What it was charged.
 	since time.Duration // When it was submitted, if it is an append. Otherwise 0.
 }
 
-// mostPending is twice the smallest writes that a session may have unanswered, so only forwarded ones ever reach it.
-const mostPending = 1 << 16
-
-// pendings are a session's writes, oldest first. That is the order of nearly all results.
+// pendings are a session's unanswered requests. Every operation takes constant time on average, in whatever order the
+// replies come.
 type pendings struct {
-	writes   []pending
-	answered int // How many at the front are done with.
+	// Nearly all replies come in the order of their requests, and find theirs at the head of inOrder.
+	inOrder []pending
+	head    int
+	// Any other reply moves all of inOrder here. A client that reuses an ID has several requests under it.
+	overtaken map[wire.RequestID][]pending
 }
 
-func (p *pendings) add(write pending) {
-	if len(p.writes)-p.answered >= mostPending {
-		p.forgetForwarded(len(p.writes))
+func (p *pendings) add(request pending) {
+	if p.head > len(p.inOrder)/2 {
+		p.inOrder = slices.Delete(p.inOrder, 0, p.head)
+		p.head = 0
 	}
-	if p.answered > len(p.writes)/2 {
-		p.writes, p.answered = slices.Delete(p.writes, 0, p.answered), 0
-	}
-	p.writes = append(p.writes, write)
+	p.inOrder = append(p.inOrder, request)
 }
 
-// settle takes out the write that a result answers. It is zero if there is none.
-func (p *pendings) settle(result *wire.Result) (write pending) {
-	at := p.answered
-	if at == len(p.writes) || p.writes[at].id != result.ID {
-		// A refusal that overtakes other results is usually for one of the latest.
-		for at = len(p.writes) - 1; at >= p.answered && p.writes[at].id != result.ID; {
-			at--
+// settle takes out the request that a reply answers. It is zero if there is none.
+func (p *pendings) settle(id wire.RequestID) pending {
+	if p.head < len(p.inOrder) && p.inOrder[p.head].id == id {
+		p.head++
+		return p.inOrder[p.head-1]
+	}
+	if len(p.overtaken[id]) == 0 {
+		p.moveToOvertaken()
+	}
+	sharing := p.overtaken[id]
+	if len(sharing) == 0 {
+		return pending{}
+	}
+	if len(sharing) > 1 {
+		p.overtaken[id] = sharing[1:]
+	} else {
+		delete(p.overtaken, id)
+	}
+	if len(p.overtaken) == 0 {
+		p.overtaken = nil // A map never gives its memory back.
+	}
+	return sharing[0]
+}
+
+func (p *pendings) moveToOvertaken() {
+	for _, request := range p.inOrder[p.head:] {
+		if p.overtaken == nil {
+			p.overtaken = make(map[wire.RequestID][]pending)
 		}
+		p.overtaken[request.id] = append(p.overtaken[request.id], request)
 	}
-	switch {
-	case at < p.answered:
-	case at == p.answered:
-		write, p.answered = p.writes[at], at+1
-	default:
-		write = p.writes[at]
-		if p.writes = slices.Delete(p.writes, at, at+1); write.since != 0 && result.Code.Saved() {
-			p.forgetForwarded(at) // Appends are saved in order, so those were lost on the way.
-		}
-	}
-	return write
-}
-
-func (p *pendings) forgetForwarded(before int) {
-	kept := slices.DeleteFunc(p.writes[p.answered:before], func(write pending) bool { return write.size == 0 })
-	p.writes = slices.Delete(p.writes, p.answered+len(kept), before)
+	p.inOrder = p.inOrder[:0]
+	p.head = 0
 }

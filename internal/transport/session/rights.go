@@ -9,7 +9,11 @@ import (
 // permitted answers the requests that the user may not make, and returns the others with their IDs made the user's.
 func (s *Session) permitted(messages []wire.Message) []wire.Message {
 	if s.user == security.Anyone {
-		return messages
+		s.allowed = s.allowed[:0]
+		for _, message := range messages {
+			s.allowed = append(s.allowed, access.Own("", message))
+		}
+		return s.allowed
 	}
 	if s.user.Changed() {
 		s.revoke() // A session that was opened just after the change would otherwise have a moment to act.
@@ -55,3 +59,6 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 
 // MayUseGroup judges a request that goes to the coordinator of Kafka's groups, which has a session of its own.
 func (s *Session) MayUseGroup(name string) bool { return s.user.Groups.Cover(name) }
+
+// User is the name of the session's user, or "" without security.
+func (s *Session) User() string { return s.user.Name }

@@ -11,145 +11,113 @@ import (
 	"tideline/internal/wire"
 )
 
-// overheadBytes is about what a message costs beyond its payload, so that tiny ones are bounded too.
-const overheadBytes = 256
-
-// Session is one client's conversation with the replica. One goroutine calls Wait, Submit and at last Close. Another
-// may call Receive at the same time, and any may call End.
+// Session is one client's conversation with the replica. One goroutine at a time calls Wait, Submit and at last Close.
+// Another may call Receive at the same time, and any may call End.
 type Session struct {
 	hub            *Hub
+	account        *account
 	connection     replica.Connection
 	user           *security.User
 	unwatch        func() bool
 	onEnd          func()
 	replied, eased queue.Bell
+	done           chan struct{} // Closed when the session ends.
 	announce       func()
-	events         []replica.Event // Submit's scratch space,
-	allowed        []wire.Message  // and more of it.
+	events         []queue.Weighed[replica.Event] // Submit's scratch space,
+	allowed        []wire.Message                 // and more of it.
 
 	borrows bool // It is among the hub's borrowers, whose lock guards this.
 
 	mutex      sync.Mutex
-	writes     pendings
+	pending    pendings
 	unanswered int
+	queued     int                    // See queuedBytes.
+	ticket     uint64                 // Of its last request in the inbox.
+	reads      map[wire.RequestID]int // What each open read counts toward the user's quota.
 	replies    []wire.Message
-	unsent     int  // The size of replies, and of those that the last Receive returned.
-	receiving  int  // The second of those parts.
-	dawdles    bool // The replies were there at the last recall.
-	clogged    bool // The replica has been told to hold back its reads.
+	unsent     int           // The size of replies, and of those that the last Receive returned.
+	receiving  int           // The second of those parts.
+	held       int           // See Hold.
+	movedAt    time.Duration // When the client last took something, or had nothing to take.
+	dawdles    bool          // The replies were there at the last recall.
+	clogged    bool          // The replica has been told to hold back its reads.
 	ended      bool
-}
-
-// Wait blocks until the session may take in a message of this size, and reports false if it has ended. A door calls
-// it before reading the message, so that the client feels the pressure through its own connection.
-func (s *Session) Wait(bytes int) bool {
-	for {
-		ended, full, relief := s.pressure(bytes)
-		if ended || !full && relief == nil {
-			return !ended
-		}
-		select {
-		case <-s.eased:
-		case <-relief:
-		}
-	}
-}
-
-// Admits reports whether Wait would return true at once.
-func (s *Session) Admits(bytes int) bool {
-	ended, full, relief := s.pressure(bytes)
-	return !ended && !full && relief == nil
-}
-
-// pressure says whether the session is at its own limits, and if it is only all together that are, what to wait for.
-func (s *Session) pressure(bytes int) (ended, full bool, relief <-chan struct{}) {
-	limits := &s.hub.limits
-	s.mutex.Lock()
-	ended, wanted := s.ended, s.unanswered+bytes
-	full = s.unsent > limits.Backlog || s.unanswered > 0 && wanted > limits.Unanswered
-	s.mutex.Unlock()
-	if !full && wanted > limits.FairShare {
-		relief = s.hub.whenRelieved()
-	}
-	return ended, full, relief
-}
-
-// Submit gives messages to the replica, which takes them over. The first of a session must be a wire.Hello. It
-// reports false if the session has ended.
-func (s *Session) Submit(messages ...wire.Message) bool {
-	messages = s.permitted(messages)
-	bytes := 0
-	for _, message := range messages {
-		if request, ok := message.(*wire.AppendRequest); ok {
-			request.Check() // It reads every byte, which is better done here than on the replica's goroutine.
-		}
-		bytes += sizeOf(message)
-		s.events = append(s.events, replica.FromClient{Connection: s.connection, Message: message})
-	}
-	open := s.charge(messages)
-	if open {
-		s.hub.inbox.Put(bytes, s.events...)
-	}
-	clear(s.allowed)
-	clear(s.events)
-	s.events = s.events[:0]
-	return open
-}
-
-// charge counts the writes that are sure to be answered. A forwarded one may never be, so to count it could stop
-// the session for ever. It needs no counting: the queue to the leader drops it, or the leader refuses it, when full.
-func (s *Session) charge(messages []wire.Message) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.ended {
-		return false
-	}
-	total, now := 0, clock()
-	for _, message := range messages {
-		if write, ok := message.(wire.Write); ok {
-			waiting := pending{id: write.Routing().ID}
-			if !write.Routing().Forward {
-				waiting.size = sizeOf(message)
-			}
-			if _, isAppend := write.(*wire.AppendRequest); isAppend {
-				waiting.since = now
-			}
-			s.writes.add(waiting)
-			total += waiting.size
-		}
-	}
-	s.addUnanswered(total)
-	return true
 }
 
 func (s *Session) deliver(messages []replica.ToClient, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.unsent+s.held == 0 {
+		s.movedAt = now
+	}
 	for _, outgoing := range messages {
 		if s.ended {
 			return
 		}
-		if result, ok := outgoing.Message.(*wire.Result); ok {
-			write := s.writes.settle(result)
-			s.addUnanswered(-write.size)
-			s.hub.tally.count(write, result.Code, now)
-		}
+		s.settle(outgoing.Message, now)
 		if _, lent := outgoing.Message.(*wire.Entries); lent && !s.borrows {
-			s.borrows, s.hub.borrowers = true, append(s.hub.borrowers, s)
+			s.borrows = true
+			s.hub.borrowers = append(s.hub.borrowers, s)
+		}
+		if _, welcomed := outgoing.Message.(*wire.Welcome); welcomed && s.clogged {
+			s.tellClogged() // The replica ignores what it is told of a session before its Hello.
 		}
 		s.enqueue(outgoing.Message)
 		if outgoing.Close {
 			s.end()
 		}
 	}
-	limits := &s.hub.limits
-	if s.unsent > limits.Unsent || s.unsent > limits.Backlog && s.hub.unsent.Load() > int64(limits.AllUnsent) {
-		s.addUnsent(s.receiving - s.unsent)
-		s.replies = nil
-		s.enqueue(&wire.Result{Code: wire.Busy, Detail: "too many replies went unread: grant reads less credit"})
-		s.end()
-	}
+	s.evictIfOverdrawn()
 	s.eased.Ring()
+}
+
+// Hold charges the user for the memory that a door keeps for this client, beyond the replies that it has yet to finish
+// with. Each call replaces the last. It reports false if the session has ended, which it does if the user is far over
+// its share. The door must then drop what it holds.
+func (s *Session) Hold(bytes int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ended || bytes == s.held {
+		return !s.ended
+	}
+	more := bytes - s.held
+	if more < 0 || s.unsent+s.held == 0 {
+		s.movedAt = clock()
+	}
+	s.held = bytes
+	s.chargeReplies(more)
+	if more > 0 {
+		s.evictIfOverdrawn()
+	}
+	return !s.ended
+}
+
+func (s *Session) evictIfOverdrawn() {
+	limits := &s.hub.limits
+	if s.unsent > limits.Unsent {
+		s.evict("too many replies went unread: grant reads less credit")
+	} else if s.unsent+s.held > limits.FairShare && s.account.overdrawn() {
+		s.evict("this user's connections have too many unread replies: read them sooner, or raise quotas.reply_memory_mb")
+	}
+}
+
+func (s *Session) evictIfStalled(now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unsent+s.held > s.hub.limits.FairShare/4 && now-s.movedAt > stallLimit {
+		s.evict("this connection left its replies unread while its user was short of memory: see quotas.reply_memory_mb")
+	}
+}
+
+// evict drops the replies that the door has not yet taken, and ends the session.
+func (s *Session) evict(reason string) {
+	if s.ended || s.account.internal {
+		return
+	}
+	s.addUnsent(s.receiving - s.unsent)
+	s.replies = nil
+	s.enqueue(&wire.Result{Code: wire.Busy, Detail: reason})
+	s.end()
 }
 
 func (s *Session) enqueue(message wire.Message) {
@@ -160,7 +128,7 @@ func (s *Session) enqueue(message wire.Message) {
 		s.announce()
 	}
 	s.replies = append(s.replies, message)
-	s.addUnsent(sizeOf(message))
+	s.addUnsent(replyBytes(message))
 }
 
 // Receive waits for replies, and returns none once the session has ended and all have been received. The call says
@@ -196,8 +164,11 @@ func settle(replies []wire.Message) {
 func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Message, open bool) {
 	clear(spent)
 	s.mutex.Lock()
-	if s.unsent > s.hub.limits.Backlog {
+	if s.unsent > s.hub.limits.FairShare {
 		s.eased.Ring()
+	}
+	if s.receiving > 0 && s.unsent+s.held > s.receiving {
+		s.movedAt = clock() // If nothing else is left, the next delivery sets it.
 	}
 	s.addUnsent(-s.receiving)
 	replies, open = s.replies, len(s.replies) > 0 || !s.ended
@@ -210,7 +181,7 @@ func (s *Session) Borrow(spent []wire.Message, mostBytes int) (replies []wire.Me
 			replies, s.dawdles = replies[:i], dawdled
 			break
 		}
-		s.receiving += sizeOf(reply)
+		s.receiving += replyBytes(reply)
 	}
 	s.mutex.Unlock()
 	return s.censored(replies), open
@@ -236,6 +207,7 @@ func (s *Session) End(reason *wire.Result) {
 func (s *Session) end() {
 	if !s.ended {
 		s.ended = true
+		close(s.done)
 		s.onEnd()
 		s.announce()
 		s.eased.Ring()
@@ -246,47 +218,71 @@ func (s *Session) end() {
 func (s *Session) Close() {
 	s.mutex.Lock()
 	s.end()
-	s.addUnanswered(-s.unanswered)
+	// Its requests may still be in the inbox. They stay charged until the replica has taken them, and the event behind them.
+	abandoned := s.unanswered
+	s.addUnanswered(-abandoned)
 	s.addUnsent(-s.unsent)
-	s.writes, s.replies, s.receiving = pendings{}, nil, 0
+	s.chargeReplies(-s.held)
+	reads := 0
+	for id, counted := range s.reads {
+		reads += counted
+		s.closeRead(id)
+	}
+	s.pending, s.replies, s.receiving, s.held = pendings{}, nil, 0, 0
 	s.mutex.Unlock()
 	s.unwatch()
 	s.hub.remove(s)
-	s.hub.inbox.Put(overheadBytes, replica.ClientGone{Connection: s.connection})
-}
-
-func (s *Session) addUnanswered(bytes int) {
-	if bytes != 0 {
-		s.unanswered += bytes
-		s.hub.unanswered.Add(int64(bytes))
-	}
+	s.account.lane.Put(queue.Weighed[replica.Event]{
+		Item:  replica.ClientGone{Connection: s.connection},
+		Bytes: overheadBytes + abandoned,
+		Work:  1 + reads,
+	})
 }
 
 func (s *Session) addUnsent(bytes int) {
+	s.unsent += bytes
+	s.chargeReplies(bytes)
+	s.updateClogged()
+}
+
+func (s *Session) chargeReplies(bytes int) {
 	if bytes != 0 {
-		s.unsent += bytes
+		s.account.unsent.Add(int64(bytes))
 		s.hub.unsent.Add(int64(bytes))
 	}
-	// The rest of the limit is for what is already on its way.
-	if limit := s.hub.limits.Unsent; !s.ended && (s.unsent > limit/4 && !s.clogged || s.unsent < limit/8 && s.clogged) {
-		s.clogged = !s.clogged
-		s.hub.Urgent.Insist(replica.ClientClogged{Connection: s.connection, Clogged: s.clogged})
+	if bytes > 0 {
+		s.account.watch()
 	}
 }
 
-// sizeOf is about how much memory a message holds.
-func sizeOf(message wire.Message) int {
-	switch message := message.(type) {
-	case *wire.AppendRequest:
-		return overheadBytes + wire.EstimateSize(&message.Append)
-	case *wire.GroupRequest:
-		return overheadBytes + wire.EstimateSize(&message.ChangeGroup)
-	case *wire.Catalog:
-		return overheadBytes + 64*(len(message.Topics)+len(message.Groups))
-	case *wire.Entries:
-		return overheadBytes + message.Size()
-	case *wire.End:
-		return overheadBytes + 8*len(message.Offsets)
+// updateClogged has the replica hold back the session's reads, or let them go on.
+func (s *Session) updateClogged() {
+	limit := s.hub.limits.Unsent / 4 // The rest is for what is already on its way.
+	if s.clogged {
+		limit /= 2
 	}
-	return overheadBytes
+	clogged := s.unsent > limit || s.account.throttled.Load()
+	if clogged != s.clogged && !s.ended {
+		s.clogged = clogged
+		s.tellClogged()
+	}
 }
+
+func (s *Session) tellClogged() {
+	event := replica.ClientClogged{Connection: s.connection, Clogged: s.clogged}
+	if s.hub.Urgent == nil {
+		s.tell(event)
+	} else {
+		s.hub.Urgent.Insist(event)
+	}
+}
+
+// Moved says that the client has taken a part of what the door holds for it, so it has not stalled.
+func (s *Session) Moved() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.movedAt = clock()
+}
+
+// ShortOfMemory reports whether the user's replies hold so much that a door should not read ahead for it.
+func (s *Session) ShortOfMemory() bool { return s.account.unsent.Load() > s.account.replyShare()/4 }

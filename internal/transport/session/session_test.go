@@ -15,9 +15,10 @@ const kilobyte = 1 << 10
 
 func newHub() *Hub {
 	return NewHub(Limits{
-		Unanswered: 100 * kilobyte, AllUnanswered: 150 * kilobyte, FairShare: 2 * kilobyte,
-		Backlog: 10 * kilobyte, Unsent: 100 * kilobyte, AllUnsent: 150 * kilobyte,
-	}, queue.New[replica.Event](1<<30, queue.NewBell()))
+		Unanswered: 100 * kilobyte, UserUnanswered: 150 * kilobyte, AllUnanswered: 250 * kilobyte, FairShare: 2 * kilobyte,
+		Backlog: 10 * kilobyte, Unsent: 100 * kilobyte, UserUnsent: 150 * kilobyte, AllUnsent: 250 * kilobyte,
+		UserReads: 10, UserWorkers: 2,
+	}, NewInbox(queue.NewBell()))
 }
 
 func open(hub *Hub) *Session { return hub.Open(security.Anyone, func() {}) }
@@ -56,8 +57,6 @@ func TestUnansweredWritesHoldTheirSessionBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(newHub())
 		expect(t, !wait(s, 500)(), "one write may exceed the limit")
-		s.Submit(write(wire.Route{ID: 1, Forward: true}, 500))
-		expect(t, !wait(s, 60)(), "a forwarded write, which may be lost, holds nothing back")
 		s.Submit(write(wire.Route{ID: 2}, 60))
 		blocked := wait(s, 60)
 		reply(s, &wire.Result{ID: 1})
@@ -70,7 +69,10 @@ func TestUnansweredWritesHoldTheirSessionBack(t *testing.T) {
 func TestFloodsWaitTogetherAndSmallClientsDoNot(t *testing.T) {
 	for name, relieve := range map[string]func(*Session){
 		"answered": func(s *Session) { reply(s, &wire.Result{ID: 1}) },
-		"closed":   (*Session).Close,
+		"closed, and taken by the replica": func(s *Session) {
+			s.Close()
+			drain(s.hub)
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			hub := newHub()

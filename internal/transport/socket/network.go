@@ -28,6 +28,8 @@ const deadAfter = time.Second
 type TCP struct {
 	// Pollers, if set, watch the connections that are accepted.
 	Pollers *poll.Group
+	// Direct applies poll.Direct to the connections that are accepted, as it always is to those that are dialled.
+	Direct bool
 }
 
 // Listen explains a busy port.
@@ -37,23 +39,28 @@ func (t TCP) Listen(address string) (net.Listener, error) {
 		return nil, fmt.Errorf("cannot listen on %s: %w: stop the program that has the port, or choose another",
 			address, syscall.EADDRINUSE)
 	}
-	if err == nil && t.Pollers != nil {
-		listener = polledListener{listener, t.Pollers}
+	switch {
+	case err != nil:
+		return nil, err
+	case t.Pollers != nil:
+		return adaptingListener{listener, t.Pollers.Adopt}, nil
+	case t.Direct:
+		return adaptingListener{listener, poll.Direct}, nil
 	}
-	return listener, err
+	return listener, nil
 }
 
-type polledListener struct {
+type adaptingListener struct {
 	net.Listener
-	pollers *poll.Group
+	adapt func(net.Conn) net.Conn
 }
 
-func (l polledListener) Accept() (net.Conn, error) {
+func (l adaptingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return l.pollers.Adopt(connection), nil
+	return l.adapt(connection), nil
 }
 
 // Dial makes a connection that breaks soon after the path does.
@@ -63,7 +70,11 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 		controlErr := raw.Control(func(descriptor uintptr) { err = limitSilence(int(descriptor), deadAfter) })
 		return errors.Join(controlErr, err)
 	}}
-	return dialer.DialContext(ctx, "tcp", address)
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return poll.Direct(connection), nil
 }
 
 // Accept serves each connection on a goroutine of its own, and closes it afterwards. When the context ends it closes

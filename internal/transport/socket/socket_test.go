@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"tideline/internal/transport/poll"
 	"tideline/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func TestAnEmptyPromiseCostsLittle(t *testing.T) {
 
 func TestRecycledAppendKeepsNothingOfItsLastUse(t *testing.T) {
 	first := &wire.AppendRequest{
-		Route:      wire.Route{ID: 1, Forward: true},
+		Route:      wire.Route{ID: 1},
 		Append:     wire.Append{Client: "first", Sequence: 7, Owner: "ann", Batches: make([]wire.StreamBatch, 2)},
 		Conditions: []wire.Condition{{Stream: "s"}},
 	}
@@ -107,5 +108,50 @@ func TestRecycledAppendKeepsNothingOfItsLastUse(t *testing.T) {
 		if refused := reused.Check() != nil; refused != (sent == first) {
 			t.Fatalf("request %d got the verdict on another", sent.ID)
 		}
+	}
+}
+
+func TestHalfSentMessagesHoldNoMoreBuffersThanTheirUserIsAllowed(t *testing.T) {
+	message := wire.Encode(nil, &wire.Entries{Data: make([]byte, 63<<10)})
+	node := NewAllowance(6 * busyBytes)
+	mallory := node.Share(4 * busyBytes)
+	wouldBlock := readerFunc(func([]byte) (int, error) { return 0, poll.ErrWouldBlock })
+	// stall reads as a poller does.
+	stall := func(user *Allowance) *Reader {
+		reader := NewReader(io.MultiReader(bytes.NewReader(message[:len(message)-1]), wouldBlock), user)
+		length, _ := reader.Length()
+		if reader.Reserve(length) {
+			reader.Next()
+		}
+		return reader
+	}
+	var holders []*Reader
+	for range 100 {
+		if reader := stall(mallory); reader.borrowed != nil {
+			holders = append(holders, reader)
+		}
+	}
+	if len(holders) != 4 {
+		t.Fatalf("she holds %d buffers, and is allowed 4", len(holders))
+	}
+	if stall(node.Share(4*busyBytes)).borrowed == nil {
+		t.Error("another user got no buffer")
+	}
+	holders[0].Release()
+	if stall(mallory).borrowed == nil {
+		t.Error("a connection that ended did not free its buffer")
+	}
+}
+
+func TestABufferBorrowedBeforeTheLoginIsNotKept(t *testing.T) {
+	message := wire.Encode(nil, &wire.Entries{Data: make([]byte, 3*quietBytes)})
+	reader := NewReader(bytes.NewReader(bytes.Repeat(message, 2)), nil)
+	reader.Next()
+	reader.ChargeTo(NewAllowance(0), func() {})
+	if reader.borrowed != nil {
+		t.Error("the reader kept a buffer that nobody is charged for")
+	}
+	if _, err := reader.Next(); err != nil {
+		t.Errorf("the message behind the login was lost: %v", err)
 	}
 }

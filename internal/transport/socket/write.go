@@ -65,7 +65,7 @@ func Complaint(err error) *wire.Result {
 	switch {
 	case errors.Is(err, wire.ErrTooLarge):
 		return &wire.Result{Code: wire.TooLarge, Detail: err.Error()}
-	case errors.Is(err, wire.ErrMalformed):
+	case errors.Is(err, wire.ErrNotARequest), errors.Is(err, wire.ErrMalformed):
 		return &wire.Result{Code: wire.Invalid, Detail: err.Error()}
 	}
 	return nil
@@ -82,6 +82,14 @@ func Linger(connection net.Conn) {
 	}
 	connection.SetReadDeadline(time.Now().Add(lingerFor))
 	io.Copy(io.Discard, innermost(connection))
+}
+
+// Reset makes the Close that follows abort the connection (a TCP RST) instead of ending it in order. A client can take an
+// orderly end in place of its first answer for a wrong configuration: franz-go then fails the records that it has buffered.
+func Reset(connection net.Conn) {
+	if tcp, ok := innermost(connection).(interface{ SetLinger(seconds int) error }); ok {
+		tcp.SetLinger(0)
+	}
 }
 
 // innermost is the connection beneath any wrappers. A gate stops reading a stranger early, which would cut a linger

@@ -9,6 +9,7 @@ const mostMissing = new Map();
 
 function stateOf(status, lag, rate) {
   if (!status) return ["bad", "does not answer"];
+  if (status.id >= firstGateway && status.leader) return ["good", "gateway"];
   if (status.disk_full) return ["bad", "disk full"];
   if (status.missing_bytes) {
     return ["wary", `${status.standing === "lost" ? "rebuilding" : "filling in"} ${size(status.missing_bytes)}`];
@@ -22,6 +23,7 @@ function stateOf(status, lag, rate) {
 }
 
 const firstRelay = 1001;
+const firstGateway = 9001;
 
 function card({ id, addr, status, lag, tone, state }) {
   const isRelay = id >= firstRelay, basis = isRelay ? `follows ${status?.source || "nobody"}` : `disk ${status?.standing}`;

@@ -79,11 +79,18 @@ function goToMatch(backward) {
   if (match) select(match), centre(match.at);
 }
 
+function verdictOf(run) {
+  if (run.failure) return ["BROKEN", run.failure.check];
+  if (run.lost) return ["ENTRIES LOST", "by the one exception: a rollback of which nobody in reach knew"];
+  return ["PASSED", "every check held"];
+}
+
 function fillHeader() {
-  document.title = run.failure ? `Broken: ${run.failure.check}` : "Tideline run";
-  document.body.classList.toggle("broken", Boolean(run.failure));
-  element("verdict").textContent = run.failure ? "BROKEN" : "PASSED";
-  element("check").textContent = run.failure?.check ?? "every check held";
+  const [verdict, check] = verdictOf(run);
+  document.title = run.failure ? `Broken: ${check}` : run.lost ? "Entries lost" : "Tideline run";
+  document.body.classList.toggle("broken", Boolean(run.failure || run.lost));
+  element("verdict").textContent = verdict;
+  element("check").textContent = check;
   Object.assign(element("replay"), { textContent: run.replay, onclick: () => navigator.clipboard.writeText(run.replay) });
   // A position in the evidence finds the messages that name it.
   const parts = (run.failure?.evidence.trim() ?? "").split(/(\d+\+\d+)/);

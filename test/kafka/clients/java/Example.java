@@ -9,11 +9,16 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records. */
+/**
+ * "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records.
+ * "produce-with-defaults BROKERS TOPIC" keeps the library's own timeouts.
+ */
 public class Example {
   public static void main(String[] args) throws Exception {
     if (args[0].equals("produce")) {
       produce(args[1], args[2], args[3]);
+    } else if (args[0].equals("produce-with-defaults")) {
+      sendLines(args[2], Map.of("bootstrap.servers", args[1]));
     } else {
       consume(args[1], args[2], args[3], Integer.parseInt(args[4]));
     }
@@ -27,6 +32,10 @@ public class Example {
         "request.timeout.ms", 1000,
         "socket.connection.setup.timeout.ms", 1000,
         "retry.backoff.max.ms", 200);
+    sendLines(topic, settings);
+  }
+
+  static void sendLines(String topic, Map<String, Object> settings) throws Exception {
     try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       new BufferedReader(new InputStreamReader(System.in)).lines().forEach(line ->
           producer.send(new ProducerRecord<>(topic, line), (saved, error) -> {

@@ -1,4 +1,7 @@
-"""Usage: "produce BROKERS TOPIC CLIENT" sends each line of input. "consume BROKERS TOPIC GROUP COUNT" prints records."""
+"""Usage: "produce BROKERS TOPIC CLIENT" sends each line of input. "consume BROKERS TOPIC GROUP COUNT" prints records.
+
+"produce-with-defaults BROKERS TOPIC" keeps the library's own timeouts.
+"""
 
 import sys
 
@@ -11,7 +14,7 @@ def check(error, _message=None):
 
 
 def produce(brokers, topic, client):
-    producer = Producer({
+    send_lines(topic, {
         "bootstrap.servers": brokers,
         "client.id": client,
         "enable.idempotence": True,
@@ -23,6 +26,14 @@ def produce(brokers, topic, client):
         "metadata.max.age.ms": 900000,
         "retry.backoff.max.ms": 200,
     })
+
+
+def produce_with_defaults(brokers, topic):
+    send_lines(topic, {"bootstrap.servers": brokers, "enable.idempotence": True})
+
+
+def send_lines(topic, settings):
+    producer = Producer(settings)
     for line in sys.stdin:
         producer.produce(topic, line.rstrip("\n"), on_delivery=check)
         producer.poll(0)
@@ -39,4 +50,4 @@ def consume(brokers, topic, group, count):
     consumer.close()
 
 
-{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
+{"produce": produce, "produce-with-defaults": produce_with_defaults, "consume": consume}[sys.argv[1]](*sys.argv[2:])

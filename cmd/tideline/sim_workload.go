@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tideline/internal/bench/workload"
+	"tideline/internal/sim/perf"
+	"tideline/internal/wire"
+)
+
+// workloadFlags are those of `tideline sim --workload`.
+type workloadFlags struct {
+	path, profile         string
+	settings              []string
+	relays, gateways      int
+	seconds, warmup, rate float64
+	noReaders             bool
+}
+
+// workloadOnlyFlags mean nothing without --workload.
+var workloadOnlyFlags = []string{"profile", "set", "relays", "gateways", "seconds", "warmup", "rate", "no-readers"}
+
+func (f *workloadFlags) addTo(command *cobra.Command) {
+	set := command.Flags()
+	set.StringVar(&f.path, "workload", "", "run a benchmark's workload `file` on modelled machines, and print its figures")
+	set.StringVar(&f.profile, "profile", perf.DefaultProfile,
+		"with --workload: the machines, as a .toml file or one of "+strings.Join(perf.ProfileNames(), ", "))
+	set.StringArrayVar(&f.settings, "set", nil, "with --workload: change a `key` of the profile, as in disk.sync_ms=5")
+	set.IntVar(&f.relays, "relays", 0, "with --workload: add this many relays")
+	set.IntVar(&f.gateways, "gateways", 0, "with --workload: add this many gateways")
+	set.Float64Var(&f.seconds, "seconds", 0, "with --workload: measure for this long instead, and drop the later faults")
+	set.Float64Var(&f.warmup, "warmup", 0, "with --workload: warm up for this many seconds instead")
+	set.Float64Var(&f.rate, "rate", 0, "with --workload: scale the producers' rates to this many entries a second in all")
+	set.BoolVar(&f.noReaders, "no-readers", false, "with --workload: leave out the consumers")
+}
+
+func (f *workloadFlags) options(command *cobra.Command) (options perf.Options, err error) {
+	w, err := workload.Load(f.path)
+	if err != nil {
+		return options, err
+	}
+	given := command.Flags().Changed
+	if given("seconds") {
+		w.SetSeconds(workload.Seconds(f.seconds))
+	}
+	if given("warmup") {
+		w.Warmup = workload.Seconds(f.warmup)
+	}
+	if given("rate") {
+		if err := w.SetRate(f.rate); err != nil {
+			return options, err
+		}
+	}
+	if f.noReaders {
+		w.Consumers = nil
+	}
+	if err := w.Check(); err != nil {
+		return options, err
+	}
+	if f.relays < w.RelaysNeeded() || f.relays > wire.MaxRelays {
+		return options, fmt.Errorf("for this workload, --relays must be from %d to %d", w.RelaysNeeded(), wire.MaxRelays)
+	}
+	if f.gateways < 0 || f.relays+f.gateways > wire.MaxRelays {
+		return options, fmt.Errorf("--gateways must be from 0 to %d", wire.MaxRelays-f.relays)
+	}
+	options = perf.Options{Workload: w, Name: filepath.Base(f.path), Relays: f.relays, Gateways: f.gateways, Seed: 1}
+	options.ProfileName = strings.Join(append([]string{f.profile}, f.settings...), ", ")
+	options.Profile, err = perf.LoadProfile(f.profile, f.settings...)
+	return options, err
+}
+
+func (f *simFlags) runWorkload(command *cobra.Command) error {
+	options, err := f.workload.options(command)
+	if err == nil && f.seed != "" {
+		options.Seed, _, err = parseSeeds(f.seed + ".." + f.seed)
+	}
+	if err != nil {
+		return exitError{exitUsage, err}
+	}
+	options.Progress = command.ErrOrStderr()
+	if f.trace {
+		options.Notices = command.ErrOrStderr()
+	}
+	// The heap holds every node's cache, and the collector has other cores to itself.
+	defer debug.SetGCPercent(debug.SetGCPercent(50))
+	result := perf.Run(command.Context(), options)
+	if f.json {
+		err = result.WriteJSON(command.OutOrStdout())
+	} else {
+		err = result.WriteText(command.OutOrStdout())
+	}
+	err = errors.Join(err, writeTo(f.html, result.WriteHTML))
+	if !result.AuditOK {
+		return errors.Join(err, errors.New("the simulated benchmark failed. "+result.Failure()))
+	}
+	return err
+}

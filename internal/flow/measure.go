@@ -1,0 +1,64 @@
+package flow
+
+import "time"
+
+// Measure adapts the window to a flight that has just succeeded.
+func (w *Window) Measure(now time.Duration, flight Flight) {
+	s := sample{latency: now - flight.SentAt, inFlight: flight.Ahead + flight.Bytes}
+	w.latency = smooth(w.latency, s.latency)
+	w.reviseBaseline(s.latency, (flight.Ahead+w.all.inFlight)/2)
+
+	// A long path may have half as much again in its queue, as it needs to ride out its own jitter.
+	onLongPath := max(w.baseline, w.pathTime) * 3 / 2
+	w.all.adapt(s, flight.Bytes, max(onLongPath, generousDelay), w.smallest(), w.most)
+	w.large.adapt(s, flight.largeBytes, max(onLongPath, w.baseline+largeWriteDelay), w.usual, w.most)
+}
+
+// SetPathTime says how long a flight takes with no queue, if that is known by other means. The window would otherwise
+// find out that its path had become long only by shrinking until nearly nothing was in flight.
+func (w *Window) SetPathTime(pathTime time.Duration) { w.pathTime = pathTime }
+
+// MeasureLate raises the latency at once, for an answer that came after the sender had given up on it.
+func (w *Window) MeasureLate(latency time.Duration) { w.latency = max(w.latency, latency) }
+
+// sample is the latency that so many bytes in flight have met.
+type sample struct {
+	latency  time.Duration
+	inFlight int
+}
+
+// adapt moves the size by these bytes' share of the way, so that it gets half way to its target in one round trip.
+func (l *limit) adapt(s sample, bytes int, wanted time.Duration, least, most int) {
+	target := int(int64(s.inFlight) * wanted.Microseconds() / max(s.latency.Microseconds(), 1))
+	if s.latency <= wanted {
+		target = max(target, l.size) // The sender may have had too little to send.
+	}
+	noQueue := s.latency <= wanted*3/4
+	if noQueue && 2*s.inFlight >= l.size {
+		target = 3 * l.size // As in TCP's slow start.
+	}
+	target = min(max(target, least), 3*l.size, most)
+	l.size += (target - l.size) * min(bytes, l.size) / (2 * l.size)
+}
+
+// reviseBaseline learns only from flights that had little company. A baseline that included much of this sender's own queue
+// would let the window creep up.
+func (w *Window) reviseBaseline(latency time.Duration, company int) {
+	long := latency >= generousDelay
+	switch {
+	case w.baseline == 0, long && company <= 2*w.smallest():
+		w.baseline = latency
+	case !long && company <= w.usual+w.smallest():
+		w.baseline = smooth(w.baseline, latency)
+	default:
+		w.baseline = min(w.baseline, max(w.latency, latency))
+	}
+}
+
+func smooth(mean, sample time.Duration) time.Duration {
+	const smoothing = 16
+	if mean == 0 {
+		return sample
+	}
+	return mean + (sample-mean)/smoothing
+}

@@ -1,0 +1,134 @@
+// Package flow decides when writes are sent on, and how many may be in flight. A proxy uses it for its bundles, and the
+// leader for its frames.
+//
+// Both keep the writes that must wait in a queue that serves clients in turn. Everything past that queue is shared and
+// first come, first served: sockets, the leader's log and the disks. So the less is in flight, the less one client's
+// backlog can delay another's. But a busy cluster works in larger batches, and so needs much in flight to reach its full
+// rate. There are therefore two limits:
+//
+//   - All writes together may cause a delay of generousDelay. That never limits the rate.
+//   - Large writes may cause only a few milliseconds, whenever there are small ones that would wait behind them.
+//
+// A huge write is larger than the usual window, and would close it to everybody for as long as it took. So it counts only
+// against other huge writes.
+//
+// Each limit follows the path, as FAST TCP's window does. It moves toward the size at which latency would be as wanted,
+// if the path kept its rate. So a long path gets a large window, and a slow link a small one.
+package flow
+
+import "time"
+
+const (
+	// generousDelay is still far less than it takes for a leader to be distrusted, or for a client to look elsewhere.
+	generousDelay = 75 * time.Millisecond
+	// largeWriteDelay is what large writes may add to the latency of small ones, on a short path.
+	largeWriteDelay = 5 * time.Millisecond
+	// smallWriteMemory is how long large writes are held back after the last small one.
+	smallWriteMemory = time.Second
+
+	// Writes gather for this share of the latency, up to longestGathering.
+	gatheringShare   = 8
+	longestGathering = 2 * time.Millisecond
+)
+
+// Window bounds the bytes in flight.
+type Window struct {
+	usual, most  int
+	all, large   limit
+	hugeInFlight int
+
+	lastSentAt, lastSmallAt time.Duration
+
+	latency  time.Duration // Smoothed.
+	baseline time.Duration // The same, for flights that were not behind a queue of this sender's own making.
+	pathTime time.Duration // See SetPathTime.
+}
+
+type limit struct{ inFlight, size int }
+
+// Flight is some writes that are sent together.
+type Flight struct {
+	SentAt     time.Duration
+	Ahead      int // The bytes that were already in flight.
+	Bytes      int
+	largeBytes int
+	hugeBytes  int // These are large too.
+}
+
+// NewWindow makes a window. Large writes may always have usualBytes in flight, and nothing may exceed mostBytes.
+func NewWindow(usualBytes, mostBytes int) Window {
+	w := Window{usual: usualBytes, most: max(usualBytes, mostBytes), lastSmallAt: -smallWriteMemory}
+	w.all.size = min(2*w.usual, w.most)
+	w.large.size = w.usual
+	return w
+}
+
+// InFlight is the bytes that have been sent and not released.
+func (w *Window) InFlight() int { return w.all.inFlight }
+
+// Latency is how long an answer has lately taken.
+func (w *Window) Latency() time.Duration { return w.latency }
+
+// PathTime is what SetPathTime was last given.
+func (w *Window) PathTime() time.Duration { return w.pathTime }
+
+// IsSmall reports whether a write of this size is one of those that large writes must not delay.
+func (w *Window) IsSmall(bytes int) bool { return bytes <= w.usual/128 }
+
+// IsHuge reports whether a write of this size would fill the usual window by itself.
+func (w *Window) IsHuge(bytes int) bool { return bytes > w.usual }
+
+func (w *Window) smallest() int { return max(w.usual/8, 1) }
+
+// Admits reports whether there is room for a write of this size. It may be larger than the room.
+func (w *Window) Admits(bytes int) bool {
+	delaysSmallWrites := !w.IsSmall(bytes) && w.lastSentAt-w.lastSmallAt < smallWriteMemory
+	uncounted := w.hugeInFlight
+	if w.IsHuge(bytes) {
+		uncounted = 0
+	}
+	if delaysSmallWrites && w.large.inFlight-uncounted >= w.large.size {
+		return false
+	}
+	return w.all.inFlight-uncounted < w.all.size
+}
+
+// SendAt is when the next batch should be sent.
+//
+// A lone write goes at once, and so does a full batch. Otherwise writes gather for a small share of the time that they
+// are taking anyway. So the slower the network or the disks are, the fewer packets and syncs they are asked for.
+func (w *Window) SendAt(batchIsFull bool) time.Duration {
+	if w.all.inFlight == 0 || batchIsFull {
+		return 0
+	}
+	return w.lastSentAt + min(w.latency/gatheringShare, longestGathering)
+}
+
+// Begin starts a flight with no writes.
+func (w *Window) Begin(now time.Duration) Flight {
+	w.lastSentAt = now
+	return Flight{SentAt: now, Ahead: w.all.inFlight}
+}
+
+// Add counts a write as in flight until its flight is released.
+func (w *Window) Add(flight *Flight, bytes int) {
+	flight.Bytes += bytes
+	w.all.inFlight += bytes
+	if w.IsSmall(bytes) {
+		w.lastSmallAt = flight.SentAt
+	} else {
+		flight.largeBytes += bytes
+		w.large.inFlight += bytes
+	}
+	if w.IsHuge(bytes) {
+		flight.hugeBytes += bytes
+		w.hugeInFlight += bytes
+	}
+}
+
+// Release frees a flight's room, however it ended.
+func (w *Window) Release(flight Flight) {
+	w.all.inFlight -= flight.Bytes
+	w.large.inFlight -= flight.largeBytes
+	w.hugeInFlight -= flight.hugeBytes
+}

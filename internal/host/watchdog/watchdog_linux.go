@@ -1,0 +1,169 @@
+package watchdog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	heartbeatEvery = 100 * time.Millisecond
+	// frozenAfterBeats heartbeats must be missed in a row. A false alarm costs every client a reconnection, just when the
+	// replica is overloaded. They are counted instead of timed, so a machine that was paused as a whole raises none.
+	frozenAfterBeats = 15
+)
+
+// A message from the replica is an ID. If a descriptor comes with it, the watchdog keeps that under the ID. Otherwise it
+// closes the one that it has. Every message counts as a heartbeat.
+const (
+	heartbeatID = iota // It never has a descriptor. A new fallbackList may follow it.
+	listenerID         // Those of connections follow.
+
+	idBytes         = 8
+	maxMessageBytes = 64 << 10
+)
+
+// controlSocket is where the watchdog finds its connection to the replica: the standard input.
+const controlSocket = 0
+
+// watchdog holds copies of one replica's sockets.
+type watchdog struct {
+	log         *slog.Logger
+	descriptors map[uint64]int
+	missed      int        // Heartbeats, in a row.
+	message     []byte     // Scratch space.
+	fallbacks   []byte     // The latest fallbackList, encoded.
+	forwarder   *forwarder // Nil unless the replica is frozen.
+}
+
+// Run is the watchdog process. It returns when the replica's process has ended.
+func Run(log *slog.Logger) error {
+	w := &watchdog{log: log, descriptors: make(map[uint64]int), message: make([]byte, maxMessageBytes)}
+	for {
+		err := w.step()
+		switch {
+		case errors.Is(err, io.EOF):
+			w.resetConnections() // The replica was killed. See socket.Reset for why a plain close would not do.
+			return nil
+		case err != nil && !errors.Is(err, unix.EINTR):
+			return err
+		}
+	}
+}
+
+// step waits for one event.
+func (w *watchdog) step() error {
+	watched := []unix.PollFd{{Fd: controlSocket, Events: unix.POLLIN}}
+	listener, hasListener := w.descriptors[listenerID]
+	if hasListener && w.missed >= frozenAfterBeats {
+		watched = append(watched, unix.PollFd{Fd: int32(listener), Events: unix.POLLIN})
+	}
+	ready, err := unix.Poll(watched, int(heartbeatEvery.Milliseconds()))
+	switch {
+	case err != nil:
+		return os.NewSyscallError("poll", err)
+	case watched[0].Revents != 0:
+		return w.receive()
+	case ready > 0:
+		w.accept(listener)
+		return nil
+	}
+	w.missed++
+	if w.missed == frozenAfterBeats {
+		w.takeOver()
+	}
+	return nil
+}
+
+func (w *watchdog) takeOver() {
+	count := w.resetConnections()
+	w.log.Warn("the replica's process is frozen, so its Kafka connections have been reset", "connections", count)
+	var err error
+	w.forwarder, err = newForwarder(w.fallbacks)
+	if err != nil {
+		w.log.Warn("new Kafka connections cannot be forwarded to other replicas, and will be reset too", "error", err)
+	}
+}
+
+func (w *watchdog) receive() error {
+	control := make([]byte, unix.CmsgSpace(4))
+	length, controlLength, _, _, err := unix.Recvmsg(controlSocket, w.message, control, 0)
+	if err != nil {
+		return os.NewSyscallError("recvmsg", err)
+	}
+	if length == 0 {
+		return io.EOF
+	}
+	w.missed = 0
+	if w.forwarder != nil {
+		w.forwarder.stop()
+		w.forwarder = nil
+	}
+	if length > idBytes {
+		w.fallbacks = bytes.Clone(w.message[idBytes:length])
+	}
+	id := binary.BigEndian.Uint64(w.message)
+	if descriptor, held := w.descriptors[id]; held {
+		delete(w.descriptors, id)
+		unix.Close(descriptor)
+	}
+	if controlLength == 0 {
+		return nil
+	}
+	headers, err := unix.ParseSocketControlMessage(control[:controlLength])
+	if err != nil {
+		return err
+	}
+	descriptors, err := unix.ParseUnixRights(&headers[0])
+	if err != nil {
+		return err
+	}
+	w.descriptors[id] = descriptors[0]
+	return nil
+}
+
+func (w *watchdog) resetConnections() (count int) {
+	for id, descriptor := range w.descriptors {
+		if id != listenerID {
+			reset(descriptor)
+			delete(w.descriptors, id)
+			count++
+		}
+	}
+	return count
+}
+
+// accept takes a client that the kernel has connected on the frozen replica's behalf.
+func (w *watchdog) accept(listener int) {
+	descriptor, _, err := unix.Accept(listener) // The replica has made the listener non-blocking.
+	if err != nil {
+		time.Sleep(time.Millisecond) // The error may last, as when there are no descriptors left.
+		return
+	}
+	if w.forwarder == nil {
+		reset(descriptor)
+		return
+	}
+	file := os.NewFile(uintptr(descriptor), "client")
+	defer file.Close()
+	client, err := net.FileConn(file)
+	if err == nil {
+		w.forwarder.take(client)
+	}
+}
+
+// reset aborts a connection, and closes this copy. To close would do nothing while the replica holds another, but
+// connect(2) with the family AF_UNSPEC aborts it for both.
+func reset(descriptor int) {
+	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	unix.Syscall(unix.SYS_CONNECT, uintptr(descriptor), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+	unix.Close(descriptor)
+}

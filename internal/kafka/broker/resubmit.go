@@ -1,0 +1,78 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+// A change of leader fails the batches that are in flight. If the client heard of that it would pause, refresh its
+// metadata and perhaps move, and default franz-go can take 5 s to do so. A batch with a producer ID cannot be saved twice,
+// so the conversation sends it again itself.
+const (
+	// resubmitFor outlasts an election. After it the client is told, since this node may be the one that is cut off.
+	resubmitFor = 1500 * time.Millisecond
+	maxTries    = 8
+)
+
+// submission is one batch on its way to the log.
+type submission struct {
+	sentBatch
+	exchange   *exchange
+	batch      wire.Batch
+	idempotent bool
+	then       func(protocol.Code, *wire.Result)
+
+	tries   int
+	inDoubt bool // An earlier try may have saved it, or may yet.
+	// resubmittedBefore is the conversation's count of resubmissions when the latest try was sent.
+	resubmittedBefore int
+}
+
+// save calls then once, with what the client is to be told.
+func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then func(protocol.Code, *wire.Result)) {
+	c.batches++
+	s := &submission{exchange: x, batch: batch, then: then}
+	s.sentBatch = sentBatch{stream: stream, ordinal: c.batches, at: x.arrivedAt}
+	if len(batch) >= wire.BatchHeaderBytes {
+		s.mark, s.idempotent = batch.Producer()
+	}
+	c.submit(s)
+}
+
+func (c *Conversation) submit(s *submission) {
+	s.tries++
+	s.resubmittedBefore = c.resubmitted
+	request := &wire.AppendRequest{ToTopic: true}
+	request.Batches = []wire.StreamBatch{{Stream: s.stream, Batch: s.batch}}
+	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
+}
+
+func (c *Conversation) takeResult(s *submission, result *wire.Result) {
+	c.observeWrite(s.at, result)
+	if c.shouldResubmit(s, result.Code) {
+		c.resubmitted++
+		s.inDoubt = s.inDoubt || result.Code == wire.Unknown
+		s.batch = slices.Clone(s.batch) // A leader writes into a batch, and may still hold the last try's.
+		c.submit(s)
+		return
+	}
+	code := protocol.ProduceCode(result, s.batch)
+	switch {
+	case s.inDoubt && !result.Code.Saved():
+		code = protocol.RequestTimedOut // A refusal speaks only for the last try.
+	case s.inDoubt:
+		result.Repeat = false // The client sent it once.
+	}
+	s.then(c.gaps.revise(code, s.sentBatch), result)
+}
+
+func (c *Conversation) shouldResubmit(s *submission, code wire.Code) bool {
+	if !s.idempotent || s.tries == maxTries || c.now-s.at >= resubmitFor {
+		return false
+	}
+	overtookAResubmission := code == wire.SequenceGap && c.resubmitted != s.resubmittedBefore
+	return code == wire.Unknown || code == wire.NotLeader || overtookAResubmission
+}

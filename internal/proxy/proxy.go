@@ -1,0 +1,139 @@
+package proxy
+
+import (
+	"time"
+
+	"tideline/internal/assert"
+	"tideline/internal/flow"
+	"tideline/internal/wire"
+)
+
+// Config is fixed for one run of a node.
+type Config struct {
+	BundleBytes int // The largest bundle, unless it has only one write.
+	// See flow.NewWindow.
+	UsualWindowBytes, MaxWindowBytes int
+	// Timeout is the least that a write waits for the leader's result.
+	Timeout time.Duration
+	// HandoverGrace is how long a former leader that is still alive has to answer the writes that it was sent.
+	HandoverGrace time.Duration
+}
+
+func (c Config) newWindow() flow.Window { return flow.NewWindow(c.UsualWindowBytes, c.MaxWindowBytes) }
+
+// Run is one run of a node, from its start to its end. The zero value is nobody.
+type Run struct {
+	Node wire.NodeID
+	Boot wire.Boot
+}
+
+// Proxy tracks the writes that a node has forwarded. A Ticket is whatever the node needs to deliver a result.
+type Proxy[Ticket any] struct {
+	config Config
+	answer func(Ticket, wire.Result)
+
+	upstream   Run
+	replacedAt time.Duration // When another node took the upstream's place, while it still owes results. Otherwise 0.
+	failingAt  time.Duration // Since when writes have been sent and none has been decided. Otherwise 0.
+	lostAt     time.Duration // When a write that went to this upstream last ended as unknown. Otherwise 0.
+
+	// Writes are numbered consecutively. The first of inFlight is unanswered, and has the number firstID.
+	inFlight []forwarded[Ticket]
+	firstID  wire.RequestID
+	// timedOut is a write that was lately given up. If its result comes after all, the timeout was too short.
+	timedOut struct {
+		id     wire.RequestID
+		sentAt time.Duration
+	}
+
+	open      []wire.BundledWrite // The bundle that is being filled.
+	openBytes int
+	bundles   uint64
+
+	window flow.Window
+}
+
+type forwarded[Ticket any] struct {
+	ticket   Ticket
+	flight   flow.Flight
+	answered bool
+}
+
+// New makes a proxy that calls answer once for each write.
+func New[Ticket any](config Config, answer func(Ticket, wire.Result)) *Proxy[Ticket] {
+	return &Proxy[Ticket]{config: config, answer: answer, firstID: 1, window: config.newWindow()}
+}
+
+// Upstream is where bundles go now.
+func (p *Proxy[Ticket]) Upstream() Run { return p.upstream }
+
+// Idle reports whether every write has been answered.
+func (p *Proxy[Ticket]) Idle() bool { return len(p.inFlight) == 0 }
+
+// Redirect moves to another upstream, and reports whether it has. It first waits a moment for the old one's results, if
+// that is alive. In a handover those are on their way, and to call them unknown would be needless.
+func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) bool {
+	if to == p.upstream {
+		p.replacedAt = 0
+		return true
+	}
+	if p.replacedAt == 0 {
+		p.replacedAt = now
+	}
+	if !p.Idle() && oldIsAlive && now-p.replacedAt < p.config.HandoverGrace {
+		return false
+	}
+	for !p.Idle() {
+		p.giveUpOldest("the leader changed while the write was in flight")
+	}
+	p.upstream = to
+	p.replacedAt = 0
+	p.failingAt = 0
+	p.lostAt = 0
+	p.timedOut.id = 0
+	p.window = p.config.newWindow()
+	return true
+}
+
+// SetPathTime is flow.Window's.
+func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) { p.window.SetPathTime(pathTime) }
+
+// Admits reports whether the window has room for a write of this size.
+func (p *Proxy[Ticket]) Admits(bytes int) bool { return p.window.Admits(bytes) }
+
+// SendAt is when the next bundle should be sent, given the bytes that could go in it.
+func (p *Proxy[Ticket]) SendAt(waitingBytes int) time.Duration {
+	return p.window.SendAt(waitingBytes >= p.config.BundleBytes)
+}
+
+// Fits reports whether the open bundle can take a write of this size.
+func (p *Proxy[Ticket]) Fits(bytes int) bool {
+	return len(p.open) == 0 || p.openBytes+bytes <= p.config.BundleBytes && len(p.open) < wire.MaxBundledWrites
+}
+
+// Add puts a write in the open bundle. It overwrites the request's ID, so the ticket must keep that.
+func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, write wire.BundledWrite, bytes int) {
+	write.Request.Routing().ID = p.firstID + wire.RequestID(len(p.inFlight))
+	flight := p.window.Begin(now)
+	p.window.Add(&flight, bytes)
+	p.inFlight = append(p.inFlight, forwarded[Ticket]{ticket: ticket, flight: flight})
+	p.open = append(p.open, write)
+	p.openBytes += bytes
+}
+
+// Seal encodes the open bundle. The proxy keeps nothing of the requests afterwards.
+func (p *Proxy[Ticket]) Seal(now time.Duration) *wire.Forward {
+	assert.That(len(p.open) > 0 && p.upstream.Node != 0, "a bundle has a write, and somewhere to go")
+	bundle := make(wire.Bundle, 0, wire.EstimateBundleSize(p.open))
+	for _, write := range p.open {
+		bundle = bundle.Add(write)
+	}
+	clear(p.open)
+	p.open = p.open[:0]
+	p.openBytes = 0
+	p.bundles++
+	if p.failingAt == 0 {
+		p.failingAt = now
+	}
+	return &wire.Forward{Number: p.bundles, Bundle: bundle}
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/conduct"
+	"tideline/internal/sim/place"
+	"tideline/internal/wire"
+)
+
+// savedWithin is how long a healthy replica may take to save what it has heard of commits. It brings its manifest up to date
+// every second, behind whatever its disk has queued.
+const savedWithin = 2 * time.Second
+
+// hearing is what a replica knows of commits, beyond what the ledger keeps.
+type hearing struct {
+	proofKey wire.ProofKey // From its latest pulse.
+	// It must remember saved after a restart. It knew saving at savingSince.
+	saved, saving memory
+	savingSince   time.Duration
+}
+
+type memory struct {
+	commit   wire.Mark
+	proofKey wire.ProofKey
+}
+
+// noteEvidence tells the ledger what a replica has heard about commits, from anyone.
+func (w *world) noteEvidence(n *node, before *wire.Status, events []replica.Event) {
+	h := &n.hearing
+	if w.ledger.Impaired.Has(n.Place) {
+		h.saved = memory{}
+	}
+	if before == nil {
+		h.proofKey = h.saved.proofKey
+		w.ledger.Started(n.Place, n.Status.Durable)
+		w.ledger.HeardCommit(n.Place, h.saved.commit)
+	}
+	for _, event := range events {
+		switch event := event.(type) {
+		case replica.FromPeer:
+			w.noteEnvelope(n, event.Envelope)
+		case replica.FromClient:
+			if ping, isPing := event.Message.(*wire.Ping); isPing {
+				w.noteWitness(n, ping.Proof)
+			}
+		}
+	}
+
+	interrupted := n.troubledAt >= h.savingSince
+	overdue := w.now()-h.savingSince >= savedWithin
+	if overdue && !interrupted {
+		h.saved = h.saving
+	}
+	if overdue || interrupted {
+		h.saving = memory{commit: w.ledger.Heard(n.Place), proofKey: h.proofKey}
+		h.savingSince = w.now()
+	}
+}
+
+func (w *world) noteEnvelope(n *node, envelope *wire.Envelope) {
+	if w.ledger.Removed().Has(place.Of(envelope.From)) {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Pulse:
+		w.ledger.HeardCommit(n.Place, body.Commit)
+		w.ledger.HeardCommit(n.Place, body.Evidence.Commit)
+	case *wire.Heartbeat:
+		w.ledger.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
+	case *wire.Replicate:
+		w.ledger.HeardCommit(n.Place, w.ledger.MarkAt(envelope.Term, body.Commit))
+	case *wire.Forwarded:
+		w.ledger.HeardCommit(n.Place, body.Proof.Commit())
+	case *wire.Visit:
+		w.noteWitness(n, body.Proof)
+		// A relay must be able to prove all that it holds, to any replica that has the key.
+		if !n.hearing.proofKey.IsZero() && !w.ledger.Impaired.Has(place.Of(envelope.From)) {
+			w.ledger.HeardCommit(n.Place, body.Taken.Mark)
+		}
+	case *wire.VoteRequest:
+		w.ledger.HeardCommit(n.Place, body.Commit)
+		if !body.Trial {
+			w.ledger.AskedToVote(n.Place, body.Term)
+		}
+	}
+}
+
+// noteWitness counts a proof only if the replica could tell it from a lie.
+func (w *world) noteWitness(n *node, proof wire.CommitProof) {
+	if proof.Commit().End > w.ledger.Heard(n.Place).End && n.hearing.proofKey.Verifies(cluster, proof) {
+		w.ledger.HeardCommit(n.Place, proof.Commit())
+	}
+}
+
+// checkElections tells the ledger what part a replica has taken in them.
+func (w *world) checkElections(n *node, round conduct.Round) {
+	for _, envelope := range round.Sent {
+		switch body := envelope.Body.(type) {
+		case *wire.Pulse:
+			n.hearing.proofKey = cmp.Or(body.ProofKey, n.hearing.proofKey)
+			w.ledger.HeardCommit(n.Place, body.Commit)
+			w.ledger.PassesOn(n.Place, body.Evidence.Commit)
+		case *wire.VoteRequest:
+			if !body.Trial {
+				w.ledger.AskedToVote(n.Place, body.Term)
+				w.ledger.Granted(n.Place, body.Term)
+			}
+		case *wire.Ballot:
+			if body.Granted && !body.Trial {
+				w.ledger.Granted(n.Place, body.Term)
+			}
+		case *wire.Ack:
+			w.ledger.Acknowledges(n.Place, envelope.Term, body.Match)
+		}
+	}
+}
+
+// showFalseProofs has a hostile client show a replica proofs of a commit that has not happened. If the replica believed one,
+// it would pass that on, and the ledger would see it.
+func (w *world) showFalseProofs(n *node) {
+	key, known := n.hearing.proofKey, w.ledger.Heard(n.Place)
+	outline := func(commit wire.Mark) *wire.Outline {
+		return &wire.Outline{Last: commit, Commit: commit, Reigns: wire.History{{Term: commit.Term}}}
+	}
+	future := outline(wire.Mark{Term: known.Term, End: (known.End.Segment() + 1000).Start()})
+	const macBytes = 16
+	genuine, foreign := key.Prove(cluster, outline(known)), key.Prove(successor, future)
+	w.traffic.ShowProofs(n.Place,
+		foreign, // As if the key had been kept through a forced restart.
+		foreign[:len(foreign)-macBytes]+genuine[len(genuine)-macBytes:],
+		foreign[:len(foreign)-macBytes],
+		wire.ProofKey{1}.Prove(cluster, future),
+		wire.ProofKey{}.Prove(cluster, future),
+	)
+}

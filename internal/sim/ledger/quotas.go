@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"tideline/internal/sim/failure"
+	"tideline/internal/wire"
+)
+
+// holdings is what the committed log has given to the users who have quotas.
+type holdings struct {
+	streams map[string]bool // Of all users.
+	byUser  map[string]*holding
+}
+
+type holding struct {
+	streams   int64
+	clientIDs int64
+	mostIDs   int64 // That it has had at once.
+}
+
+// holdingOf is nil for a user who has no quota.
+func (l *Ledger) holdingOf(user string) *holding {
+	if _, limited := l.rules.Quotas[user]; !limited {
+		return nil
+	}
+	if l.holdings.byUser == nil {
+		l.holdings.byUser = map[string]*holding{}
+	}
+	if l.holdings.byUser[user] == nil {
+		l.holdings.byUser[user] = new(holding)
+	}
+	return l.holdings.byUser[user]
+}
+
+func (l *Ledger) useStream(stream, user string, frame *sealed) {
+	if l.holdings.streams[stream] {
+		return
+	}
+	if l.holdings.streams == nil {
+		l.holdings.streams = map[string]bool{}
+	}
+	l.holdings.streams[stream] = true
+	if held := l.holdingOf(user); held != nil {
+		held.streams++
+		if held.streams > l.rules.Quotas[user].Streams {
+			l.fail(failure.WithinQuota, "the frame %v gives user %s stream number %d", frame.Mark(), user, held.streams)
+		}
+	}
+}
+
+// countClientID notes that an ID has got a row, or with -1 that it has lost it.
+func (l *Ledger) countClientID(id string, change int64, frame *sealed) {
+	_, user := wire.SplitOwner(id)
+	held := l.holdingOf(user)
+	if held == nil {
+		return
+	}
+	held.clientIDs += change
+	held.mostIDs = max(held.mostIDs, held.clientIDs)
+	if quota := l.rules.Quotas[user].ClientIDs; quota > 0 && held.clientIDs > quota {
+		l.fail(failure.WithinQuota, "the frame %v gives user %s client ID number %d", frame.Mark(), user, held.clientIDs)
+	}
+}
+
+// MayBeOverQuota reports whether a user can rightly be refused a write with so many batches. IDs may have expired
+// since the leader decided, so they are judged by the most that the user has had.
+func (l *Ledger) MayBeOverQuota(user string, batches int) bool {
+	held, quota := l.holdingOf(user), l.rules.Quotas[user]
+	switch {
+	case held == nil:
+		return false
+	case l.forked:
+		return true
+	case batches > 0:
+		return held.streams+int64(batches) > quota.Streams
+	}
+	return held.mostIDs >= quota.ClientIDs
+}

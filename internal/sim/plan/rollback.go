@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/sim/chance"
+	"tideline/internal/wire"
+)
+
+// rollBackUnwitnessed opens a run with the rollback that no sighting gives away, and then lets some evidence of the lost
+// entries reach the other three, by one of several ways. Drawn faults alone do that about once in a thousand seeds.
+func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
+	const millisecond = time.Millisecond
+	d.note = "1, 2 and 3 commit without 4 and 5, and then 3 forgets."
+	d.add(
+		Step{Verb: Crash, Who: "4,5"}, Step{Verb: Wait, Time: 1500 * millisecond},
+		Step{Verb: BackUp, Who: "3"}, Step{Verb: Wait, Time: 300 * millisecond},
+		Step{Verb: CutPower, Who: "1,2,3"}, Step{Verb: Wait, Time: 100 * millisecond},
+		Step{Verb: RollBack, Who: "3"},
+	)
+	start := Step{Verb: Start, Who: "3,4,5"}
+	switch random.Below(4) {
+	case 0: // Only clients and relays know, if there are any that keep proofs.
+		d.add(Step{Verb: CutPower, Who: Relays, For: 10 * millisecond}, start)
+	case 1: // One replica hears a holder for a moment, and later restarts.
+		d.add(
+			Step{Verb: Cut, Who: Clients + "," + Relays, Whom: All}, Step{Verb: Filter, What: "SnapshotChunk", Who: "2"},
+			Step{Verb: Start, Who: "2,4"}, Step{Verb: Wait, Time: 500 * millisecond},
+			Step{Verb: Crash, Who: "2"}, Step{Verb: Wait, Time: 5 * time.Second},
+			Step{Verb: CutPower, Who: "4", For: 100 * millisecond}, start,
+		)
+	case 2: // One replica hears a holder between the election and its first commit.
+		hearer := chance.Pick[Target](random, "3", "4", "5")
+		d.add(
+			Step{Verb: Cut, Who: Clients + "," + Relays, Whom: All}, start,
+			Step{Verb: Hold, What: chance.Pick(random, "Ack", "Replicate"), Who: "3,4,5", Time: 200 * millisecond},
+			Step{Verb: AwaitNotice, What: string(notice.ElectionUnconfirmed), Time: 3 * time.Second},
+			Step{Verb: Filter, What: "Pulse", Who: hearer, For: 250 * millisecond},
+			Step{Verb: Cut, Who: "2", Whom: without("3,4,5", hearer)}, Step{Verb: Start, Who: "2"},
+		)
+	case 3: // A holder gives them a snapshot, and fails before they have filled their gaps.
+		d.Replica.Limits.CacheBytes = 2 * wire.BlockBytes
+		d.add(
+			Step{Verb: Filter, What: "Fetched", Who: "2"}, Step{Verb: Filter, What: "Ack", Who: "3,4,5", For: 3 * time.Second},
+			Step{Verb: Start, Who: "2"}, start,
+			Step{Verb: AwaitNotice, What: string(notice.ElectionUnconfirmed), Time: 3 * time.Second},
+			Step{Verb: Wait, Time: 50 * millisecond}, Step{Verb: Crash, Who: "2"},
+		)
+	}
+	d.add(Step{Verb: Wait, Time: 4 * time.Second}, Step{Verb: Heal}, Step{Verb: ExpectResumption})
+}
+
+// without takes one replica out of a list.
+func without(list, one Target) Target {
+	rest := slices.DeleteFunc(strings.Split(string(list), ","), func(name string) bool { return name == string(one) })
+	return Target(strings.Join(rest, ","))
+}

@@ -1,0 +1,51 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"tideline/internal/wire"
+)
+
+// EncodeCanonical is Encode, except that every replica gives the same bytes for the same log. The archive needs that, since
+// two replicas may upload one state, and the log records the hash of only one copy.
+//
+// Encode does not promise it. Rows of these tables are removed and their slots are reused, and a replica that has
+// restarted has closed up its free slots.
+func (s *Snapshot) EncodeCanonical() []byte {
+	sorted := *s
+	sorted.clients.byName = true
+	sorted.producers.byName = true
+	sorted.groups.byName = true
+	return sorted.Encode()
+}
+
+func (f frozen[T]) encodeByName(c *wire.Codec) {
+	dirty := make(map[int]*row[T])
+	for _, cached := range f.cache {
+		if cached != nil && cached.dirty {
+			dirty[cached.slot] = cached
+		}
+	}
+	nameAt := func(slot int) []byte {
+		name, _ := splitRow(f.pages.row(slot))
+		return name
+	}
+	slots := make([]int, 0, f.count)
+	for slot := range f.used {
+		if len(nameAt(slot)) > 0 {
+			slots = append(slots, slot)
+		}
+	}
+	slices.SortFunc(slots, func(a, b int) int { return bytes.Compare(nameAt(a), nameAt(b)) })
+
+	c.Count(f.count)
+	for _, slot := range slots {
+		if changed := dirty[slot]; changed != nil {
+			c.Text(&changed.name)
+			f.fields(&changed.value, c)
+		} else {
+			c.Verbatim(f.pages.row(slot))
+		}
+	}
+}

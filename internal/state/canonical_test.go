@@ -1,0 +1,34 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"tideline/internal/wire"
+)
+
+func TestAReplicaThatHasRestartedArchivesTheSameBytes(t *testing.T) {
+	running := New(wire.Membership{})
+	for _, id := range []string{"a", "b", "c"} {
+		running.clients.edit(id).last = 1
+	}
+	running.clients.remove("a")
+	restarted, err := Decode(running.Freeze().Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	running.clients.edit("d").last = 2
+	restarted.clients.edit("d").last = 2
+
+	if bytes.Equal(running.Freeze().Encode(), restarted.Freeze().Encode()) {
+		t.Fatal("the slots have not come to differ, so this tests nothing")
+	}
+	archived := running.Freeze().EncodeCanonical()
+	if !bytes.Equal(archived, restarted.Freeze().EncodeCanonical()) {
+		t.Error("the two replicas would archive different bytes")
+	}
+	restored, err := Decode(archived)
+	if err != nil || restored.clients.count() != 3 || restored.clients.get("d").last != 2 {
+		t.Errorf("the archived state does not have the rows (%v)", err)
+	}
+}

@@ -1,0 +1,155 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// pageRows is few, because to change a row's length moves those after it.
+	pageRows = 16
+	// shelfPages makes a snapshot of two million rows cost a copy of 4,000 pointers.
+	shelfPages = 32
+	shelfRows  = shelfPages * pageRows
+	// A row over largeRowBytes, such as a large consumer group, has memory of its own. Otherwise each change to a small row
+	// before it would move megabytes.
+	largeRowBytes = 32 << 10
+)
+
+// epoch counts a table's snapshots. What was made in an earlier epoch may be shared with one, and is copied before it is changed.
+type epoch uint64
+
+// pages holds an encoded row in each slot: its name, as wire.Codec.Text writes it, and then its value. A free slot is empty.
+// The collector sees one pointer for each page, and does not look inside.
+type pages struct {
+	shelves []*shelf
+	epoch   epoch
+	bytes   int // Of all rows.
+}
+
+type shelf struct {
+	epoch epoch
+	pages [shelfPages]page
+}
+
+type page struct {
+	data  []byte
+	ends  [pageRows]uint32 // Of each row in data.
+	owned bool             // No snapshot shares data. This means nothing in a shelf of an earlier epoch.
+	// large has the rows that are not in data, if there are any. Snapshots share it, so it is never changed in place.
+	large *[pageRows][]byte
+}
+
+func (p *page) largeRow(row int) []byte {
+	if p.large == nil {
+		return nil
+	}
+	return p.large[row]
+}
+
+func (p *page) setLargeRow(row int, data []byte) {
+	large := new([pageRows][]byte)
+	if p.large != nil {
+		*large = *p.large
+	}
+	large[row] = data
+	p.large = large
+}
+
+func (p *page) bounds(row int) (start, end int) {
+	if row > 0 {
+		start = int(p.ends[row-1])
+	}
+	return start, int(p.ends[row])
+}
+
+func (p *pages) pageOf(slot int) *page {
+	return &p.shelves[slot/shelfRows].pages[slot%shelfRows/pageRows]
+}
+
+func (p *pages) row(slot int) []byte {
+	page := p.pageOf(slot)
+	if large := page.largeRow(slot % pageRows); large != nil {
+		return large
+	}
+	start, end := page.bounds(slot % pageRows)
+	return page.data[start:end]
+}
+
+// splitRow returns nothing for a free slot.
+func splitRow(row []byte) (name, value []byte) {
+	length, lengthBytes := binary.Uvarint(row)
+	return row[lengthBytes:][:length], row[lengthBytes:][length:]
+}
+
+// editPage returns a slot's page, in a shelf that no snapshot shares. The slot may be the first of a new shelf.
+func (p *pages) editPage(slot int) *page {
+	number := slot / shelfRows
+	if number == len(p.shelves) {
+		p.shelves = append(p.shelves, &shelf{epoch: p.epoch})
+	}
+	if p.shelves[number].epoch != p.epoch {
+		copied := *p.shelves[number]
+		copied.epoch = p.epoch
+		for i := range copied.pages {
+			copied.pages[i].owned = false
+		}
+		p.shelves[number] = &copied
+	}
+	return p.pageOf(slot)
+}
+
+// put replaces a slot's row.
+func (p *pages) put(slot int, row []byte) {
+	page := p.editPage(slot)
+	if old := page.largeRow(slot % pageRows); old != nil {
+		p.bytes -= len(old)
+		page.setLargeRow(slot%pageRows, nil)
+	}
+	if len(row) > largeRowBytes {
+		p.bytes += len(row)
+		page.setLargeRow(slot%pageRows, slices.Clone(row))
+		row = nil
+	}
+	start, end := page.bounds(slot % pageRows)
+	growth := len(row) - (end - start)
+	length := len(page.data) + growth
+	fits := length <= cap(page.data) && cap(page.data) <= 2*roomFor(length)
+	if page.owned && fits {
+		page.data = slices.Replace(page.data, start, end, row...)
+	} else {
+		fresh := make([]byte, 0, roomFor(length))
+		fresh = append(fresh, page.data[:start]...)
+		fresh = append(fresh, row...)
+		page.data = append(fresh, page.data[end:]...)
+		page.owned = true
+	}
+	for i := slot % pageRows; i < pageRows; i++ {
+		page.ends[i] += uint32(growth)
+	}
+	p.bytes += growth
+}
+
+// roomFor leaves a page some room to grow.
+func roomFor(length int) int { return length + length/8 + 64 }
+
+// adopt makes a page of rows that are in someone else's memory, which will never be changed.
+func (p *pages) adopt(firstSlot int, data []byte, ends [pageRows]uint32) {
+	if len(data) > pageRows*largeRowBytes {
+		start := uint32(0)
+		for i, end := range ends {
+			p.put(firstSlot+i, data[start:end])
+			start = end
+		}
+		return
+	}
+	*p.editPage(firstSlot) = page{data: data, ends: ends}
+	p.bytes += len(data)
+}
+
+// freeze returns a copy that later changes do not show in.
+func (p *pages) freeze() pages {
+	frozen := pages{shelves: slices.Clone(p.shelves), bytes: p.bytes}
+	p.epoch++
+	return frozen
+}

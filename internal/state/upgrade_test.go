@@ -1,0 +1,54 @@
+package state
+
+import (
+	"os"
+	"testing"
+
+	"tideline/internal/wire"
+)
+
+func readFixture(t *testing.T, name string) []byte {
+	data, err := os.ReadFile("testdata/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// The fixtures were written by a6f969f. In its log, user ann's client "job" appends four entries to stream s, one of them
+// with the greatest time there is. Her Kafka producer sends two batches to topic t, and group g commits two offsets.
+func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
+	for _, start := range []string{"", "v2-middle.state", "v2-end.state"} {
+		s := New(wire.Membership{})
+		if start != "" {
+			old, err := Decode(readFixture(t, start))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s = reloaded(t, old)
+		}
+		for rest := readFixture(t, "v1.frames"); len(rest) > 0; {
+			frame, err := wire.ParseFrame(rest)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if frame.After() == s.Mark {
+				s.Apply(frame, func(string) {}) // It asserts that the old index blocks are what it would have packed.
+			}
+			rest = rest[len(frame):]
+		}
+
+		if s.Entries() != 6 || len(s.Bookmarks("g")) != 2 || s.topic("t").Partitions != 2 {
+			t.Errorf("from %q: %d entries, offsets %v, topic %v", start, s.Entries(), s.Bookmarks("g"), s.topic("t"))
+		}
+		if used := s.accounts.total; used[streamCount] != 2 || used[clientCount] != 2 || used[offsetCount] != 2 || used[producerCount] != 1 {
+			t.Errorf("from %q the accounts add up to %v", start, used)
+		}
+		// The old appends have no digests, so their retries must be taken on trust.
+		l := newLeader(t, reloaded(t, s), roomyLimits())
+		l.expect(wire.OK, appendTo("s", "job@ann", 1, wire.Record{Value: []byte("v")}))
+		l.expect(wire.Duplicate, produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{}))
+		l.expect(wire.OK, appendTo("s", "job@ann", 5, wire.Record{}))
+		l.commit()
+	}
+}

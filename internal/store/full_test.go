@@ -1,0 +1,82 @@
+package store_test
+
+import (
+	"slices"
+	"testing"
+
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// advance runs the store for a while. Unlike drain it ends on a full disk, where the store never stops trying.
+func (r *rig) advance() {
+	for range 20 {
+		r.begin()()
+	}
+}
+
+// fillDisk writes until the disk, which has room for ten segments, is full, and saves a checkpoint there.
+func fillDisk(t *testing.T) *rig {
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.store.SetCheckpoint(r.writeCheckpoint())
+	r.advance()
+	r.disk.Capacity = r.disk.Used() + 7*segmentBytes
+	for !r.store.Full() {
+		r.append(4)
+		r.advance()
+	}
+	r.store.SetCheckpoint(r.writeCheckpoint())
+	r.advance()
+	return r
+}
+
+// The runbook's cure is to lower retain_mb and restart. Just after a restart the store has yet to find out that the disk
+// is full, and if it recycles the dropped files then, the spare segment that it lacks can never be allocated.
+func TestDroppingSegmentsAfterARestartCuresAFullDisk(t *testing.T) {
+	for dropped := range wire.Segment(5) {
+		for delay := range 4 {
+			r := fillDisk(t)
+			r.open()
+			for range delay {
+				r.begin()()
+			}
+			r.store.Drop(dropped + 1)
+			r.advance()
+			if r.store.Full() {
+				t.Fatalf("%d segments were dropped after %d steps, and the disk is still full: %v", dropped+1, delay, r.disk.Names())
+			}
+		}
+	}
+}
+
+// Without a newer checkpoint nothing more can be dropped, so its need comes before recycling.
+func TestACheckpointWithoutRoomGetsThatOfTheNextDroppedSegment(t *testing.T) {
+	r := fillDisk(t)
+	r.disk.Capacity += segmentBytes
+	r.advance()
+	growCheckpoint := func() bool {
+		_, err := r.store.Manifest().Checkpoint.WriteNext(r.disk, lastOf(r.log), make([]byte, 2*wire.BlockBytes))
+		return r.store.Check(err)
+	}
+	if r.store.Full() || growCheckpoint() {
+		t.Fatal("there should be room for the spare segments, and for nothing else")
+	}
+	r.store.Drop(1)
+	r.advance()
+	if !growCheckpoint() {
+		t.Errorf("there is still no room: %v", r.disk.Names())
+	}
+}
+
+// Lowering retain_mb also lowers the segment size. The old files would hold on to their room for ever.
+func TestAFileFarLargerThanASegmentIsNotRecycled(t *testing.T) {
+	r := writeSlowly(t)
+	r.must(r.disk.Allocate(store.SegmentName(0), 8*segmentBytes))
+	r.store.SetCheckpoint(r.writeCheckpoint())
+	r.store.Drop(1)
+	r.drain()
+	if slices.ContainsFunc(r.disk.Names(), func(name string) bool { return r.disk.Size(name) == 8*segmentBytes }) {
+		t.Errorf("the large file is still there: %v", r.disk.Names())
+	}
+}

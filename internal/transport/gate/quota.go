@@ -1,0 +1,42 @@
+package gate
+
+import (
+	"fmt"
+	"sync"
+)
+
+// UserQuota bounds each user's connections at all the gates that share it. A connection holds stacks and TLS buffers
+// that nothing else is charged for, so a quota for each port alone would let one user hold three times as much.
+type UserQuota struct {
+	limit int
+
+	mutex sync.Mutex
+	held  map[string]int
+}
+
+// NewUserQuota allows each user this many connections.
+func NewUserQuota(limit int) *UserQuota {
+	return &UserQuota{limit: limit, held: make(map[string]int)}
+}
+
+func (q *UserQuota) take(user string) error {
+	if q == nil || user == "" {
+		return nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.held[user] >= q.limit {
+		return fmt.Errorf("user %q has %d connections to this node: close some, or raise quotas.connections", user, q.limit)
+	}
+	q.held[user]++
+	return nil
+}
+
+func (q *UserQuota) release(user string) {
+	if q == nil || user == "" {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.held[user]--
+}

@@ -1,0 +1,122 @@
+package web
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"tideline/internal/monitor"
+	"tideline/internal/security"
+	"tideline/internal/wire"
+	"tideline/internal/wiretest"
+)
+
+func get(d *door, url string) int {
+	response := httptest.NewRecorder()
+	d.handler().ServeHTTP(response, httptest.NewRequest("GET", url, nil))
+	return response.Code
+}
+
+func TestHealthChecksAndMetricsAnswerWhenTheDoorIsFull(t *testing.T) {
+	d := newDoor(Options{Hub: startStandIn(t.Context()), Monitor: monitor.New()})
+	d.visits.TryAcquire(maxVisits)
+	d.memory.TryAcquire(memoryBytes)
+	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/metrics": 200, "/v1/status": 503} {
+		if got := get(d, "http://localhost"+path); got != want {
+			t.Errorf("%s got %d", path, got)
+		}
+	}
+}
+
+func TestOneUserCannotTakeAllOfTheDoor(t *testing.T) {
+	d := newDoor(Options{})
+	as := func(user string) *visit {
+		v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
+		v.user = &security.User{Name: user}
+		return v
+	}
+	var nest func(*visit) error
+	nest = func(v *visit) error {
+		v.hold(1 << 20)
+		if as("mallory").handle(route{openTo: users, handle: nest}) == nil {
+			return nil
+		}
+		if err := as("alice").handle(route{openTo: users, handle: func(v *visit) error { return v.hold(1 << 20) }}); err != nil {
+			t.Error("once mallory had taken all that she could, alice got:", err)
+		}
+		return nil
+	}
+	as("mallory").handle(route{openTo: users, handle: nest})
+}
+
+func TestLargeHeadersAreChargedAsTheyArrive(t *testing.T) {
+	payer := newDoor(Options{}).shareOf("mallory")
+	var meters []*headerMeter
+	for len(meters) < 1000 {
+		meter := &headerMeter{payer: payer}
+		if meter.count(maxHeaderBytes) != nil {
+			break
+		}
+		meters = append(meters, meter)
+	}
+	if len(meters)*maxHeaderBytes*headerFactor > 2*userHeaderBytes {
+		t.Fatalf("%d of the largest headers were let in", len(meters))
+	}
+	if err := (&headerMeter{payer: payer}).count(freeHeaderBytes); err != nil {
+		t.Error("a small header was then refused:", err)
+	}
+	for _, meter := range meters {
+		meter.reset(true, nil)
+	}
+	if !payer.headers.TryAcquire(userHeaderBytes) {
+		t.Error("some of the charge was kept")
+	}
+}
+
+func TestWithoutSecurityAnotherSitesNameIsRefused(t *testing.T) {
+	d := newDoor(Options{Hosts: []string{"log.internal"}, Hub: startStandIn(t.Context()), Monitor: monitor.New()})
+	for url, want := range map[string]int{
+		"localhost:7160/v1/status": 200, "127.0.0.1/v1/status": 200, "[::1]:7160/v1/status": 200, "LOG.internal/v1/status": 200,
+		"evil.example:7160/v1/status": 403, "localhost.evil.example/v1/status": 403, "evil.example/healthz": 200,
+	} {
+		if got := get(d, "http://"+url); got != want {
+			t.Errorf("%s got %d", url, got)
+		}
+	}
+}
+
+// sampler is a client that notes the largest heap while it takes a response.
+type sampler struct {
+	*httptest.ResponseRecorder
+	largest int
+}
+
+func (s *sampler) Write(data []byte) (int, error) {
+	s.largest = max(s.largest, wiretest.LiveBytes())
+	return s.ResponseRecorder.Write(data)
+}
+
+func TestAnOldHeaderBombIsReadInBoundedMemory(t *testing.T) {
+	bomb := wiretest.HeaderBombs(0, 1)
+	hub := startAnswering(t.Context(), func(message wire.Message) wire.Message {
+		if read, ok := message.(*wire.ReadRequest); ok {
+			bomb.ID = read.ID
+			return bomb
+		}
+		return standIn(message)
+	})
+	response := &sampler{ResponseRecorder: httptest.NewRecorder()}
+	response.Body.Grow(4 << 20)
+	handler := NewHandler(Options{Cluster: 7, Node: 1, Hub: hub, Monitor: monitor.New()})
+	before := wiretest.LiveBytes()
+	handler.ServeHTTP(response, httptest.NewRequest("GET", "http://localhost/v1/read", nil))
+	if grown := response.largest - before; grown > 2<<20 {
+		t.Errorf("the heap grew by %d bytes", grown)
+	}
+	var listed struct{ Entries []entry }
+	err := json.Unmarshal(response.Body.Bytes(), &listed)
+	if err != nil || response.Code != http.StatusOK || len(listed.Entries) != 1 || len(listed.Entries[0].Headers) != wiretest.BombHeaders {
+		t.Errorf("got %d, %v and %.200s", response.Code, err, response.Body)
+	}
+}

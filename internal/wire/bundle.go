@@ -1,0 +1,167 @@
+package wire
+
+import "crypto/sha256"
+
+// The bodies in this file carry writes from the node that took them (their proxy) to the leader, and the results back.
+// Package proxy explains how they are used.
+
+// Bundle is some writes that one proxy sends together, encoded one after another.
+type Bundle []byte
+
+// BundleID is the SHA-256 of a bundle. Every node computes it from the bytes that it received, so two nodes that hold
+// a bundle with the same ID hold the same bytes, whatever the sender intended.
+type BundleID [sha256.Size]byte
+
+// ID reads every byte of the bundle.
+func (b Bundle) ID() BundleID { return sha256.Sum256(b) }
+
+// BundledWrite is one write of a bundle. Its request's ID is the proxy's own number for it.
+type BundledWrite struct {
+	Connection uint64 // The client's connection to the proxy. The leader shares its time fairly among connections.
+	Request    Write
+	// Refusal is never encoded. The receiver's connection sets it if a relay had no right to pass the write on.
+	Refusal *Result
+}
+
+// Add returns the bundle with one more write.
+func (b Bundle) Add(write BundledWrite) Bundle {
+	c := Codec{data: b}
+	write.Fields(&c)
+	return c.data
+}
+
+// EstimateBundleSize is about the size of a bundle of these writes. For appends it is seldom too low.
+func EstimateBundleSize(writes []BundledWrite) (size int) {
+	const framing = 32
+	for _, write := range writes {
+		size += framing
+		if request, isAppend := write.Request.(*AppendRequest); isAppend {
+			size += EstimateSize(&request.Append)
+		}
+	}
+	return size
+}
+
+// Forward asks the receiver to decide a bundle's writes.
+type Forward struct {
+	Number uint64 // Rises with each Forward, so that a repeated envelope cannot turn one try into two.
+	Copied bool   // The proxy has sent every other node a BundleCopy, so a CompactFrame may refer to the bundle.
+	Bundle Bundle
+	// Probe, if not 0, makes this a follower's check of the leader's health, with no writes. It is when that was sent.
+	Probe uint64
+
+	opened *OpenedBundle
+}
+
+// OpenedBundle is a Forward's bundle, decoded and checked. The writes point into the bundle's bytes.
+type OpenedBundle struct {
+	ID     BundleID       // Zero unless the bundle was copied.
+	Writes []BundledWrite // Empty if the bundle is malformed.
+}
+
+// MaxBundledWrites bounds the writes in one bundle, and the results in one Forwarded.
+const MaxBundledWrites = 1024
+
+// MaxBundleBytes bounds a bundle, apart from its last write. So decoding one takes little more memory than that write does.
+const MaxBundleBytes = 2 << 20
+
+// Open decodes the bundle, which came from the given node. It reads every byte and remembers its result, so that a connection's own
+// thread can call it first and spare the replica's.
+//
+// A replica has checked its clients' appends, and replicas do not lie. A relay is trusted less, so its are checked again.
+func (f *Forward) Open(from NodeID) *OpenedBundle {
+	if f.opened != nil {
+		return f.opened
+	}
+	f.opened = &OpenedBundle{Writes: f.Bundle.decode()}
+	for _, write := range f.opened.Writes {
+		request, isAppend := write.Request.(*AppendRequest)
+		switch {
+		case !isAppend:
+		case from.IsRelay():
+			request.Check()
+		default:
+			request.checked = true
+		}
+	}
+	// Check may correct a batch in place. An honest proxy has already done that. We hash afterwards, so that if the bytes
+	// did change here, the ID no longer names the copies that other nodes hold.
+	if f.Copied {
+		f.opened.ID = f.Bundle.ID()
+	}
+	return f.opened
+}
+
+func (b Bundle) decode() []BundledWrite {
+	const typicalWriteBytes = 1 << 10
+	c := Codec{data: b, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
+	writes := make([]BundledWrite, 0, min(1+len(b)/typicalWriteBytes, MaxBundledWrites))
+	for c.remaining() > 0 {
+		c.Require(c.at <= MaxBundleBytes)
+		writes = append(writes, BundledWrite{})
+		writes[len(writes)-1].Fields(&c)
+		c.Require(len(writes) <= MaxBundledWrites)
+	}
+	if c.failed {
+		return nil
+	}
+	return writes
+}
+
+// Forwarded carries results back to the proxy. Each has the proxy's number for its write as its ID.
+type Forwarded struct {
+	Results []Result
+	Proof   CommitProof // Of what the results say is saved.
+	Probe   uint64      // If not 0, this answers that probe, and has no results.
+}
+
+// BundleCopy gives a node a bundle's bytes ahead of the CompactFrame that will refer to them. It asks for nothing, and
+// is not addressed to any one run of the receiver.
+type BundleCopy struct {
+	Bundle Bundle
+
+	id     BundleID
+	hashed bool
+}
+
+// ID is the bundle's ID. Like Forward.Open, it does the work only once.
+func (b *BundleCopy) ID() BundleID {
+	if !b.hashed {
+		b.id = b.Bundle.ID()
+		b.hashed = true
+	}
+	return b.id
+}
+
+func (w *BundledWrite) Fields(c *Codec) {
+	Uint(c, &w.Connection)
+	tagged(c, &w.Request, Write.messageTag, func(tag uint8) Write {
+		request, _ := freshMessage(tag).(Write)
+		return request
+	})
+}
+
+func (f *Forward) Fields(c *Codec) {
+	Uint(c, &f.Number)
+	c.Bool(&f.Copied)
+	Uint(c, &f.Probe)
+	c.Bytes((*[]byte)(&f.Bundle))
+}
+
+func (f *Forwarded) Fields(c *Codec) {
+	List(c, &f.Results)
+	f.Proof.Fields(c)
+	Uint(c, &f.Probe)
+}
+
+func (b *BundleCopy) Fields(c *Codec) {
+	c.Bytes((*[]byte)(&b.Bundle))
+}
+
+func (id *BundleID) Fields(c *Codec) {
+	if c.decoding {
+		copy(id[:], c.take(len(id)))
+	} else {
+		c.Verbatim(id[:])
+	}
+}

@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The types in this file let a node send a frame without the bytes that the receiver already has. Package compact
+// explains how they are used.
+
+// CompactFrame is a frame with some stretches replaced by references to bundles.
+type CompactFrame struct {
+	Bundles    []BundleID
+	References []Reference // In the frame's order.
+	Literal    []byte      // All the rest of the frame, beginning with its header.
+
+	// Whole is the frame itself, on a node that has it. It is not sent.
+	Whole Frame
+}
+
+// Reference stands for a stretch of a bundle.
+type Reference struct {
+	Skip   uint32 // How many literal bytes come between the previous reference and this one.
+	Bundle uint32 // An index into CompactFrame.Bundles.
+	At     uint32
+	Length uint32
+}
+
+// RepairRequest asks the sender of a CompactFrame for that frame again, without references to bundles that never came.
+type RepairRequest struct {
+	Frame   Mark
+	Missing []BundleID
+}
+
+// Repair answers a RepairRequest.
+type Repair struct{ Frame CompactFrame }
+
+// BatchPlacedBytes is the start of a batch that Batch.Place changes. No reference may cover it.
+const BatchPlacedBytes = batchMagicAt
+
+// Header is the bytes of the frame's header. They have not been verified.
+func (f *CompactFrame) Header() []byte { return f.Literal[:FrameHeaderBytes] }
+
+// Mark is the whole frame's, going by the length that its header claims.
+func (f *CompactFrame) Mark() Mark {
+	header := Frame(f.Header())
+	return Mark{Term: header.Term(), End: header.endWithLength(FrameLength(header))}
+}
+
+// Size is about how many bytes the compact frame takes in a message.
+func (f *CompactFrame) Size() int {
+	const referenceBytes = 8
+	return len(f.Literal) + len(f.Bundles)*len(BundleID{}) + len(f.References)*referenceBytes
+}
+
+var errBadReference = fmt.Errorf("%w: a compact frame's references do not fit", ErrMalformed)
+
+// Expand rebuilds and verifies the frame, given the bundles that f.Bundles names.
+func (f *CompactFrame) Expand(bundles []Bundle) (Frame, error) {
+	if len(f.References) == 0 {
+		return parseWholeFrame(f.Literal)
+	}
+	length := FrameLength(f.Literal)
+	frame, literal := make([]byte, 0, length), f.Literal
+	for _, reference := range f.References {
+		bundle, skip := bundles[reference.Bundle], int(reference.Skip)
+		from, to := int(reference.At), int(reference.At)+int(reference.Length)
+		if skip > len(literal) || to > len(bundle) || len(frame)+skip+to-from > length {
+			return nil, errBadReference
+		}
+		frame = append(frame, literal[:skip]...)
+		frame = append(frame, bundle[from:to]...)
+		literal = literal[skip:]
+	}
+	return parseWholeFrame(append(frame, literal...))
+}
+
+func parseWholeFrame(data []byte) (Frame, error) {
+	frame, err := ParseFrame(data)
+	if err == nil && len(frame) != len(data) {
+		return nil, errors.Join(ErrMalformed, errors.New("bytes follow the frame"))
+	}
+	return frame, err
+}
+
+func (f *CompactFrame) Fields(c *Codec) {
+	List(c, &f.Bundles)
+	Each(c, &f.References, func(c *Codec, reference *Reference) {
+		Uint(c, &reference.Skip)
+		Uint(c, &reference.Bundle)
+		Uint(c, &reference.At)
+		Uint(c, &reference.Length)
+		c.Require(int(reference.Bundle) < len(f.Bundles))
+	})
+	c.Bytes(&f.Literal)
+	c.Require(len(f.Literal) >= FrameHeaderBytes)
+}
+
+func (r *RepairRequest) Fields(c *Codec) {
+	r.Frame.Fields(c)
+	List(c, &r.Missing)
+}
+
+func (r *Repair) Fields(c *Codec) { r.Frame.Fields(c) }

@@ -1,0 +1,52 @@
+package wire
+
+// contentDigest summarises what an append says: each record's stream, key, value and headers, in order.
+//
+// It leaves out the records' times, the conditions, the compression and the division into batches. A client that
+// restarts and repeats an append stamps it with the present time, and may well use another door or another codec.
+//
+// It guards against accidents, not attacks. A user's client IDs are private, so a collision would only fool its maker.
+type contentDigest uint64
+
+func (d *contentDigest) addNumber(number uint64) {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	product := (uint64(*d) ^ number) * oddMultiplier
+	*d = contentDigest(product ^ product>>32)
+}
+
+func (d *contentDigest) addText(text string) {
+	d.addNumber(uint64(len(text)) + 1)
+	for i := range len(text) {
+		d.addNumber(uint64(text[i]))
+	}
+}
+
+// addBytes tells nil from empty, as readers do.
+func (d *contentDigest) addBytes(data []byte) {
+	if data == nil {
+		d.addNumber(0)
+		return
+	}
+	d.addNumber(uint64(len(data)+1)<<32 | uint64(Checksum(data)))
+}
+
+// streamDigest is computed once for a batch, and then added for each of its records.
+func streamDigest(stream string) contentDigest {
+	var digest contentDigest
+	digest.addText(stream)
+	return digest
+}
+
+func (d *contentDigest) addRecord(stream contentDigest, record *RawRecord) {
+	d.addNumber(uint64(stream))
+	d.addBytes(record.Key)
+	d.addBytes(record.Value)
+	d.addNumber(uint64(record.HeaderCount))
+	for name, value := range record.Headers() {
+		d.addText(string(name))
+		d.addBytes(value)
+	}
+}
+
+// sum is never 0, which stands for "no digest".
+func (d contentDigest) sum() uint32 { return max(uint32(d), 1) }

@@ -1,0 +1,132 @@
+package wire
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// CommitProof is a replica's statement that the log is committed up to a mark, in a form that only replicas can make or
+// check. Clients and relays keep the latest that they were given, and show it to replicas, which makes them witnesses. See
+// raft/witness.go.
+//
+//	0      8     16
+//	+------+-----+------------------------------+-----+
+//	| term | end | the last reigns, as a List   | MAC |
+//	+------+-----+------------------------------+-----+
+//
+// The MAC is the first 16 bytes of an HMAC-SHA-256 of the cluster's ID and all that precedes it. The empty proof proves nothing.
+type CommitProof string
+
+// MaxCommitProofBytes is more than any true proof takes.
+const MaxCommitProofBytes = 512
+
+const proofMarkBytes, proofMACBytes = 16, 16
+
+// ProofKey is the secret of a cluster's proofs. Only its replicas have it. The zero key is no key.
+type ProofKey [16]byte
+
+// IsZero reports whether there is no key.
+func (k ProofKey) IsZero() bool { return k == ProofKey{} }
+
+// String keeps the key out of logs and traces.
+func (k ProofKey) String() string { return "(secret)" }
+
+// Prove makes a proof of the committed part of a log.
+func (k ProofKey) Prove(cluster ClusterID, log *Outline) CommitProof {
+	var reigns provenReigns
+	for _, reign := range log.Reigns.Before(log.Commit.End) {
+		reigns = append(reigns, Reign{Term: reign.Term, Start: reign.Start}) // Nothing needs its cluster, which is long.
+	}
+	statement := make([]byte, 0, MaxCommitProofBytes)
+	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.Term))
+	statement = binary.LittleEndian.AppendUint64(statement, uint64(log.Commit.End))
+	statement = Marshal(statement, &reigns)
+	return CommitProof(append(statement, k.mac(cluster, statement)...))
+}
+
+// Verifies reports whether a proof was made with this key, for this cluster.
+func (k ProofKey) Verifies(cluster ClusterID, proof CommitProof) bool {
+	if k.IsZero() || !proof.hasAllParts() {
+		return false
+	}
+	statement, mac := proof[:len(proof)-proofMACBytes], proof[len(proof)-proofMACBytes:]
+	return hmac.Equal([]byte(mac), k.mac(cluster, []byte(statement)))
+}
+
+func (k ProofKey) mac(cluster ClusterID, statement []byte) []byte {
+	hash := hmac.New(sha256.New, k[:])
+	hash.Write(binary.LittleEndian.AppendUint64(nil, uint64(cluster)))
+	hash.Write(statement)
+	return hash.Sum(nil)[:proofMACBytes]
+}
+
+func (p CommitProof) hasAllParts() bool { return len(p) > proofMarkBytes+proofMACBytes }
+
+// Commit is the mark that the proof claims. It is zero for the empty proof.
+func (p CommitProof) Commit() Mark {
+	if !p.hasAllParts() {
+		return Mark{}
+	}
+	return Mark{
+		Term: Term(binary.LittleEndian.Uint64([]byte(p[:8]))),
+		End:  Position(binary.LittleEndian.Uint64([]byte(p[8:proofMarkBytes]))),
+	}
+}
+
+// String shows only the claim, since the rest is not text.
+func (p CommitProof) String() string { return p.Commit().String() }
+
+// Supersedes reports whether a witness should keep this proof in place of another.
+// The two tests differ only after a fork, when either may be what shows that the cluster has gone on.
+func (p CommitProof) Supersedes(other CommitProof) bool {
+	return p.Commit().End > other.Commit().End || p.Commit().Term > other.Commit().Term
+}
+
+// Contradicts reports whether two proofs claim histories that have forked. It needs no key.
+func (p CommitProof) Contradicts(other CommitProof) bool {
+	if p.Commit().Term == other.Commit().Term {
+		return false // One leader wrote both.
+	}
+	one, another := p.Outline(), other.Outline()
+	return one.HasForkedFrom(&another)
+}
+
+// Outline is the committed log that the proof claims. It is zero if the proof is malformed.
+func (p CommitProof) Outline() Outline {
+	if !p.hasAllParts() {
+		return Outline{}
+	}
+	var reigns provenReigns
+	err := Unmarshal([]byte(p[proofMarkBytes:len(p)-proofMACBytes]), &reigns)
+	if err != nil {
+		return Outline{}
+	}
+	return Outline{Last: p.Commit(), Commit: p.Commit(), Reigns: History(reigns)}
+}
+
+type provenReigns []Reign
+
+// Committed gives a client a proof of what it is being told, if a Ping asked for that. It answers no request.
+type Committed struct{ Proof CommitProof }
+
+const tagCommitted = 65
+
+func (*Committed) messageTag() uint8 { return tagCommitted }
+
+func (m *Committed) Fields(c *Codec)    { m.Proof.Fields(c) }
+func (r *provenReigns) Fields(c *Codec) { List(c, (*[]Reign)(r)) }
+
+func (p *CommitProof) Fields(c *Codec) {
+	c.Text((*string)(p))
+	c.Require(len(*p) <= MaxCommitProofBytes)
+}
+
+func (k *ProofKey) Fields(c *Codec) {
+	bytes := k[:]
+	c.Bytes(&bytes)
+	c.Require(len(bytes) == len(k))
+	if c.Decoding() {
+		copy(k[:], bytes)
+	}
+}

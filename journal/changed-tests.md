@@ -1,0 +1,140 @@
+# Were the changed tests made easier?
+
+The write path, the leadership rules and the read side were rebuilt after a6f969f, and about 140 files of existing tests and
+checks changed with them. The rule is that a failing fault test is answered by fixing the system. So an independent review read
+the changes, and removed fixes one at a time to see whether their tests still fail.
+
+A verdict is one of three: **as strict**, **fair** (it follows from a mechanism that was removed or added), or **looser**.
+
+## Recovery
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `holder-behind-a-slow-link`, `known-committed`, `evidence-outlives-its-bearer` | They went red when a replica could take its snapshot from any peer. The plans were never edited. | As strict: the system was fixed. Without the fix they fail in 4, 8 and 9 of 10 seeds. With it, each passes 300 seeds with no loss. |
+| `snapshot-outlasts-leaders` | Never edited either. | As strict. It fails in 4 of 4 seeds if an election ends the transfer. |
+| the first three, as `make test` ran them | Ten seeds each. | Too few. The holder's extra turn shows only in seeds 10, 112 and 184, so its removal passed. They now run 200, 50 and 50. |
+| `unreadable-for-a-while` | Checkpoints are turned off. | Fair. The old plan failed in 3 of 151 seeds. In the one examined, the spoiled block made nobody Lost, so the story never began. The expectations are the same, and all 151 pass. |
+| the checker's excuse | It now asks who forgot the frame, and who had heard of its commit. | Stricter than before, but it ignored evidence in requests for votes, and any that came after the first request. Both now count. The system passes 800 runs in which the holder returns around the election. |
+
+The excuse was then still wider than the design's words in four ways, which have [since been narrowed](closing-the-recovery-doubts.md#the-checker):
+
+- Evidence is forgotten when its hearer restarts, since it may not have been saved. Only `evidence-outlives-its-bearer` tests the saving.
+- A leader's heartbeat or frames do not count as evidence. Its pulses do.
+- A rolled-back voter counts as having forgotten a frame if a fault ever destroyed an earlier one there, even one since repaired.
+- Two leaders in one term are excused by any rolled-back voter in an unconfirmed quorum, whatever it forgot.
+
+The rules about evidence had no planted bugs, so the catalogue did not show whether drawn plans would catch their loss. They have now.
+
+## Slow nodes
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `slow-proxy` | It failed in 4 of 40 seeds, and `make test` ran only seed 0. | The test was wrong, and it hid a real defect. See below. |
+| `equally-slow` | Its author allowed 40 moves between distant sites. | Looser than needed: no client moves there now. Tightened to 2. It fails if clients move without a gain. |
+| `lone-distant-client` | From one move in 20 s to nine in 30 s. | Looser than first hoped, and the weakness is real: a lone client moved up to four times in 100 seeds. Nine is what the rules imply. It fails if a client moves without a gain and forgets where it has been. |
+| `relays-that-lose-writes` | A limit of 2.2 s. | Fair: it follows from the timers, and is within promise 5. It fails in 3 of 10 seeds without its fix, seed 0 among them. |
+| `waysToBeSlow` | 2% loss at a follower was left out because it failed. | Looser, and restored. It now passes, narrowly: 7.39 ms against 5.15, or 1.43 times. The p99.9 is 60 ms, and 51 clients remain on that follower. |
+| `leader-that-is-late` | A delay of 150 ms became 8 ms, and no election may begin. | Fair: such a leader must now be replaced, which `leader-much-slower` requires at 50 ms. |
+| the check of steadiness | It waits for 2 s without an election before it forbids one. | Looser. Without the wait 1 of 600 `--rescues` seeds fails (575): an outsider stands on pre-votes that were granted before the leader won, which no voter can take back. Elections that are always under 2 s apart are now caught only if an append takes 3 s. |
+| the same check | A majority is not settled while one of it is shutting down. | Fair: a member that restarts does not stay connected. Its appends must still be saved in time. |
+| `Gains` | After failing seeds, it and `NotStarved` allow 300 trips to the archive, and it excuses a reader with under four chunks of credit. | Looser, with reason: one turn in the archive could outlast the old limit, and such a reader sets its own pace. Reads from a replica's own disk, with credit, keep their limits. |
+
+**`slow-proxy`.** In each of the four failing seeds, commits stopped for 15 to 26 ms while two of the four remaining disks were in
+long syncs. No design can commit then. The replacement sets `steady-syncs`, which keeps the mean and removes the tail. Its limits are
+the same. It fails in every seed tried if clients do not leave a slow node, or a stalled one. We first asked for 100% instead of 99%, and went
+back: in 1 of 60 seeds one client sent its last append to the slow node after 1.03 s.
+
+With that noise gone, 2 of 100 seeds still failed, and those were the system's fault. A client stayed on a slow relay for 1.6 to 1.9 s. It had
+asked two other nodes, both still reporting the fault before, and concluded that all were slow. It now asks another in place of a node that is far slower than
+its own (`candidateCount`). The scenario then passed 120 seeds, and it names seed 77, which fails without that.
+
+A second reviewer, who wrote neither change, checked both at 3a41c0c and accepts them. The limits and faults are the same, and only the tail of the
+syncs is gone. The scenario passed seeds 0 to 2 and 77, failed all four when clients ignored a slow route, and failed 77 with only two candidates.
+It no longer shows how a slow node and long syncs combine. `candidateCount` asks at most four nodes, and only for a client whose route is slow.
+
+## Load and fairness
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `handover`, `catchup` | Larger windows, clients kept on the leader, and one `heal` moved out. | Fair. Every expectation is unchanged, and they still reach 20,000 uncommitted entries. But they no longer use the default settings, and the second change of leader in `handover` happens with no client on a proxy. |
+| `TestAUserWithManyConnectionsGetsOneUsersShare` | Its bound was written with `frontTurns`, which grew from 64 to 1,024. | **Looser, because the system is.** Another user's write can wait behind 1,035 turns of a flood, where it waited behind 75. The old bound cannot be restored while the front line is first come, first served. The bound is now a number, and the flood is ten times as large. [Since fixed](wide-appends.md#whose-turn-it-is): the bound is 11. |
+| `TestAFloodDelaysAnotherClientByOneTurn` | It fills the front line with small writes. | Fair, since large ones no longer enter it. It counts only the wait after the front line. |
+| `TestTheWindowGrowsOnALongPathAndNotBehindAQueue`, and "a fast disk" in package `flow` | A queue six times as slow; 80 ms instead of 15. | **Looser, by design.** Writes may now queue for 75 ms, since 5 ms collapsed the rate. The 15 ms still holds for large writes beside small ones. |
+| `TestFloodsWaitTogetherAndSmallClientsDoNot` | A closed session's charge lasts until the replica takes its writes. | Fair: the bound on memory is stricter. |
+| `TestEachDoorLimitsItsConnections` | The user's quota is raised above the door's limit. | As strict. A new test covers the quota. |
+| `TestReadsThroughAHugeIndexBlock...` | Split in two, since the block is now decoded once. | As strict. |
+
+`TestScenarios` runs only seed 0 of a plan with `producers`, and any seed that the plan names. That is how `slow-proxy` stayed green. The review did not sweep `overload`.
+
+## Kafka
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `silenceEach` | After pauses of 5.03 and 5.007 s, each fault begins outside default franz-go's 5 s gap between refreshes. | **Looser.** The limit is the same, but the case that failed is no longer run. The wait is the client's own, and docs/kafka.md states it. Nothing now bounds the pause in that case. [Since fixed](kafka-default-clients.md#serving-the-client-at-the-frozen-address), and the test restored. |
+| `TestALaggingReplicaNeverSaysOutOfRange` | A reset on its write counts as a hang-up too. It failed under the race detector, when the watchdog fired. | As strict, by a second review. As before, a run in which every round is reset checks nothing. |
+| the harness | A reset counts as a hang-up. | Fair: the door now resets on purpose. |
+| `TestTheLeaderSteersFetchesToFollowers` | It no longer expects a follower to refuse a produce. | Fair. `TestEveryReplicaAndRelayTakesAProduce` requires the opposite. |
+
+## The rest
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `TestReadersMoveToRelaysAndBack`, and the caller's tests of relays | Three replicas and more relays, since a follower weighs as four relays. | Fair. The assertions are the same. |
+| `TestRestoreReadsOnlyTheLatestSegments...` | Lists of block hashes are counted apart. | As strict: they have a bound of their own. |
+| `TestRestoreNamesWhatTheArchiveLacks` | The latest states are removed first. | Fair: otherwise its segments would not be replayed. |
+| `TestAReadFindsASegmentThatWasDroppedAfterItBegan` | The read must be tried again with the segment's hash. | Fair: the archive is no longer believed without one. The test makes that second try itself. |
+| `TestSurvivorFarBehind`, and retries over HTTP and the command line | A retry must be marked as a repeat. | Stricter. |
+| the simulator's retention checks | They count bytes, not whole segments. | As strict, and computed from the ledger alone. |
+| the caller's scripts | Rewritten for writes through any node. `deputy.txt` is gone. | Fair. No verdict of saved, refused or unknown was weakened. |
+| Raft's scripts | Other random terms, and `deafen` or `lose` to reach the same states. | As strict. |
+| five planted bugs, `forwarders-that-fail`, two `spread_` scripts, `checkReceipt` | Removed with deputies, stand-ins and frames that were passed on. | Fair. The new write path has its own. |
+| the planted bug `block-unchecked` | Declared masked by the archive's hashes. | Fair for the archive. But those hashes do not cover a local disk, so the sweep does not show that an index block read from there is checked. |
+| `test/attack`, and the limits in `write_test.go` | Narrower appends, since an append is now limited to 1,024 streams and 16,384 batches. | Fair: they send the widest that are allowed, and `too-wide` sends the old ones. |
+| `TestConnectedSpans...` | Moved to package `audit`. | As strict. |
+
+## The second round
+
+An independent review read every existing test and check that changed after 0e37848. Its findings are in [the fourth review](fourth-review.md).
+Unless a row gives figures, the verdict comes from reading the change.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `checkWaited`, in package `conduct` | Beyond a round trip of 100 ms, a better log is owed less than a second grace period: 0.6 s at 150 ms. | **Looser, because the system is.** The design allows it. At 150 ms, a holder with a disk slowed by 150 ms now comes too late in 39 of 100 seeds, where it did in 2. |
+| `expectSteadiness` | An election within 1.5 s of the end of the leader's own fault is not blamed on the outsiders. | Fair. The rule is about a sound majority, and the watch is longer by the time excused. |
+| distant drawn plans | They have room for at least 16 issued IDs, where some had 4. | Fair, but it is a change of workload after a failure. With fewer places than clients, each new ID expires in the round trip before its use. No seed now runs that case. |
+| `TestTheWorstCaseFitsPromiseFive` | A new sum, with a slower client, checked at every millisecond up to 150. | Stricter. Each term that went follows a change to elections, or in the first row corrects the count of pulses. |
+| the checker's evidence from relays | It first counted only a relay's proof, and no longer what the relay held. | **Was looser,** and excused real losses. It now counts both. |
+| `witness-that-is-a-restarted-relay` | The pause before the power cut is 0.1 s, where it was 1.5 s. | Stricter. The long pause hid that loss. |
+| `evidence_from_a_lying_relay.txt` | A lie stops nothing, where it imposed strict recovery. | Fair: that is the new mechanism. |
+| a forced restart's debt, in `disaster.go` | It no longer owes a frame that was never synced and whose stamp was torn. | Fair. Only synced frames are promised. |
+| the ledger's view of commits | It sees one made in the round in which its leader steps down. | Stricter. |
+| `standing_sole_voter_listens_first.txt`, `test/scale_test.go` | They pass the operator's word, to grow from one voter. | Fair. `growth_test.go` covers the refusal. |
+| the drawn rollback, `rollBackUnwitnessed` | It no longer restarts the hearer of evidence at once. | Fair. That variant passes 100 seeds when written out. |
+| `largestManifest`, `ledger_test.go`, `crash_test.go`, the fake storages, `mesh_test.go`, `queue_test.go` | New fields and signatures. | As strict. |
+| `TestAUserWithManyConnectionsGetsOneUsersShare` | 11 turns, where it allowed 1,035. | Stricter. |
+| `TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser` | The huge write must get its share, and need not be the very next. | Fair. Keeping the turn for it was what starved other users. |
+| `TestAnAppendTouchesABoundedNumberOfStreams`, and `test/attack` | The limit is gone, and the attacks are over a hundred times as wide. | Fair. The tests in `wide_test.go` bound the work of one Flush, though only on a lone leader. |
+| `silenceEach` | It no longer waits for franz-go's gap between refreshes. | Stricter. |
+| the watchdog's test of new connections | They are forwarded, where they were reset. | Fair. `TestWatchdogsDoNotForwardToEachOther` keeps the reset. |
+| `TestWatchdogsDoNotForwardToEachOther` | It freezes only connections that have been answered. | Fair for what it names. A connection that is frozen between its accept and its hand-over is still not reset, and nothing tests that. |
+| `TestReplicasSendNothingToAnImpostor` | One listener serves all three cases. | As strict. |
+| `TestAReadsWindowGrowsWithTheRoundTrip` | A third case, and a heavy read's window is 200 ms of entries. | Fair. Its lower bound had slipped from 75% to 70%, and was put back. |
+| `newCrowd`, in package `feed` | Its cache is a third as large. | As strict: the cache may now stretch to three times its size. |
+| both simulators' archives | A job's parallel requests overlap in time. | Fair: so do the host's. |
+| convergence | A gateway is not asked for a copy. | Fair. It must still answer every write. |
+| five plans with `set direct-rate 0`, and the caller's scripts | They keep writers on proxies, as before. | Fair. Four also pass 8 seeds with the shipped value. `leader-shuts-down` then fails its count of moves, since clients follow the leader. |
+| `window.txt` | Two slow answers are no longer slow at the leader. | Fair. A new case bounds the window when they are. |
+| `TestASlowFollowerSlowsNoProducer` | It runs with and without proxies. | Stricter. |
+| about a dozen planted bugs | Reworded to follow the code. `block-unchecked` is no longer masked. | As strict. None was dropped. |
+
+## After the second round
+
+The fifth audit read the tests and checks that changed after that review, up to aad825c. Its verdicts come from reading.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `offload_test.go` | It feeds real positions, where it fed a count of bytes. | Stricter. The assertions are the same. |
+| `TestAReadsWindowGrowsWithItsRateAndTheRoundTrip` | Its lower bound is 75% again. | Stricter. |
+| the rig of package `feed` | It can hold back read jobs, and have an archive. | As strict. Both are off unless a test asks. |
+| the check on a resumed client's numbers, in `traffic/tries.go` | Once the client has sent an append, it ignores answers to `LastSequence`. | The old check was wrong: a late second answer counts the client's own appends. The new one is **a little looser** than it need be. It no longer sees a client that appends before it has had any answer. It should stop listening only after a successful answer, and now does. |
+| `checkAnswered`, in package `conduct` | New: a leader that nobody answers must step down. | Stricter. |

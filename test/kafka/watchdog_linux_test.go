@@ -1,0 +1,88 @@
+package kafka
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/local/localtest"
+)
+
+func TestDefaultFranzGoLeavesAFrozenReplica(t *testing.T) {
+	startCluster(t).silenceEach(franz{}, freezing)
+}
+
+func TestDefaultFranzGoOutlastsAFreezeJustAfterARefresh(t *testing.T) {
+	startCluster(t).silenceOwnBroker(freezing)
+}
+
+// requireReset waits for the end of a connection, and requires that it was a reset.
+func requireReset(t *testing.T, which string, connection net.Conn) {
+	t.Helper()
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Fatalf("%s ended with %v", which, err)
+	}
+}
+
+func TestTheWatchdogResetsOldConnectionsAndForwardsNewOnesUntilTheThaw(t *testing.T) {
+	c := startCluster(t)
+	node := c.follower()
+	old := c.dial(node)
+	if old.ask(new(kmsg.ApiVersionsRequest)) == nil {
+		t.Fatal("a healthy replica hung up")
+	}
+	localtest.Must(t, node.Pause())
+	requireReset(t, "an old connection", old)
+	var forwarded line
+	c.eventually("another replica answers in its place", func() bool {
+		forwarded = c.dial(node)
+		request := new(kmsg.ApiVersionsRequest)
+		_, err := forwarded.Write(encode(request))
+		return err == nil && forwarded.receive(request) != nil
+	})
+	localtest.Must(t, node.Resume())
+	requireReset(t, "a forwarded connection", forwarded)
+	c.eventually("the replica serves again", func() bool {
+		kafka := c.franz()
+		defer kafka.Close()
+		_, err := kafka.Broker(int(node.ID())).Request(c.ctx, kmsg.NewPtrMetadataRequest())
+		return err == nil
+	})
+}
+
+func TestWatchdogsDoNotForwardToEachOther(t *testing.T) {
+	c := startCluster(t)
+	var old []line
+	for _, node := range c.Nodes() {
+		connection := c.dial(node)
+		// An answer shows that the replica has accepted the connection, and has given its watchdog a copy.
+		if connection.ask(new(kmsg.ApiVersionsRequest)) == nil {
+			t.Fatal("a healthy replica hung up")
+		}
+		old = append(old, connection)
+	}
+	for _, node := range c.Nodes() {
+		localtest.Must(t, node.Pause())
+	}
+	for _, connection := range old {
+		requireReset(t, "an old connection", connection)
+	}
+	requireReset(t, "a new connection", c.dial(c.Node(1)))
+}
+
+func TestAFrozenReplicaStaysInTheListOfBrokersForAWhile(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	leader, frozen := c.leader(), c.follower()
+	localtest.Must(t, frozen.Pause())
+	withTopic := &kmsg.MetadataRequest{Version: 8, Topics: []kmsg.MetadataRequestTopic{{Topic: new("t")}}}
+	c.eventually("only an answer that names the partitions' leaders leaves it out", func() bool {
+		l := c.dial(leader)
+		told, answered := l.ask(withTopic).(*kmsg.MetadataResponse)
+		return answered && len(told.Brokers) == 4 && l.brokerCount() == 5
+	})
+	c.eventually("every answer leaves it out", func() bool { return c.dial(leader).brokerCount() == 4 })
+}
