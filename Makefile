@@ -45,16 +45,24 @@ lint:
 	GOOS=darwin go vet ./...
 	go tool staticcheck ./...
 
+# go test runs a package on each core, and each package a test on each core. So the packages that start real replicas
+# come after the rest, and one at a time.
+PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
+PURE = $(shell $(PACKAGES) | grep -v ' .*/localtest' | cut -d ' ' -f 1)
+REAL = $(shell $(PACKAGES) | grep ' .*/localtest' | cut -d ' ' -f 1)
+
 # This includes the tests on real processes in test/, and the repository's own rules in internal/lint.
 unit:
-	go test -timeout 30m ./...
+	go test -timeout 30m $(PURE)
+	go test -timeout 30m -p 1 $(REAL)
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
 # for each large buffer, and the page faults that follow took a third of a VM's working time.
 race: export GORACE += clear_shadow_mmap_threshold=134217728
 race:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 30m ./...
+	go test -race -short -timeout 30m $(PURE)
+	go test -race -short -timeout 30m -p 1 $(REAL)
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
