@@ -6,7 +6,7 @@
 .NOTPARALLEL:
 
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -20,7 +20,13 @@ NEW_SEEDS ?= $(shell ($(REVISION)) | cksum | { read -r sum _; echo $$((sum * 64 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-test: tools lint deploy unit race sweep mutant-replay clients browser
+# The tests of open bugs are expected to fail, and what they saw is printed last. See internal/knownbug.
+test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
+test: forget-known-bugs tools lint deploy unit race sweep mutant-replay clients browser
+	@sort -u "$$KNOWN_BUGS_SEEN"
+
+forget-known-bugs:
+	@mkdir -p bin && : >bin/known-bugs.txt
 
 # These come first, so that a missing program is found in seconds.
 tools: client-tools browser-tools deploy-tools

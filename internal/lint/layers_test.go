@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"feed", "upkeep", "rescue"},
 	{"kafka/protocol"},
 	{"replica", "kafka/broker", "kafka/group"}, // This row and those before it are pure.
-	{"audit", "config", "golden", "wiretest", "powerloss"},
+	{"audit", "config", "golden", "wiretest", "powerloss", "knownbug"},
 	{"sim", "transport/poll"}, // So the simulator cannot reach a socket.
 	{"transport/socket"},
 	{"transport/queue", "transport/gate", "security"},

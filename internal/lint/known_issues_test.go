@@ -1,0 +1,109 @@
+package lint
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	issueRow = regexp.MustCompile(`(?m)^\| ([A-Z]+[0-9]+[a-z]?) \|(.*)$`)
+	testName = regexp.MustCompile("`(Test\\w+)`")
+)
+
+// listedBugs gives "ID TestName" for each test in the README's known issues, and the ID alone for a row with none.
+func listedBugs(readme string) (pairs []string) {
+	_, section, _ := strings.Cut(readme, "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, row := range issueRow.FindAllStringSubmatch(section, -1) {
+		tests := testName.FindAllStringSubmatch(row[2], -1)
+		if len(tests) == 0 {
+			pairs = append(pairs, row[1])
+		}
+		for _, test := range tests {
+			pairs = append(pairs, row[1]+" "+test[1])
+		}
+	}
+	return pairs
+}
+
+// markedBugs gives "ID TestName" for each use of package knownbug. It reads the file if source is nil.
+func markedBugs(t *testing.T, path string, source any) (pairs []string) {
+	file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, declaration := range file.Decls {
+		function, ok := declaration.(*ast.FuncDecl)
+		if !ok {
+			continue
+		}
+		ast.Inspect(function, func(node ast.Node) bool {
+			if id, ok := markOf(node); ok {
+				pairs = append(pairs, id+" "+function.Name.Name)
+			}
+			return true
+		})
+	}
+	return pairs
+}
+
+func markOf(node ast.Node) (id string, ok bool) {
+	call, ok := node.(*ast.CallExpr)
+	if !ok || len(call.Args) != 2 {
+		return "", false
+	}
+	selector, ok := call.Fun.(*ast.SelectorExpr)
+	if !ok || fmt.Sprint(selector.X) != "knownbug" {
+		return "", false
+	}
+	literal, ok := call.Args[1].(*ast.BasicLit)
+	if !ok {
+		return "(an ID that is no literal)", true
+	}
+	return strings.Trim(literal.Value, `"`), true
+}
+
+func compareBugs(listed, marked []string) (differences []string) {
+	for _, pair := range listed {
+		if !slices.Contains(marked, pair) {
+			differences = append(differences, pair+" is in the README's known issues, but has no marked test")
+		}
+	}
+	for _, pair := range marked {
+		if !slices.Contains(listed, pair) {
+			differences = append(differences, pair+" is marked, but is not in the README's known issues")
+		}
+	}
+	return differences
+}
+
+func TestKnownIssuesAreTheMarkedTests(t *testing.T) {
+	readme, err := os.ReadFile(root + "/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var marked []string
+	for _, path := range goFiles(t) {
+		marked = append(marked, markedBugs(t, path, nil)...)
+	}
+	for _, difference := range compareBugs(listedBugs(string(readme)), marked) {
+		t.Error(difference)
+	}
+}
+
+func TestKnownIssuesRuleFires(t *testing.T) {
+	marked := markedBugs(t, "example.go", `package p
+		func TestListed(t *testing.T)   { knownbug.Expect(t, "L1") }
+		func TestUnlisted(t *testing.T) { knownbug.Sometimes(t, "L2") }`)
+	listed := listedBugs("\n## Known issues\n| L1 | a | `TestListed` |\n| L3 | b | `TestGone` |\n| L4 | c | |\n## Next\n| L5 | d |\n")
+	if differences := compareBugs(listed, marked); len(differences) != 3 {
+		t.Errorf("want L2, L3 and L4, and got %q", differences)
+	}
+}
