@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -94,7 +95,42 @@ func (v *visit) decodeBody(into any) error {
 	if _, err := decoder.Token(); err != io.EOF {
 		return refuse(wire.Invalid, "the body goes on after its JSON object")
 	}
+	if name, found := repeatedField(data); found {
+		return refuse(wire.Invalid, "an object in the body has the field %q twice", name)
+	}
 	return nil
+}
+
+// repeatedField looks for an object that gives a field twice, which encoding/json would merge in silence. The JSON has
+// been decoded, so it is valid, and each object has only the few fields that its type knows.
+func repeatedField(data []byte) (name string, found bool) {
+	var open [][]string // The fields so far of each object that has begun.
+	var lastString []byte
+	for at := 0; at < len(data); at++ {
+		switch data[at] {
+		case '{':
+			open = append(open, nil)
+		case '}':
+			open = open[:len(open)-1]
+		case '"':
+			start := at
+			for at++; data[at] != '"'; at++ {
+				if data[at] == '\\' {
+					at++
+				}
+			}
+			lastString = data[start : at+1]
+		case ':':
+			json.Unmarshal(lastString, &name)
+			fields := &open[len(open)-1]
+			// The decoder ignores case.
+			if slices.ContainsFunc(*fields, func(field string) bool { return strings.EqualFold(field, name) }) {
+				return name, true
+			}
+			*fields = append(*fields, name)
+		}
+	}
+	return "", false
 }
 
 // survey counts about how many values some JSON has, without building them. It also finds an escape that is half of

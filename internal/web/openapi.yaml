@@ -95,7 +95,7 @@ paths:
         - $ref: "#/components/parameters/linearizable"
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
-        - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line."}
+        - {name: text, in: query, schema: {type: boolean}, description: "Give only the values, one a line. It needs HTTP/1.1."}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
       responses:

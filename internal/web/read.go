@@ -70,6 +70,10 @@ func (v *visit) read() error {
 		visit: v, plain: orZero(optional(v, "text", asFlag)),
 		until: wire.Index(asBound(optional(v, "until", asNumber))), left: asBound(optional(v, "limit", asNumber)),
 	}
+	if l.plain && !v.request.ProtoAtLeast(1, 1) {
+		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
+		return refuse(wire.Invalid, "text needs HTTP/1.1, in every proxy too, since over HTTP/1.0 a part of it would look like the whole")
+	}
 	e := exchange{entries: l.add}
 	e.Request = v.readRequest()
 	switch err := v.carry(&e); {
