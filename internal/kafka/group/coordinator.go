@@ -58,7 +58,7 @@ type Coordinator struct {
 	held    []*group          // Those in their first gathering, oldest first.
 	loading bool
 	pinging bool
-	members uint64 // How many member IDs have been handed out.
+	members uint64 // The number in the latest member ID.
 	sweepAt time.Duration
 
 	lastID    wire.RequestID

@@ -1,7 +1,9 @@
 package group
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -121,11 +123,34 @@ func (m *member) topics(strategy string) (names []string, known bool) {
 	return names, reader.Ok()
 }
 
+// newMemberID ends in a term and a number, which put all IDs in order. The number follows the clock, since a term can
+// have several coordinators in turn, all on its leader.
+func (c *Coordinator) newMemberID(client string) string {
+	c.members = max(c.members+1, uint64(c.now.Microseconds()))
+	return fmt.Sprintf("%.64s-%d-%d", client, c.term, c.members)
+}
+
+// isLater reports whether one member ID was handed out after another.
+func isLater(id, other string) bool {
+	issue := func(id string) []uint64 {
+		numberAt := strings.LastIndexByte(id, '-') + 1
+		termAt := strings.LastIndexByte(id[:max(numberAt-1, 0)], '-') + 1
+		var term, number uint64
+		fmt.Sscanf(id[termAt:], "%d-%d", &term, &number) // What no coordinator handed out counts as the earliest.
+		return []uint64{term, number}
+	}
+	return id != other && slices.Compare(issue(id), issue(other)) > 0
+}
+
 // identify finds a member by its instance, if it has one, and otherwise by its ID.
 func (g *group) identify(id string, instance *string) (*member, protocol.Code) {
 	name := protocol.Text(instance)
 	for _, m := range g.members {
 		switch {
+		case name != "" && m.instance == name && isLater(id, m.id):
+			// The last coordinator gave the instance this ID, and went before the log had it. Being fenced is fatal to a
+			// client, whereas an unknown member joins again.
+			return nil, protocol.UnknownMemberID
 		case name != "" && m.instance == name && m.id != id && id != "":
 			return nil, protocol.FencedInstanceID
 		case name != "" && m.instance == name, m.id == id:

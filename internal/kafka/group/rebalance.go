@@ -2,7 +2,6 @@ package group
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -68,8 +67,7 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	case known == nil && len(g.members)+len(g.invited) >= maxMembers:
 		return protocol.GroupMaxSizeReached
 	case joiner.id == "":
-		c.members++
-		joiner.id = fmt.Sprintf("%.64s-%d-%d", joiner.client, c.term, c.members)
+		joiner.id = c.newMemberID(joiner.client)
 		if request.Version >= 4 && joiner.instance == "" {
 			// The client comes again with the ID, so one that gives up and retries leaves no ghost to be waited for.
 			if !c.reserve(joiner.user, invitationBytes) {
@@ -191,7 +189,7 @@ func (g *group) rebalance() {
 func (g *group) enter(next phase) {
 	g.phase, g.saving, g.deadline = next, false, g.coordinator.now
 	for _, m := range g.members {
-		g.deadline = max(g.deadline, g.coordinator.now+min(m.rebalanceTimeout, maxSession))
+		g.deadline = max(g.deadline, g.coordinator.now+m.rebalanceTimeout)
 	}
 }
 
