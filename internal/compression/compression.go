@@ -43,7 +43,7 @@ func Expand(codec Codec, data []byte) ([]byte, error) {
 	case None:
 		return data, nil
 	case Gzip:
-		return expandGzip(data)
+		return expandGzip(data, true)
 	case Snappy:
 		return expandSnappy(data)
 	case LZ4:
@@ -67,13 +67,18 @@ func drain(source io.Reader, compressedBytes int) ([]byte, error) {
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
-func expandGzip(data []byte) ([]byte, error) {
-	reader := gzipReaders.Get().(*gzip.Reader)
+func expandGzip(data []byte, manyMembers bool) ([]byte, error) {
+	reader, source := gzipReaders.Get().(*gzip.Reader), bytes.NewReader(data)
 	defer gzipReaders.Put(reader)
-	if err := reader.Reset(bytes.NewReader(data)); err != nil {
+	if err := reader.Reset(source); err != nil {
 		return nil, err
 	}
-	return drain(reader, len(data))
+	reader.Multistream(manyMembers)
+	expanded, err := drain(reader, len(data))
+	if err == nil && source.Len() > 0 {
+		return nil, errors.New("bytes follow the first gzip member")
+	}
+	return expanded, err
 }
 
 // A decoder that is only asked for whole buffers starts no goroutines.
@@ -86,11 +91,28 @@ func expandZstd(data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	expanded, err := decoder.DecodeAll(data, nil)
+	expanded, err := decoder.DecodeAll(narrowWindow(data), nil)
 	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
 		return nil, ErrTooLarge
 	}
 	return expanded, err
+}
+
+// narrowWindow lowers a zstd frame's window to MaxBytes, beyond which the decoder refuses it unread. Java at level 20 and
+// above declares a wider one for the smallest batch. No data that expands to MaxBytes can refer further back than that.
+func narrowWindow(frame []byte) []byte {
+	const (
+		windowAt       = 5
+		maxBytesWindow = 13<<3 | 2 // 2^(10+13) and two eighths more.
+		widestWindow   = 128 << 20 // Consumers' decoders refuse a wider one.
+	)
+	var header zstd.Header
+	if header.Decode(frame) != nil || header.SingleSegment || header.WindowSize <= MaxBytes || header.WindowSize > widestWindow {
+		return frame
+	}
+	frame = bytes.Clone(frame)
+	frame[windowAt] = maxBytesWindow
+	return frame
 }
 
 // Java's clients frame snappy in their own way: this mark, two version numbers, and blocks that each follow a length.

@@ -29,5 +29,10 @@ func FuzzExpand(f *testing.F) {
 		if expanded, err := Expand(Codec(codec), data); err == nil && len(expanded) > MaxBytes {
 			t.Errorf("%d bytes became %d", len(data), len(expanded))
 		}
+		if portable, err := ExpandPortable(Codec(codec), data); err == nil {
+			if expanded, err := Expand(Codec(codec), data); err != nil || !bytes.Equal(expanded, portable) {
+				t.Errorf("data that was taken in reads otherwise later: %v", err)
+			}
+		}
 	})
 }

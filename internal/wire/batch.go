@@ -95,13 +95,14 @@ func NewBatchBuilder(bytes int) *BatchBuilder {
 // Grow makes room for this many more bytes, if that is positive.
 func (b *BatchBuilder) Grow(bytes int) { b.batch = slices.Grow(b.batch, max(bytes, 0)) }
 
-// Add copies a record, and gives it one more header.
+// Add copies a record, and gives it one more header. Its own headers of that name are dropped, so that none can pass for it.
 func (b *BatchBuilder) Add(record *RawRecord, extra Header) {
 	if b.count == 0 {
 		b.firstTime = record.Time
 		b.maxTime = record.Time
 	}
-	b.batch = record.appendTo(b.batch, b.firstTime, b.count, extra)
+	kept := record.without(extra.Name)
+	b.batch = kept.appendTo(b.batch, b.firstTime, b.count, extra)
 	b.maxTime = max(b.maxTime, record.Time)
 	b.count++
 }
@@ -186,7 +187,12 @@ type Expanded struct {
 }
 
 // Expand decompresses an intact batch, to at most compression.MaxBytes. It copies nothing of one that is not compressed.
-func (b Batch) Expand() (Expanded, error) {
+func (b Batch) Expand() (Expanded, error) { return b.expand(compression.Expand) }
+
+// expandNew is Expand for a batch that is not yet in the log, and so can still be refused.
+func (b Batch) expandNew() (Expanded, error) { return b.expand(compression.ExpandPortable) }
+
+func (b Batch) expand(decompress func(compression.Codec, []byte) ([]byte, error)) (Expanded, error) {
 	attributes := binary.BigEndian.Uint16(b[batchAttributesAt:])
 	if attributes&^batchCodecMask != 0 {
 		return Expanded{}, fmt.Errorf("%w: batch attributes %#x are not supported", ErrMalformed, attributes)
@@ -195,7 +201,7 @@ func (b Batch) Expand() (Expanded, error) {
 	if count < 1 || int(binary.BigEndian.Uint32(b[batchLastDeltaAt:])) != count-1 {
 		return Expanded{}, fmt.Errorf("%w: the batch's record count is wrong", ErrMalformed)
 	}
-	records, err := compression.Expand(compression.Codec(attributes), b[BatchHeaderBytes:])
+	records, err := decompress(compression.Codec(attributes), b[BatchHeaderBytes:])
 	if err != nil {
 		return Expanded{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

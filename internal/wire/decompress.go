@@ -31,7 +31,7 @@ func (r *AppendRequest) DecompressIfCostly() {
 		if !batch.Compressed() || !batch.Intact() {
 			continue
 		}
-		expanded, err := batch.Expand()
+		expanded, err := batch.expandNew()
 		room -= expanded.Size()
 		if err != nil || room < 0 {
 			return

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"unicode/utf8"
 )
 
 // Record is the content of one entry. A nil key or value is distinct from an empty one.
@@ -35,6 +36,9 @@ type RawRecord struct {
 
 	headers     []byte
 	headerBytes int // Of their names and values.
+	// unreadable says that some stock Kafka consumer would fail on the record. Java's throws at a varint of over five
+	// bytes, unless it is the time, and Python's at a header's name that is not UTF-8.
+	unreadable bool
 }
 
 // Size is what the record counts toward MaxEntryBytes.
@@ -114,27 +118,55 @@ func (r *RawRecord) appendTo(out []byte, firstTime int64, delta int, extra Heade
 }
 
 func (r *RawRecord) readFrom(c *Codec, firstTime int64, wantDelta int) {
-	var length, delta int
-	Int(c, &length)
+	r.unreadable = false
+	length := r.readNumber(c)
 	start := c.at
 	c.take(1)
 	Int(c, &r.Time)
 	r.Time += firstTime
-	Int(c, &delta)
-	r.Key = readNullable(c)
-	r.Value = readNullable(c)
-	Int(c, &r.HeaderCount)
+	delta := r.readNumber(c)
+	r.Key = takeNullable(c, r.readNumber(c))
+	r.Value = takeNullable(c, r.readNumber(c))
+	r.HeaderCount = r.readNumber(c)
 	c.Require(delta == wantDelta && r.HeaderCount >= 0)
 	headersAt := c.at
 	r.headerBytes = 0
 	for i := 0; i < r.HeaderCount && !c.failed; i++ {
-		name := readNullable(c)
+		name := takeNullable(c, r.readNumber(c))
 		c.Require(name != nil)
-		value := readNullable(c)
+		r.unreadable = r.unreadable || !utf8.Valid(name)
+		value := takeNullable(c, r.readNumber(c))
 		r.headerBytes += len(name) + len(value)
 	}
 	r.headers = c.data[headersAt:c.at]
 	c.Require(c.at-start == length)
+}
+
+func (r *RawRecord) readNumber(c *Codec) (number int) {
+	start := c.at
+	Int(c, &number)
+	r.unreadable = r.unreadable || c.at-start > binary.MaxVarintLen32
+	return number
+}
+
+// without is the record less every header of that name.
+func (r *RawRecord) without(unwanted string) RawRecord {
+	found := false
+	for name := range r.Headers() {
+		found = found || string(name) == unwanted
+	}
+	if !found {
+		return *r
+	}
+	rest := RawRecord{Time: r.Time, Key: r.Key, Value: r.Value}
+	for name, value := range r.Headers() {
+		if string(name) != unwanted {
+			rest.headers = appendNullable(appendNullable(rest.headers, name), value)
+			rest.headerBytes += len(name) + len(value)
+			rest.HeaderCount++
+		}
+	}
+	return rest
 }
 
 func appendNullable(out, value []byte) []byte {
@@ -146,7 +178,12 @@ func appendNullable(out, value []byte) []byte {
 
 func readNullable(c *Codec) []byte {
 	var length int
-	if Int(c, &length); length == -1 {
+	Int(c, &length)
+	return takeNullable(c, length)
+}
+
+func takeNullable(c *Codec, length int) []byte {
+	if length == -1 {
 		return nil
 	}
 	return c.take(length)

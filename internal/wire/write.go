@@ -105,7 +105,8 @@ func (r *AppendRequest) check() (Code, error) {
 		numbered = numbered || marked
 		stream := streamDigest(part.Stream)
 		maxTime := int64(math.MinInt64)
-		records, err := part.Batch.Expand()
+		unreadable := false
+		records, err := part.Batch.expandNew()
 		if err == nil {
 			expanded += records.Size()
 			err = records.Scan(func(record RawRecord) {
@@ -117,6 +118,7 @@ func (r *AppendRequest) check() (Code, error) {
 				expanded += HeaderCost * record.HeaderCount
 				largest = max(largest, record.Size())
 				maxTime = max(maxTime, record.Time)
+				unreadable = unreadable || record.unreadable
 			})
 		}
 		if part.Batch.Compressed() {
@@ -130,6 +132,8 @@ func (r *AppendRequest) check() (Code, error) {
 				MaxEncodedAppendBytes, HeaderCost)
 		case err != nil:
 			return Invalid, err
+		case unreadable:
+			return Invalid, errors.New("an entry has a header whose name is not UTF-8, or a varint of over five bytes")
 		case r.ToTopic && maxTime != part.Batch.MaxTime():
 			part.Batch.setMaxTime(maxTime) // Some Kafka clients leave this to the broker, and seeking by time needs it.
 		}
