@@ -65,7 +65,8 @@ func (r *Rights) sees(stream string) bool {
 	return r.Read.Cover(stream) || r.Append.Cover(stream) || r.Admin.Cover(stream)
 }
 
-func (r *Rights) seesTopic(topic string) bool {
+// SeesTopic reports whether the user may know of a topic, and of what groups have done with it.
+func (r *Rights) SeesTopic(topic string) bool {
 	if topic == wire.WholeLogTopic {
 		return r.Read.CoverEverything()
 	}
@@ -76,7 +77,7 @@ func (r *Rights) seesTopic(topic string) bool {
 // or not it exists, unless the catalog is a listing.
 func (r *Rights) Censor(catalog *wire.Catalog) {
 	for i, view := range catalog.Topics {
-		if !r.seesTopic(view.Name) {
+		if !r.SeesTopic(view.Name) {
 			catalog.Topics[i] = wire.TopicView{Name: view.Name, Denied: true}
 		}
 	}
@@ -84,4 +85,12 @@ func (r *Rights) Censor(catalog *wire.Catalog) {
 		catalog.Topics = slices.DeleteFunc(catalog.Topics, func(view wire.TopicView) bool { return view.Denied })
 	}
 	catalog.Groups = slices.DeleteFunc(catalog.Groups, func(view wire.GroupView) bool { return !r.Groups.Cover(view.Name) })
+	hidden := func(bookmark wire.Bookmark) bool { return !r.SeesTopic(bookmark.Topic) }
+	for i := range catalog.Groups {
+		view := &catalog.Groups[i]
+		view.Roster = nil // It names its members' topics, and only the coordinator needs it.
+		if view.Censored = slices.ContainsFunc(view.Bookmarks, hidden); view.Censored {
+			view.Bookmarks = slices.DeleteFunc(slices.Clone(view.Bookmarks), hidden)
+		}
+	}
 }

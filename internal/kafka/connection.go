@@ -105,6 +105,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.answerTo.Store(c)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	config.MaySeeTopic = c.session.MaySeeTopic
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
 	defer d.open.Add(-1)

@@ -179,7 +179,7 @@ func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, er
 }
 
 func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
-	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), true
+	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), !group.Censored
 	for _, bookmark := range group.Bookmarks {
 		topic, asked := topics[bookmark.Topic]
 		known = known && asked && !topic.Denied

@@ -78,6 +78,7 @@ func (v *TopicView) Offsets() int { return len(v.Starts) + len(v.Ends) }
 type GroupView struct {
 	Name string
 	Group
+	Censored bool // It has more bookmarks, of topics that the user may not see.
 }
 
 // Size is about how much memory the view takes.
@@ -120,4 +121,5 @@ func (v *TopicView) Fields(c *Codec) {
 func (v *GroupView) Fields(c *Codec) {
 	c.Text(&v.Name)
 	v.Group.Fields(c)
+	c.Bool(&v.Censored)
 }

@@ -1,8 +1,10 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -176,4 +178,34 @@ func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 	c.expect("her retry", send(alice, 0, 0, "first"), nil)
 	c.expect("her second", send(alice, 0, 1, "second"), nil)
 	c.holds("shared=first shared=his shared=second")
+}
+
+func TestAGroupsRightShowsNothingOfOtherTopics(t *testing.T) {
+	c := startCluster(t)
+	const name = "a.group"
+	alice, admin := c.franzAs("alice"), c.franzAs("admin")
+	localtest.Must(t, errors.Join(c.produce(admin, "a.1", "hers"), c.produce(admin, "b.secret", "his")))
+	member := c.franzAs("admin", kgo.ConsumerGroup(name), kgo.ConsumeTopics("a.1", "b.secret"))
+	for polled := 0; polled < 2; polled++ {
+		localtest.Must(t, member.PollRecords(c.ctx, 1).Err())
+	}
+	localtest.Must(t, member.CommitUncommittedOffsets(c.ctx))
+
+	every := &kmsg.OffsetFetchRequest{Groups: []kmsg.OffsetFetchRequestGroup{{Group: name}}}
+	for _, request := range []kmsg.Request{every, &kmsg.DescribeGroupsRequest{Groups: []string{name}}} {
+		for kafka, want := range map[*kgo.Client]bool{alice: false, admin: true} {
+			answer := direct[kmsg.Response](c, kafka, request).AppendTo(nil)
+			if bytes.Contains(answer, []byte("b.secret")) != want {
+				t.Errorf("%s shows the topic: %v, want %v", kmsg.NameForKey(request.Key()), !want, want)
+			}
+		}
+	}
+	named := &kmsg.OffsetFetchRequest{Groups: []kmsg.OffsetFetchRequestGroup{{Group: name, Topics: []kmsg.OffsetFetchRequestGroupTopic{
+		{Topic: "a.1", Partitions: []int32{0}}, {Topic: "b.secret", Partitions: []int32{0}},
+	}}}}
+	topics := direct[*kmsg.OffsetFetchResponse](c, alice, named).Groups[0].Topics
+	if hers, his := topics[0].Partitions[0], topics[1].Partitions[0]; hers.Offset != 1 || hers.ErrorCode != 0 ||
+		his.Offset != -1 || his.ErrorCode != kerr.TopicAuthorizationFailed.Code {
+		t.Errorf("she got %+v", topics)
+	}
 }

@@ -126,7 +126,15 @@ func (c *Conversation) groupBookmarks(
 		for _, group := range catalog.Groups {
 			saved = group.Bookmarks
 		}
-		then(protocol.None, chooseBookmarks(saved, asked, protocol.None))
+		topics := chooseBookmarks(saved, asked, protocol.None)
+		for _, topic := range topics {
+			if c.hidden(topic.Topic) { // The session took its bookmarks out, and it must not seem to have none.
+				for i := range topic.Partitions {
+					topic.Partitions[i].ErrorCode = protocol.TopicAuthorizationFailed
+				}
+			}
+		}
+		then(protocol.None, topics)
 	})
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	Crowded bool
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
 	MayUseGroup func(name string) bool
+	// MaySeeTopic says whether the user may know of a topic. Nil allows all.
+	MaySeeTopic func(name string) bool
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead. Nil is never.
 	ShortOfMemory func() bool
 }

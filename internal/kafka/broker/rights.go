@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/kafka/protocol"
@@ -29,6 +30,41 @@ func (c *Conversation) coordinate(x *exchange) {
 
 func (c *Conversation) barred(group string) bool {
 	return c.config.MayUseGroup != nil && !c.config.MayUseGroup(group)
+}
+
+func (c *Conversation) hidden(topic string) bool {
+	return c.config.MaySeeTopic != nil && !c.config.MaySeeTopic(topic)
+}
+
+// censorMembers leaves out the subscription and assignment of each member that has a topic which the user may not see.
+// A user who may see the whole log is also shown those that cannot be read as a consumer's.
+func (c *Conversation) censorMembers(groups []kmsg.DescribeGroupsResponseGroup) {
+	if !c.hidden(wire.WholeLogTopic) {
+		return
+	}
+	for _, group := range groups {
+		for i := range group.Members {
+			member := &group.Members[i]
+			if c.namesHiddenTopic(member.ProtocolMetadata, false) || c.namesHiddenTopic(member.MemberAssignment, true) {
+				member.ProtocolMetadata, member.MemberAssignment = []byte{}, []byte{}
+			}
+		}
+	}
+}
+
+// namesHiddenTopic reads the topics with which a subscription or an assignment begins. The latter gives each one's partitions.
+func (c *Conversation) namesHiddenTopic(encoded []byte, withPartitions bool) bool {
+	reader := kbin.Reader{Src: encoded}
+	reader.Int16() // The version.
+	for count := reader.ArrayLen(); count > 0 && reader.Ok(); count-- {
+		if c.hidden(reader.UnsafeString()) {
+			return true
+		}
+		if withPartitions {
+			reader.Span(4 * max(int(reader.ArrayLen()), 0))
+		}
+	}
+	return len(encoded) > 0 && !reader.Ok()
 }
 
 // screen reports whether anything is left for the coordinator. If not, it has made the response a refusal.
@@ -57,11 +93,15 @@ func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool 
 			*groups = slices.DeleteFunc(*groups, func(group kmsg.ListGroupsResponseGroup) bool { return barred(group.Group) })
 		}
 	case *kmsg.DescribeGroupsRequest:
-		x.amend = withhold(&request.Groups, barred, func(name string) {
+		addRefusals := withhold(&request.Groups, barred, func(name string) {
 			response, group := x.response.(*kmsg.DescribeGroupsResponse), kmsg.NewDescribeGroupsResponseGroup()
 			group.Group, group.ErrorCode = name, refusal
 			response.Groups = append(response.Groups, group)
 		})
+		x.amend = func() {
+			c.censorMembers(x.response.(*kmsg.DescribeGroupsResponse).Groups)
+			addRefusals()
+		}
 	case *kmsg.DeleteGroupsRequest:
 		x.amend = withhold(&request.Groups, barred, func(name string) {
 			response := x.response.(*kmsg.DeleteGroupsResponse)
