@@ -20,8 +20,8 @@ import (
 
 const seedHelp = `
 
-Give it a config with the dead cluster's ID and the new cluster's [[members]]. It changes no replica and nothing in the
-archive. It says what is kept and what is lost, writes a seed for a cluster with a new ID, and prints the next steps.
+Give it a config with the dead cluster's ID and the new cluster's [[members]]. It changes no replica and replaces nothing in
+the archive. It says what is kept and what is lost, writes a seed for a cluster with a new ID, and prints the next steps.
 docs/runbook.md has the whole procedure.`
 
 func newRestoreCommand() *cobra.Command {
@@ -46,11 +46,11 @@ func newForceRestartCommand() *cobra.Command {
 			"Damage on the survivor is mended from the archive, and from any directory given by --with. If whole entries\n" +
 			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
-	}, func(settings config.Config) (*rescue.Salvage, error) {
+	}, func(settings config.Config, options host.Rescue) (*rescue.Salvage, error) {
 		if aside == "" {
-			return host.SalvageSurvivors(settings, others, nil)
+			return host.SalvageSurvivors(settings, options, others, nil)
 		}
-		return salvageAndSetAside(settings, others, aside)
+		return salvageAndSetAside(settings, options, others, aside)
 	})
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
@@ -69,10 +69,10 @@ func newForceRestartCommand() *cobra.Command {
 }
 
 // salvageAndSetAside writes the stranded entries as 'inspect --entries' would, and has synced them when it returns.
-func salvageAndSetAside(settings config.Config, others []string, path string) (salvage *rescue.Salvage, err error) {
+func salvageAndSetAside(settings config.Config, options host.Rescue, others []string, path string) (salvage *rescue.Salvage, err error) {
 	err = writeNew(path, func(out io.Writer) error {
 		var failure error
-		salvage, err = host.SalvageSurvivors(settings, others, func(frame wire.Frame) {
+		salvage, err = host.SalvageSurvivors(settings, options, others, func(frame wire.Frame) {
 			failure = cmp.Or(failure, printFrame(out, frame, false, 0))
 		})
 		return cmp.Or(err, failure)
@@ -81,21 +81,26 @@ func salvageAndSetAside(settings config.Config, others []string, path string) (s
 }
 
 // withSeed completes a command that salvages a log and writes the seed of a new cluster.
-func withSeed(command *cobra.Command, find func(config.Config) (*rescue.Salvage, error)) *cobra.Command {
+func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*rescue.Salvage, error)) *cobra.Command {
 	path := command.Flags().String("seed", "", "the file to write, which must not exist")
 	command.MarkFlagRequired("seed")
-	despite := command.Flags().Bool("despite-damage", false, "go on even if the disk or the archive is damaged")
+	var options host.Rescue
+	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
+	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
-		salvage, err := find(settings)
+		salvage, err := find(settings, options)
 		if err != nil {
 			return err
 		}
-		describeLoss(command.OutOrStdout(), salvage)
+		describeLoss(command.OutOrStdout(), salvage, options)
+		if err := salvage.CheckHoldersStay(settings.WireMembers()); err != nil {
+			return err
+		}
 		if salvage.Stranded > 0 && !salvage.IsSetAside() {
 			return errors.New("no seed was written, because whole entries would be lost: mend the damage from another " +
 				"survivor with --with DIRECTORY, or give them up with --despite-damage --set-aside FILE")
 		}
-		if len(salvage.Damage) > 0 && !*despite {
+		if len(salvage.Damage) > 0 && !options.DespiteDamage {
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
 		seed := salvage.Seed(config.NewSeededID(), settings.WireMembers())
@@ -124,7 +129,7 @@ func writeNew(path string, write func(io.Writer) error) error {
 	return disk.SyncPath(filepath.Dir(path))
 }
 
-func describeLoss(out io.Writer, salvage *rescue.Salvage) {
+func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	log := salvage.State
 	fmt.Fprintf(out, "Cluster %v was read from %s.\n\n", salvage.Cluster, salvage.Source)
 	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", log.Entries(), log.Mark.Term, log.Mark.End)
@@ -136,6 +141,15 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage) {
 CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first.
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
 `, log.Entries())
+	for _, node := range salvage.Holders() {
+		fmt.Fprintf(out, "NEEDED   is the directory of replica %d. Keep it until 'tideline status' shows nothing to fill in.\n", node)
+	}
+	if log.Archived > log.Deleted && !options.ReadArchive {
+		fmt.Fprintln(out, "UNREAD   are the archive's older segments, which were only listed. --read-archive checks them.")
+	}
+	if salvage.PutBack > 0 {
+		fmt.Fprintf(out, "MENDED   %d segments that the archive lacked, by uploading them again.\n", salvage.PutBack)
+	}
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)
 	}
@@ -145,7 +159,7 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 }
 
 func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, settings config.Config) {
-	fmt.Fprintf(out, "\nNothing has changed yet. To go on, copy %s to each of\n\n", path)
+	fmt.Fprintf(out, "\nNo replica has changed yet. To go on, copy %s to each of\n\n", path)
 	for _, member := range settings.Members {
 		fmt.Fprintf(out, "  replica %d at %s\n", member.ID, member.Addr)
 	}

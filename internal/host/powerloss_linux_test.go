@@ -36,7 +36,7 @@ func TestEveryAcknowledgedAppendSurvivesAPowerLoss(t *testing.T) {
 					image, after := m.AfterPowerLoss(), settings
 					after.DataDir = filepath.Join(image, "data")
 					after.Archive.Dir = filepath.Join(image, "archive")
-					salvage := localtest.Get(host.SalvageSurvivors(after, nil, nil))(t)
+					salvage := localtest.Get(host.SalvageSurvivors(after, host.Rescue{}, nil, nil))(t)
 					if kept := salvage.State.Entries(); kept <= acknowledged || salvage.Damage != nil {
 						t.Fatalf("%d of %d entries survive: %q", kept, acknowledged+1, salvage.Damage)
 					}

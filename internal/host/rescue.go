@@ -36,7 +36,7 @@ func openExisting(path string) (*disk.Disk, error) {
 	if _, err := os.Stat(path); err != nil {
 		return nil, err
 	}
-	return disk.Open(path, true)
+	return disk.OpenToRead(path)
 }
 
 func checkArchiveUnused(settings config.Config) error {
@@ -47,8 +47,14 @@ func checkArchiveUnused(settings config.Config) error {
 	return store.CheckArchiveUnused(shared, settings.Cluster)
 }
 
+// Rescue is the options of a restore or a forced restart.
+type Rescue struct {
+	ReadArchive   bool // Check every archived segment.
+	DespiteDamage bool
+}
+
 // SalvageArchive is rescue.FromArchive for the configured cluster.
-func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
+func SalvageArchive(settings config.Config, options Rescue) (*rescue.Salvage, error) {
 	shared, err := archive.Open(settings.Archive, disk.Objects{})
 	if err != nil {
 		return nil, err
@@ -56,16 +62,20 @@ func SalvageArchive(settings config.Config) (*rescue.Salvage, error) {
 	if shared == nil {
 		return nil, errors.New("the config has no [archive] to restore from")
 	}
-	return rescue.FromArchive(shared, settings.Cluster)
+	salvage, err := rescue.FromArchive(shared, settings.Cluster)
+	if err == nil && options.ReadArchive {
+		err = salvage.ReadArchive(shared)
+	}
+	return salvage, err
 }
 
 // SalvageSurvivors is rescue.FromSurvivors for the configured replica and other directories. None may be in use.
-func SalvageSurvivors(settings config.Config, others []string, setAside func(wire.Frame)) (*rescue.Salvage, error) {
+func SalvageSurvivors(settings config.Config, options Rescue, others []string, setAside func(wire.Frame)) (*rescue.Salvage, error) {
 	shared, err := archive.Open(settings.Archive, disk.Objects{})
 	if err != nil {
 		return nil, err
 	}
-	wreck := rescue.Wreck{Cluster: settings.Cluster, Archive: shared, SetAside: setAside}
+	wreck := rescue.Wreck{Cluster: settings.Cluster, Archive: shared, SetAside: setAside, RefillArchive: options.DespiteDamage}
 	for _, path := range append([]string{settings.DataDir}, others...) {
 		directory, err := openExisting(path)
 		if err != nil {
@@ -74,7 +84,11 @@ func SalvageSurvivors(settings config.Config, others []string, setAside func(wir
 		defer directory.Close()
 		wreck.Disks = append(wreck.Disks, directory)
 	}
-	return rescue.FromSurvivors(wreck)
+	salvage, err := rescue.FromSurvivors(wreck)
+	if err == nil && options.ReadArchive && shared != nil {
+		err = salvage.ReadArchive(shared)
+	}
+	return salvage, err
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.

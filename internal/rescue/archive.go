@@ -35,11 +35,19 @@ type shelf struct {
 // FromArchive salvages every whole segment that the archive has of a cluster. It starts from the newest state that
 // those bear out, or failing that from the empty log. An archive that does not answer is an error, and never the end.
 func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error) {
-	return fromArchive(archive, cluster, wire.History{{Cluster: cluster}})
+	s, err := openShelf(archive, cluster, wire.History{{Cluster: cluster}})
+	if err != nil {
+		return nil, err
+	}
+	salvage, err := s.salvage(cluster)
+	if err != nil {
+		return nil, err
+	}
+	return salvage, s.findHoles(salvage)
 }
 
-// fromArchive goes by the given lineage if the archive has no state to take one from.
-func fromArchive(archive store.Archive, cluster wire.ClusterID, lineage wire.History) (*Salvage, error) {
+// openShelf goes by the given lineage if the archive has no state to take one from.
+func openShelf(archive store.Archive, cluster wire.ClusterID, lineage wire.History) (*shelf, error) {
 	names, err := archive.List("")
 	if err != nil {
 		return nil, err
@@ -48,6 +56,10 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, lineage wire.His
 	if err := s.learnLineage(cluster); err != nil {
 		return nil, err
 	}
+	return s, nil
+}
+
+func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
 	// A replay cannot be undone, and a hash is recorded only after what it covers. So a replay that finds it has taken
 	// in something bad rules that out and starts again. Each time there is less to choose from, so this ends.
 	salvage, err := s.attempt(cluster)
@@ -61,7 +73,6 @@ func fromArchive(archive store.Archive, cluster wire.ClusterID, lineage wire.His
 	if salvage.State.Mark.End == 0 && len(salvage.Damage) == 0 {
 		return nil, fmt.Errorf("%w, %v; it has objects of %v", ErrNothingArchived, cluster, s.clusters())
 	}
-	s.findHoles(salvage)
 	return salvage, nil
 }
 
@@ -150,22 +161,4 @@ func (s *shelf) readSegment(segment wire.Segment, check func(wire.Frame) bool) (
 		}
 	}
 	return frames, nil
-}
-
-// findHoles goes by the listing alone. To read everything is the work of the new cluster's scrub.
-func (s *shelf) findHoles(salvage *Salvage) {
-	log := salvage.State
-	for segment := log.Deleted; segment < log.Archived; segment++ {
-		if from := segment; !s.hasSegment(from) {
-			for segment+1 < log.Archived && !s.hasSegment(segment+1) {
-				segment++
-			}
-			salvage.damaged("segments %d to %d are not in the archive; their entries cannot be read until the objects "+
-				"are put back", from, segment)
-		}
-	}
-	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.
-	if end := s.end(); end > log.Archived+store.UploadsAhead {
-		salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, log.Archived)
-	}
 }

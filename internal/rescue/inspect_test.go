@@ -66,7 +66,7 @@ func TestInspectTellsDamageFromWhatIsOrdinary(t *testing.T) {
 		"listed gap": {do: func() {
 			seed := s.fromSurvivor(0).Seed(99, members)
 			d.Wipe()
-			must(t, s.plant(seed, 0))
+			must(t, seed.Plant(d, store.Owner{Cluster: 99, Node: 2}, members))
 		}},
 	} {
 		d.RollBack(image)

@@ -151,7 +151,7 @@ func applyUntrusted(log *state.State, frame wire.Frame) (err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 	}()
-	log.Apply(frame, func(string) {})
+	log.Replay(frame)
 	return nil
 }
 

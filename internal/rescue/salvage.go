@@ -25,9 +25,13 @@ type Salvage struct {
 	// Stranded is how many whole entries lie beyond damage that nothing could mend. A log has no holes, so they cannot
 	// be kept in it.
 	Stranded int
+	// PutBack is how many segments were absent from the archive, and have been uploaded again from a survivor.
+	PutBack int
 
 	commit   wire.Position // How far its own frames and disk say that it is committed.
 	setAside []wire.NodeID
+	holders  []holder
+	unsealed []wire.Frame // Whole and needed, but with a damaged seal.
 }
 
 // IsSetAside reports whether the stranded entries were handed over to be kept.

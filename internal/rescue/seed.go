@@ -7,7 +7,8 @@
 //	                                   ├─> Salvage ─> Seed ─> Plant, on each replica of the new cluster
 //	survivors' disks ── FromSurvivors ─┘
 //
-// Salvaging only reads. It is done once, and all founders get the same [Seed], so they cannot start from different
+// Salvaging changes no disk, and only adds absent segments to the archive. It is done once,
+// and all founders get the same [Seed], so they cannot start from different
 // logs. A seed holds only the state. The segments stay where they are, and the new replicas fill them in from the
 // archive and from one another while they serve, as any replica with a gap does.
 //
@@ -29,12 +30,15 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 3
+const SeedVersion = 4
 
 const checksumBytes = 4
 
 // ErrStranded refuses to write over entries that nobody has agreed to give up.
 var ErrStranded = errors.New("the data directory is damaged, and beyond the damage it has entries that the seed lacks")
+
+// ErrNotTheSurvivor refuses to found a survivor without the entries that the seed relies on it for.
+var ErrNotTheSurvivor = errors.New("this is not the survivor's data directory")
 
 // Seed is where a new cluster starts.
 type Seed struct {
@@ -45,6 +49,9 @@ type Seed struct {
 	commit  wire.Position
 	// setAside is the replicas whose stranded entries have been kept elsewhere, and so may be written over.
 	setAside []wire.NodeID
+	holders  []holder
+	// unsealed is the frames that a survivor has with a damaged seal. The new cluster would take them for leftovers.
+	unsealed [][]byte
 }
 
 // Fields lists the seed's fields for a codec.
@@ -55,15 +62,21 @@ func (s *Seed) Fields(c *wire.Codec) {
 	c.Bytes(&s.state)
 	wire.Uint(c, &s.commit)
 	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
+	wire.List(c, &s.holders)
+	wire.Each(c, &s.unsealed, (*wire.Codec).Bytes)
 }
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
-	return &Seed{
+	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
-		commit: s.commit, setAside: s.setAside,
+		commit: s.commit, setAside: s.setAside, holders: s.holders,
 	}
+	for _, frame := range s.unsealed {
+		seed.unsealed = append(seed.unsealed, frame)
+	}
+	return seed
 }
 
 // Encode is the content of a seed's file.
@@ -105,13 +118,63 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
 	}
 	survey, err := store.TakeSurvey(disk)
-	if err == nil && survey != nil && survey.Manifest.Cluster == s.Dead {
-		err = cmp.Or(s.checkNothingStranded(survivor{survey, disk}, first), s.checkNoBetter(survey, first))
+	switch {
+	case err != nil:
+	case survey == nil:
+		err = s.checkHoldsItsPart(nil, owner.Node, first)
+	case survey.Manifest.Cluster == s.Dead:
+		from := survivor{survey, disk}
+		err = cmp.Or(s.checkNothingStranded(from, first), s.checkNoBetter(survey, first))
+		if err == nil {
+			err = s.seal(from)
+		}
+		if err == nil {
+			err = s.checkHoldsItsPart(&from, owner.Node, first)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	return store.Succeed(disk, owner, s.Dead, first.Mark, s.state)
+}
+
+// seal writes again the frames whose seals were damaged. If a crash tears one, the seed still has it for the next try.
+func (s *Seed) seal(to survivor) error {
+	for _, data := range s.unsealed {
+		frame, err := wire.ParseFrame(data)
+		if err == nil {
+			err = store.Fill(to.disk, to.Manifest.Key, []wire.Frame{frame}, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkHoldsItsPart keeps a survivor that the seed relies on from being founded on any directory but its own.
+func (s *Seed) checkHoldsItsPart(from *survivor, node wire.NodeID, first *state.State) (err error) {
+	at := slices.IndexFunc(s.holders, func(h holder) bool { return h.node == node })
+	if at < 0 {
+		return nil
+	}
+	last := s.holders[at].last
+	isHeld := from != nil && s.isUnsealed(last)
+	if from != nil && !isHeld {
+		_, err = from.Scan(from.disk, store.Range{From: last, To: first.Mark.End}, 1, func(frame wire.Frame, _ bool) bool {
+			isHeld = first.History.Holds(frame)
+			return false
+		})
+	}
+	if err != nil || isHeld {
+		return err
+	}
+	return fmt.Errorf("%w: the seed was made from replica %d's, and some of the entries that it keeps are nowhere else. "+
+		"Point data_dir at that directory. If it is lost, make a new seed from what is left", ErrNotTheSurvivor, node)
+}
+
+func (s *Seed) isUnsealed(start wire.Position) bool {
+	return slices.ContainsFunc(s.unsealed, func(frame []byte) bool { return wire.Frame(frame).Start() == start })
 }
 
 // checkNoBetter protects a survivor from which the seed should have been made.
@@ -127,7 +190,7 @@ func (s *Seed) checkNoBetter(survey *store.Survey, first *state.State) error {
 		return nil
 	}
 	return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
-		"seed here instead, with `tideline force-restart`, or empty the directory to give up what it holds",
+		"seed here instead, with `tideline force-restart`, or move this directory away to give up what it holds",
 		survey.Last, first.Mark)
 }
 

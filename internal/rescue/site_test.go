@@ -27,6 +27,7 @@ type site struct {
 	disks   []*disk.Disk
 	archive *disk.Archive // Nil if there is none.
 	values  [][]byte      // What the log should hold.
+	adjust  func(*replica.Config)
 }
 
 func must(t *testing.T, err error) {
@@ -65,6 +66,9 @@ func (s *site) start(which ...int) {
 		config.Limits.CheckpointBytes, config.Limits.CacheBytes = 64<<10, 64<<10
 		if s.archive != nil {
 			config.RetainBytes = 4 * int64(config.Limits.SegmentBytes)
+		}
+		if s.adjust != nil {
+			s.adjust(&config)
 		}
 		must(s.T, s.Start(config, s.devices(i)))
 	}

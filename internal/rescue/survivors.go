@@ -18,6 +18,8 @@ type Wreck struct {
 	Archive store.Archive // Nil if there is none.
 	// SetAside, if not nil, is given the stranded frames to keep. Only then can the seed be planted over them.
 	SetAside func(wire.Frame)
+	// RefillArchive allows segments to be put back in an archive that has none of the log. Most likely it is the wrong one.
+	RefillArchive bool
 }
 
 type survivor struct {
@@ -35,31 +37,57 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
+	best, shelf, err := wreck.longestLog(survivors)
+	if err == nil && shelf != nil {
+		err = shelf.putBack(best, survivors)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if count := best.PutBack; count > 0 { // The archive's log may now reach further.
+		if best, shelf, err = wreck.longestLog(survivors); err != nil {
+			return nil, err
+		}
+		best.PutBack = count
+	}
+	if shelf != nil {
+		err = shelf.findHoles(best)
+	}
+	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
+		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
+	}
+	return best, errors.Join(err, best.findGaps(survivors), best.findStranded(survivors, wreck.SetAside))
+}
+
+// longestLog also returns the archive's shelf, unless the archive could not be used.
+func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	start, err := checkpointed(slices.MaxFunc(survivors, func(a, b survivor) int {
 		return a.Manifest.Checkpoint.Mark.Compare(b.Manifest.Checkpoint.Mark)
 	}).Survey)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	start.UndoSeed(w.Cluster)
 	var sources []string
 	for _, s := range survivors {
 		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
 	}
-	archived, archiveErr := wreck.fromArchive(start)
+	shelf, archived, archiveErr := w.fromArchive(start)
 	if archived != nil {
-		archiveErr = wreck.checkHashes(archived.State, start)
+		archiveErr = w.checkHashes(archived.State, start)
 	}
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
 		start, sources = archived.State, append(sources, archived.Source)
 	}
 	best, err := followEach(survivors, start.Freeze().Encode())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	best.Cluster, best.Source = wreck.Cluster, strings.Join(sources, " and ")
+	best.Cluster, best.Source = w.Cluster, strings.Join(sources, " and ")
 	if archiveErr == nil && archived != nil {
-		archiveErr = wreck.checkHashes(archived.State, best.State)
+		archiveErr = w.checkHashes(archived.State, best.State)
 	}
+	isEmpty := errors.Is(archiveErr, ErrNothingArchived)
 	switch log := best.State; {
 	case archiveErr == nil && archived != nil:
 		best.Damage = archived.Damage
@@ -67,10 +95,12 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 			log.Archived = archived.State.Archived
 			log.Hashes = archived.State.Hashes
 		}
-	case archiveErr != nil && (!errors.Is(archiveErr, ErrNothingArchived) || log.Archived > log.Deleted):
+	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
+	case archiveErr != nil:
 		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
+		return best, nil, nil
 	}
-	return best, errors.Join(best.findGaps(survivors), best.findStranded(survivors, wreck.SetAside))
+	return best, shelf, nil
 }
 
 func (w Wreck) survey() (survivors []survivor, err error) {
@@ -89,12 +119,17 @@ func (w Wreck) survey() (survivors []survivor, err error) {
 	return survivors, nil
 }
 
-func (w Wreck) fromArchive(known *state.State) (*Salvage, error) {
+func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
 	if w.Archive == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
-	return fromArchive(w.Archive, w.Cluster, lineage)
+	s, err := openShelf(w.Archive, w.Cluster, lineage)
+	if err != nil {
+		return nil, nil, err
+	}
+	salvage, err := s.salvage(w.Cluster)
+	return s, salvage, err
 }
 
 // checkHashes makes sure that a state from the archive has the hashes that the survivors recorded, before it is allowed
@@ -143,11 +178,12 @@ func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 		commit = max(commit, s.Commit)
 	}
 	var tail []wire.Frame // Not known to be committed.
-	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(frame wire.Frame) bool {
+	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
+		frame := found.frame
 		if frame.After() != log.Mark || frame.Cluster() != survivors[0].Manifest.Cluster {
 			return false
 		}
-		log.Apply(frame, func(string) {})
+		log.Replay(frame)
 		ownCommit = max(ownCommit, frame.Commit())
 		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
 			certain, tail = tail[0].EndIndex(), tail[1:]
@@ -164,11 +200,21 @@ func outline(log *state.State, commit wire.Position) *wire.Outline {
 	}
 }
 
+// copyOf is a frame as one survivor has it.
+type copyOf struct {
+	frame  wire.Frame
+	from   survivor
+	sealed bool
+}
+
 // walk goes through a range for as long as some survivor has a frame to accept, and returns where it stopped. The others
 // only stand in for the first, one frame at a time, so that they cannot lead it onto a tail of their own.
-func walk(survivors []survivor, rest store.Range, accept func(wire.Frame) bool) (wire.Position, error) {
+func walk(survivors []survivor, rest store.Range, accept func(copyOf) bool) (wire.Position, error) {
 	for turn, maxBytes := 0, 1; turn < len(survivors) && rest.From < rest.To; {
-		reached, err := survivors[turn].Scan(survivors[turn].disk, rest, maxBytes, accept)
+		from := survivors[turn]
+		reached, err := from.Scan(from.disk, rest, maxBytes, func(frame wire.Frame, sealed bool) bool {
+			return accept(copyOf{frame, from, sealed})
+		})
 		switch {
 		case err != nil:
 			return reached, err
@@ -182,23 +228,6 @@ func walk(survivors []survivor, rest store.Range, accept func(wire.Frame) bool) 
 		rest.From = reached
 	}
 	return rest.From, nil
-}
-
-// findGaps reads all that the new cluster can get only from these disks, as it will have to.
-func (s *Salvage) findGaps(survivors []survivor) (err error) {
-	var gaps store.Ranges
-	for rest := (store.Range{From: unarchived(s.State), To: s.State.Mark.End}); rest.From < rest.To; {
-		if rest.From, err = walk(survivors, rest, s.State.History.Holds); err != nil {
-			return err
-		}
-		gap := store.Range{From: rest.From, To: min(rest.To, (rest.From.Segment() + 1).Start())}
-		gaps, rest.From = gaps.With(gap), gap.To
-	}
-	for _, gap := range gaps {
-		s.damaged("the log from %v to %v is whole neither here nor in the archive; its entries cannot be read unless "+
-			"another survivor brings them", gap.From, gap.To)
-	}
-	return nil
 }
 
 func unarchived(log *state.State) wire.Position { return max(log.Archived, log.Deleted).Start() }

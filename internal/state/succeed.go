@@ -16,6 +16,27 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 			s.retireClient(id, "")
 		}
 	}
-	s.Issued += leastIssuedLeap + uint64(cluster)%leapSpread
+	s.Issued += leapOf(cluster)
 	s.Membership = membership
+}
+
+func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }
+
+// lastWriter is the cluster that wrote the last frame, or 0 if the log is empty.
+func (s *State) lastWriter() wire.ClusterID { return s.History.ReignEnding(s.Mark.End).Cluster }
+
+// Replay is Apply for a log that may pass from one cluster to the next. No frame records what the next one's seed did.
+func (s *State) Replay(frame wire.Frame) {
+	if last := s.lastWriter(); last != 0 && last != frame.Cluster() {
+		s.Succeed(frame.Cluster(), s.Membership)
+	}
+	s.Apply(frame, func(string) {})
+}
+
+// UndoSeed takes back the leap, if this is the state from which the cluster began. Replay makes it again at the cluster's
+// first frame. If that never came, the cluster has left no trace in the log, so it must leave none in the state.
+func (s *State) UndoSeed(cluster wire.ClusterID) {
+	if last := s.lastWriter(); last != 0 && last != cluster {
+		s.Issued -= leapOf(cluster)
+	}
 }

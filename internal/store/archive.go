@@ -63,8 +63,6 @@ type Upload struct {
 	Hashes hashtree.Tree
 	// Mending says that the log already records the segment as archived.
 	Mending bool
-	// First says that the log records no archived segment of this segment's cluster.
-	First bool
 	// Cached may give the frames that end the segment, to spare reading them from the disk.
 	Cached []wire.Frame
 	// State, if not nil, is an encoded state to upload as well. Its log ends at StateEnd.
@@ -81,7 +79,7 @@ func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
 	if err != nil {
 		return record, err
 	}
-	if u.First {
+	if !u.Mending {
 		if err := u.checkSameLog(devices.Archive, frames); err != nil {
 			return record, err
 		}
@@ -139,8 +137,9 @@ func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
 	return append(frames, u.Cached...), nil
 }
 
-// checkSameLog protects the archive from a cluster that was founded again without CheckArchiveUnused seeing it. If the
-// segment's object has a whole frame that differs from ours, it belongs to another log and is not merely damaged.
+// checkSameLog protects the archive from a cluster that was founded again without CheckArchiveUnused seeing it. It also
+// keeps apart a dead cluster and its successor, which file a segment under one name if it ends in a survivor's uncommitted tail.
+// If the segment's object has a whole frame that differs from ours, it belongs to another log and is not merely damaged.
 func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 	read := UnverifiedArchive(archive, u.History)
 	differs := false
@@ -152,8 +151,8 @@ func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 			return !differs
 		})
 		if differs {
-			return fmt.Errorf("%w, so nothing is archived: %s is not this log's. Configure another archive, or move that "+
-				"folder out of this one", ErrArchiveTaken, ArchiveName(u.History, u.Segment))
+			return fmt.Errorf("%w, so nothing is archived: %s is not this log's. Configure another archive, or move the "+
+				"other log's objects out of this one", ErrArchiveTaken, ArchiveName(u.History, u.Segment))
 		}
 		if errors.Is(err, ErrDamaged) {
 			return nil

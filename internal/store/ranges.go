@@ -29,6 +29,11 @@ func (r Range) Bytes(segmentBytes int) int64 {
 // WholeSegment is the range of one segment.
 func WholeSegment(segment wire.Segment) Range { return Range{segment.Start(), (segment + 1).Start()} }
 
+// InFirstSegment is the part of the range that lies in the segment where it begins.
+func (r Range) InFirstSegment() Range {
+	return Range{r.From, min(r.To, (r.From.Segment() + 1).Start())}
+}
+
 // Ranges is a set of positions: ranges in order that do not touch. It is never changed in place. It may grow beyond
 // what was added, since to call a frame missing only has it checked again.
 type Ranges []Range

@@ -57,7 +57,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 	m := survey.Manifest
 	if (Owner{m.Cluster, m.Node}) != owner {
 		return nil, fmt.Errorf("the data directory belongs to replica %d of cluster %v, but the config is for replica %d of "+
-			"cluster %v; correct the config, or give this replica an empty directory", m.Node, m.Cluster, owner.Node, owner.Cluster)
+			"cluster %v. %s", m.Node, m.Cluster, owner.Node, owner.Cluster, adviceFor(owner, m.Cluster))
 	}
 	copied, err := m.IsCopy(disk)
 	if err != nil {
@@ -92,6 +92,15 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames}, err
 }
 
+// adviceFor is what to do about a directory that is not the owner's. After a disaster it may have the only copy of the log.
+func adviceFor(owner Owner, found wire.ClusterID) string {
+	if owner.Node.IsRelay() || owner.Cluster == found {
+		return "Correct the config, or point data_dir at a new directory"
+	}
+	return "Do not empty it: it may hold the only copy of some entries. After a forced restart or a restore, run " +
+		"`tideline found --seed FILE` on it. Otherwise correct the config"
+}
+
 // checkStrayFrames keeps a directory that has lost its manifest from being overwritten by the wrong cluster.
 func checkStrayFrames(disk Disk, owner Owner) error {
 	present, err := ListSegments(disk)
@@ -108,7 +117,7 @@ func checkStrayFrames(disk Disk, owner Owner) error {
 			break
 		} else if cluster != 0 {
 			return fmt.Errorf("the data directory has no manifest, and holds segments of cluster %v, not %v; "+
-				"give this replica an empty directory", cluster, owner.Cluster)
+				"move it away, since it may hold the only copy of some entries", cluster, owner.Cluster)
 		}
 	}
 	return err

@@ -10,9 +10,10 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
-// Scan is Medium.Scan over the frames that bear the directory's seal. Unless the log is cut short it stops at Last,
-// since what lies beyond was never synced or has been overruled. To stop at damage is no error.
-func (s *Survey) Scan(disk Disk, within Range, maxBytes int, accept func(wire.Frame) bool) (wire.Position, error) {
+// Scan is Medium.Scan over the frames that bear the directory's seal, or that the replica itself would believe without it.
+// Unless the log is cut short it stops at Last, since what lies beyond was never synced or has been overruled. To stop at
+// damage is no error.
+func (s *Survey) Scan(disk Disk, within Range, maxBytes int, accept func(frame wire.Frame, sealed bool) bool) (wire.Position, error) {
 	if !s.CutShort() {
 		within.To = min(within.To, s.Last.End)
 	}
@@ -20,12 +21,67 @@ func (s *Survey) Scan(disk Disk, within Range, maxBytes int, accept func(wire.Fr
 		return within.From, nil
 	}
 	reached, err := OnDisk(disk).Scan(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
-		return s.Manifest.Key.sealed(slot, frame) && accept(frame)
+		sealed := s.Manifest.Key.sealed(slot, frame)
+		return (sealed || s.needsNoSeal(frame)) && accept(frame, sealed)
 	})
 	if errors.Is(err, ErrDamaged) {
 		err = nil
 	}
 	return reached, err
+}
+
+// needsNoSeal reports whether the frame lies where the disk is known to hold the log, and so cannot be a leftover.
+func (s *Survey) needsNoSeal(frame wire.Frame) bool {
+	m := &s.Manifest
+	if frame.End() > s.Last.End || frame.Start().Segment() < m.First {
+		return false
+	}
+	return frame.Start() >= m.Checkpoint.Mark.End || !m.Missing.Overlaps(Range{frame.Start(), frame.End()})
+}
+
+// NextFrame is Holdings.NextFrame over what Scan may reach.
+func (s *Survey) NextFrame(disk Disk, history wire.History, within Range) (wire.Position, error) {
+	at, err := Holdings{History: history, Key: s.Manifest.Key}.NextFrame(disk, within)
+	if at >= s.Last.End && !s.CutShort() {
+		at = within.To
+	}
+	return at, err
+}
+
+// NextFrame finds the first whole frame after the start of a range of one segment, or else the range's end. The frame must
+// bear the seal, since any block but a frame's first holds what a client chose.
+func (h Holdings) NextFrame(disk Disk, within Range) (wire.Position, error) {
+	read := OnDisk(disk)
+	return read.nextFrame(read, within, func(frame wire.Frame, slot []byte) bool {
+		return h.History.Holds(frame) && h.Key.sealed(slot, frame)
+	})
+}
+
+// NextFrame is Holdings.NextFrame for the archive.
+func (r *ArchiveReader) NextFrame(archive Archive, within Range) (wire.Position, error) {
+	// A verified read ends at the first bad block, so it cannot do the search.
+	return UnverifiedArchive(archive, r.History).nextFrame(r.Medium(archive), within, func(frame wire.Frame, _ []byte) bool {
+		return r.History.Holds(frame)
+	})
+}
+
+// nextFrame tries each place that NextSlot finds, by reading it from the verified medium.
+func (read Medium) nextFrame(verified Medium, rest Range, accept func(wire.Frame, []byte) bool) (_ wire.Position, err error) {
+	for {
+		rest.From, err = read.NextSlot(rest)
+		if err == nil && rest.From < rest.To {
+			var frames []wire.Frame
+			if frames, err = verified.collect(rest, 1, accept); len(frames) > 0 {
+				return rest.From, nil
+			}
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnreadable) {
+			return rest.To, err
+		}
+		if rest.From == rest.To {
+			return rest.To, nil
+		}
+	}
 }
 
 // Remains visits the whole frames that lie beyond both Last and a position, whatever damage lies between them.
@@ -34,7 +90,7 @@ func (s *Survey) Remains(disk Disk, from wire.Position, visit func(wire.Frame)) 
 		return nil
 	}
 	present, err := ListSegments(disk)
-	accept := func(frame wire.Frame) bool {
+	accept := func(frame wire.Frame, _ bool) bool {
 		if frame.Cluster() == s.Manifest.Cluster {
 			visit(frame)
 		}

@@ -193,7 +193,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a.uploading = append(a.uploading, segment)
 	upload := store.Upload{
 		Segment: segment, History: u.State.History, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
-		Mending: segment < u.State.Archived, First: u.folderIsUnchecked(segment),
+		Mending: segment < u.State.Archived,
 	}
 	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
 	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; {
@@ -253,14 +253,15 @@ func (u *Upkeep) keepHashObjects(fetched store.HashCache) {
 
 // stateGoesWith picks the uploads that also put the present state in the archive, so that a restore need not replay the
 // whole log. Riding on an upload gives it a follower's time and the leader's retries for nothing. The first segment of
-// each cluster is always picked, since only a state says which cluster the segments before it are filed under.
+// each cluster is always picked, since only a state says which cluster the segments before it are filed under. So is the first
+// after a deletion, since no replay can start before it.
 func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 	stride := wire.Segment(leastStateStride)
 	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.Store.Manifest().Checkpoint.Length {
 		stride *= 2
 	}
 	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
-	return segment >= u.State.Archived && (segment%stride == 0 || before.Cluster != sealer.Cluster)
+	return segment >= u.State.Archived && (segment%stride == 0 || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
 }
 
 // reportArchiveDamage asks every replica that still has a segment to upload it again.

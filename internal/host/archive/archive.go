@@ -32,8 +32,6 @@ const (
 	bytesPerPatience = 16 << 20
 	// largestRead bounds the time for a read that asks for more than any object holds.
 	largestRead = 1 << 30
-	// listingBytes stands for the size of a listing, which is not known beforehand.
-	listingBytes = 128 << 20
 )
 
 func (p patience) toMove(bytes int) time.Duration {

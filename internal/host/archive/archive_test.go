@@ -117,6 +117,8 @@ func (h hung) Put(string, ...[]byte) error            { <-h; return nil }
 func (h hung) Get(string, int64, int) ([]byte, error) { <-h; return nil, nil }
 func (h hung) List(string) ([]string, error)          { <-h; return nil, nil }
 
+func (h hung) listUnsorted(prefix string, _ func()) ([]string, error) { return h.List(prefix) }
+
 func TestHungFileSystemIsDown(t *testing.T) {
 	system := make(hung)
 	defer close(system)

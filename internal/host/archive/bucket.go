@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -87,20 +89,28 @@ func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 	return data.Bytes(), nil
 }
 
+// List has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
 func (b *bucket) List(prefix string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(listingBytes))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	limit := b.patience.toMove(0)
+	silence := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
 	var names []string
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
-			return nil, b.explain(prefix, object.Err)
+			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
 		}
+		silence.Reset(limit)
 		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
-	slices.Sort(names)
 	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
-	return names, b.explain(prefix, ctx.Err())
+	if err := context.Cause(ctx); err != nil {
+		return nil, b.explain(prefix, err)
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 func (b *bucket) explain(name string, err error) error {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -84,22 +85,51 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 }
 
 func (d directory) List(prefix string) ([]string, error) {
+	names, err := d.listUnsorted(prefix, func() {})
+	slices.Sort(names)
+	return names, err
+}
+
+func (d directory) listUnsorted(prefix string, advanced func()) ([]string, error) {
 	top := path.Dir(prefix + "x")
 	_, err := d.locate(top)
 	if err = cmp.Or(err, d.checkMounted()); err != nil {
 		return nil, err
 	}
 	var names []string
-	err = fs.WalkDir(os.DirFS(d.root), top, func(name string, entry fs.DirEntry, err error) error {
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) &&
-			!strings.HasPrefix(entry.Name(), partialPrefix) {
+	err = d.walk(top, func(name string) {
+		advanced()
+		if strings.HasPrefix(name, prefix) && !strings.HasPrefix(path.Base(name), partialPrefix) {
 			names = append(names, name)
 		}
-		return err
 	})
-	slices.Sort(names)
 	return names, err
+}
+
+// walk visits the files beneath a folder. Unlike fs.WalkDir it does so while it reads the folder, which may take minutes.
+func (d directory) walk(folder string, visit func(name string)) error {
+	const namesPerRead = 1024
+	handle, err := os.Open(filepath.Join(d.root, folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer handle.Close()
+	for {
+		entries, err := handle.ReadDir(namesPerRead)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			name := path.Join(folder, entry.Name())
+			if !entry.IsDir() {
+				visit(name)
+			} else if err := d.walk(name, visit); err != nil {
+				return err
+			}
+		}
+	}
 }

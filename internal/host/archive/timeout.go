@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/store"
@@ -10,15 +11,21 @@ import (
 // maxCalls bounds the threads that a hung file system can hold.
 const maxCalls = 64
 
+// fileSystem is an archive that tells of a listing's progress.
+type fileSystem interface {
+	store.Archive
+	listUnsorted(prefix string, advanced func()) ([]string, error)
+}
+
 // impatient gives up on calls that cannot be interrupted, such as those to a network file system whose server has
 // gone. An abandoned Put may still take effect later, as one to any remote store may.
 type impatient struct {
-	archive  store.Archive
+	archive  fileSystem
 	patience patience
 	calls    chan struct{}
 }
 
-func withTimeouts(archive store.Archive, patience patience) store.Archive {
+func withTimeouts(archive fileSystem, patience patience) store.Archive {
 	return impatient{archive, patience, make(chan struct{}, maxCalls)}
 }
 
@@ -36,13 +43,23 @@ func (i impatient) Get(name string, offset int64, length int) ([]byte, error) {
 	return await(i, length, func() ([]byte, error) { return i.archive.Get(name, offset, length) })
 }
 
+// List has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
 func (i impatient) List(prefix string) ([]string, error) {
-	return await(i, listingBytes, func() ([]string, error) { return i.archive.List(prefix) })
+	limit := i.patience.toMove(0)
+	silence := time.NewTimer(limit)
+	names, err := awaitUntil(i, silence.C, limit, func() ([]string, error) {
+		return i.archive.listUnsorted(prefix, func() { silence.Reset(limit) })
+	})
+	slices.Sort(names)
+	return names, err
 }
 
 func await[T any](i impatient, bytes int, call func() (T, error)) (T, error) {
 	limit := i.patience.toMove(bytes)
-	timeout := time.After(limit)
+	return awaitUntil(i, time.After(limit), limit, call)
+}
+
+func awaitUntil[T any](i impatient, timeout <-chan time.Time, limit time.Duration, call func() (T, error)) (T, error) {
 	select {
 	case i.calls <- struct{}{}:
 		var result T

@@ -9,7 +9,7 @@ type Bare struct{ file }
 // CreateBare makes a new file of this size.
 func CreateBare(path string, size int64) (*Bare, error) {
 	b := new(Bare)
-	if err := b.open(path, os.O_CREATE|os.O_EXCL, privateFile, true); err != nil {
+	if err := b.open(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, privateFile, true); err != nil {
 		return nil, err
 	}
 	if err := b.allocate(size); err != nil {

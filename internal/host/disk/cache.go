@@ -14,6 +14,7 @@ const openFiles = 128
 type fileCache struct {
 	path   string
 	direct bool
+	access int // os.O_RDWR or os.O_RDONLY.
 
 	mutex   sync.Mutex
 	entries map[string]*entry // Nil once closed.
@@ -29,8 +30,8 @@ type entry struct {
 	file    file // Its handle is nil until it has been opened.
 }
 
-func newFileCache(path string, direct bool) *fileCache {
-	return &fileCache{path: path, direct: direct, entries: map[string]*entry{}}
+func newFileCache(path string, direct bool, access int) *fileCache {
+	return &fileCache{path: path, direct: direct, access: access, entries: map[string]*entry{}}
 }
 
 // use calls act with the file open. The flags matter only if it has to be opened.
@@ -43,7 +44,7 @@ func (c *fileCache) use(name string, flags int, act func(*file) error) error {
 	var err error
 	held.opening.Lock()
 	if held.file.handle == nil {
-		err = held.file.open(filepath.Join(c.path, name), flags, privateFile, c.direct)
+		err = held.file.open(filepath.Join(c.path, name), c.access|flags, privateFile, c.direct)
 	}
 	held.opening.Unlock()
 	if err == nil {

@@ -44,6 +44,13 @@ func Open(path string, direct bool) (*Disk, error) {
 	if err := MakeDirectory(path); err != nil {
 		return nil, err
 	}
+	return open(path, direct, os.O_RDWR)
+}
+
+// OpenToRead locks a directory that will not be changed, and may be on a read-only mount.
+func OpenToRead(path string) (*Disk, error) { return open(path, true, os.O_RDONLY) }
+
+func open(path string, direct bool, access int) (*Disk, error) {
 	directory, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -52,7 +59,7 @@ func Open(path string, direct bool) (*Disk, error) {
 		directory.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &Disk{path: path, directory: directory, files: newFileCache(path, direct)}, nil
+	return &Disk{path: path, directory: directory, files: newFileCache(path, direct, access)}, nil
 }
 
 // lock locks the directory itself. A lock file could be deleted, replaced or copied from under its holder.
@@ -116,7 +123,7 @@ func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
 	turn.Lock()
 	defer turn.Unlock()
 	if d.failure.Load() == nil {
-		if err := sync(); err != nil {
+		if err := sync(); err != nil && !d.hasNothingToSync(err) {
 			// The cause is not wrapped. Even if it was a lack of space, more space would not undo it.
 			failure := fmt.Errorf("a sync in %s failed, so written data may be lost: %v", d.path, err)
 			d.failure.CompareAndSwap(nil, &failure)
@@ -126,6 +133,11 @@ func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
 		return *failure
 	}
 	return nil
+}
+
+// hasNothingToSync recognises how a file system that cannot be written refuses a sync.
+func (d *Disk) hasNothingToSync(err error) bool {
+	return d.files.access == os.O_RDONLY && (errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL))
 }
 
 // Remove implements store.Disk.

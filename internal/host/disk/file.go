@@ -36,7 +36,7 @@ const (
 )
 
 func (f *file) open(path string, flags int, mode os.FileMode, direct bool) (err error) {
-	if f.handle, err = os.OpenFile(path, os.O_RDWR|flags, mode); err != nil {
+	if f.handle, err = os.OpenFile(path, flags, mode); err != nil {
 		return err
 	}
 	f.suspect = !direct || f.control("bypass the cache of", bypassCache) != nil

@@ -33,7 +33,7 @@ func deviceOf(info fs.FileInfo) uint64 {
 // Write makes a new file whose content is durable.
 func (o Objects) Write(path string, data store.Parts) error {
 	var f file
-	if err := f.open(path, os.O_CREATE|os.O_EXCL, sharedFile, true); err != nil {
+	if err := f.open(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, sharedFile, true); err != nil {
 		return err
 	}
 	return errors.Join(o.fill(&f, data), f.handle.Close())

@@ -1,0 +1,244 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tideline/internal/hashtree"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// holder is a survivor without whose directory the new cluster cannot have all that the seed keeps.
+type holder struct {
+	node wire.NodeID
+	// last is the start of the last frame that is needed of it.
+	last wire.Position
+}
+
+func (h *holder) Fields(c *wire.Codec) {
+	wire.Uint(c, &h.node)
+	wire.Uint(c, &h.last)
+}
+
+// CheckHoldersStay returns an error if the new cluster would leave out a survivor that it needs.
+func (s *Salvage) CheckHoldersStay(members []wire.Member) error {
+	for _, h := range s.holders {
+		if !slices.ContainsFunc(members, func(member wire.Member) bool { return member.ID == h.node }) {
+			return fmt.Errorf("some of the entries that are kept are only in the directory of replica %d, so it must be among "+
+				"the [[members]]. Replace it later, once the others have filled in", h.node)
+		}
+	}
+	return nil
+}
+
+// Holders lists the replicas whose directories have entries that are kept, and that the archive lacks.
+func (s *Salvage) Holders() (nodes []wire.NodeID) {
+	for _, h := range s.holders {
+		nodes = append(nodes, h.node)
+	}
+	return nodes
+}
+
+// need notes that the new cluster will get a frame from a survivor.
+func (s *Salvage) need(found copyOf) {
+	node := found.from.Manifest.Node
+	s.holders = slices.DeleteFunc(s.holders, func(h holder) bool { return h.node == node })
+	s.holders = append(s.holders, holder{node, found.frame.Start()})
+	if !found.sealed {
+		s.unsealed = append(s.unsealed, found.frame)
+	}
+}
+
+// gap is a part of the log in which no frame is whole.
+type gap struct {
+	store.Range
+	// before and after are its neighbours, if they were read. They tell which entries it held.
+	before, after wire.Frame
+}
+
+func (g gap) describe(log *state.State) string {
+	first, end := "", "up to the next segment's"
+	switch {
+	case g.before != nil:
+		first = fmt.Sprintf("from index %d ", g.before.EndIndex())
+	case g.From == 0:
+		first = "from index 0 "
+	}
+	switch {
+	case g.after != nil:
+		end = fmt.Sprintf("before index %d", g.after.FirstIndex())
+	case g.To == log.Mark.End:
+		end = fmt.Sprintf("before index %d", log.Entries())
+	}
+	return fmt.Sprintf("the log from %v to %v, which held the entries %s%s,", g.From, g.To, first, end)
+}
+
+// gapFinder is given the whole frames of a range in order, and finds what lies between them.
+type gapFinder struct {
+	next     wire.Position
+	previous wire.Frame
+	gaps     []gap
+}
+
+func (f *gapFinder) add(frame wire.Frame) {
+	f.skipTo(frame.Start(), frame)
+	f.next = frame.End()
+	f.previous = frame
+}
+
+func (f *gapFinder) skipTo(end wire.Position, after wire.Frame) {
+	if f.next < end {
+		// Only the headers are kept, since each frame holds on to the chunk that it was read in.
+		f.gaps = append(f.gaps, gap{store.Range{From: f.next, To: end}, headerOf(f.previous), headerOf(after)})
+	}
+}
+
+func headerOf(frame wire.Frame) wire.Frame {
+	return slices.Clone(frame[:min(len(frame), wire.FrameHeaderBytes)])
+}
+
+// findGaps reads all that the new cluster can get only from these disks, as it will have to.
+func (s *Salvage) findGaps(survivors []survivor) (err error) {
+	log := s.State
+	finder := gapFinder{next: unarchived(log)}
+	for rest := (store.Range{From: finder.next, To: log.Mark.End}); rest.From < rest.To; {
+		rest.From, err = walk(survivors, rest, func(found copyOf) bool {
+			if !log.History.Holds(found.frame) {
+				return false
+			}
+			finder.add(found.frame)
+			s.need(found)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		search := rest.InFirstSegment()
+		for _, from := range survivors {
+			if search.To, err = from.NextFrame(from.disk, log.History, search); err != nil {
+				return err
+			}
+		}
+		rest.From = search.To
+	}
+	finder.skipTo(log.Mark.End, nil)
+	for _, g := range finder.gaps {
+		s.damaged("%s is whole neither here nor in the archive; it cannot be read unless another survivor brings it",
+			g.describe(log))
+	}
+	return nil
+}
+
+// ReadArchive reads every archived segment, and adds what is damaged there to the salvage's damage.
+func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
+	log := s.State
+	reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
+	finder := gapFinder{next: log.Deleted.Start()}
+	for rest, failures := (store.Range{From: finder.next, To: log.Archived.Start()}), 0; rest.From < rest.To; {
+		frames, trouble := reader.Medium(archive).Frames(log.History, rest, chunkBytes)
+		for _, frame := range frames {
+			finder.add(frame)
+			rest.From = frame.End()
+			failures = 0
+		}
+		if trouble == nil {
+			continue
+		}
+		if !errors.Is(trouble, store.ErrDamaged) {
+			return trouble
+		}
+		if failures++; failures < tries {
+			continue
+		}
+		failures = 0
+		if rest.From, err = reader.NextFrame(archive, rest.InFirstSegment()); err != nil {
+			return err
+		}
+	}
+	finder.skipTo(log.Archived.Start(), nil)
+	for _, g := range finder.gaps {
+		s.damaged("%s is damaged or absent in the archive", g.describe(log))
+	}
+	return nil
+}
+
+// putBack uploads the committed segments that the archive should have, and that only the survivors do. If the log records one
+// as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
+func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
+	log := salvage.State
+	end := max(log.Archived, min(s.end(), salvage.commit.Segment()))
+	for segment := log.Deleted; segment < end; segment++ {
+		name := store.ArchiveName(log.History, segment)
+		if s.has(name) {
+			continue
+		}
+		var frames []wire.Frame
+		whole := store.WholeSegment(segment)
+		reached, err := walk(survivors, whole, func(found copyOf) bool {
+			if !log.History.Holds(found.frame) {
+				return false
+			}
+			frames = append(frames, found.frame)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		if reached < whole.To {
+			continue
+		}
+		upload := store.Upload{Segment: segment, History: log.History, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
+		if _, err := upload.Run(store.Devices{Archive: s.archive}); err != nil {
+			return fmt.Errorf("the archive lacks %s, which a survivor has, and it could not be put back: %w", name, err)
+		}
+		salvage.PutBack++
+	}
+	return nil
+}
+
+// findHoles goes by the listing alone. To read everything is the work of ReadArchive, or of the new cluster's scrub.
+func (s *shelf) findHoles(salvage *Salvage) error {
+	log := salvage.State
+	isAbsent := func(segment wire.Segment) bool { return !s.has(store.ArchiveName(log.History, segment)) }
+	var neighbours []wire.Segment
+	for segment := log.Deleted; segment < log.Archived; segment++ {
+		if from := segment; isAbsent(from) {
+			for segment+1 < log.Archived && isAbsent(segment+1) {
+				segment++
+			}
+			salvage.damaged("segments %d to %d are not in the archive; their entries cannot be read until the objects "+
+				"are put back", from, segment)
+			neighbours = append(neighbours, from-1, segment+1)
+		}
+	}
+	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.
+	if end := s.end(); end > max(log.Archived+store.UploadsAhead, log.Mark.End.Segment()) {
+		salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, log.Archived)
+	}
+	return s.checkHashesAround(salvage, neighbours)
+}
+
+// checkHashesAround looks for whole segments whose page of hashes went with a hole. No replica would accept them.
+func (s *shelf) checkHashesAround(salvage *Salvage, neighbours []wire.Segment) error {
+	log := salvage.State
+	reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
+	for _, segment := range neighbours {
+		if segment < log.Deleted || !log.Hashes.Covers(segment) {
+			continue
+		}
+		_, err := reader.SegmentHash(s.archive, segment)
+		if errors.Is(err, store.ErrDamaged) {
+			log.Hashes = hashtree.Tree{}
+			salvage.damaged("the hash of segment %d is lost too, so the new cluster will check the segments before %d by "+
+				"their CRCs alone, and would not notice a deliberate edit", segment, log.Archived)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
