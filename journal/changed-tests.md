@@ -138,3 +138,9 @@ The fifth audit read the tests and checks that changed after that review, up to 
 | the rig of package `feed` | It can hold back read jobs, and have an archive. | As strict. Both are off unless a test asks. |
 | the check on a resumed client's numbers, in `traffic/tries.go` | Once the client has sent an append, it ignores answers to `LastSequence`. | The old check was wrong: a late second answer counts the client's own appends. The new one is **a little looser** than it need be. It no longer sees a client that appends before it has had any answer. It should stop listening only after a successful answer, and now does. |
 | `checkAnswered`, in package `conduct` | New: a leader that nobody answers must step down. | Stricter. |
+
+## The rescue commands
+
+| test | what changed | why |
+| --- | --- | --- |
+| `TestInspectTellsDamageFromWhatIsOrdinary`, row "listed gap" | The empty directory is founded as replica 2, where it was replica 1. | To found the only survivor on an empty directory is now refused (L15). The assertion is the same. |

@@ -24,7 +24,7 @@ These options were compared by argument. Only the third was built.
 
 The old ID left in a config. Another list of members. A cut-off seed. A seed made on the worse survivor and planted
 over the better. `found` without `--seed`, which would found an empty log: a seeded ID begins with `5eed` so that this
-can be seen. Not refused: emptying the only survivor before the others have filled in.
+can be seen. Founding the only survivor on another directory, or leaving it out: see [L15](L15-emptying-the-only-copy.md).
 
 ## Not replaying 2 TB
 
@@ -78,5 +78,5 @@ the same archive twice would issue the same IDs twice.
 - A survivor's uncommitted tail is kept, because it may have been acknowledged. If that tail seals a segment, the
   segment is filed under the dead cluster. Should the dead cluster have archived another segment of that number, the
   salvage sees it and prefers it. But if the archive was unreadable and the operator went on despite that, or the dead
-  cluster runs again, one can overwrite the other.
+  cluster runs again, the later upload is refused: see [L16](L16-forced-restart-keeps-all.md).
 - A gap that no survivor and no archive can fill stays for ever, and nothing after it is archived.

@@ -168,11 +168,15 @@ func TestAClusterThatWasRescuedCanBeRescuedAgain(t *testing.T) {
 			s.write(lockstep.Append("", 0, "s", nil))
 		}
 		must(t, s.Wait(2*time.Second))
-		want := s.Members[0].Status().Entries
+		want := s.fromArchive().State
 		s.die(1, 2, 3, 4)
+		survivor := s.fromSurvivor(0).State
 		s.archive = s.copyArchive(1, func(name string) bool { return !isState(name) || !strings.HasPrefix(name, s.id.String()) })
-		if salvage := s.fromSurvivor(0); salvage.State.Entries() != want || salvage.Damage != nil {
-			t.Errorf("%d of %d entries are kept: %q", salvage.State.Entries(), want, salvage.Damage)
+		_, replayed, err := s.wreck(s.id).fromArchive(survivor)
+		must(t, err)
+		if got := replayed.State; got.Mark != want.Mark || got.Issued != want.Issued || replayed.Damage != nil {
+			t.Errorf("the replay ends at %v with %d IDs issued, and not at %v with %d: %q",
+				got.Mark, got.Issued, want.Mark, want.Issued, replayed.Damage)
 		}
 	}
 }
