@@ -148,7 +148,7 @@ func New(config Config) (*Client, error) {
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {
-		c.dial = dialTCP
+		c.dial = socket.DialTCP
 	}
 	c.dial = socket.Credentials{TLS: config.TLS, User: config.User, Password: config.Password}.Over(c.dial)
 	return c, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"tideline/internal/caller"
@@ -17,24 +16,10 @@ import (
 // signOfLifeBytes is how much of an unfinished message shows that its connection is slow rather than dead.
 const signOfLifeBytes = 64 << 10
 
-// A process with a crowd of clients has their connections served by a few pollers, which costs far less than waking a
-// goroutine for each message. An ordinary program never starts one.
-const crowd = 64
-
-var (
-	openLinks atomic.Int64
-	pollers   = poll.NewGroup(8)
-)
-
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := socket.DialTCP(ctx, addr)
-	if err == nil && openLinks.Load() > crowd {
-		conn = pollers.Adopt(conn)
-	}
-	return conn, err
-}
-
 // link is one connection: a goroutine that dials and then reads, and one that writes.
+//
+// Both wait for the client's lock, so the client never puts its connections on a shared poller, where one client's wait
+// would be everyone's. Only the load generator does, through Config.Dial.
 type link struct {
 	client *Client
 	id     caller.Link
@@ -102,8 +87,6 @@ func nudge(ready chan struct{}) {
 }
 
 func (l *link) run(ctx context.Context, addr string) error {
-	openLinks.Add(1)
-	defer openLinks.Add(-1)
 	conn, err := l.client.dial(ctx, addr)
 	if err != nil {
 		return err

@@ -42,8 +42,8 @@ type Placement struct {
 	Pollers *poll.Group
 }
 
-// pollersFor makes a poller for some of a group's clients, unless the group is so small that the Go client itself
-// would give each a goroutine. A few busy clients are faster that way.
+// pollersFor makes a poller for some of a group's clients, unless the group is small. A few busy clients are
+// faster with goroutines of their own.
 func pollersFor(groupCount int) *poll.Group {
 	if groupCount <= 64 {
 		return nil
