@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"tideline/internal/config"
@@ -23,14 +24,36 @@ const (
 	// readyTimeout is lost to each other replica that is silent too. It allows for a TLS handshake between distant sites.
 	readyTimeout     = 700 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
+	// askEvery bounds how often a replica is asked whether it is ready, however many connections wait.
+	askEvery = 50 * time.Millisecond
+	// holdLimit is how long a connection waits for an election. A reset would double the client's back-off, so that it
+	// came back long after the new leader. The limit is for a client that could reach a majority when the watchdog cannot.
+	holdLimit = 2 * time.Second
 )
+
+// readiness is what came of asking a replica.
+type readiness int
+
+const (
+	silent  readiness = iota
+	unready           // It answers, but has no leader or is catching up.
+	ready
+)
+
+// fallback is another replica, with its latest answer.
+type fallback struct {
+	wire.Member
+	asking     sync.Mutex // Guards the rest.
+	readiness  readiness
+	answeredAt time.Time
+}
 
 // forwarder passes new connections to other replicas, for the length of one freeze.
 type forwarder struct {
 	ctx     context.Context
 	stop    context.CancelFunc // Resets every forwarded connection, so that the clients come back to the thawed replica.
 	keyring *security.Keyring  // Nil without security.
-	members []wire.Member
+	others  []*fallback
 	places  chan struct{} // Holds a token for each connection.
 }
 
@@ -46,7 +69,11 @@ func newForwarder(encodedList []byte) (*forwarder, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	return &forwarder{ctx: ctx, stop: stop, keyring: keyring, members: list.Members, places: make(chan struct{}, maxForwarded)}, nil
+	f := &forwarder{ctx: ctx, stop: stop, keyring: keyring, places: make(chan struct{}, maxForwarded)}
+	for _, member := range list.Members {
+		f.others = append(f.others, &fallback{Member: member})
+	}
+	return f, nil
 }
 
 // take never waits.
@@ -76,7 +103,7 @@ func (f *forwarder) forward(accepted net.Conn) {
 		}
 		client = secured
 	}
-	replica := f.dialReadyReplica()
+	replica := f.awaitReadyReplica()
 	if replica == nil {
 		return
 	}
@@ -89,28 +116,53 @@ func (f *forwarder) forward(accepted net.Conn) {
 	}
 }
 
+// awaitReadyReplica returns a connection to another replica, or nil. It waits only while one may soon be ready.
+func (f *forwarder) awaitReadyReplica() net.Conn {
+	deadline := time.Now().Add(holdLimit)
+	for {
+		connection, anyUnready := f.dialReadyReplica()
+		if connection != nil || !anyUnready || f.ctx.Err() != nil || time.Now().After(deadline) {
+			return connection
+		}
+		time.Sleep(askEvery)
+	}
+}
+
 // dialReadyReplica returns nil if none is ready. A frozen replica never is, so two watchdogs cannot forward to each other.
-func (f *forwarder) dialReadyReplica() net.Conn {
-	for _, at := range rand.Perm(len(f.members)) {
-		member := f.members[at]
-		if !f.isReady(member) {
+func (f *forwarder) dialReadyReplica() (_ net.Conn, anyUnready bool) {
+	for _, at := range rand.Perm(len(f.others)) {
+		other := f.others[at]
+		if answer := f.readinessOf(other); answer != ready {
+			anyUnready = anyUnready || answer == unready
 			continue
 		}
 		ctx, cancel := context.WithTimeout(f.ctx, readyTimeout)
-		connection, err := socket.DialTCP(ctx, member.Kafka)
+		connection, err := socket.DialTCP(ctx, other.Kafka)
 		cancel()
 		if err != nil {
 			continue
 		}
 		if f.keyring != nil {
-			return tls.Client(connection, f.keyring.ToPeer(member.ID))
+			connection = tls.Client(connection, f.keyring.ToPeer(other.ID))
 		}
-		return connection
+		return connection, anyUnready
 	}
-	return nil
+	return nil, anyUnready
 }
 
-func (f *forwarder) isReady(member wire.Member) bool {
+// readinessOf shares one question among all the connections that wait for its answer.
+func (f *forwarder) readinessOf(other *fallback) readiness {
+	wantedAt := time.Now()
+	other.asking.Lock()
+	defer other.asking.Unlock()
+	if wantedAt.Sub(other.answeredAt) >= askEvery {
+		other.readiness = f.ask(other.Member)
+		other.answeredAt = time.Now()
+	}
+	return other.readiness
+}
+
+func (f *forwarder) ask(member wire.Member) readiness {
 	transport := &http.Transport{DisableKeepAlives: true}
 	scheme := "http://"
 	if f.keyring != nil {
@@ -120,10 +172,13 @@ func (f *forwarder) isReady(member wire.Member) bool {
 	client := http.Client{Transport: transport, Timeout: readyTimeout}
 	response, err := client.Get(scheme + member.HTTP + "/readyz")
 	if err != nil {
-		return false
+		return silent
 	}
 	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	if response.StatusCode != http.StatusOK {
+		return unready
+	}
+	return ready
 }
 
 // pass copies until the source ends. It hides the connections' types, or Go would splice them through two more descriptors.

@@ -66,13 +66,13 @@ func (w *watchdog) step() error {
 	if hasListener && w.missed >= frozenAfterBeats {
 		watched = append(watched, unix.PollFd{Fd: int32(listener), Events: unix.POLLIN})
 	}
-	ready, err := unix.Poll(watched, int(heartbeatEvery.Milliseconds()))
+	events, err := unix.Poll(watched, int(heartbeatEvery.Milliseconds()))
 	switch {
 	case err != nil:
 		return os.NewSyscallError("poll", err)
 	case watched[0].Revents != 0:
 		return w.receive()
-	case ready > 0:
+	case events > 0:
 		w.accept(listener)
 		return nil
 	}
