@@ -11,13 +11,11 @@ import (
 	"tideline/internal/config"
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
-	"tideline/internal/host/peer"
 	"tideline/internal/host/watchdog"
 	"tideline/internal/security"
 	"tideline/internal/transport/gate"
 	"tideline/internal/transport/poll"
 	"tideline/internal/transport/socket"
-	"tideline/internal/web"
 )
 
 // pollers serve the native door. More than a few would each find too little to do in a round.
@@ -66,11 +64,29 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 			return err
 		}
 	}
+	return m.openPorts(settings, log)
+}
+
+func (m *machine) openPorts(settings config.Config, log *slog.Logger) error {
+	files, err := budgetFiles()
+	if err != nil {
+		return err
+	}
+	if files.clients < settings.Limits.Connections {
+		log.Warn("the limit on open files allows fewer connections than limits.connections", "at_all_doors_together", files.clients)
+	}
+	// One user leaves two fifths of the files to others, as at each door.
+	users := gate.NewUserQuota(min(settings.NodeConnectionsPerUser(), files.clients*3/5))
+	users.Total = files.clients
 	door := gate.Options{
 		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
-		PerUser: settings.ConnectionsPerUser(), Users: gate.NewUserQuota(settings.NodeConnectionsPerUser()),
+		PerUser: settings.ConnectionsPerUser(), Users: users, Strangers: files.strangers,
 	}
-	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: peer.MaxConnections, Log: log}
+	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: files.peers, Strangers: files.strangers, Log: log}
+	for _, member := range settings.Members {
+		host, _, _ := net.SplitHostPort(member.Peer)
+		peers.Members = append(peers.Members, host)
+	}
 	if m.clients, err = m.guard(m.crowds, settings.Listening(settings.Addr), door); err != nil {
 		return err
 	}
@@ -84,7 +100,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	}
 	if settings.HTTP != "" {
 		// That door times its idle connections itself, since it knows which are waiting for a slow answer.
-		door.Strangers, door.Idle = web.MaxStrangers, 0
+		door.Strangers, door.Idle = files.webStrangers, 0
 		if m.web, err = m.guard(m.network, settings.Listening(settings.HTTP), door); err != nil {
 			return err
 		}

@@ -1,9 +1,12 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
+	"time"
 )
 
 // openFiles is how many files are kept open. A log of 2 TB has 30,000.
@@ -36,6 +39,21 @@ func newFileCache(path string, direct bool, access int) *fileCache {
 
 // use calls act with the file open. The flags matter only if it has to be opened.
 func (c *fileCache) use(name string, flags int, act func(*file) error) error {
+	return awaitDescriptor(func() error { return c.tryToUse(name, flags, act) })
+}
+
+// awaitDescriptor repeats a step for as long as the process or the system has no file descriptor to spare. That says
+// nothing about the disk, and passes as connections close. Meanwhile the disk only seems slow.
+func awaitDescriptor(step func() error) error {
+	for {
+		if err := step(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (c *fileCache) tryToUse(name string, flags int, act func(*file) error) error {
 	held := c.hold(name)
 	if held == nil {
 		return os.ErrClosed

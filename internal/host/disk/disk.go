@@ -177,7 +177,11 @@ func links(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t)
 
 // List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.
 func (d *Disk) List() ([]string, error) {
-	entries, err := os.ReadDir(d.path)
+	var entries []fs.DirEntry
+	err := awaitDescriptor(func() (err error) {
+		entries, err = os.ReadDir(d.path)
+		return err
+	})
 	var names []string
 	for _, entry := range entries {
 		if !entry.IsDir() {

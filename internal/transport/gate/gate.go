@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,12 +28,10 @@ const (
 	// LoginBytes bounds each message of a stranger.
 	LoginBytes = 4 << 10
 
-	defaultStrangers = 1024
+	// DefaultStrangers is how many connections may be logging in at a port.
+	DefaultStrangers = 1024
 	// strangerBytes is all that a stranger may send: its part of the TLS handshake, and then one whole TLS record.
 	strangerBytes = 24 << 10
-	// When every place is taken, a newcomer gets that of a stranger who has had it for fairTime. So silent connections
-	// cannot shut the port, and a crowd of honest ones is not made to start again for ever.
-	fairTime = time.Second
 	// idleChecks is how many times in a row a connection must be found unused to be idle.
 	idleChecks = 4
 	// complainEvery keeps strangers from filling the log.
@@ -49,7 +48,9 @@ type Options struct {
 	Users       *UserQuota    // How many one user may have at this port and others together. Nil is any number.
 	Strangers   int           // How many may be waiting for that, if not the default.
 	Idle        time.Duration // How long one may pass no byte in either direction. Zero is for ever.
-	Log         *slog.Logger
+	// Members are the hosts of the other replicas, for which some places among the strangers are kept.
+	Members []string
+	Log     *slog.Logger
 }
 
 type gate struct {
@@ -58,6 +59,9 @@ type gate struct {
 
 	mutex        sync.Mutex
 	strangers    list.List // Oldest first.
+	sources      map[netip.Addr]*source
+	familiar     map[netip.Addr]bool // Where members are, and where users have logged in from.
+	failures     int                 // Since the port became crowded, strangers who left less those who logged in.
 	admitted     int
 	byUser       map[string]int // How many of those each user has.
 	complainedAt time.Time
@@ -66,41 +70,38 @@ type gate struct {
 
 // Guard puts a gate before a listener.
 func Guard(listener net.Listener, options Options) net.Listener {
-	options.Strangers = cmp.Or(options.Strangers, defaultStrangers)
-	return &gate{Listener: listener, Options: options, byUser: make(map[string]int)}
+	options.Strangers = cmp.Or(options.Strangers, DefaultStrangers)
+	g := &gate{
+		Listener: listener, Options: options, byUser: make(map[string]int),
+		sources: make(map[netip.Addr]*source), familiar: make(map[netip.Addr]bool),
+	}
+	for _, host := range options.Members {
+		go g.welcome(host)
+	}
+	return g
 }
 
 func (g *gate) Accept() (net.Conn, error) {
-	raw, err := g.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	g.makeRoom()
-	c := &connection{Conn: raw, gate: g, arrived: time.Now()}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	c.place, c.timer = g.strangers.PushBack(c), time.AfterFunc(LoginTime, c.check)
-	if g.TLS != nil {
-		return tls.Server(c, g.TLS), nil
-	}
-	return c, nil
-}
-
-// makeRoom leaves later newcomers in the kernel's queue while it waits.
-func (g *gate) makeRoom() {
 	for {
+		raw, err := g.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		from := sourceOf(raw)
+		if !g.makeRoom(from) {
+			raw.Close()
+			continue
+		}
+		c := &connection{Conn: raw, gate: g, arrived: time.Now()}
+		c.ctx, c.cancel = context.WithCancel(context.Background())
 		g.mutex.Lock()
-		count, first := g.strangers.Len(), g.strangers.Front()
+		g.addStranger(c, from)
+		c.timer = time.AfterFunc(LoginTime, c.check)
 		g.mutex.Unlock()
-		if count < g.Strangers {
-			return
+		if g.TLS != nil {
+			return tls.Server(c, g.TLS), nil
 		}
-		if oldest := first.Value.(*connection); time.Since(oldest.arrived) >= fairTime {
-			oldest.Close()
-		} else {
-			time.Sleep(time.Millisecond)
-		}
+		return c, nil
 	}
 }
 
@@ -112,11 +113,13 @@ type connection struct {
 	cancel  context.CancelFunc
 	used    atomic.Bool
 	known   atomic.Bool // It has been admitted.
+	spoke   atomic.Bool // It has sent a byte.
 	meter   func(bytes int) error
 	heard   int // How much it sent before that. Only its reader touches this.
 
 	// The gate's mutex guards these.
 	place    *list.Element // Among the strangers, or nil.
+	source   *source
 	admitted bool
 	user     string
 	timer    *time.Timer
@@ -134,6 +137,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	if stranger {
 		c.heard += count
+		c.spoke.Store(c.heard > 0)
 	}
 	c.used.Store(true)
 	if c.meter != nil && err == nil {
@@ -165,14 +169,14 @@ func (c *connection) Close() error {
 	g := c.gate
 	g.mutex.Lock()
 	if c.place != nil {
-		g.strangers.Remove(c.place)
+		g.removeStranger(c, false)
 	}
 	if c.admitted {
 		g.admitted--
 		g.byUser[c.user]--
 		g.Users.release(c.user)
 	}
-	c.place, c.admitted = nil, false
+	c.admitted = false
 	c.timer.Stop()
 	g.mutex.Unlock()
 	c.cancel()
@@ -207,6 +211,9 @@ func within(accepted net.Conn) *connection {
 // Context ends when the connection is closed, so that no work is left waiting for a stranger who has been sent away.
 func Context(accepted net.Conn) context.Context { return within(accepted).ctx }
 
+// Close ends a connection at once. Its own Close would first wait to send TLS's farewell to a client that may not read.
+func Close(accepted net.Conn) { within(accepted).Close() }
+
 // Meter has count told of every read from a connection, which fails if count does. Call it before the first.
 func Meter(accepted net.Conn, count func(bytes int) error) { within(accepted).meter = count }
 
@@ -233,8 +240,8 @@ func AdmitUser(accepted net.Conn, user string) error {
 	if err := g.Users.take(user); err != nil {
 		return err
 	}
-	g.strangers.Remove(c.place)
-	c.place, c.admitted = nil, true
+	g.removeStranger(c, true)
+	c.admitted = true
 	c.known.Store(true)
 	c.user = user
 	g.admitted++

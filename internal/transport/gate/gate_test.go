@@ -63,7 +63,7 @@ func TestSilentStrangersCannotShutThePort(t *testing.T) {
 		user, _ := accept()
 		Admit(user)
 		var strangers []net.Conn
-		for range defaultStrangers {
+		for range DefaultStrangers {
 			stranger, _ := accept()
 			strangers = append(strangers, stranger)
 		}

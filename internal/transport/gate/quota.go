@@ -8,9 +8,12 @@ import (
 // UserQuota bounds each user's connections at all the gates that share it. A connection holds stacks and TLS buffers
 // that nothing else is charged for, so a quota for each port alone would let one user hold three times as much.
 type UserQuota struct {
+	// Total, unless it is 0, bounds the connections of everyone together. Set it before the first.
+	Total int
 	limit int
 
 	mutex sync.Mutex
+	all   int
 	held  map[string]int
 }
 
@@ -20,23 +23,28 @@ func NewUserQuota(limit int) *UserQuota {
 }
 
 func (q *UserQuota) take(user string) error {
-	if q == nil || user == "" {
+	if q == nil {
 		return nil
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.held[user] >= q.limit {
+	if q.Total > 0 && q.all >= q.Total {
+		return fmt.Errorf("this node has %d connections, which is all that its limit on open files allows", q.all)
+	}
+	if user != "" && q.held[user] >= q.limit {
 		return fmt.Errorf("user %q has %d connections to this node: close some, or raise quotas.connections", user, q.limit)
 	}
+	q.all++
 	q.held[user]++
 	return nil
 }
 
 func (q *UserQuota) release(user string) {
-	if q == nil || user == "" {
+	if q == nil {
 		return
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.all--
 	q.held[user]--
 }
