@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -60,8 +61,11 @@ func main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, "tideline:", err)
 	code := exitCodeOf(err)
+	if command.Name() == "serve" {
+		time.AfterFunc(lastWordsTime, func() { os.Exit(int(code)) }) // A replica that has halted must go, so that it can be restarted.
+	}
+	fmt.Fprintln(os.Stderr, "tideline:", err)
 	if code == exitUsage {
 		fmt.Fprintf(os.Stderr, "See '%s --help'.\n", command.CommandPath())
 	}

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"tideline/internal/config"
@@ -19,7 +17,8 @@ func newServeCommand() *cobra.Command {
 			"To make a new cluster, see 'tideline found'.",
 		Example: "  tideline serve --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) error {
-		log := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		log, flush := startLog(command.ErrOrStderr())
+		defer flush()
 		tuneRuntime(log)
 		return host.Serve(command.Context(), settings, log)
 	})
@@ -33,7 +32,9 @@ func newWatchdogCommand() *cobra.Command {
 		Hidden:  true,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return watchdog.Run(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			log, flush := startLog(command.ErrOrStderr())
+			defer flush()
+			return watchdog.Run(log)
 		},
 	}
 }
