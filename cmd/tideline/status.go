@@ -58,7 +58,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	for _, node := range status.Nodes {
 		if s := node.Status; s != nil {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\n",
-				node.ID, node.Addr, s.Role, s.Standing, s.Term, s.Entries, notesOn(node))
+				node.ID, node.Addr, s.Role, s.Standing, s.Term, s.Entries, notesOn(node, status))
 		} else if errors.Is(node.Err, client.ErrRelayAvoided) {
 			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\tnot asked: --relays shows it the password\n", node.ID, node.Addr, wire.Relay)
 		} else {
@@ -68,7 +68,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	return table.Flush()
 }
 
-func notesOn(node client.Node) string {
+func notesOn(node client.Node, cluster client.Status) string {
 	var notes []string
 	if wire.NodeID(node.ID).IsGateway() {
 		notes = append(notes, "gateway: keeps no log")
@@ -92,7 +92,20 @@ func notesOn(node client.Node) string {
 	if node.Status.Unconfirmed > 0 {
 		notes = append(notes, fmt.Sprintf("unconfirmed resumes: %d", node.Status.Unconfirmed))
 	}
+	if model := modelOf(cluster); node.Status.UsersDigest != model.Status.UsersDigest {
+		notes = append(notes, fmt.Sprintf("users differ from those of %d", model.ID))
+	}
 	return strings.Join(notes, ", ")
+}
+
+// modelOf is the node that the others are compared with: the leader, or else the first that answered.
+func modelOf(cluster client.Status) (model client.Node) {
+	for _, node := range cluster.Nodes {
+		if node.Status != nil && (model.Status == nil || node.ID == cluster.Leader) {
+			model = node
+		}
+	}
+	return model
 }
 
 func isRelay(node client.Node) bool { return wire.NodeID(node.ID).IsRelay() }
@@ -131,6 +144,7 @@ type reportJSON struct {
 	Archived     uint64 `json:"archived_segments"`
 	DiskFull     bool   `json:"disk_full"`
 	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
+	UsersDigest  uint32 `json:"users_digest,omitempty"`
 }
 
 func statusAsJSON(status client.Status) statusJSON {
@@ -144,7 +158,7 @@ func statusAsJSON(status client.Status) statusJSON {
 			row.Role, row.reportJSON = s.Role, &reportJSON{
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
-				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source,
+				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 			}
 		} else {
 			row.Error = node.Err.Error()

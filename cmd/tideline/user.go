@@ -29,8 +29,8 @@ func newUserCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "user",
 		Short: "Add, change, remove or list users",
-		Long: `Edit a file of users. Copy it to every replica afterwards: each takes it in within seconds, and ends the
-connections of users who have changed.
+		Long: `Edit a file of users. Copy it to every replica and relay afterwards: each takes it in within seconds, and ends
+the connections of users who have changed. 'tideline status --relays' shows any whose users differ.
 
 A right covers the names that begin with one of its prefixes, and '*' covers everything. A password is always drawn
 at random and printed once, alone on standard output. The file keeps only its hashes.`,
@@ -143,7 +143,7 @@ func (u *userCommand) save(command *cobra.Command, accounts security.Accounts) e
 	if err := accounts.Save(u.path); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(command.ErrOrStderr(), "Now copy %s to every replica.\n", u.path)
+	_, err := fmt.Fprintf(command.ErrOrStderr(), "Now copy %s to every replica and relay. 'tideline status --relays' shows any that differs.\n", u.path)
 	return err
 }
 

@@ -102,6 +102,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	inbox := owner.inbox
 	hub := session.NewHub(sessionLimits(settings.Quotas), inbox.clients)
 	hub.Urgent = inbox.urgent
+	hub.Keyring = machine.keyring
 	hub.OnRelay = settings.ID.IsRelay()
 	mesh := peer.NewMesh(ctx, peer.Options{
 		Cluster:     settings.Cluster,

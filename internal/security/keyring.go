@@ -9,9 +9,12 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -50,6 +53,7 @@ type contents struct {
 	authorities *x509.CertPool
 	certificate tls.Certificate
 	users       map[string]*User
+	usersDigest uint32
 }
 
 // Open reads a replica's files. It returns nil if the replica has no security.
@@ -72,16 +76,18 @@ func Open(settings config.Config) (*Keyring, error) {
 	return k, nil
 }
 
+// read gives the last content of a file that cannot be read, so that it holds up no change to the others.
 func (k *Keyring) read() (read texts, err error) {
+	read = k.current.Load().texts
 	paths := []string{k.files.CA, k.files.Cert, k.files.Key, k.files.Users}
 	for i, text := range []*string{&read.authorities, &read.certificate, &read.key, &read.users} {
-		content, err := os.ReadFile(paths[i])
-		if err != nil {
-			return texts{}, err
+		if content, readErr := os.ReadFile(paths[i]); readErr == nil {
+			*text = string(content)
+		} else {
+			err = errors.Join(err, readErr)
 		}
-		*text = string(content)
 	}
-	return read, nil
+	return read, err
 }
 
 // adopt takes the users and the certificates apart from each other, so that a certificate that has expired cannot keep
@@ -93,6 +99,8 @@ func (k *Keyring) adopt(read texts) error {
 	accounts, usersErr := parseAccounts([]byte(read.users))
 	if usersErr == nil {
 		next.users = succeed(old.users, accounts)
+		digest := sha256.Sum256([]byte(read.users))
+		next.usersDigest = binary.BigEndian.Uint32(digest[:])
 	} else {
 		usersErr = fmt.Errorf("%s: %w", k.files.Users, usersErr)
 	}
@@ -118,7 +126,8 @@ func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate
 	if err == nil {
 		var chain []*x509.Certificate
 		if chain, err = x509.ParseCertificates(bytes.Join(certificate.Certificate, nil)); err == nil {
-			err = k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth)
+			// A replica is its peers' client too.
+			err = cmp.Or(k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth), k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth))
 		}
 	}
 	if err != nil {
@@ -131,15 +140,17 @@ func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate
 // a file is not taken while it is being copied. What is wrong with a file is logged, and its last good content stays.
 func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 	var last texts
-	var unreadable bool
+	var unreadable, wrong bool
 	var warnedAt time.Time
 	for ticks := time.Tick(watchEvery); ; {
 		read, err := k.read()
 		if err != nil && !unreadable {
-			log.Error("cannot read a security file, so all stay as they were", "error", err)
+			log.Error("cannot read a security file, so its last content stays in use", "error", err)
 		}
-		if unreadable = err != nil; !unreadable && read == last && read != k.current.Load().texts {
-			k.reload(read, log)
+		unreadable = err != nil
+		// What was wrong is tried again, since a certificate that came early becomes right without changing.
+		if changed := read != k.current.Load().texts; read == last && (changed || wrong) {
+			wrong = !k.reload(read, changed, log)
 		}
 		last = read
 		if expiry := k.Expiry(); time.Until(expiry) < warnBefore && time.Since(warnedAt) > 24*time.Hour {
@@ -154,12 +165,22 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-func (k *Keyring) reload(read texts, log *slog.Logger) {
-	if err := k.adopt(read); err != nil {
+func (k *Keyring) reload(read texts, changed bool, log *slog.Logger) (good bool) {
+	err := k.adopt(read)
+	if err == nil {
+		log.Info("reloaded the security files", "users", len(k.current.Load().users), "certificate_expires", k.Expiry())
+	} else if changed {
 		log.Error("a security file is wrong, so its last good content stays in use", "error", err)
-		return
 	}
-	log.Info("reloaded the security files", "users", len(k.current.Load().users), "certificate_expires", k.Expiry())
+	return err == nil
+}
+
+// UsersDigest identifies the file of users that is in use, so that nodes can be compared. Without security it is 0.
+func (k *Keyring) UsersDigest() uint32 {
+	if k == nil {
+		return 0
+	}
+	return k.current.Load().usersDigest
 }
 
 // Expiry is when the replica's certificate runs out.

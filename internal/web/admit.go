@@ -114,6 +114,7 @@ func (v *visit) enter(openTo audience) error {
 	}
 	err := gate.AdmitUser(connection, v.user.Name)
 	if err == nil {
+		v.watchAccount(connection)
 		return nil
 	}
 	v.closeAfterwards()

@@ -60,6 +60,7 @@ type door struct {
 	origins *http.CrossOriginProtection
 	shares  sync.Map // From a user's name to its *share.
 	meters  sync.Map // From a connection to its *headerMeter.
+	watches sync.Map // Of each connection that a user has logged in on, its *accountWatch.
 	remotes sync.Map // From a member to its *Remote.
 }
 

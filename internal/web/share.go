@@ -96,6 +96,12 @@ func (m *headerMeter) reset(handling bool, payer *share) {
 // noteState keeps a connection's meter in step with the server.
 func (d *door) noteState(connection net.Conn, state http.ConnState) {
 	meter, found := d.meters.Load(connection)
+	if watch, watched := d.watches.Load(connection); watched {
+		watch.(*accountWatch).noteState(state)
+	}
+	if state == http.StateClosed {
+		d.watches.Delete(connection)
+	}
 	if !found || state != http.StateIdle && state != http.StateClosed {
 		return
 	}

@@ -28,6 +28,7 @@ type Status struct {
 	DiskFull     bool
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
+	UsersDigest  uint32 // Of the file of users that the node goes by. Its session fills this in.
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -74,6 +75,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.DiskFull)
 	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)
+	Uint(c, &s.UsersDigest)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

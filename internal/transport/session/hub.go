@@ -69,6 +69,8 @@ type Hub struct {
 	Urgent *queue.Queue[replica.Event]
 	// OnRelay must be set before any session opens, if this node is a relay.
 	OnRelay bool
+	// Keyring must be set then too, if the node has security.
+	Keyring *security.Keyring
 
 	limits   Limits
 	inbox    *Inbox

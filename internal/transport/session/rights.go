@@ -50,8 +50,11 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 		return replies
 	}
 	for _, reply := range replies {
-		if catalog, ok := reply.(*wire.Catalog); ok {
-			s.user.Censor(catalog)
+		switch reply := reply.(type) {
+		case *wire.Catalog:
+			s.user.Censor(reply)
+		case *wire.Status:
+			reply.UsersDigest = s.hub.Keyring.UsersDigest()
 		}
 	}
 	return replies
