@@ -144,3 +144,15 @@ The fifth audit read the tests and checks that changed after that review, up to 
 | test | what changed | why |
 | --- | --- | --- |
 | `TestInspectTellsDamageFromWhatIsOrdinary`, row "listed gap" | The empty directory is founded as replica 2, where it was replica 1. | To found the only survivor on an empty directory is now refused (L15). The assertion is the same. |
+
+## Tests that failed now and then
+
+An independent review checked the first two rows, which it did not write.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `make unit` and `make race` | The packages that import `localtest` run last, and one at a time. | As strict in what it checks. The two lists together are exactly `go list ./...`, and the eight in the second are all that start replicas. No flag, limit, timing, workload or seed changed, and each package still runs a test on each core. A failure in either list fails `make`. What is gone is chance load from other packages, which no test named or controlled. It did expose H6 and perhaps H8, and each now has a test that needs no load. |
+| `TestReplicasSendNothingToAnImpostor` | One listener serves all three cases. | As strict, and the port is never taken twice. A handshake is judged by the certificate that it was shown, so one left waiting from an earlier case cannot mislead. |
+| `TestServeExplainsWhyItCannotStart`, and the probe for free ports | A listener is shut down before it is closed, so that a forked child's copy does not keep the port. The probe had relied on `ForkLock`, which does not cover the time until the child's `exec`. | No assertion changed. `TestUnlistenFreesAPortThatAChildStillHolds` fails with a plain close. |
+| `freeAddress`, in package `bench` | It reserves a port, where it closed an ephemeral one that any connection could then take. | No assertion changed. |
+| `TestBadBatchesNeverReachTheLog`, `TestThreeThousandGroupsMoveToANewLeader`, the two tests of where the leader sends fetches, and in test/security `direct` and `TestKafkaProducerIDsBelongToTheirUsers` | They assumed that the leader stays, which nothing promises. A step is now run again if it failed **and the term has changed**, at most five times (`localtest.InOneReign`). `direct` also waits while a new coordinator loads. | Without an election they require what they did. A wrong offset, or a batch that should not be in the log, fails them whatever the term. |

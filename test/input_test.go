@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tideline/client"
+	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
@@ -130,7 +131,7 @@ func TestServeExplainsWhyItCannotStart(t *testing.T) {
 		squatter, err := net.Listen("tcp", address)
 		must(t, err)
 		run(t, "", "serve", "--config", stopped.ConfigPath).fails(1, address, "already in use")
-		squatter.Close()
+		must(t, local.Unlisten(squatter))
 	}
 
 	text, err := os.ReadFile(stopped.ConfigPath)

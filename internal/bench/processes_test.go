@@ -176,12 +176,9 @@ func TestPartsWithDifferentWorkloadsBothSayWhy(t *testing.T) {
 }
 
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return listener.Addr().String()
+	ports := localtest.Get(local.ReservePorts())(t)
+	t.Cleanup(ports.Release)
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(ports.First))
 }
 
 func TestFaultsAreRefusedOnAGivenCluster(t *testing.T) {

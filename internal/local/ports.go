@@ -105,12 +105,18 @@ func checkFree(members ...config.Member) error {
 }
 
 func probe(address string) error {
-	// A child that is forked while the probe is open would hold the port until it has started its own program.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	listener, err := socket.TCP{}.Listen(address)
 	if err != nil {
 		return err
+	}
+	return Unlisten(listener)
+}
+
+// Unlisten closes a TCP listener so that its port is free at once. To close it is not enough: a child that was forked while
+// it was open has a copy, until the child starts its own program. On Linux, shutdown(2) stops the copies listening too.
+func Unlisten(listener net.Listener) error {
+	if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		raw.Control(func(descriptor uintptr) { syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 	}
 	return listener.Close()
 }

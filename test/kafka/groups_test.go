@@ -1,7 +1,10 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/config"
+	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 )
 
@@ -81,55 +85,89 @@ func askUntil[Response kmsg.Response](c *cluster, request kmsg.Request, good fun
 	return response
 }
 
-func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
-	const groups, connections = 3000, 30
-	c := startCluster(t)
-	c.createTopic("t", 1)
-	list := &kmsg.ListGroupsRequest{Version: 2}
-	askUntil(c, list, func(listed *kmsg.ListGroupsResponse) bool { return listed.ErrorCode == 0 })
-	// each sends every group's request, on a few connections at once, before it reads any response.
-	each := func(request func(number int, name string) kmsg.Request, check func(number int, response kmsg.Response) int16) {
-		leader, lines, requests := c.leader(), []line{}, []kmsg.Request{}
-		for range connections {
-			lines = append(lines, c.dial(leader))
-		}
-		for number := range groups {
-			requests = append(requests, request(number, fmt.Sprint("group-", number)))
-			lines[number%connections].send(requests[number])
-		}
-		for number, request := range requests {
-			localtest.Must(t, kerr.ErrorForCode(check(number, lines[number%connections].receive(request))))
+const manyGroups = 3000
+
+// askEachGroup sends every group's request, on a few connections at once, before it reads any response.
+func askEachGroup[Response kmsg.Response](c *cluster, leader *local.Node, request func(number int) kmsg.Request,
+	check func(number int, response Response) int16) error {
+	const connections = 30
+	lines, requests := []line{}, []kmsg.Request{}
+	for number := range connections {
+		lines = append(lines, c.dial(leader))
+		defer lines[number].Close()
+	}
+	for number := range manyGroups {
+		requests = append(requests, request(number))
+		if _, err := lines[number%connections].Write(encode(requests[number])); err != nil {
+			return err
 		}
 	}
-	var members [groups]string
-	each(func(_ int, name string) kmsg.Request {
-		return &kmsg.JoinGroupRequest{Version: 3, Group: name, SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
-			Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
-	}, func(number int, response kmsg.Response) int16 {
-		members[number] = response.(*kmsg.JoinGroupResponse).MemberID
-		return response.(*kmsg.JoinGroupResponse).ErrorCode
+	for number, request := range requests {
+		response, answered := lines[number%connections].receive(request).(Response)
+		if !answered {
+			return errors.New("the leader hung up")
+		}
+		if err := kerr.ErrorForCode(check(number, response)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestThreeThousandGroupsMoveToANewLeader(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	var members [manyGroups]string
+	try := 0 // Groups that an unplanned election left half formed are abandoned.
+	prefix := func() string { return fmt.Sprint("group-", try, "-") }
+	name := func(number int) string { return fmt.Sprint(prefix(), number) }
+	awaitGroups := func(count int) {
+		askUntil(c, &kmsg.ListGroupsRequest{Version: 2}, func(listed *kmsg.ListGroupsResponse) bool {
+			isAbandoned := func(group kmsg.ListGroupsResponseGroup) bool { return !strings.HasPrefix(group.Group, prefix()) }
+			return listed.ErrorCode == 0 && len(slices.DeleteFunc(listed.Groups, isAbandoned)) == count
+		})
+	}
+	c.inOneReign(func(reign localtest.Reign) error {
+		try++
+		awaitGroups(0)
+		err := askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
+			return &kmsg.JoinGroupRequest{Version: 3, Group: name(number), SessionTimeoutMillis: 600_000, ProtocolType: "consumer",
+				Protocols: []kmsg.JoinGroupRequestProtocol{{Name: "range"}}}
+		}, func(number int, response *kmsg.JoinGroupResponse) int16 {
+			members[number] = response.MemberID
+			return response.ErrorCode
+		})
+		if err != nil {
+			return err
+		}
+		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
+			return &kmsg.SyncGroupRequest{Version: 3, Group: name(number), MemberID: members[number], Generation: 1}
+		}, func(_ int, response *kmsg.SyncGroupResponse) int16 { return response.ErrorCode })
 	})
-	each(func(number int, name string) kmsg.Request {
-		return &kmsg.SyncGroupRequest{Version: 3, Group: name, MemberID: members[number], Generation: 1}
-	}, func(_ int, response kmsg.Response) int16 { return response.(*kmsg.SyncGroupResponse).ErrorCode })
 
 	c.leader().Kill()
-	askUntil(c, list, func(listed *kmsg.ListGroupsResponse) bool { return len(listed.Groups) == groups })
-	each(func(number int, name string) kmsg.Request {
-		return &kmsg.OffsetCommitRequest{Version: 7, Group: name, MemberID: members[number], Generation: 1,
-			Topics: []kmsg.OffsetCommitRequestTopic{
-				{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}},
-			}}
-	}, func(_ int, response kmsg.Response) int16 {
-		return response.(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode
-	})
-	each(func(_ int, name string) kmsg.Request { return &kmsg.OffsetFetchRequest{Version: 5, Group: name} },
-		func(number int, response kmsg.Response) int16 {
-			if offset := response.(*kmsg.OffsetFetchResponse).Topics[0].Partitions[0].Offset; offset != int64(number) {
-				t.Fatalf("group %d has offset %d", number, offset)
-			}
-			return 0
+	c.inOneReign(func(reign localtest.Reign) error {
+		awaitGroups(manyGroups)
+		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
+			return &kmsg.OffsetCommitRequest{Version: 7, Group: name(number), MemberID: members[number], Generation: 1,
+				Topics: []kmsg.OffsetCommitRequestTopic{
+					{Topic: "t", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: int64(number)}}},
+				}}
+		}, func(_ int, response *kmsg.OffsetCommitResponse) int16 {
+			return response.Topics[0].Partitions[0].ErrorCode
 		})
+	})
+	c.inOneReign(func(reign localtest.Reign) error {
+		awaitGroups(manyGroups)
+		return askEachGroup(c, reign.Leader, func(number int) kmsg.Request {
+			return &kmsg.OffsetFetchRequest{Version: 5, Group: name(number)}
+		}, func(number int, response *kmsg.OffsetFetchResponse) int16 {
+			if response.ErrorCode == 0 && response.Topics[0].Partitions[0].Offset != int64(number) {
+				t.Fatalf("group %d has offset %d", number, response.Topics[0].Partitions[0].Offset)
+			}
+			return response.ErrorCode
+		})
+	})
 }
 
 func TestAStaticMemberRestartsWithoutARebalance(t *testing.T) {

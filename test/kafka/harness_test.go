@@ -63,6 +63,11 @@ func (c *cluster) eventually(what string, holds func() bool) {
 
 func (c *cluster) leader() *local.Node { return localtest.Get(c.Settle(c.ctx))(c.t) }
 
+func (c *cluster) inOneReign(step func(localtest.Reign) error) {
+	c.t.Helper()
+	localtest.InOneReign(c.t, c.Cluster, step)
+}
+
 func (c *cluster) follower() *local.Node { return c.Node(c.leader().ID()%5 + 1) }
 
 var franzTiming = []kgo.Opt{

@@ -75,8 +75,18 @@ func TestBadBatchesNeverReachTheLog(t *testing.T) {
 		"a zstd bomb":    {compressed(t, bomb, kgo.ZstdCompression()), kerr.MessageTooLarge},
 	}
 	producer := c.dial(c.leader())
+	verdictOn := func(batch wire.Batch) (code int16) {
+		c.inOneReign(func(localtest.Reign) error {
+			code = producer.ask(produceOf("t", batch)).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode
+			if code == kerr.NotLeaderForPartition.Code || code == kerr.RequestTimedOut.Code {
+				return kerr.ErrorForCode(code)
+			}
+			return nil
+		})
+		return code
+	}
 	for name, bad := range examples {
-		code := producer.ask(produceOf("t", bad.batch)).(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode
+		code := verdictOn(bad.batch)
 		if code != bad.want.Code {
 			t.Errorf("%s: got %v, and want %v", name, kerr.ErrorForCode(code), bad.want)
 		}
@@ -84,8 +94,8 @@ func TestBadBatchesNeverReachTheLog(t *testing.T) {
 	if end := localtest.Get(c.native.End(c.ctx))(t); end.Index != 0 {
 		t.Errorf("the log has %d entries", end.Index)
 	}
-	if part := producer.ask(produceOf("t", good)).(*kmsg.ProduceResponse).Topics[0].Partitions[0]; part.ErrorCode != 0 {
-		t.Errorf("a good batch then gave %+v", part)
+	if code := verdictOn(good); code != 0 {
+		t.Errorf("a good batch then gave %v", kerr.ErrorForCode(code))
 	}
 }
 

@@ -185,13 +185,30 @@ func (l line) fetch(topic string, offset int64) kmsg.FetchResponseTopicPartition
 	return l.ask(fetchFrom(topic, offset)).(*kmsg.FetchResponse).Topics[0].Partitions[0]
 }
 
+// fetchFromLeaderUntil repeats a fetch on one connection. After an election it calls forget, and goes on at the new leader.
+func (c *cluster) fetchFromLeaderUntil(what string, forget func(), enough func(kmsg.FetchResponseTopicPartition) bool) {
+	c.inOneReign(func(reign localtest.Reign) (err error) {
+		forget()
+		toLeader := c.dial(reign.Leader)
+		c.eventually(what, func() bool {
+			response, answered := toLeader.ask(fetchFrom("s", 0)).(*kmsg.FetchResponse)
+			if !answered || reign.IsOver() {
+				err = fmt.Errorf("the leader hung up or was replaced before %s", what)
+				return true
+			}
+			return enough(response.Topics[0].Partitions[0])
+		})
+		return err
+	})
+}
+
 func TestTheLeaderSteersFetchesToFollowers(t *testing.T) {
 	c := startCluster(t)
 	localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "s"}))(t)
-	leader, steered := c.leader(), map[int32]bool{}
-	toLeader, served := c.dial(leader), 0
-	c.eventually("every follower is named", func() bool {
-		if part := toLeader.fetch("s", 0); len(part.RecordBatches) > 0 {
+	steered, served := map[int32]bool{}, 0
+	forget := func() { steered, served = map[int32]bool{}, 0 }
+	c.fetchFromLeaderUntil("every follower is named", forget, func(part kmsg.FetchResponseTopicPartition) bool {
+		if len(part.RecordBatches) > 0 {
 			served++
 		} else if part.PreferredReadReplica > 0 {
 			steered[part.PreferredReadReplica] = true
@@ -260,10 +277,10 @@ func TestFetchesAreSteeredToRelays(t *testing.T) {
 		localtest.Must(t, localtest.Get(c.AddRelay())(t).Start())
 	}
 	// Once all four are fit, the followers are spared.
-	toLeader := c.dial(c.leader())
 	var latest []int32
-	c.eventually("four redirections in a row name the four relays", func() bool {
-		if to := toLeader.fetch("s", 0).PreferredReadReplica; to > 0 {
+	forget := func() { latest = nil }
+	c.fetchFromLeaderUntil("four redirections in a row name the four relays", forget, func(part kmsg.FetchResponseTopicPartition) bool {
+		if to := part.PreferredReadReplica; to > 0 {
 			latest = append(latest[max(0, len(latest)-3):], to)
 		}
 		return slices.Equal(slices.Sorted(slices.Values(latest)), []int32{1001, 1002, 1003, 1004})

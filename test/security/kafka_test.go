@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -55,9 +57,28 @@ func produceOf(topic string, batch wire.Batch) *kmsg.ProduceRequest {
 	}}}
 }
 
+// These find codes anywhere in a printed response. A new leader says COORDINATOR_LOAD_IN_PROGRESS (14) or NOT_COORDINATOR (16)
+// for a moment. An old one may also say NOT_LEADER_OR_FOLLOWER (6), REQUEST_TIMED_OUT (7) or NOT_CONTROLLER (41).
+var (
+	leaderChanged = regexp.MustCompile(`ErrorCode:(6|7|14|16|41)\b`)
+	stillLoading  = regexp.MustCompile(`ErrorCode:(14|16)\b`)
+)
+
 // direct sends a request to the leader as it is, without the checks that a client would make first.
 func direct[Response kmsg.Response](c *cluster, kafka *kgo.Client, request kmsg.Request) Response {
-	return localtest.Get(kafka.Broker(int(c.leader().ID())).Request(c.ctx, request))(c.t).(Response)
+	c.t.Helper()
+	var response kmsg.Response
+	localtest.InOneReign(c.t, c.Cluster, func(reign localtest.Reign) (err error) {
+		c.eventually("the leader has loaded its groups", func() bool {
+			response, err = kafka.Broker(int(reign.Leader.ID())).Request(c.ctx, request)
+			return err != nil || !stillLoading.MatchString(fmt.Sprintf("%+v", response)) || reign.IsOver()
+		})
+		if printed := fmt.Sprintf("%+v", response); err == nil && leaderChanged.MatchString(printed) {
+			return errors.New(printed)
+		}
+		return err
+	})
+	return response.(Response)
 }
 
 func TestKafkaDoorTurnsStrangersAway(t *testing.T) {
@@ -172,8 +193,14 @@ func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 		return kerr.ErrorForCode(direct[*kmsg.ProduceResponse](c, kafka, produceOf("shared", batch)).Topics[0].Partitions[0].ErrorCode)
 	}
 	c.expect("her first", send(alice, 0, 0, "first"), nil)
-	c.expect("his taking her next number", send(bob, 0, 1, "stolen"), kerr.NotEnoughReplicas)
-	c.expect("his insisting on it", send(bob, 0, 1, "stolen"), kerr.OutOfOrderSequenceNumber)
+	localtest.InOneReign(t, c.Cluster, func(localtest.Reign) error {
+		thief := c.franzAs("bob") // To insist, he must send both on one new connection.
+		taking, insisting := send(thief, 0, 1, "stolen"), send(thief, 0, 1, "stolen")
+		if taking != kerr.NotEnoughReplicas || insisting != kerr.OutOfOrderSequenceNumber {
+			return fmt.Errorf("his taking her next number gave %v, and his insisting on it %v", taking, insisting)
+		}
+		return nil
+	})
 	c.expect("his own sequence", send(bob, 5, 0, "his"), nil)
 	c.expect("her retry", send(alice, 0, 0, "first"), nil)
 	c.expect("her second", send(alice, 0, 1, "second"), nil)
