@@ -6,7 +6,7 @@
 .NOTPARALLEL:
 
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -78,6 +78,11 @@ sweep: build
 	bin/tideline sim --seeds $(SEEDS) --kafka
 	bin/tideline sim --seeds $(NEW_SEEDS)
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
+
+# The black-box check of docs/promises.md, on real processes. It needs root, and is no part of `make test`.
+ROUNDS ?= doctored all
+promises: build
+	test/promises/run $(ROUNDS)
 
 # Plants bugs one at a time, and prints how soon the ordinary sweep catches each. BUGS may name some bugs or areas.
 mutants:

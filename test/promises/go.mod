@@ -1,0 +1,19 @@
+module promises
+
+go 1.26.0
+
+require (
+	github.com/twmb/franz-go v1.22.5
+	github.com/twmb/franz-go/pkg/kmsg v1.15.3
+	golang.org/x/sys v0.50.0
+)
+
+require (
+	github.com/golang/snappy v1.0.0 // indirect
+	github.com/klauspost/compress v1.20.5 // indirect
+	github.com/pierrec/lz4/v4 v4.2.1 // indirect
+)
+
+require tideline v0.0.0
+
+replace tideline => ../..

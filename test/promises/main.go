@@ -1,0 +1,311 @@
+// Promises records what clients send to a Tideline cluster and get back while its nodes fail, and holds that record to the
+// promises in docs/promises.md. See README.md.
+package main
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/gob"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+var options struct {
+	seed               uint64
+	jobs, repeat       int
+	load               float64
+	allow, out         string
+	verbose, lyingDisk bool
+	keep               bool
+}
+
+var titles = strings.Split(`confirmed appends are never lost;one order;linearizable reads;at most once;appends resume in 5 s;`+
+	`catch up before voting or answering;nothing is saved with no majority;refused is absent;atomic appends;conditions;`+
+	`dense and unchanged;order of appends;reads have no gap or repeat;client IDs and numbers;saved is true for twins;`+
+	`Kafka groups;true refusals of reads;nodes rejoin and never crash;damage is repaired;a connected holder;the excused loss;`+
+	`lost majority, foreign directory;steady leadership;one slow machine;handover and orderly restart;replacing a member;`+
+	`retention and the archive;a full disk;follows outlast outages;restore and forced restart;limits of size;exit codes and verify;`+
+	`full size and distance;strangers;rights;client IDs belong to users;removed users, passwords;one client cannot hurt the rest;`+
+	`relay's key, browsers`, ";")
+
+func main() {
+	if len(os.Args) == 4 && os.Args[1] == "disk" {
+		size, _ := strconv.Atoi(os.Args[3])
+		serveDisk(os.Args[2], size)
+		return
+	}
+	flag.Uint64Var(&options.seed, "seed", 0, "decides the faults and the requests (default: random)")
+	flag.IntVar(&options.jobs, "jobs", min(2, 1+runtime.NumCPU()/8), "rounds at a time; each wants 4 cores and 5 GB")
+	flag.IntVar(&options.repeat, "repeat", 1, "play each round under so many seeds")
+	flag.Float64Var(&options.load, "load", 1, "scales the clients' rates; try 0.3 on two cores")
+	flag.StringVar(&options.allow, "allow", "", "narrowings that are not to count in the exit code, such as N1,N9")
+	flag.StringVar(&options.out, "out", "bin/broken-promises", "where a broken round's logs and history are kept")
+	flag.BoolVar(&options.keep, "keep", false, "keep the logs of sound rounds too")
+	flag.BoolVar(&options.verbose, "v", false, "print each fault")
+	flag.BoolVar(&options.lyingDisk, "lying-disks", false, "disks ignore flushes, so the round power must fail")
+	var names []string
+	for args := os.Args[1:]; len(args) > 0; args = flag.Args() {
+		if !strings.HasPrefix(args[0], "-") {
+			names, args = append(names, args[0]), args[1:]
+		}
+		flag.CommandLine.Parse(args)
+	}
+	options.seed = cmp.Or(options.seed, 1+rand.Uint64N(1e6))
+	known := append(slices.Clone(rounds), selfTest)
+	named := func(name string) *round {
+		if i := slices.IndexFunc(known, func(r *round) bool { return r.name == name }); i >= 0 {
+			return known[i]
+		}
+		return nil
+	}
+	if len(names) == 2 && names[0] == "inside" {
+		playInside(named(names[1]))
+	} else if len(names) == 2 && names[0] == "judge" {
+		v := judgeOf(loadHistory(names[1]))
+		v.print(0)
+		os.Exit(summarize([]*Verdict{v}))
+	}
+	var chosen []*round
+	for _, name := range names {
+		if name == "all" {
+			chosen = append(chosen, rounds...)
+		} else {
+			chosen = append(chosen, named(name))
+		}
+	}
+	if len(chosen) == 0 || slices.Contains(chosen, nil) {
+		fmt.Println("usage: run all | ROUND... | doctored | judge HISTORY [flags]")
+		for _, r := range rounds {
+			fmt.Printf("  %-11s %s\n", r.name, r.about)
+		}
+		flag.PrintDefaults()
+		os.Exit(2)
+	}
+	os.Exit(playAll(chosen))
+}
+
+func playAll(chosen []*round) int {
+	fmt.Printf("seed %d, %s\n", options.seed, os.Getenv("TIDELINE"))
+	interrupted := make(chan os.Signal, 1)
+	signal.Notify(interrupted, syscall.SIGINT, syscall.SIGTERM)
+	stop := make(chan struct{})
+	go func() { <-interrupted; close(stop) }()
+	var verdicts []*Verdict
+	var mu sync.Mutex
+	var playing sync.WaitGroup
+	turns := make(chan bool, options.jobs)
+	for i := range options.repeat {
+		for _, r := range chosen {
+			turns <- true
+			playing.Go(func() {
+				began := time.Now()
+				v := play(r, options.seed+uint64(i), stop)
+				mu.Lock()
+				verdicts = append(verdicts, v)
+				v.print(time.Since(began))
+				mu.Unlock()
+				<-turns
+			})
+		}
+	}
+	playing.Wait()
+	return summarize(verdicts)
+}
+
+// play runs a round in namespaces of its own. When it ends, so do all of its processes, mounts and links.
+func play(r *round, seed uint64, stop chan struct{}) *Verdict {
+	v := &Verdict{Round: r.name, Seed: seed, Unstaged: "it gave no verdict"}
+	dir, err := os.MkdirTemp("", "tideline-check")
+	must(err)
+	defer os.RemoveAll(dir)
+	self, _ := os.Executable()
+	process := exec.Command("unshare", "--mount", "--net", "--pid", "--mount-proc", "--kill-child", self, "inside", r.name,
+		fmt.Sprint("-seed=", seed), fmt.Sprint("-load=", options.load), fmt.Sprint("-v=", options.verbose), fmt.Sprint("-lying-disks=", options.lyingDisk))
+	process.Dir, process.Stdout, process.Stderr = dir, os.Stdout, os.Stderr
+	must(process.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- process.Wait() }()
+	select {
+	case <-ended:
+	case <-stop:
+		process.Process.Kill()
+	case <-time.After(8 * time.Minute):
+		process.Process.Kill()
+	}
+	if text, err := os.ReadFile(dir + "/logs/verdict.json"); err == nil {
+		json.Unmarshal(text, v)
+	}
+	if len(v.Breaches) > 0 || v.Unstaged != "" || options.keep {
+		kept := filepath.Join(options.out, fmt.Sprintf("%s-%d", r.name, seed))
+		exec.Command("sh", "-c", `rm -rf "$2"; mkdir -p "$2" && mv "$1"/logs/* "$2"`, "", dir, kept).Run()
+	}
+	return v
+}
+
+// attempt gives the reason for which a step could not be staged.
+func attempt(step func()) (why string, done bool) {
+	defer func() {
+		if r := recover(); r != nil {
+			reason, expected := r.(unstaged)
+			if why = string(reason); !expected {
+				panic(r)
+			}
+		}
+	}()
+	step()
+	return "", true
+}
+
+func playInside(r *round) {
+	salt := fnv.New64()
+	salt.Write([]byte(r.name))
+	h := &History{Round: r.name, Seed: options.seed, Fork: r.fork, began: time.Now(), Steady: map[string]string{}, Faults: map[string]int{}}
+	c := &cluster{History: h, plan: r, rules: map[*string]bool{}, random: rand.New(&lockedSource{source: rand.NewPCG(options.seed, salt.Sum64())})}
+	go func() {
+		for last := h.now(); ; last = h.now() {
+			if time.Sleep(20 * time.Millisecond); h.now()-last > 250*time.Millisecond {
+				record(h, &h.Spans, &Span{Kind: "stall", From: last, To: h.now()})
+				h.note("the recorder was stalled since %s", seconds(last))
+			}
+		}
+	}()
+	v := &Verdict{Round: r.name, Seed: options.seed}
+	why, ready := attempt(func() { c.setUp(); c.startLoad() })
+	if ready {
+		var played bool
+		if why, played = attempt(func() { r.play(c) }); played && r.fork == "" && r.diskMB == 0 {
+			why, played = attempt(func() { c.settle() })
+		}
+		if c.clients.conclude(); played && r.after != nil {
+			why, _ = attempt(func() { r.after(c) })
+		}
+		c.signal(syscall.SIGKILL, c.everyone())
+		h.mu.Lock() // For good: nothing more is recorded.
+		v = judgeOf(h)
+		if r == selfTest {
+			if reason, _ := attempt(func() { v.Checks = nil; why = map[bool]string{false: "the judge is wrong"}[doctor(h)] }); reason != "" {
+				why = reason
+			}
+		}
+	}
+	v.Unstaged = why
+	if os.MkdirAll("logs", 0o755); len(v.Breaches) > 0 {
+		file, err := os.Create("logs/history")
+		must(err)
+		packed, _ := gzip.NewWriterLevel(file, gzip.BestSpeed)
+		must(gob.NewEncoder(packed).Encode(h))
+		packed.Close()
+	}
+	text, _ := json.MarshalIndent(v, "", " ")
+	os.WriteFile("logs/faults.txt", []byte(fmt.Sprintf("Time 0 is %s\n%s\n", h.began.UTC().Format("15:04:05.000"), strings.Join(h.Notes, "\n"))), 0o644)
+	os.WriteFile("logs/verdict.json", text, 0o644)
+	os.Exit(0)
+}
+
+func loadHistory(path string) *History {
+	file, err := os.Open(path)
+	must(err)
+	packed, err := gzip.NewReader(file)
+	must(err)
+	h := new(History)
+	must(gob.NewDecoder(packed).Decode(h))
+	return h
+}
+
+func sum(counts map[string]int) (total int) {
+	for _, n := range counts {
+		total += n
+	}
+	return total
+}
+
+func (v *Verdict) print(took Time) {
+	var pauses []string
+	for _, kind := range slices.Sorted(maps.Keys(v.Pauses)) {
+		pauses = append(pauses, fmt.Sprintf("%s %.1f", kind, v.Pauses[kind]))
+	}
+	fmt.Printf("%-10s seed %d, %3.0f s: %d saved, %d refused, %d unknown, %d reads, %d faults, %d leaders. Longest pauses: %s\n", v.Round, v.Seed,
+		took.Seconds(), v.Counts["saved"], v.Counts["refused"], v.Counts["unknown"], v.Counts["reads"], sum(v.Faults), v.Counts["leaders"], strings.Join(pauses, ", "))
+	for _, b := range v.Breaches {
+		fmt.Printf("  BROKEN %s, %d times:\n    %s\n", strings.TrimSpace(b.Promise+" "+b.Narrowing), b.Count, strings.Join(b.Examples, "\n    "))
+	}
+	if v.Unstaged != "" {
+		fmt.Printf("  NOT STAGED: %s\n", v.Unstaged)
+	}
+}
+
+// summarize prints a verdict for each promise, and gives the exit code.
+func summarize(verdicts []*Verdict) int {
+	counts, faults := map[string]int{}, map[string]int{}
+	var outright, admitted, unplayed []string
+	for _, v := range verdicts {
+		for name, n := range v.Counts {
+			counts[name] += n
+		}
+		for name, n := range v.Faults {
+			faults[name] += n
+		}
+		if v.Unstaged != "" {
+			unplayed = append(unplayed, v.Round)
+		}
+	}
+	for i, title := range titles {
+		promise, checks, verdict := fmt.Sprint("P", i+1), 0, "held"
+		var where []string
+		for _, v := range verdicts {
+			checks += v.Checks[promise]
+			for _, b := range v.Breaches {
+				if b.Promise != promise {
+					continue
+				}
+				verdict, where = "BROKEN", append(where, strings.TrimSpace(fmt.Sprintf("%s-%d %s", v.Round, v.Seed, b.Narrowing)))
+				if b.Narrowing == "" {
+					outright = append(outright, promise)
+				} else if !slices.Contains(strings.Split(options.allow, ","), b.Narrowing) {
+					admitted = append(admitted, promise+" ("+b.Narrowing+")")
+				}
+			}
+		}
+		if checks == 0 {
+			verdict = "not checked"
+		}
+		fmt.Printf("%-4s %-36s %-11s %10d checks  %s\n", promise, title, verdict, checks, strings.Join(where, ", "))
+	}
+	fmt.Printf("%d rounds. %s\nfaults: %s\n", len(verdicts), list(counts), list(faults))
+	switch {
+	case len(outright) > 0:
+		fmt.Println("VERDICT: broken:", strings.Join(slices.Compact(outright), " "))
+		return 1
+	case len(unplayed) > 0:
+		fmt.Println("VERDICT: could not stage:", strings.Join(unplayed, " "))
+		return 2
+	case len(admitted) > 0:
+		fmt.Println("VERDICT: broken only as the documents admit:", strings.Join(slices.Compact(admitted), " "))
+		return 3
+	}
+	fmt.Println("VERDICT: nothing is broken, or only what was allowed")
+	return 0
+}
+
+func list(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s %d", name, counts[name]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,226 @@
+package main
+
+// Rounds in which a disk forgets what it acknowledged, and nobody within reach may know better.
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// forking has three replicas save some entries, and rolls one of them back so soon that no peer has noted its progress.
+func forking(c *cluster) {
+	n := c.ranked()
+	leader, victim, holder, behind := n[0], n[1], n[2], n[3:]
+	c.sleep(1, 2)
+	defer c.span("void", 0, "")()
+	thaw := c.freeze(victim)
+	time.Sleep(50 * time.Millisecond)
+	restore := rollback(c, victim)
+	// Peers note each other's progress about once a second. Go just after the holder has.
+	awaitManifest(holder, manifestTimes(holder))
+	c.kill(append([]*node{c.relay()}, behind...)...)
+	thaw()
+	c.clients.burst(func() { time.Sleep(550 * time.Millisecond) })
+	c.kill(leader, victim, holder)
+	restore()
+	back := append([]*node{victim}, behind...)
+	noticed := make(chan bool, 1)
+	go func() {
+		noticed <- c.await(5*time.Second, back[:1], func(_ *node, s *status) bool { return s.Standing == "lost" })
+	}()
+	unveil := nothing
+	if c.plan.noWitness {
+		unveil = c.noWitnesses(append([]*node{holder}, back...)...)
+	}
+	switch c.Fork {
+	case "holder":
+		mend := c.throttle(holder, "20mbit", false)
+		c.start(append(back, holder)...)
+		holder.mayExit.Store(true)
+		c.sleep(10, 10)
+		mend()
+	case "unwinnable", "mark":
+		c.start(back...)
+		c.long()
+	case "strict":
+		c.powerless("P21", func() { c.start(back...); c.long() })
+	}
+	unveil()
+	c.start(without(c.everyone(), holder)...)
+	if c.Fork != "holder" {
+		c.start(holder)
+	}
+	for _, n := range []*node{leader, holder} {
+		n.mayExit.Store(c.Fork != "strict")
+	}
+	c.long()
+	s := behind[0].status.Load()
+	c.Noticed = <-noticed
+	c.note("rollback noticed: %v. %d unconfirmed resumes. %s", c.Noticed, s.Unconfirmed, c.describe(c.everyone()))
+	c.probe("P21/if lost", s.Unconfirmed > 0, "entries were lost, and status counts no unconfirmed resume")
+	for _, n := range []*node{leader, holder} {
+		s := n.status.Load()
+		c.probe("P21/if lost", !n.running() || s.Standing != "proven" || setAside(n),
+			"node %v held confirmed entries that the cluster lost, and went on as a sound member with nothing set aside", n)
+	}
+}
+
+func awaitManifest(n *node, was string) {
+	for began := time.Now(); time.Since(began) < 1500*time.Millisecond && manifestTimes(n) == was; {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func manifestTimes(n *node) (times string) {
+	paths, _ := filepath.Glob(n.data() + "/*anifest*")
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			times += fmt.Sprint(info.ModTime())
+		}
+	}
+	return times
+}
+
+// setAside reports whether the directory has anything besides the usual files.
+func setAside(n *node) bool {
+	entries, _ := os.ReadDir(n.data())
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		return !slices.ContainsFunc([]string{"manifest", "checkpoint-?", "[0-9]*[0-9].segment", "blank"}, func(pattern string) bool {
+			match, _ := filepath.Match(pattern, e.Name())
+			return match
+		})
+	})
+}
+
+// noWitnesses keeps Go clients, which carry proofs of commits, from some nodes. Kafka and HTTP clients still reach them.
+func (c *cluster) noWitnesses(nodes ...*node) (undo func()) {
+	return c.rule(true, "output ip daddr "+ips(nodes)+" tcp dport 7100")
+}
+
+// flippedBit has three replicas save one last append. One of them then starts with a bit of it flipped, beside the two
+// that never had it. Four disks are intact, so those three must wait.
+func flippedBit(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	victim, behind := n[2], n[3:]
+	c.kill(append([]*node{c.relay()}, behind...)...)
+	c.sleep(1, 1.5)
+	c.clients.hushed.Store(true)
+	c.sleep(1.3, 1.5)
+	// A manifest notes how far the log is synced, about once a second. Go just after the victim has written one.
+	was := manifestTimes(victim)
+	c.web().append(n[0], c.newAppend("probe", 10, "s1"), 3*time.Second)
+	awaitManifest(victim, was)
+	c.sleep(0.1, 0.1)
+	last := c.newAppend("last-write", 100, "s1")
+	if c.web().append(n[0], last, 3*time.Second).Outcome != Saved {
+		panic(unstaged("three replicas did not save the last write"))
+	}
+	c.kill(n[:3]...)
+	_, value, _ := last.entry(0)
+	c.flip(victim, value)
+	unveil := c.noWitnesses(n[2:]...)
+	c.powerless("P19", func() {
+		c.clients.hushed.Store(false)
+		c.start(n[2:]...)
+		c.long()
+	})
+	unveil()
+	c.start(c.everyone()...)
+	c.long()
+}
+
+// flip changes one bit of a value in a stopped node's log.
+func (c *cluster) flip(n *node, value []byte) {
+	c.fault("damage", n)
+	paths, _ := filepath.Glob(n.data() + "/*.segment")
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(err)
+		if at := bytes.Index(content, value); at >= 0 {
+			at += len(value) - 1
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
+			must(err)
+			defer file.Close()
+			_, err = file.WriteAt([]byte{content[at] ^ 1}, int64(at))
+			must(err)
+			return
+		}
+	}
+	panic(unstaged("the last write is not in the victim's log"))
+}
+
+// removed replaces a dead replica, and rolls the data disks of two others back to before that. Those three are a
+// majority of the old members. They start apart from the three intact replicas, which never stop.
+func removed(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	old, ghost := n[2:], n[4]
+	c.kill(ghost)
+	restore := both(rollback(c, old[0]), rollback(c, old[1]))
+	c.fault("member changed", ghost)
+	fresh, joined := c.recruit()
+	c.change(nothing, "replace", ghost.String(), "--config", fresh.config())
+	joined()
+	c.sleep(1.5, 2)
+	c.kill(old[:2]...)
+	restore()
+	heal := both(c.isolate(old...), c.noWitnesses(old...))
+	c.start(old...)
+	ghost.mayExit.Store(true)
+	c.long()
+	heal()
+	c.sleep(3, 4)
+	c.dismiss(ghost, nothing)
+}
+
+// double takes a replica that is cut off for dead, and rebuilds it at its address on another machine, as the runbook
+// says. The old machine comes back in touch, and then the network splits, with one of the two on each side.
+func double(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	old, west, east := n[2], n[:2], []*node{n[3], n[4], c.relay()}
+	second := &node{id: old.id, slot: 50, ip: old.ip, revive: nothing, gone: old.gone}
+	c.fault("second machine", old)
+	c.equip(second)
+	c.configure(second, c.plan.settings)
+	part := func(one *node, others ...*node) func() {
+		var matches []string
+		for _, other := range others {
+			matches = append(matches, fmt.Sprintf("forward iifname v%d oifname v%d", one.slot, other.slot),
+				fmt.Sprintf("forward iifname v%d oifname v%d", other.slot, one.slot))
+		}
+		return c.rule(true, matches...)
+	}
+	reconnect := part(old, without(c.everyone(), old)...)
+	old.mayExit.Store(true)
+	sh(`for f in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$f; done
+		ip -n n50 addr add %[1]s/32 dev lo; ip route add %[1]s/32 via 10.77.50.2
+		ip route add %[1]s/32 dev v%[2]d table 7`, old.ip, old.slot)
+	c.start(second)
+	c.settle(old) // Its address now leads to the second machine.
+
+	// In the west the address leads to the old machine again. In the east it does not.
+	for _, w := range west {
+		sh("ip rule add iif v%d lookup 7", w.slot)
+	}
+	heal := both(part(second, west...), part(old, east...), part(west[0], east...), part(west[1], east...),
+		c.noWitnesses(append(east, second)...))
+	second.mayExit.Store(true)
+	reconnect()
+	c.long()
+	c.kill(old)
+	sh("ip route flush table 7")
+	heal()
+	c.sleep(3, 4)
+
+	// The second machine leaves too, and the first is rebuilt from nothing.
+	c.kill(second)
+	sh("ip route del %s/32", old.ip)
+	wipe(c, old)()
+	c.start(old)
+}

@@ -1,0 +1,63 @@
+package main
+
+// The list of rounds.
+
+type round struct {
+	name, about  string
+	play         func(*cluster)
+	after        func(*cluster) // Runs once the final log has been read.
+	settings     string
+	archive      bool
+	secure       bool
+	twins        bool // Adds writers that share an ID and number their own appends.
+	defaultKafka bool // Holds franz-go with its default timeouts to P5 too.
+	crowd        int
+	founders     int
+	diskMB       int
+	fork         string
+	markApart    bool // Each node has a second device, for its mark of progress.
+	noWitness    bool // Go clients and the relay cannot reach the replicas that return first.
+}
+
+const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
+
+var rounds = []*round{
+	{name: "crash", about: "SIGKILL and SIGSTOP of the leader, of two, of three and of all", play: crash, settings: small},
+	{name: "cuts", about: "cuts both ways and one way, a bridge, no majority, a leader hidden from clients", play: cuts, settings: small},
+	{name: "power", about: "power loss of a majority and of all, in a flood; only three return", play: power, settings: small, markApart: true},
+	{name: "disks", about: "wipes, old copies, block rollbacks and damage, on one or two", play: disks, settings: small},
+	{name: "votes", about: "an empty or old disk must not make a majority; three lost disks; a foreign directory", play: votes, after: lostMajority, settings: small},
+	{name: "handover", about: "handovers in a flood, and a rolling restart", play: handovers, settings: small},
+	{name: "members", about: "replacing a dead member, a live one and the leader; removing and adding", play: members, settings: small},
+	{name: "retention", about: "retention with an archive, laggards, wipes and an archive that is away", play: retention, settings: retaining, archive: true},
+	{name: "catchup", about: "an old leader returns far behind with a tail to undo, and fails again while it catches up", play: catchUp, settings: small},
+	{name: "slow", about: "one follower with a broken outgoing link, a slow link or a slow disk, and a crowd of writers", play: slow, settings: small, crowd: 200},
+	{name: "full", about: "two, three and five full disks, with small and large appends; then room again", play: full, settings: "segment_mb = 16"},
+	{name: "cure", about: "all disks fill up, and the runbook's cure is followed", play: cure, archive: true, diskMB: 620},
+	{name: "frozen", about: "a frozen leader, with Kafka's default timeouts held to P5", play: frozen, settings: small, defaultKafka: true},
+	{name: "twins", about: "two processes with one client ID, through failovers", play: twins, settings: small, twins: true},
+	{name: "holder", about: "an unwitnessed rollback, with the intact holder on a slow link", play: forking, settings: small, fork: "holder"},
+	{name: "unwinnable", about: "an unwitnessed rollback, with every holder down", play: forking, settings: small, fork: "unwinnable"},
+	{name: "strict", about: "the same under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict"},
+	{name: "growth", about: "strict_recovery: three replicas become five, and two are rolled back to before that", play: growth, settings: small + "\nstrict_recovery = true", fork: "strict", founders: 3},
+	{name: "restore", about: "a forced restart, and a restore from the archive", play: failovers, after: newHistories, settings: retaining, archive: true},
+	{name: "abuse", about: "a hostile client, with requests that are within the limits", play: abuse, settings: small},
+	{name: "access", about: "TLS, strangers, rights and limits, through failovers", play: access, settings: small, secure: true},
+	{name: "mark", about: "a data disk is rolled back with no witness or holder in reach; its mark of progress is on another device", play: forking, settings: small, fork: "mark", markApart: true, noWitness: true},
+	{name: "machine", about: "a whole machine is rolled back with no witness or holder in reach", play: forking, settings: small, fork: "unwinnable", noWitness: true},
+	{name: "lone-holder", about: "a whole machine is rolled back with no witness, and the intact holder is on a slow link", play: forking, settings: small, fork: "holder", noWitness: true},
+	{name: "lone-strict", about: "a whole machine is rolled back with no witness or holder, under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict", noWitness: true},
+	{name: "bit", about: "one bit flips in the last write of one disk, and the other holders are down", play: flippedBit, settings: small},
+	{name: "removed", about: "a removed replica starts again beside two rolled-back data disks, apart from the rest", play: removed, settings: small, markApart: true},
+	{name: "double", about: "a replica is rebuilt while its old machine lives, and the network splits between the two", play: double, settings: small + "\nstrict_recovery = true"},
+	{name: "recreate", about: "a Kafka topic is deleted and created again, or only purged from its producer", play: recreate, settings: small},
+	{name: "delete-old", about: "one replica has delete_old, and leads", play: deleteOld, settings: "segment_mb = 1"},
+	{name: "resize", about: "segment_mb is raised under delete_old, with the log well within retain_mb", play: resize, settings: "segment_mb = 1\n" + deleting},
+	{name: "unmounted", about: "two replicas have a bare mount point for an archive", play: unmounted, settings: retaining, archive: true},
+	{name: "expiry", about: "one client takes over a million IDs, while others use theirs", play: expiry, settings: small, founders: 3},
+	{name: "thin", about: "large appends and long reads of clients that share a slow link", play: thinLink, settings: small},
+	{name: "relay-key", about: "a relay's key is used to vote, to be sent the log as a replica, and to stop replicas; a browser's write", play: relayKey, settings: small, secure: true},
+	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150"},
+	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32"},
+	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
+}
