@@ -37,6 +37,8 @@ type ReplicaStatus struct {
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How often the cluster has resumed without proof that no disk was rolled back.
 	UsersDigest  uint32 // The same on nodes that have the same file of users. Zero without security.
+
+	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 }
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
@@ -51,6 +53,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
+		AnchorSharesDevice: s.AnchorSharesDevice,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	return status, nil

@@ -71,19 +71,36 @@ func (c cluster) notices(node *local.Node, name notice.Name) {
 	eventually(c.t, fmt.Sprint(node, " logs ", name), func() bool { return noticed(node, name) })
 }
 
-// image copies a running replica's files as they are at one instant.
+// image copies a running replica's files, and its anchor, as they are at one instant.
 func (c cluster) image(node *local.Node) (path string) {
 	c.t.Helper()
 	path = c.t.TempDir()
 	must(c.t, node.Pause())
 	must(c.t, node.CopyData(path))
+	c.overwrite(path+".anchor", anchorOf(node))
 	must(c.t, node.Resume())
 	return path
 }
 
-// rollBack writes an image over a stopped replica's files in place. They keep their identities, as they do when a
-// volume's snapshot is restored.
+func anchorOf(node *local.Node) string { return node.Config.DataDir + ".anchor" }
+
+func (c cluster) overwrite(path, with string) {
+	c.t.Helper()
+	data, err := os.ReadFile(with)
+	must(c.t, err)
+	must(c.t, os.WriteFile(path, data, 0o600))
+}
+
+// rollBack takes a stopped replica's whole machine back to an image, so that nothing on it can tell.
 func (c cluster) rollBack(node *local.Node, image string) {
+	c.t.Helper()
+	c.rollBackDisk(node, image)
+	c.overwrite(anchorOf(node), image+".anchor")
+}
+
+// rollBackDisk writes an image over a stopped replica's files in place. They keep their identities, as they do when a
+// volume's snapshot is restored.
+func (c cluster) rollBackDisk(node *local.Node, image string) {
 	c.t.Helper()
 	files, err := os.ReadDir(node.Config.DataDir)
 	must(c.t, err)

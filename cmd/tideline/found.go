@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -35,8 +36,26 @@ func newFoundCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s is now replica %d of the %d that found cluster %v.\n",
 			settings.DataDir, settings.ID, len(settings.Members), settings.Cluster)
-		return nil
+		return describeAnchor(command.OutOrStdout(), settings)
 	})
 	command.Flags().StringVar(&seed, "seed", "", "start from this file, which restore or force-restart made")
 	return command
 }
+
+// describeAnchor leaves an anchor of this cluster as it is, since it may be all that knows of the replica's earlier life.
+func describeAnchor(out io.Writer, settings config.Config) error {
+	anchor, err := host.InspectAnchor(settings)
+	if err != nil {
+		return fmt.Errorf("%w. The directory is founded, and then needs only 'tideline serve'", err)
+	}
+	if anchor.HasServed {
+		fmt.Fprintf(out, "But its anchor, %s, shows that it has served in this cluster before. So it counts as a lost disk, "+
+			"and waits for the others to rebuild it. For a new, empty log, choose another cluster ID.\n", anchor.Path)
+	}
+	if anchor.SharesDevice {
+		fmt.Fprintf(out, "Its anchor, %s, shares a device with the data. %s\n", anchor.Path, sharedAnchorAdvice)
+	}
+	return nil
+}
+
+const sharedAnchorAdvice = "A snapshot of that device would roll back both unnoticed: set anchor_file to a file on another."

@@ -21,12 +21,38 @@ import (
 // A replica's ports lie as they do under the dev command.
 const defaultPort, peerOffset, kafkaOffset, httpOffset = 7100, 20, 40, 60
 
+const defaultDataDir, defaultAnchorDir = "/var/lib/tideline", "/var/lib/tideline-anchor"
+
 // setup is the directory in which an operator keeps a cluster's authority, users and configurations.
-type setup struct{ dir, dataDir string }
+type setup struct{ dir, dataDir, anchorDir string }
 
 func (s *setup) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.dir, "dir", "tideline-setup", "where the cluster's files are kept")
-	command.Flags().StringVar(&s.dataDir, "data-dir", "/var/lib/tideline", "where the hosts keep data, each in node-N")
+	command.Flags().StringVar(&s.dataDir, "data-dir", defaultDataDir, "where the hosts keep data, each in node-N")
+	command.Flags().StringVar(&s.anchorDir, "anchor-dir", "", "where the hosts keep anchors, on another device than the data "+
+		"(default: "+defaultAnchorDir+", or with --data-dir, beside each node-N)")
+}
+
+// anchorFile is empty for the default place, which is beside the data.
+func (s *setup) anchorFile(id wire.NodeID) string {
+	directory := s.anchorDir
+	if directory == "" && s.dataDir == defaultDataDir {
+		directory = defaultAnchorDir
+	}
+	if directory == "" || id.IsRelay() {
+		return ""
+	}
+	return filepath.Join(directory, nodeName(id)+".anchor")
+}
+
+// explainAnchors cannot see the hosts' devices. The commands that run there can.
+func (s *setup) explainAnchors() string {
+	if file := s.anchorFile(1); file != "" {
+		return fmt.Sprintf("Each replica keeps its anchor, by which it notices a rolled-back disk, in %s. The replica's\n"+
+			"user must be able to write there. 'found' and 'status' say if it shares a device with the data.", filepath.Dir(file))
+	}
+	return "Each replica's anchor, by which it notices a rolled-back disk, is beside its data, and so shares a device with it\n" +
+		"unless node-N is a mount point.\n" + sharedAnchorAdvice
 }
 
 func newInitCommand() *cobra.Command {
@@ -118,6 +144,7 @@ func nodeName(id wire.NodeID) string { return fmt.Sprintf("node-%d", id) }
 // settle gives one replica the cluster's common settings.
 func (s *setup) settle(common config.Config, member config.Member) config.Config {
 	common.Member, common.DataDir = member, filepath.Join(s.dataDir, nodeName(member.ID))
+	common.AnchorFile = s.anchorFile(member.ID)
 	return common
 }
 
@@ -182,7 +209,9 @@ and its admin.password has every right. Neither belongs on the hosts.
 
 4. Give each service a user of its own, and copy users.toml to the hosts again:
      tideline user add billing --file %[2]s/users.toml --append invoices. --read orders.
-`, common.Cluster, dir, placing, common.Members[0].Addr, home)
+
+%[6]s
+`, common.Cluster, dir, placing, common.Members[0].Addr, home, s.explainAnchors())
 	return err
 }
 

@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newWatchdogCommand(),
 		newFoundCommand(),
 		newInspectCommand(),
+		newVouchCommand(),
 		newRestoreCommand(),
 		newForceRestartCommand(),
 		newBenchCommand(),

@@ -65,7 +65,23 @@ func printStatus(output io.Writer, status client.Status) error {
 			fmt.Fprintf(table, "%d\t%s\t%s\t-\t-\t-\t\n", node.ID, node.Addr, unreachable)
 		}
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return printSharedAnchors(output, status)
+}
+
+func printSharedAnchors(output io.Writer, status client.Status) (err error) {
+	var sharing []string
+	for _, node := range status.Nodes {
+		if node.Status != nil && node.Status.AnchorSharesDevice {
+			sharing = append(sharing, fmt.Sprint(node.ID))
+		}
+	}
+	if len(sharing) > 0 {
+		_, err = fmt.Fprintf(output, "\nThe anchor shares a device with the data on: %s.\n%s\n", strings.Join(sharing, ", "), sharedAnchorAdvice)
+	}
+	return err
 }
 
 func notesOn(node client.Node, cluster client.Status) string {
@@ -145,6 +161,7 @@ type reportJSON struct {
 	DiskFull     bool   `json:"disk_full"`
 	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
 	UsersDigest  uint32 `json:"users_digest,omitempty"`
+	SharedAnchor bool   `json:"anchor_shares_device"`
 }
 
 func statusAsJSON(status client.Status) statusJSON {
@@ -159,6 +176,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
+				SharedAnchor: s.AnchorSharesDevice,
 			}
 		} else {
 			row.Error = node.Err.Error()

@@ -24,6 +24,8 @@ type Config struct {
 	Bind    string `toml:"bind,omitempty"`
 	DataDir string `toml:"data_dir"`
 	PIDFile string `toml:"pid_file,omitempty"`
+	// AnchorFile belongs on a device that is never restored together with DataDir. By default it is beside DataDir.
+	AnchorFile string `toml:"anchor_file,omitempty"`
 
 	// Follow is the source that a relay prefers.
 	Follow wire.NodeID `toml:"follow,omitempty"`

@@ -63,9 +63,12 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	defer machine.close()
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
-	core, err := replica.Open(replicaConfig, machine.devices.prompt.Disk, freshSeed())
-	if err != nil {
-		return fmt.Errorf("%s: %w", settings.DataDir, err)
+	core, err := machine.openReplica(settings, replicaConfig, log)
+	if errors.Is(err, replica.ErrRemoved) {
+		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())
+		return nil
+	} else if err != nil {
+		return err
 	}
 	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
 		"secure", machine.keyring != nil)
@@ -87,7 +90,11 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		owner.inbox.urgent.Put(0, replica.Shutdown{})
 	})()
 
+	finishAnchor := machine.keepAnchor(serving, stop, log)
 	halt := owner.run(serving)
+	if err := finishAnchor(); err != nil {
+		log.Warn("the last anchor could not be saved", "error", err)
+	}
 	owner.notices.close()
 	time.Sleep(partingTime)
 	if errors.Is(halt, replica.ErrShutDown) || errors.Is(halt, replica.ErrRemoved) {

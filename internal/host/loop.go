@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tideline/internal/host/anchor"
 	"tideline/internal/host/peer"
 	"tideline/internal/host/watchdog"
 	"tideline/internal/monitor"
@@ -46,6 +47,7 @@ type loop struct {
 	turns     turns
 	inbox     inbox
 	devices   devices
+	anchor    *anchor.File
 	mesh      *peer.Mesh
 	fallbacks *watchdog.Fallbacks
 	monitor   *monitor.Monitor
@@ -65,7 +67,7 @@ type loop struct {
 func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
-		began: time.Now(), halted: make(chan error, 1),
+		anchor: machine.anchor, began: time.Now(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
@@ -165,6 +167,9 @@ func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
 func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	for _, job := range effects.Jobs {
 		go l.runJob(job)
+	}
+	if l.anchor != nil {
+		l.anchor.Set(effects.Anchor)
 	}
 	if effects.Members != nil {
 		l.mesh.Learn(effects.Members)

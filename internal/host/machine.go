@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tideline/internal/config"
+	"tideline/internal/host/anchor"
 	"tideline/internal/host/disk"
 	"tideline/internal/host/fault"
 	"tideline/internal/host/watchdog"
@@ -24,6 +25,7 @@ var pollers = poll.NewGroup(6)
 // machine is what a replica holds of the operating system.
 type machine struct {
 	devices        devices
+	anchor         *anchor.File // Nil on a relay.
 	network        socket.Network
 	crowds         socket.Network // The same network, for the port that has thousands of connections.
 	kafkaCrowds    socket.Network // And for the other such port.
@@ -52,6 +54,12 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 		return err
 	}
 	m.undo = append(m.undo, directory.Close)
+	if !settings.ID.IsRelay() {
+		if m.anchor, err = anchor.Open(settings); err != nil {
+			return err
+		}
+		m.undo = append(m.undo, m.anchor.Close)
+	}
 	if m.devices, err = openDevices(directory, settings); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ const (
 	DiskCopied      Name = "recovery.copied"
 	DiskDamaged     Name = "recovery.damaged"
 	DiskRolledBack  Name = "recovery.rolled-back"
+	AnchorMissing   Name = "recovery.anchor-missing"
+	MembersAwaited  Name = "recovery.awaiting-members"
 	HistoryForked   Name = "recovery.forked"
 	HolderAwaited   Name = "recovery.awaiting-holder"
 	KeysDiffer      Name = "recovery.key-generations-differ"
@@ -73,7 +75,7 @@ const (
 )
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
-func Alarms() []Name { return []Name{HistoryForked, HolderAwaited, KeysDiffer} }
+func Alarms() []Name { return []Name{HistoryForked, HolderAwaited, MembersAwaited, KeysDiffer} }
 
 // All lists every other name.
 func All() []Name {
@@ -86,7 +88,7 @@ func All() []Name {
 		RetryBeyondWindow, WriteForwarded, WriteAbandoned, ClientExpired,
 		CompactFrameExpanded, CompactFrameDropped, RepairRequested,
 
-		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, Admitted, DiskFilled, DiskFreed,
+		TornTailCut, DiskEmpty, DiskCopied, DiskDamaged, DiskRolledBack, AnchorMissing, Admitted, DiskFilled, DiskFreed,
 		FramesSetAside, DamageFound, CheckpointSaved, SegmentsDropped,
 
 		SnapshotSourceChanged,

@@ -77,7 +77,9 @@ func (n *Node) advanceTrial() {
 		return
 	}
 	term := t.term
-	if won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
+	// Nobody could tell a sole voter that it has forgotten a term.
+	mayHaveForgotten := n.restartedAlone() && n.hard.Term > 0
+	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
 		term += leastTermLeap + wire.Term(n.random.IntN(termLeapSpread))
 	}
 	n.standForElection(term, false)

@@ -218,6 +218,9 @@ func (f *follower) emit() {
 		f.acked, f.ackOwed = match, false
 		f.Send(f.leader, &wire.Ack{Match: match})
 	}
+	if f.storage.StateSaved() {
+		f.noteAcknowledged(f.acked) // It may have been admitted since.
+	}
 }
 
 // Join moves the node to a committed base, which another node sent in a term. It reports whether that replaced the log,

@@ -123,6 +123,7 @@ func (l *leader) advance() {
 	self.round, self.repliedAt = l.round, l.now
 	if l.storage.StateSaved() {
 		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
+		l.noteAcknowledged(self.match)
 	}
 	l.advanceCommit()
 	l.callOnReserve()

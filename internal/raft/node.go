@@ -72,6 +72,8 @@ type Node struct {
 	// stillLost holds back the news of an admission until it is durable. Others come to rely on a Proven replica, and a
 	// power cut must not turn it back into a Lost one.
 	stillLost bool
+	// acknowledged is for the anchor. See Acknowledged.
+	acknowledged wire.Mark
 
 	roster
 	turns
@@ -92,6 +94,7 @@ type Node struct {
 	shortQuorumAt     time.Duration
 	nextForkAlarmAt   time.Duration
 	nextHolderAlarmAt time.Duration
+	nextAloneAlarmAt  time.Duration
 	nextKeyAlarmAt    time.Duration
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
@@ -147,7 +150,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		return n.receiveRelaying(envelope)
 	}
 	from := n.meet(envelope)
-	if from == nil {
+	if from == nil || n.settleFork(from, envelope) {
 		return false
 	}
 	n.TakeEvidence(envelope)
@@ -224,6 +227,7 @@ func (n *Node) Advance() {
 	}
 	n.expireEvidence()
 	n.reportMissingHolder()
+	n.reportUnheardMembers()
 	n.role.advance()
 	n.advanceTrial()
 	n.advanceSnapshotRequest()

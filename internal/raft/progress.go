@@ -96,7 +96,7 @@ func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
 	case l.log.Passes(reject.Commit):
 		p.next = reject.Commit
 	case l.established():
-		l.SendTo(p.id, p.boot, &wire.Expel{})
+		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
 		return
 	default: // The histories have forked, and this one may be the one that comes to nothing.
 		return

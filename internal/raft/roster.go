@@ -42,6 +42,8 @@ type peer struct {
 	// preVotedAt is when the latest pre-vote that this replica granted it begins to count, which may be a moment from now.
 	preVotedAt     time.Duration
 	preVoteAskedAt time.Duration // When it last asked for one.
+	// outdated says that this run has committed another history, under voters that have since changed. See outdated.go.
+	outdated bool
 	// lostTerm is the latest in which it is known to have stood in vain.
 	lostTerm wire.Term
 	// awaitedAt is when its log was first compared with a candidate's, or it first led, in any run.
@@ -154,7 +156,8 @@ func (n *Node) pulse() {
 func (n *Node) pulseFor(p *peer) *wire.Pulse {
 	pulse := &wire.Pulse{
 		Outline: n.log.outline(), Whole: n.whole(), Seats: uint64(len(n.log.seats)),
-		Number: p.pulsesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
+		MembershipAge: n.log.committedMembership.Age(),
+		Number:        p.pulsesSent, Packets: p.link.Own().Total, Lost: p.link.Own().Lost,
 		RoundTrip: uint64(n.baseline.RoundTrip), QuorumSync: uint64(n.baseline.Sync), LossRate: uint64(n.lossRate),
 		SentAt: uint64(n.now), Echo: p.pulse.SentAt, EchoHeld: uint64(n.now - p.pulsedAt),
 		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
@@ -177,6 +180,9 @@ func (n *Node) reviseRoster() {
 		for _, member := range members {
 			wanted = append(wanted, member.ID)
 		}
+	}
+	if n.restartedAlone() {
+		wanted = append(wanted, n.listedMembers()...)
 	}
 	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
 		return !slices.Contains(wanted, p.id) && !n.heardWithin(p, 2*n.timers.Grace)

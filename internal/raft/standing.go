@@ -43,6 +43,17 @@ func (n *Node) recordSighting(sighting wire.Sighting) {
 	}
 }
 
+// Acknowledged is the replica's sighting of its own disk: the term and position of its latest acknowledgement while it was
+// Proven. An intact disk has reached that at every later start. It is zero until this run has made one.
+func (n *Node) Acknowledged() wire.Mark { return n.acknowledged }
+
+// noteAcknowledged must be called only while the hard state is durable.
+func (n *Node) noteAcknowledged(match wire.Position) {
+	if n.hard.Standing == wire.Proven && match != 0 {
+		n.acknowledged = wire.Mark{Term: n.hard.Term, End: match}
+	}
+}
+
 // admit acts on a leader's word that this run of the replica has caught up.
 func (n *Node) admit() {
 	if n.hard.Standing == wire.Proven || n.hard.Standing == wire.Lost && n.Conditions.HasGap {
@@ -60,8 +71,11 @@ func (n *Node) setStanding(standing wire.Standing) {
 }
 
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
-// voter cannot tell who they are: its disk may have been rolled back to before the others joined.
+// voter cannot tell who they are: its disk may have been rolled back to before the others joined (see alone.go).
 func (n *Node) mayVote() bool {
+	if len(n.unheardMembers()) > 0 {
+		return false
+	}
 	return n.hard.Standing != wire.Unproven || n.now >= n.timers.ElectionTimeout ||
 		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
 }

@@ -20,6 +20,11 @@ type Config struct {
 	Follow wire.NodeID
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
 	StrictRecovery bool
+	// Anchor is the latest that the driver has kept of earlier runs, and is zero if that is missing. It is nil only for
+	// a relay, on which nothing rests, and for a driver whose disks are never rolled back.
+	Anchor *store.Anchor
+	// AnchorSharesDevice is only passed on to the operator.
+	AnchorSharesDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.
 	Secret string
 	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.

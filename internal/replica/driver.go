@@ -84,6 +84,8 @@ type Effects struct {
 	Spent []*wire.AppendRequest
 	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
+	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.
+	Anchor store.Anchor
 	// WakeAt is when to call Flush again if nothing else happens first.
 	WakeAt time.Duration
 	// Halt, if set, is why the replica has stopped. It will do nothing more, and the process should exit.

@@ -36,12 +36,20 @@ func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []
 // Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
 // all of the replica's randomness, its boot number included, comes from it.
 func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
+	if config.Anchor != nil && config.Anchor.Removed {
+		return nil, ErrRemoved
+	}
 	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
 	random := rand.New(rand.NewPCG(seed[0], seed[1]))
 	recovered, err := store.Recover(disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
 	if err != nil {
 		return nil, err
 	}
+	if config.Anchor != nil {
+		r.anchor = recovered.CheckAnchor(*config.Anchor, freshAnchorID(seed), &r.board)
+	}
+	hard := recovered.Manifest.Hard
+	hard.Standing = recovered.Standing()
 	if recovered.State != nil {
 		if r.state, err = state.Decode(recovered.State); err != nil {
 			return nil, fmt.Errorf("reading the checkpoint: %w", err)
@@ -65,7 +73,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		Timers: timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),
-	}, manifest.Hard, manifest.Sightings, log, r.store, &r.board, random)
+	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.RecordEvidence(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{
 		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,

@@ -43,6 +43,7 @@ type Replica struct {
 	state  *state.State
 	feed   *feed.Feed
 	upkeep *upkeep.Upkeep
+	anchor store.Anchor
 
 	compressor *compact.Sender
 	expander   *compact.Receiver
@@ -172,6 +173,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
+	r.advanceAnchor()
+	r.effects.Anchor = r.anchor
 	r.effects.Notices = r.board.Take()
 	return &r.effects
 }
@@ -258,6 +261,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
+		AnchorSharesDevice: r.config.AnchorSharesDevice,
 	}
 	if status.Role == wire.Relay {
 		status.Source = r.node.Source()

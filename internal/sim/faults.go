@@ -31,7 +31,12 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.Shutdown:
 		do, undo = func(n *node) { n.wanted = false; n.Shutdown() }, w.start
 	case plan.Start:
-		do = w.start
+		do = func(n *node) {
+			if n.fate == removed { // Its machine boots all the same.
+				n.fate = ""
+			}
+			w.start(n)
+		}
 	case plan.Freeze:
 		do, undo = func(n *node) { n.Freeze(true) }, func(n *node) { n.Freeze(false) }
 	case plan.Drift:
@@ -53,7 +58,7 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.BackUp:
 		do = func(n *node) {
 			if !n.hasScatteredDamage() { // It would come back after it had been struck off as repaired.
-				n.backup, n.backupAlone = new(n.Disk.Image()), w.ledger.IsAlone(n.Place)
+				n.backup, n.backupAnchor = new(n.Disk.Image()), n.Anchor()
 			}
 		}
 	default:

@@ -19,12 +19,12 @@ import (
 
 // harms is what has been done to the contents of one disk.
 type harms struct {
-	backup      *disk.Image
-	backupAlone bool     // By that image it is the only voter.
-	foreign     bool     // It holds another replica's directory.
-	damage      []damage // Not yet written over.
-	scattered   []damage // The same, of frames that no other disk has lost in this way. It does not impair the disk.
-	savedProven bool     // The disk knows that this run was admitted.
+	backup       *disk.Image
+	backupAnchor store.Anchor // As it was then.
+	foreign      bool         // It holds another replica's directory.
+	damage       []damage     // Not yet written over.
+	scattered    []damage     // The same, of frames that no other disk has lost in this way. It does not impair the disk.
+	savedProven  bool         // The disk knows that this run was admitted.
 
 	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
 	batch, batchEnd, syncedBatch wire.Position
@@ -49,10 +49,12 @@ func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offse
 func (w *world) harmDisks(a action) (done bool) {
 	var harm func(*node) bool
 	switch a.Verb {
-	case plan.Wipe, plan.CopyBack, plan.RollBack, plan.SwapDisk, plan.AlienDisk:
+	case plan.Wipe, plan.CopyBack, plan.RollBack, plan.RollBackDisk, plan.SwapDisk, plan.AlienDisk:
 		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
 	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
 		harm = func(n *node) bool { return w.damageBlock(n, a) }
+	case plan.LoseAnchor:
+		harm = func(n *node) bool { return w.loseAnchor(n, a) }
 	case plan.DamageIndex:
 		harm = func(n *node) bool { return w.damageIndex(n, a) }
 	case plan.Scatter:
@@ -69,11 +71,8 @@ func (w *world) harmDisks(a action) (done bool) {
 }
 
 func (w *world) replaceDirectory(n *node, a action) bool {
-	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack) {
+	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack || a.Verb == plan.RollBackDisk) {
 		return false
-	}
-	if a.Verb == plan.RollBack && n.backupAlone {
-		return false // The image is a whole cluster, which nothing could keep from going on by itself. That is no minority.
 	}
 	w.cutPower(n)
 	w.ledger.Harm(n.Place, func() {
@@ -88,7 +87,13 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			n.Disk.CopyFrom(image)
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
+			n.SetAnchor(n.backupAnchor)
 			w.ledger.RolledBack |= place.SetOf(n.Place)
+		case plan.RollBackDisk:
+			n.Disk.RollBack(*n.backup)
+			if !n.isBehindAnchor() {
+				w.ledger.RolledBack |= place.SetOf(n.Place)
+			}
 		case plan.SwapDisk:
 			w.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
 		case plan.AlienDisk:

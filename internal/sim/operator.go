@@ -51,20 +51,20 @@ func (w *world) operate(a action) bool {
 		w.each(subject, func(n *node) { w.traffic.Replay(n.Place) })
 	case plan.HandOver:
 		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
-	case plan.Add, plan.Remove, plan.Replace:
+	case plan.Add, plan.Outgrow, plan.Remove, plan.Replace:
 		if w.dismissed&subject != 0 || !w.survives(w.ledger.Impaired, w.leaving()|subject) {
 			return false
 		}
-		return w.change(a.Verb != plan.Remove, id)
+		return w.change(a.Verb, id)
 	default:
 		return false
 	}
 	return true
 }
 
-func (w *world) change(add bool, remove wire.NodeID) bool {
+func (w *world) change(verb plan.Verb, remove wire.NodeID) bool {
 	request, arrives, leaves := &wire.MemberRequest{Remove: remove}, place.Set(0), place.SetOf(remove)&place.Machines
-	if add {
+	if verb != plan.Remove {
 		if arrives = (place.Machines &^ w.machines).Nth(0); arrives == 0 {
 			return false
 		}
@@ -75,7 +75,7 @@ func (w *world) change(add bool, remove wire.NodeID) bool {
 		}
 	}
 	// The simulator starts removed replicas again, so it can give the operator's word only while there are none.
-	request.MayFork = w.dismissed|leaves == 0
+	request.MayFork = w.dismissed|leaves == 0 || verb == plan.Outgrow
 	w.added, w.newborn, w.dismissed = w.added|arrives, w.newborn|arrives, w.dismissed|leaves
 	w.traffic.Operate(request, func(verdict caller.Verdict) {
 		if verdict == caller.Refused {

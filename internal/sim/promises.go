@@ -35,7 +35,10 @@ type candidacy struct {
 // replaced frees a replica from its promises when a fault has taken its directory.
 func (w *world) replaced(n *node, how plan.Verb) {
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
-	if how == plan.RollBack && !n.scarred {
+	if how == plan.RollBackDisk {
+		n.forgetful = n.isBehindAnchor()
+	}
+	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {
 		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {
 			n.rolledBackTo = new(recovered.Manifest.Hard.Reached)
 		}
@@ -95,7 +98,7 @@ func (w *world) checkNoticed(n *node, round conduct.Round) {
 		}
 	}
 	if n.forgetful && status.Standing == wire.Unproven {
-		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy or Lost", n.Place)
+		failure.Raise(failure.LossNoticed, "replica %v trusts a directory that was empty, a copy, behind its anchor, without one, or Lost", n.Place)
 	}
 	for i := 0; n.rolledBackTo != nil && !round.Halted && i < len(round.Heard); i++ {
 		pulse, isPulse := round.Heard[i].Body.(*wire.Pulse)

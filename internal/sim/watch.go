@@ -141,6 +141,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	w.checkElections(n, round)
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
+	w.checkAnchor(n, effects)
 	w.checkRetained(n, before)
 	for _, out := range effects.ToClients {
 		w.checkReply(n, out)

@@ -99,7 +99,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 
 	everyMachine := p.Replicas
 	for _, step := range p.Steps {
-		if step.Verb == plan.Add || step.Verb == plan.Replace {
+		if step.Verb == plan.Add || step.Verb == plan.Outgrow || step.Verb == plan.Replace {
 			everyMachine++
 		}
 	}
@@ -155,9 +155,6 @@ func (w *world) addMachine(where place.Place) *node {
 	config.Timing.Timers = w.timers
 	config.Quotas = w.plan.Quotas()
 	config.Cluster, config.Node = cluster, where.Node()
-	for seed := range (w.traffic.Machines &^ place.SetOf(where)).All() {
-		config.Seeds = append(config.Seeds, seed.Node())
-	}
 	if config.Self = memberAt(where); where > place.FirstRelay && where < place.FirstRelay+3 {
 		config.Follow = config.Node - 1
 	}
@@ -171,6 +168,7 @@ func (w *world) addMachine(where place.Place) *node {
 
 func (w *world) start(n *node) {
 	if n.wanted = true; n.fate == "" {
+		n.SetSeeds(w.listedMembers(n))
 		n.Start()
 	}
 }

@@ -40,6 +40,8 @@ type Manifest struct {
 	Salt       uint64 // Keys the stamps, so that neither a payload nor another disk's slot can pass for one.
 	Key        Key    // Unlike the salt, it never changes.
 
+	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.
+
 	Hard      raft.HardState
 	Sightings []wire.Sighting
 	Evidence  wire.Outline // A committed log that the replica has heard of, beyond Commit.
@@ -87,7 +89,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
 	// The first manifests of this version ended here.
-	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != ""
+	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
 	}
@@ -98,6 +100,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		m.Proof.Fields(c)
 		wire.List(c, (*[]Range)(&m.Skipped))
 		wire.Uint(c, &m.KeyGeneration)
+		wire.Uint(c, &m.AnchorID)
 	}
 }
 

@@ -25,6 +25,8 @@ type Recovered struct {
 	// still points to Former.
 	Unreadable error
 	Former     Checkpoint
+
+	newAnchorID uint64 // Not 0 if the anchor that the manifest names is missing.
 }
 
 // Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
@@ -76,7 +78,9 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
 			"begins once the others have a leader", survey.Damage)
 		m.Hard.Standing, m.Salt = wire.Lost, salt
-		return &Recovered{m, survey.State, survey.Frames, survey.Damage, survey.checkpoint}, nil
+		return &Recovered{
+			Manifest: m, State: survey.State, Frames: survey.Frames, Unreadable: survey.Damage, Former: survey.checkpoint,
+		}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
 	default:

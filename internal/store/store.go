@@ -35,6 +35,8 @@ type Store struct {
 	saved    Manifest // As it is on disk.
 	// awaited is the generation that the latest hard state, truncation or snapshot is in.
 	awaited uint64
+	// newAnchorID is not 0 while the anchor that the manifest names is missing.
+	newAnchorID uint64
 
 	end      wire.Mark
 	durable  wire.Position
@@ -69,6 +71,7 @@ type operation struct {
 func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *Store {
 	m := recovered.Manifest
 	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
+	s.newAnchorID = recovered.newAnchorID
 	if s.doubt = recovered.Unreadable; s.Provisional() {
 		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
 	}
@@ -78,6 +81,9 @@ func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *
 // SaveState queues the hard state.
 func (s *Store) SaveState(hard raft.HardState) {
 	s.AcceptVerdict()
+	if s.newAnchorID != 0 {
+		hard.Standing = s.saveWithoutAnchor(hard.Standing)
+	}
 	s.manifest.Hard = hard
 	s.awaited = s.queueManifest(false)
 }

@@ -111,3 +111,9 @@ func clamp(value, least, most time.Duration) time.Duration { return min(max(valu
 
 // ForAtLeast is these timers, or those for a measured round trip if that is longer.
 func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.RoundTrip, measured)) }
+
+// A replica's anchor is written to its file, and synced, with these rests in between. No append waits for either.
+const (
+	AnchorWritePause = 5 * time.Millisecond
+	AnchorSyncPause  = 50 * time.Millisecond
+)

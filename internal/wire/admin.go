@@ -29,6 +29,8 @@ type Status struct {
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
 	UsersDigest  uint32 // Of the file of users that the node goes by. Its session fills this in.
+
+	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both.
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -76,6 +78,7 @@ func (s *Status) Fields(c *Codec) {
 	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)
 	Uint(c, &s.UsersDigest)
+	c.Bool(&s.AnchorSharesDevice)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

@@ -4,25 +4,26 @@ package wire
 
 // Pulse goes from every replica to every other a few times a second, whoever leads.
 type Pulse struct {
-	Outline             // Of the sender's log.
-	Whole      Position // It has synced the committed log up to here, with no gap. 0 while it has any.
-	Seats      uint64   // How many votes there are, by that log.
-	Number     uint64   // Counts the pulses to this run of the receiver, so that a lost one is noticed.
-	Packets    uint64   // How many the sender has counted on its link with the receiver,
-	Lost       uint64   // and how many of those were lost.
-	SentAt     uint64   // By the sender's clock.
-	Echo       uint64   // The SentAt of the latest pulse from the receiver.
-	EchoHeld   uint64   // How long ago that pulse arrived.
-	RoundTrip  uint64   // The sender's, to the nearest majority.
-	QuorumSync uint64   // The longest sync in the quickest majority that the sender is in touch with.
-	LossRate   uint64   // The packets in a million that the sender's links to the best majority are losing.
-	SyncTime   uint64   // How long the sender's disk is taking to write and sync.
-	Distrusts  Term     // The term of a leader that the sender has judged unhealthy, or 0.
-	HearsYou   bool
-	Leads      bool
-	DiskFull   bool
-	SeesRoom   bool // The sender is in touch with a majority whose disks have room, its own among them.
-	Sightings  []Sighting
+	Outline                // Of the sender's log.
+	Whole         Position // It has synced the committed log up to here, with no gap. 0 while it has any.
+	Seats         uint64   // How many votes there are, by that log.
+	MembershipAge uint64   // Of its committed membership.
+	Number        uint64   // Counts the pulses to this run of the receiver, so that a lost one is noticed.
+	Packets       uint64   // How many the sender has counted on its link with the receiver,
+	Lost          uint64   // and how many of those were lost.
+	SentAt        uint64   // By the sender's clock.
+	Echo          uint64   // The SentAt of the latest pulse from the receiver.
+	EchoHeld      uint64   // How long ago that pulse arrived.
+	RoundTrip     uint64   // The sender's, to the nearest majority.
+	QuorumSync    uint64   // The longest sync in the quickest majority that the sender is in touch with.
+	LossRate      uint64   // The packets in a million that the sender's links to the best majority are losing.
+	SyncTime      uint64   // How long the sender's disk is taking to write and sync.
+	Distrusts     Term     // The term of a leader that the sender has judged unhealthy, or 0.
+	HearsYou      bool
+	Leads         bool
+	DiskFull      bool
+	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
+	Sightings     []Sighting
 
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
@@ -161,7 +162,10 @@ type ReadAnswer struct {
 }
 
 // Expel tells a replica to stop: it was removed, or else it holds committed entries that the cluster has lost.
-type Expel struct{ Removed bool }
+type Expel struct {
+	Removed       bool
+	MembershipAge uint64 // For a fork: that of the sender's committed membership.
+}
 
 func (o *Outline) Fields(c *Codec) {
 	o.Last.Fields(c)
@@ -173,6 +177,7 @@ func (p *Pulse) Fields(c *Codec) {
 	p.Outline.Fields(c)
 	Uint(c, &p.Whole)
 	Uint(c, &p.Seats)
+	Uint(c, &p.MembershipAge)
 	Uint(c, &p.Number)
 	Uint(c, &p.Packets)
 	Uint(c, &p.Lost)
@@ -271,4 +276,8 @@ func (a *Ack) Fields(c *Codec)            { Uint(c, &a.Match) }
 func (r *HeartbeatReply) Fields(c *Codec) { Uint(c, &r.Round) }
 func (*TakeOver) Fields(*Codec)           {}
 func (q *ReadQuery) Fields(c *Codec)      { Uint(c, &q.Number) }
-func (e *Expel) Fields(c *Codec)          { c.Bool(&e.Removed) }
+
+func (e *Expel) Fields(c *Codec) {
+	c.Bool(&e.Removed)
+	Uint(c, &e.MembershipAge)
+}

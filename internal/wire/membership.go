@@ -77,6 +77,17 @@ func (m Membership) Heir() (Member, bool) {
 	return Member{}, false
 }
 
+// Age rises whenever a member gains a vote or is removed, so of two memberships it tells the later.
+func (m Membership) Age() uint64 {
+	age := 2 * len(m.Removed)
+	for _, member := range m.Members {
+		if !member.Learner {
+			age++
+		}
+	}
+	return uint64(age)
+}
+
 // With adds the member, or updates it if its ID is present.
 func (m Membership) With(member Member) Membership {
 	m.Members = slices.Clone(m.Members)

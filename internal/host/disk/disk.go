@@ -226,6 +226,9 @@ func MakeDirectory(path string) error {
 	return SyncPath(parent)
 }
 
+// SyncData makes what was written within a file durable.
+func SyncData(file *os.File) error { return syncData(int(file.Fd())) }
+
 // SyncPath syncs a directory that is not open.
 func SyncPath(path string) error {
 	directory, err := os.Open(path)

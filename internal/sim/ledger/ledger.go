@@ -246,14 +246,6 @@ func (l *Ledger) CanElect(some place.Set) bool {
 	return l.committed[len(l.committed)-1].sides.HaveMajorityIn(some)
 }
 
-// IsAlone reports whether a replica is the only voter, by the committed log or by a change that its disk holds.
-func (l *Ledger) IsAlone(replica place.Place) bool {
-	alone := place.SetOf(replica)
-	return l.Voters() == alone || slices.ContainsFunc(l.memberships, func(s *sealed) bool {
-		return s.voters == alone && !s.committed && l.keeps(replica, s)
-	})
-}
-
 // fail raises a failure, unless an excused loss has already forked the history so that nothing more can be judged.
 func (l *Ledger) fail(check failure.Check, format string, arguments ...any) {
 	if !l.forked {

@@ -77,6 +77,7 @@ type Machine struct {
 	powered        bool
 	process        *process
 	lastConnection replica.Connection
+	anchor         anchorFile
 	trouble        diskTrouble
 	bandwidth      timeline.Bandwidth // Of the disk.
 }
@@ -115,6 +116,9 @@ func (m *Machine) Start() {
 	}
 }
 
+// SetSeeds changes the members that the next process finds in its config.
+func (m *Machine) SetSeeds(seeds []wire.NodeID) { m.config.Seeds = seeds }
+
 // Crash kills the process, if there is one.
 func (m *Machine) Crash() {
 	m.end("killed", (*network.Stream).Abort)
@@ -125,6 +129,7 @@ func (m *Machine) CutPower() {
 	m.end("lost power", (*network.Stream).Vanish)
 	m.powered = false
 	m.Disk.PowerLoss()
+	m.anchor.written = m.anchor.synced
 }
 
 // Shutdown asks the replica to stop gracefully.

@@ -56,14 +56,19 @@ func (m *Machine) newProcess() *process {
 	var opened *replica.Replica
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
+	config := m.config
+	if !config.Node.IsRelay() {
+		config.Anchor = new(m.Anchor())
+	}
 	p.startTask("open", &store.Job{
-		Run: func(store.Devices) { opened, err = replica.Open(m.config, m.Disk, seed) },
+		Run: func(store.Devices) { opened, err = replica.Open(config, m.Disk, seed) },
 		Finish: func() {
 			if err != nil {
 				p.exit(err)
 				return
 			}
 			p.replica = opened
+			m.SetAnchor(opened.Anchor())
 			p.schedule()
 		},
 	})
@@ -147,7 +152,9 @@ func (p *process) carryOut(effects *replica.Effects) {
 	for _, job := range effects.Jobs {
 		p.startTask(job.Kind.String(), job)
 	}
+	m.writeAnchor(effects.Anchor)
 	if effects.Halt != nil {
+		m.SetAnchor(effects.Anchor)
 		p.exit(effects.Halt)
 	}
 }

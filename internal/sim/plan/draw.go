@@ -28,6 +28,10 @@ func Draw(seed uint64) *Plan {
 		d.outrunCommit()
 	} else if rollback := chance.New(seed, "unwitnessed rollback", 0); d.Replicas == 5 && rollback.OneIn(8) {
 		d.rollBackUnwitnessed(rollback)
+	} else if old := chance.New(seed, "old machines", 0); d.Replicas == 1 && old.OneIn(3) {
+		d.restoreSoleVoter(old)
+	} else if d.Replicas > 1 && old.OneIn(2*d.Replicas*d.Replicas/3) {
+		d.bootOldMachinesFirst(old)
 	}
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {

@@ -279,5 +279,6 @@ func (d *drawing) replaceDirectory() {
 		d.add(Step{Verb: BackUp, Who: All})
 		d.wait(chance.Pick(d.random, d.pace, d.pace/20))
 	}
-	d.add(Step{Verb: chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack), Who: d.victim, For: d.length()})
+	verb := chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack, RollBackDisk, LoseAnchor)
+	d.add(Step{Verb: verb, Who: d.victim, For: d.length()})
 }

@@ -125,15 +125,17 @@ const (
 // Faults of what a disk holds. They are skipped if they would impair a majority. Those that replace the whole
 // directory stop the replica first. Of the rest, WHAT is log, tail, manifest or checkpoint, and N picks the spot.
 const (
-	BackUp    Verb = "back up WHO"
-	Wipe      Verb = "wipe WHO"
-	CopyBack  Verb = "restore WHO from a file copy"
-	RollBack  Verb = "roll back WHO"
-	SwapDisk  Verb = "give WHO the directory of WHOM"
-	AlienDisk Verb = "give WHO a directory of another cluster"
-	FlipBit   Verb = "flip a bit in the WHAT of WHO at N"
-	Stale     Verb = "make a block stale in the WHAT of WHO at N"
-	Misdirect Verb = "misdirect a block into the WHAT of WHO at N"
+	BackUp       Verb = "back up WHO"
+	Wipe         Verb = "wipe WHO"
+	CopyBack     Verb = "restore WHO from a file copy"
+	RollBack     Verb = "roll back WHO" // The whole machine: its disk and its anchor.
+	RollBackDisk Verb = "roll back the disk of WHO"
+	LoseAnchor   Verb = "lose the anchor of WHO"
+	SwapDisk     Verb = "give WHO the directory of WHOM"
+	AlienDisk    Verb = "give WHO a directory of another cluster"
+	FlipBit      Verb = "flip a bit in the WHAT of WHO at N"
+	Stale        Verb = "make a block stale in the WHAT of WHO at N"
+	Misdirect    Verb = "misdirect a block into the WHAT of WHO at N"
 	// Spoil makes reads of a block fail. Given a length the fault passes, and otherwise what the block held is gone.
 	Spoil Verb = "spoil a block in the WHAT of WHO at N"
 	// DamageIndex flips a bit in each block of the streams' indexes, which other damage to the log seldom hits.
@@ -149,6 +151,8 @@ const (
 	Add      Verb = "add a replica"
 	Remove   Verb = "remove WHO"
 	Replace  Verb = "replace WHO"
+	// Outgrow gives the operator's word that old disks will not return, even if replicas have been removed.
+	Outgrow Verb = "add a replica that old disks may fork"
 	// Heal ends every fault but damage to what disks hold, and starts every replica.
 	Heal Verb = "heal"
 	// Rescue heals a bare majority of intact voters and their links to one another and to the clients. It prefers to
@@ -206,8 +210,9 @@ func Verbs() []Verb {
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
-		BackUp, Wipe, CopyBack, RollBack, SwapDisk, AlienDisk, FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
-		Replay, HandOver, Add, Remove, Replace, Heal, Rescue, RescueBehind,
+		BackUp, Wipe, CopyBack, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
+		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
+		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectSteadiness, ExpectNoElection, ExpectNewLeader,

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -57,4 +58,55 @@ func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
 func without(list, one Target) Target {
 	rest := slices.DeleteFunc(strings.Split(string(list), ","), func(name string) bool { return name == string(one) })
 	return Target(strings.Join(rest, ","))
+}
+
+// bootOldMachinesFirst opens a run with disks that hold an old membership, and are a majority of it. They start before the
+// present majority does, or apart from it.
+func (d *drawing) bootOldMachinesFirst(random *chance.Stream) {
+	settle := Step{Verb: Wait, Time: 1500 * time.Millisecond}
+	gone := Target(strconv.Itoa(d.Replicas))
+	d.note = "Replica " + string(gone) + " is replaced. Later it boots again, beside disks from before that."
+	if random.OneIn(2) { // It never hears of its removal.
+		d.add(Step{Verb: Crash, Who: gone})
+	}
+	d.add(Step{Verb: BackUp, Who: All}, Step{Verb: Replace, Who: gone}, settle)
+	d.changes++
+	restored, old := Target("1,2"), "1,2,"+gone
+	if d.Replicas == 3 && random.OneIn(2) {
+		d.add(Step{Verb: Outgrow}, settle, Step{Verb: Outgrow}, settle)
+		d.changes += 2
+	} else if d.Replicas == 3 {
+		d.add(Step{Verb: Replace, Who: "2"}, settle)
+		d.changes++
+		restored = "1"
+	}
+	d.add(chance.Pick(random, Step{Verb: CutPower, Who: All}, Step{Verb: Cut, Who: old + "," + West, Whom: Others}))
+	if random.OneIn(2) {
+		d.add(Step{Verb: chance.Pick(random, Wipe, RollBackDisk), Who: chance.Pick(random, gone, without(without(old, "1"), gone))})
+	}
+	d.add(Step{Verb: RollBackDisk, Who: restored}, Step{Verb: Start, Who: old}, Step{Verb: Wait, Time: 3 * time.Second})
+	d.endOldMachines()
+}
+
+// restoreSoleVoter opens a run with a cluster that grows from one replica, which then goes back to when it was alone. It may
+// have been removed by then.
+func (d *drawing) restoreSoleVoter(random *chance.Stream) {
+	settle := Step{Verb: Wait, Time: 1500 * time.Millisecond}
+	d.note = "Replica 1 comes back from when it was alone, and hears nobody."
+	d.add(Step{Verb: Add}, settle, Step{Verb: Add}, settle)
+	d.changes += 2
+	if random.OneIn(3) {
+		d.add(Step{Verb: Remove, Who: "1"}, settle)
+	}
+	d.add(
+		Step{Verb: Cut, Who: "1," + West, Whom: Others},
+		Step{Verb: chance.Pick(random, RollBack, RollBackDisk), Who: "1"}, Step{Verb: Start, Who: "1"},
+		Step{Verb: Wait, Time: 3 * time.Second},
+	)
+	d.endOldMachines()
+}
+
+// endOldMachines replaces the backups, as an operator who lets a cluster outgrow its old disks must.
+func (d *drawing) endOldMachines() {
+	d.add(Step{Verb: Heal}, Step{Verb: ExpectResumption}, Step{Verb: Wait, Time: time.Second}, Step{Verb: BackUp, Who: All})
 }

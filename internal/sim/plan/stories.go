@@ -180,7 +180,7 @@ func (d *drawing) forget() {
 	d.wait(700 * time.Millisecond)
 	d.add(
 		Step{Verb: chance.Pick(d.random, CutPower, Crash, Freeze), Who: All, For: d.length()},
-		Step{Verb: chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack), Who: forgetful, For: 20 * time.Millisecond},
+		Step{Verb: chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack, RollBackDisk, RollBackDisk, LoseAnchor), Who: forgetful, For: 20 * time.Millisecond},
 		Step{Verb: Crash, Who: absent, For: 20 * time.Millisecond},
 	)
 	d.wait(time.Second)

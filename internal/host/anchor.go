@@ -1,0 +1,100 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"tideline/internal/config"
+	"tideline/internal/host/anchor"
+	"tideline/internal/replica"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// openReplica recovers the replica, and makes its first anchor durable. The anchor is left alone if the directory is refused.
+func (m *machine) openReplica(settings config.Config, config replica.Config, log *slog.Logger) (*replica.Replica, error) {
+	if m.anchor != nil {
+		config.Anchor = &m.anchor.Found
+		config.AnchorSharesDevice = m.anchor.SharesDevice(settings.DataDir)
+	}
+	core, err := replica.Open(config, m.devices.prompt.Disk, freshSeed())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", settings.DataDir, err)
+	}
+	if m.anchor == nil {
+		return core, nil
+	}
+	if err := m.anchor.Save(core.Anchor()); err != nil {
+		return nil, fmt.Errorf("saving the anchor: %w", err)
+	}
+	log.Info("anchored", "anchor", m.anchor.Name(), "shares_device_with_data", config.AnchorSharesDevice)
+	return core, nil
+}
+
+// keepAnchor saves the anchor in the background. The function that it returns ends that, and saves the last one.
+func (m *machine) keepAnchor(ctx context.Context, stop context.CancelCauseFunc, log *slog.Logger) (finish func() error) {
+	if m.anchor == nil {
+		return func() error { return nil }
+	}
+	keeping, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		m.anchor.Keep(keeping, stop, log)
+	}()
+	return func() error {
+		cancel()
+		<-ended
+		return m.anchor.Sync()
+	}
+}
+
+// Anchoring describes a replica's anchor file.
+type Anchoring struct {
+	Path         string
+	SharesDevice bool // With the data directory.
+	HasServed    bool // The replica has acknowledged entries in this cluster, or has been removed from it.
+}
+
+// InspectAnchor makes a blank anchor file if there is none.
+func InspectAnchor(settings config.Config) (Anchoring, error) {
+	file, err := anchor.Open(settings)
+	if err != nil {
+		return Anchoring{}, err
+	}
+	defer file.Close()
+	hasServed := file.Found.Reached != wire.Mark{} || file.Found.Removed
+	return Anchoring{Path: file.Name(), SharesDevice: file.SharesDevice(settings.DataDir), HasServed: hasServed}, nil
+}
+
+// Vouch gives a stopped replica's directory an anchor in place of one that is missing, and returns the anchor's path.
+func Vouch(settings config.Config) (string, error) {
+	directory, err := openExisting(settings.DataDir)
+	if err != nil {
+		return "", err
+	}
+	defer directory.Close()
+	file, err := anchor.Open(settings)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	if file.Found.Removed {
+		return "", replica.ErrRemoved
+	}
+	survey, err := store.TakeSurvey(directory)
+	if err != nil {
+		return "", err
+	}
+	if survey == nil || survey.Manifest.Cluster != settings.Cluster || survey.Manifest.Node != settings.ID {
+		return "", fmt.Errorf("%s does not hold this replica's log", settings.DataDir)
+	}
+	hard := survey.Manifest.Hard.Restarted(survey.Last)
+	if hard.Standing == wire.Lost || file.Found.Reached.Compare(hard.Reached) > 0 {
+		return "", errors.New("this disk is known to have lost something, so nobody can vouch for it. Start enough intact " +
+			"replicas to rebuild it, or see 'A lost majority' in the runbook")
+	}
+	return file.Name(), file.Save(survey.Manifest.Vouch(file.Found))
+}

@@ -1,0 +1,202 @@
+// Package anchor keeps a replica's store.Anchor off its data disk: in a file, and in the archive if there is one.
+package anchor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"tideline/internal/config"
+	"tideline/internal/host/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// The file has three blocks, each with one record, and the highest serial number counts. Blocks 0 and 1 are written in
+// turn and synced, so a power cut leaves one of them whole. Block 2 is written more often, for the sake of a process that
+// is killed on a machine that stays up. Each record is, in little-endian:
+//
+//	0            8     12       16
+//	+------------+-----+--------+--------
+//	| "TIDEANC1" | CRC | length | fields
+//	+------------+-----+--------+--------
+//
+// The CRC covers the length and the fields.
+const (
+	magic       = "TIDEANC1"
+	headerBytes = 16
+	quickBlock  = 2
+	fileBytes   = 3 * wire.BlockBytes
+)
+
+type record struct {
+	serial uint64
+	owner  store.Owner
+	anchor store.Anchor
+}
+
+func (r *record) Fields(c *wire.Codec) {
+	wire.Uint(c, &r.serial)
+	wire.Uint(c, &r.owner.Cluster)
+	wire.Uint(c, &r.owner.Node)
+	r.anchor.Fields(c)
+}
+
+func (r *record) encode() []byte {
+	data := wire.Marshal(make([]byte, headerBytes, 128), r)
+	copy(data, magic)
+	binary.LittleEndian.PutUint32(data[12:], uint32(len(data)))
+	binary.LittleEndian.PutUint32(data[8:], wire.Checksum(data[12:]))
+	return data
+}
+
+// decode reports whether the data begin with a whole record of this owner.
+func decode(data []byte, owner store.Owner) (r record, whole bool) {
+	if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
+		return r, false
+	}
+	length := int64(binary.LittleEndian.Uint32(data[12:]))
+	if length < headerBytes || length > int64(len(data)) || binary.LittleEndian.Uint32(data[8:]) != wire.Checksum(data[12:length]) {
+		return r, false
+	}
+	err := wire.Unmarshal(data[headerBytes:length], &r)
+	return r, err == nil && r.owner == owner
+}
+
+// File is a replica's anchor file, locked.
+type File struct {
+	// Found is what the file held when it was opened. It is zero if that was nothing whole, or another replica's.
+	Found store.Anchor
+
+	file      *os.File
+	nextBlock int64 // Of the two that are synced, the one that holds the older record.
+
+	mutex  sync.Mutex
+	latest record
+	bells  []chan struct{} // Of the goroutines that write it.
+}
+
+// Open reads the configured replica's anchor file. If there is none it makes a blank one, so that later writes need no room.
+func Open(settings config.Config) (*File, error) {
+	path, err := Path(settings)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}}
+	if err := f.open(path); err != nil {
+		f.file.Close()
+		return nil, fmt.Errorf("the anchor %s cannot be used: %w. Set anchor_file to a file that is this replica's alone, "+
+			"if possible on another device than data_dir", path, err)
+	}
+	return f, nil
+}
+
+func (f *File) open(path string) (err error) {
+	if err = disk.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	if err = syscall.Flock(int(f.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another process may be using it: %w", err)
+	}
+	data, err := io.ReadAll(io.LimitReader(f.file, fileBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(data) == fileBytes {
+		f.parse(data)
+		return nil
+	}
+	// A file of ours that was cut short counts as missing. Anything else is somebody's file, named by mistake.
+	isOurs := bytes.HasPrefix(data, []byte(magic)) || len(bytes.Trim(data, "\x00")) == 0
+	if len(data) > fileBytes || !isOurs {
+		return errors.New("it is some other file")
+	}
+	if _, err = f.file.WriteAt(make([]byte, fileBytes), 0); err != nil {
+		return err
+	}
+	return errors.Join(f.file.Sync(), disk.SyncPath(filepath.Dir(path)))
+}
+
+func (f *File) parse(data []byte) {
+	var serials [3]uint64
+	for block := range serials {
+		r, whole := decode(data[block*wire.BlockBytes:][:wire.BlockBytes], f.latest.owner)
+		if !whole {
+			continue
+		}
+		serials[block] = r.serial
+		if r.serial > f.latest.serial {
+			f.latest = r
+		}
+	}
+	if serials[1] < serials[0] {
+		f.nextBlock = 1
+	}
+	f.Found = f.latest.anchor
+}
+
+// Set gives the anchor that is to be written next. It never waits for a device.
+func (f *File) Set(anchor store.Anchor) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if anchor == f.latest.anchor {
+		return
+	}
+	f.latest.serial++
+	f.latest.anchor = anchor
+	for _, bell := range f.bells {
+		ring(bell)
+	}
+}
+
+func (f *File) current() record {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.latest
+}
+
+// Save makes an anchor durable now. It is for when Keep is not running.
+func (f *File) Save(anchor store.Anchor) error {
+	f.Set(anchor)
+	return f.Sync()
+}
+
+// Sync is Save of the latest anchor that was set.
+func (f *File) Sync() error { return f.writeSynced(f.current()) }
+
+func (f *File) writeQuickly(r record) error {
+	_, err := f.file.WriteAt(r.encode(), quickBlock*wire.BlockBytes)
+	return err
+}
+
+func (f *File) writeSynced(r record) error {
+	if _, err := f.file.WriteAt(r.encode(), f.nextBlock*wire.BlockBytes); err != nil {
+		return err
+	}
+	if err := disk.SyncData(f.file); err != nil {
+		return err
+	}
+	f.nextBlock = 1 - f.nextBlock
+	return nil
+}
+
+// Name is the file's path.
+func (f *File) Name() string { return f.file.Name() }
+
+// SharesDevice reports whether the file is on the same file system as a directory.
+func (f *File) SharesDevice(directory string) bool {
+	var own, other syscall.Stat_t
+	return syscall.Stat(f.Name(), &own) == nil && syscall.Stat(directory, &other) == nil && own.Dev == other.Dev
+}
+
+// Close gives up the lock.
+func (f *File) Close() error { return f.file.Close() }

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"tideline/internal/replica"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// checkAnchor sees that the anchor covers every acknowledgement that counts. So the only rollback of a disk that it can
+// miss is one into the moment before a power cut.
+func (w *world) checkAnchor(n *node, effects *replica.Effects) {
+	for _, envelope := range effects.ToPeers {
+		ack, isAck := envelope.Body.(*wire.Ack)
+		if !isAck || envelope.Standing != wire.Proven {
+			continue
+		}
+		if acked := (wire.Mark{Term: envelope.Term, End: ack.Match}); ack.Match != 0 && acked.Compare(effects.Anchor.Reached) > 0 {
+			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, effects.Anchor.Reached)
+		}
+	}
+}
+
+// isBehindAnchor reports whether a stopped replica's disk has less than its anchor says. Nothing excuses it if that goes unnoticed.
+func (n *node) isBehindAnchor() bool {
+	survey, err := store.TakeSurvey(n.synced())
+	if err != nil || survey == nil {
+		return false
+	}
+	return n.Anchor().Reached.Compare(survey.Manifest.Hard.Restarted(survey.Last).Reached) > 0
+}
+
+// loseAnchor leaves the disk as it is, but nobody can know that.
+func (w *world) loseAnchor(n *node, a action) bool {
+	if n.Place.Node().IsRelay() {
+		return false
+	}
+	w.cutPower(n)
+	w.ledger.Harm(n.Place, func() { n.SetAnchor(store.Anchor{}) })
+	survey, err := store.TakeSurvey(n.synced())
+	n.forgetful = err == nil && survey != nil && survey.Manifest.AnchorID != 0
+	n.fate = ""
+	w.lasts(a.For, func() { w.start(n) })
+	return true
+}
+
+// listedMembers are the [[members]] of a replica's config, which the operator keeps up to date. One whose disk may know
+// of nobody is also given the machines that are yet to come, since it may have to wait for those.
+func (w *world) listedMembers(n *node) (ids []wire.NodeID) {
+	listed := w.ledger.Voters()
+	if self := place.SetOf(n.Place); listed&self == 0 || (w.ledger.Impaired|w.newborn)&self != 0 {
+		listed = w.traffic.Machines
+	}
+	for other := range (listed &^ place.SetOf(n.Place)).All() {
+		ids = append(ids, other.Node())
+	}
+	return ids
+}

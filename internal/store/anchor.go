@@ -1,0 +1,83 @@
+package store
+
+import (
+	"cmp"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// Anchor is a replica's mark of progress, which its driver keeps off the data disk. A disk that has been rolled back cannot
+// tell that from an ordinary restart. A peer's sighting tells it only while that peer is within reach, and an old disk
+// does not even know of the peers that joined later. The anchor is always within reach.
+//
+// It may lag behind the disk, so nothing waits for it. It is never ahead of an intact disk, so it accuses none.
+type Anchor struct {
+	// ID is in the manifest too. It is drawn anew when an anchor has gone missing, so that the new one, which knows nothing
+	// yet, does not speak for the old disk. It is 0 only in the anchor that is missing.
+	ID uint64
+	// Reached is the replica's latest acknowledgement while it was Proven: the term, and the position.
+	Reached wire.Mark
+	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
+	Removed bool
+}
+
+// Fields lists the anchor's fields for a codec.
+func (a *Anchor) Fields(c *wire.Codec) {
+	wire.Uint(c, &a.ID)
+	a.Reached.Fields(c)
+	c.Bool(&a.Removed)
+}
+
+// CheckAnchor holds the anchor of an earlier run against the directory, and returns the anchor for this run. That must be
+// durable before the next manifest is written. The ID must be fresh entropy, and not 0.
+//
+//	the manifest                       the standing
+//	is behind the anchor               Lost
+//	names another anchor, or one that  Lost, but saved as Unproven: the disk may well be intact, and the operator can
+//	is missing                         put the anchor back, or vouch for the disk (see Vouch)
+//	names none                         unchanged: it has just been founded, or is from a release that had no anchors
+func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Board) Anchor {
+	m := &r.Manifest
+	anchor.ID = cmp.Or(anchor.ID, freshID)
+	switch {
+	case m.Hard.Standing == wire.Lost:
+	case anchor.Reached.Compare(m.Hard.Reached) > 0:
+		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
+			"it will not vote or answer readers until it is rebuilt", m.Hard.Reached, anchor.Reached)
+		m.Hard.Standing = wire.Lost
+	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
+		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
+			"readers until the others have a leader that admits it. See 'A missing anchor' in the runbook")
+		r.newAnchorID = anchor.ID
+		return anchor
+	}
+	m.AnchorID = anchor.ID
+	return anchor
+}
+
+// Standing is the one that the replica starts with.
+func (r *Recovered) Standing() wire.Standing {
+	if r.newAnchorID != 0 {
+		return wire.Lost
+	}
+	return r.Manifest.Hard.Standing
+}
+
+// Vouch is the anchor that makes a directory count again, on the operator's word that it was not rolled back. It keeps
+// what the present anchor knows, so it does not overrule one that has seen the disk further along.
+func (m *Manifest) Vouch(present Anchor) Anchor {
+	present.ID = m.AnchorID
+	return present
+}
+
+// saveWithoutAnchor gives the standing to save for a disk whose anchor is missing. The manifest goes on naming that anchor,
+// which makes the disk Lost at every start, until a leader has admitted it.
+func (s *Store) saveWithoutAnchor(standing wire.Standing) wire.Standing {
+	if standing != wire.Proven {
+		return wire.Unproven
+	}
+	s.manifest.AnchorID = s.newAnchorID
+	s.newAnchorID = 0
+	return wire.Proven
+}

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/notice"
+	"tideline/internal/replica"
+	"tideline/internal/wire"
+)
+
+// No peer within reach has seen the disk go beyond the image, and the clients have gone.
+func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
+	c := startCluster(t)
+	nodes := c.Nodes()
+	kill(nodes[3:]...)
+	c.command("first\n", "append", "--stream", "s").done()
+	image := c.image(nodes[2])
+	c.command("second\n", "append", "--stream", "s").done()
+	kill(nodes[:2]...)
+	must(t, nodes[2].Stop())
+
+	c.rollBackDisk(nodes[2], image)
+	c.start(nodes[2:]...)
+	if standing := c.status(nodes[2]).Standing; standing != wire.Lost {
+		t.Fatalf("the disk is behind its anchor, and is %v", standing)
+	}
+	must(t, nodes[2].Stop())
+	run(t, "", "vouch", "--config", nodes[2].ConfigPath, risk).fails(1, "nobody can vouch")
+
+	c.start(nodes[1:3]...)
+	if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\nsecond\n" {
+		t.Errorf("read %q", got)
+	}
+	c.whole(nodes[2])
+	if got := c.command("", "status").done(); !strings.Contains(got, "shares a device with the data on: 2, 3, 4, 5") {
+		t.Errorf("status printed:\n%s", got)
+	}
+}
+
+func TestDisksWithoutAnchorsCountOnlyOnTheOperatorsWord(t *testing.T) {
+	c := startCluster(t)
+	nodes := c.Nodes()
+	c.whole(nodes...)
+	c.command("first\n", "append", "--stream", "s").done()
+	c.Kill()
+	for _, node := range nodes {
+		must(t, os.Remove(anchorOf(node)))
+	}
+	for range 2 { // The anchor that the first start makes must not speak for the disk.
+		c.start(nodes...)
+		for _, node := range nodes {
+			if standing := c.status(node).Standing; standing != wire.Lost {
+				t.Fatalf("%v has no anchor, and is %v", node, standing)
+			}
+			c.notices(node, notice.AnchorMissing)
+		}
+		c.Kill()
+	}
+
+	run(t, "", "vouch", "--config", nodes[0].ConfigPath).fails(2, "may lose appends")
+	for _, node := range nodes[:3] {
+		run(t, "", "vouch", "--config", node.ConfigPath, risk).done()
+	}
+	c.start(nodes...)
+	c.whole(nodes...)
+	if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\n" {
+		t.Errorf("read %q", got)
+	}
+}
+
+func TestRemovedReplicaNeverServesAgain(t *testing.T) {
+	c := startCluster(t)
+	removed := c.Node(5)
+	must(t, c.client(client.Config{}).RemoveMember(patient(t), int(removed.ID())))
+	must(t, removed.Wait(patient(t)))
+	c.Kill() // So nobody can tell it again.
+
+	for _, harm := range []func() error{func() error { return nil }, removed.Wipe} {
+		must(t, harm())
+		if err := removed.Start(); err == nil || !strings.Contains(err.Error(), replica.ErrRemoved.Error()) {
+			t.Fatalf("the removed replica should stop and say why, but: %v", err)
+		}
+	}
+}
