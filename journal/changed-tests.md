@@ -156,3 +156,11 @@ An independent review checked the first two rows, which it did not write.
 | `TestServeExplainsWhyItCannotStart`, and the probe for free ports | A listener is shut down before it is closed, so that a forked child's copy does not keep the port. The probe had relied on `ForkLock`, which does not cover the time until the child's `exec`. | No assertion changed. `TestUnlistenFreesAPortThatAChildStillHolds` fails with a plain close. |
 | `freeAddress`, in package `bench` | It reserves a port, where it closed an ephemeral one that any connection could then take. | No assertion changed. |
 | `TestBadBatchesNeverReachTheLog`, `TestThreeThousandGroupsMoveToANewLeader`, the two tests of where the leader sends fetches, and in test/security `direct` and `TestKafkaProducerIDsBelongToTheirUsers` | They assumed that the leader stays, which nothing promises. A step is now run again if it failed **and the term has changed**, at most five times (`localtest.InOneReign`). `direct` also waits while a new coordinator loads. | Without an election they require what they did. A wrong offset, or a batch that should not be in the log, fails them whatever the term. |
+
+## The anchor
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `rollBack` in `test/harm_test.go`, and `roll back` in the simulator | They restore the anchor with the disk. | As strict. Otherwise the anchor would give every rollback away, and the tests of sightings, evidence and witnesses could not fail. The rollback of a disk alone has tests of its own. |
+| the simulator's rollback of a sole voter | It is no longer skipped. | Stricter. |
+| the simulator's `[[members]]` | An intact voter's config lists the present voters, and no longer machines that do not exist yet. | Fair. A sole voter now waits for those in its config. |

@@ -24,7 +24,7 @@
 //
 //	restart ──> Unproven ──── admitted by a leader ────> Proven
 //	               │                                       ^
-//	               │ a peer saw this disk further along    │ admitted, with no gap left
+//	               │ a peer or its anchor saw it further   │ admitted, with no gap left
 //	               v                                       │
 //	empty, copied or damaged disk ──────> Lost ────────────┘
 //
