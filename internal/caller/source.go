@@ -34,7 +34,7 @@ func (c *Caller) rank(p *peer) rank {
 	switch {
 	case !c.responsive(p) || !p.view.Reading:
 		return useless
-	case p.view.Leader == 0:
+	case p.view.Leader == 0 || p.view.Stalled:
 		return outOfTouch
 	case c.now < p.demotedUntil:
 		return demoted

@@ -171,6 +171,7 @@ func (b *catalogBuilder) describeCluster() (work int) {
 	for _, relay := range relays {
 		catalog.Alive = append(catalog.Alive, relay.ID)
 	}
+	catalog.Stalled = b.node.Stalled()
 	catalog.Readers = b.node.Readers()
 	catalog.Trimmed = b.state.Deleted > 0
 	return len(catalog.Members)

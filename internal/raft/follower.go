@@ -30,6 +30,8 @@ type follower struct {
 	// chased is a commit position of the leader's that this log has yet to reach, and since when.
 	chased debt
 	tailed debt // The same for the end of the leader's log.
+	// copied is this log's commit position, and since when.
+	copied debt
 }
 
 // debt is a position that a log has yet to reach, and since when.
@@ -173,6 +175,9 @@ func (f *follower) learnCommit(commit wire.Position) {
 	if f.log.Commit().End >= f.chased.end {
 		f.chased = debt{end: f.leaderCommit, at: f.now}
 	}
+	if f.log.Commit().End != f.copied.end {
+		f.copied = debt{end: f.log.Commit().End, at: f.now}
+	}
 }
 
 // Strained reports whether the live log is reaching this follower late.
@@ -185,6 +190,18 @@ func (n *Node) Strained() bool {
 func (n *Node) Behind() bool {
 	f, following := n.role.(*follower)
 	return following && f.log.Commit().End < f.chased.end && n.now-f.chased.at > n.timers.ElectionTimeout
+}
+
+// Stalled reports whether this follower, although it hears its leader, has stopped copying or is far behind, as with a
+// full or hung disk. To its readers that would look like a log that nobody writes to. One that is a little behind and
+// moving keeps them, since under overload they would otherwise all turn to the leader.
+func (n *Node) Stalled() bool {
+	const stoppedFor, behindFor = 2 * time.Second, 10 * time.Second
+	f, following := n.role.(*follower)
+	if !following || f.log.Commit().End >= f.chased.end {
+		return false
+	}
+	return n.now-max(f.chased.at, f.copied.at) > stoppedFor || n.now-f.chased.at > behindFor
 }
 
 func (f *follower) advance() {

@@ -24,7 +24,7 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 		Lossy:    r.node.LosesPackets(),
 		Saving:   r.writes.latency.savedLately(r.now),
 		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),
-		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(),
+		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(), Stalled: r.node.Stalled(),
 		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
 		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,
 	})

@@ -88,9 +88,11 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	return s.flush()
 }
 
-// pulse ends the stream of a replica that is cut off. Its silence would look like a log that nobody writes to.
+// pulse ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.
 func (s *eventStream) pulse(pong *wire.Pong) error {
 	switch {
+	case pong.Stalled:
+		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind: resume on another")
 	case pong.Leader != 0:
 		s.ledAt = time.Now()
 	case s.begun && time.Since(s.ledAt) > s.timeout:

@@ -28,6 +28,8 @@ func (v *visit) readiness() error {
 		return refuse(wire.Unavailable, "this replica has not caught up since it started")
 	case pong.Leader == 0:
 		return refuse(wire.Unavailable, "this replica is not in touch with a leader")
+	case pong.Stalled:
+		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind")
 	}
 	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
 }

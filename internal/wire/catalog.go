@@ -30,6 +30,7 @@ type Catalog struct {
 	Cluster ClusterID
 	Term    Term
 	Leader  NodeID
+	Stalled bool     // As in a Pong, so the ends below are stale.
 	Members []Member // And after them, the relays.
 	Alive   []NodeID // This replica, those that it is in touch with, and the relays.
 	Lapsed  []NodeID // Replicas that it was in touch with until a few seconds ago.
@@ -100,6 +101,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	Uint(c, &catalog.Cluster)
 	Uint(c, &catalog.Term)
 	Uint(c, &catalog.Leader)
+	c.Bool(&catalog.Stalled)
 	List(c, &catalog.Members)
 	Each(c, &catalog.Alive, Uint)
 	Each(c, &catalog.Lapsed, Uint)

@@ -92,6 +92,7 @@ type Pong struct {
 	WriteLatency time.Duration
 	Reading      bool  // Whether the replica answers readers.
 	Behind       bool  // Its copy has not been keeping up with the leader's, or has a gap.
+	Stalled      bool  // It has stopped copying, or is so far behind that readers must go elsewhere.
 	Crowded      bool  // This relay has more than its share of readers, and asks this one to try another.
 	FalseProof   bool  // The proof in the ping does not verify.
 	Clock        int64 // As in Entries.
@@ -144,6 +145,7 @@ func (p *Pong) Fields(c *Codec) {
 	Int(c, &p.WriteLatency)
 	c.Bool(&p.Reading)
 	c.Bool(&p.Behind)
+	c.Bool(&p.Stalled)
 	c.Bool(&p.Crowded)
 	c.Bool(&p.FalseProof)
 	Int(c, &p.Clock)

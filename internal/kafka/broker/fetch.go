@@ -149,7 +149,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 				part.Code = absent(view)
 			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
 				part.Code = protocol.OffsetOutOfRange
-			case evicted, f.now-f.adriftAt > leaderlessLimit:
+			case evicted, f.now-f.adriftAt > leaderlessLimit, f.catalog.Stalled:
 				part.Code = protocol.NotLeaderOrFollower
 			case readFrom >= 0 && asked.FetchOffset <= part.End:
 				part.ReadFrom = readFrom
