@@ -130,7 +130,8 @@ func (c *fileCache) forget(name string) {
 	}
 }
 
-// close closes even the files that are in use, so that no job goes on writing once the directory is unlocked.
+// close closes even the files that are in use, so that a long write stops at its next step. It does not wait for the step
+// that is under way.
 func (c *fileCache) close() {
 	c.mutex.Lock()
 	entries := c.entries

@@ -30,6 +30,10 @@ type Disk struct {
 	directory *os.File
 	files     *fileCache
 
+	owning  sync.Mutex
+	changes int // The calls under way that may change the directory or a file.
+	closed  bool
+
 	renaming         sync.RWMutex // Keeps a write from finding a file by a name that it is about to lose.
 	syncingDirectory sync.Mutex
 	// failure is the first failed sync. The kernel reports a lost write only once, so a retry would seem to succeed.
@@ -75,24 +79,58 @@ func lock(directory *os.File) error {
 	}
 }
 
-// Close gives up the directory. Calls that are under way may fail, and later ones do.
+// Close gives up the directory. Calls that are under way may fail, and later ones do. It does not wait for a device that
+// hangs, but the lock stays until the last change has ended, or that change could land among the next owner's.
 func (d *Disk) Close() error {
+	d.owning.Lock()
+	isIdle := !d.closed && d.changes == 0
+	d.closed = true
+	d.owning.Unlock()
 	d.files.close()
+	if !isIdle {
+		return nil
+	}
 	return d.directory.Close()
+}
+
+// change keeps the directory locked while act runs.
+func (d *Disk) change(act func() error) error {
+	d.owning.Lock()
+	if d.closed {
+		d.owning.Unlock()
+		return os.ErrClosed
+	}
+	d.changes++
+	d.owning.Unlock()
+
+	err := act()
+
+	d.owning.Lock()
+	d.changes--
+	isLast := d.closed && d.changes == 0
+	d.owning.Unlock()
+	if isLast {
+		d.directory.Close()
+	}
+	return err
 }
 
 // Allocate implements store.Disk.
 func (d *Disk) Allocate(name string, size int64) error {
 	d.renaming.RLock()
 	defer d.renaming.RUnlock()
-	return d.files.use(name, os.O_CREATE, func(f *file) error { return f.allocate(size) })
+	return d.change(func() error {
+		return d.files.use(name, os.O_CREATE, func(f *file) error { return f.allocate(size) })
+	})
 }
 
 // Write implements store.Disk.
 func (d *Disk) Write(name string, offset int64, parts ...[]byte) error {
 	d.renaming.RLock()
 	defer d.renaming.RUnlock()
-	return d.files.use(name, 0, func(f *file) error { return f.write(offset, parts) })
+	return d.change(func() error {
+		return d.files.use(name, 0, func(f *file) error { return f.write(offset, parts) })
+	})
 }
 
 // Read implements store.Disk.
@@ -112,11 +150,15 @@ func (d *Disk) read(name string, offset int64, length int, steps stride) (data [
 
 // Sync implements store.Disk. One failure fails every file, since it is the device that can no longer be trusted.
 func (d *Disk) Sync(name string) error {
-	return d.files.use(name, 0, func(f *file) error { return d.syncOnce(&f.syncing, f.sync) })
+	return d.change(func() error {
+		return d.files.use(name, 0, func(f *file) error { return d.syncOnce(&f.syncing, f.sync) })
+	})
 }
 
 // SyncDirectory implements store.Disk.
-func (d *Disk) SyncDirectory() error { return d.syncOnce(&d.syncingDirectory, d.directory.Sync) }
+func (d *Disk) SyncDirectory() error {
+	return d.change(func() error { return d.syncOnce(&d.syncingDirectory, d.directory.Sync) })
+}
 
 // syncOnce takes turns, because of two syncs that overlap only one would hear of an error that concerns both.
 func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
@@ -142,6 +184,10 @@ func (d *Disk) hasNothingToSync(err error) bool {
 
 // Remove implements store.Disk.
 func (d *Disk) Remove(name string) error {
+	return d.change(func() error { return d.remove(name) })
+}
+
+func (d *Disk) remove(name string) error {
 	path := filepath.Join(d.path, name)
 	held, _ := os.OpenFile(path, os.O_WRONLY, 0) // Without it the file is just freed all at once.
 	err := os.Remove(path)
@@ -166,11 +212,13 @@ func (d *Disk) Reuse(old, name string) error {
 	}
 	d.renaming.Lock()
 	defer d.renaming.Unlock()
-	// It fails if the name is taken or the file system cannot tell. A broken device will fail the next call too.
-	if renameUnlessTaken(from, filepath.Join(d.path, name)) == nil {
-		d.files.forget(old)
-	}
-	return nil
+	return d.change(func() error {
+		// It fails if the name is taken or the file system cannot tell. A broken device will fail the next call too.
+		if renameUnlessTaken(from, filepath.Join(d.path, name)) == nil {
+			d.files.forget(old)
+		}
+		return nil
+	})
 }
 
 func links(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Nlink) }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -259,4 +260,30 @@ func TestOnlyTheOwnerCanReadTheDirectory(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A device that hangs keeps a write under way for as long as it likes. It must not land among another process's.
+func TestTheDirectoryStaysLockedUntilItsLastWriteHasEnded(t *testing.T) {
+	d := openDisk(t, t.TempDir(), true)
+	must(t, d.Allocate("log", block))
+	held := d.files.hold("log")
+	held.file.growing.Lock() // This stands for the device.
+	ended := make(chan error)
+	go func() { ended <- d.Write("log", 0, make([]byte, block)) }()
+	for users := 0; users < 2; runtime.Gosched() {
+		d.files.mutex.Lock()
+		users = held.users
+		d.files.mutex.Unlock()
+	}
+
+	must(t, d.Close())
+	if _, err := Open(d.path, true); !errors.Is(err, ErrInUse) {
+		t.Errorf("with a write under way, opening the directory again gave %v", err)
+	}
+	held.file.growing.Unlock()
+	<-ended
+	openDisk(t, d.path, true)
+	if err := d.Remove("log"); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("removing a file of the next owner gave %v", err)
+	}
 }
