@@ -64,6 +64,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
 		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, FlushSpacing: config.flushSpacing(),
+		NeverAcknowledges: config.Node.IsRelay(),
 	}, &r.jobs, &r.board)
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	r.node = raft.New(raft.Config{

@@ -48,18 +48,24 @@ func TestInspectFindsDamageToAnyFrameAndReadsPastIt(t *testing.T) {
 
 func TestInspectTellsDamageFromWhatIsOrdinary(t *testing.T) {
 	s := newSite(t, nil, 41)
+	earlierManifest := s.disks[0].Durable("manifest", 0, 4*wire.BlockBytes)
 	s.write(lockstep.Append("", 0, "s", make([]byte, 100)))
 	s.die()
 	d, image := s.disks[0], s.disks[0].Image()
 	_, frames := inspect(t, d)
 	last := frames[len(frames)-1].Address()
+	flipLast := func() { d.FlipBit(store.SegmentName(last.Segment()), last.Within()+90, 0) }
 	for name, row := range map[string]struct {
 		do                    func()
 		damaged, torn, copied bool
 	}{
-		"empty":         {do: d.Wipe},
-		"copy":          {do: func() { d.CopyFrom(image) }, copied: true},
-		"torn tail":     {do: func() { d.FlipBit(store.SegmentName(last.Segment()), last.Within()+90, 0) }, torn: true},
+		"empty":      {do: d.Wipe},
+		"copy":       {do: func() { d.CopyFrom(image) }, copied: true},
+		"last write": {do: flipLast, damaged: true},
+		"torn tail": {torn: true, do: func() { // The power failed before the floor had passed the write.
+			flipLast()
+			must(t, d.Write("manifest", 0, earlierManifest))
+		}},
 		"no manifest":   {do: func() { d.Remove("manifest") }, damaged: true},
 		"no segment":    {do: func() { d.Remove(store.SegmentName(2)) }, damaged: true},
 		"no checkpoint": {do: func() { d.Remove("checkpoint-0"); d.Remove("checkpoint-1") }, damaged: true},

@@ -26,9 +26,9 @@ type harms struct {
 	scattered    []damage     // The same, of frames that no other disk has lost in this way. It does not impair the disk.
 	savedProven  bool         // The disk knows that this run was admitted.
 
-	// Damage to the last synced batch looks like a torn write, so it counts as a rollback.
-	batch, batchEnd, syncedBatch wire.Position
-	writing                      bool
+	// Where the latest write to the log ends, and the latest that was synced.
+	batchEnd, syncedEnd wire.Position
+	afterFrames         bool // The manifest has not been synced since the log was.
 }
 
 // block is a place on a disk.
@@ -225,30 +225,16 @@ func (n *node) hasScatteredDamage() bool {
 	return len(n.scattered) > 0
 }
 
-// followDamage keeps track of the last synced batch, and sees whether a replica starts with damage in it.
-func (w *world) followDamage(n *node, job string, operation disk.Operation) {
-	if job == "open" && len(n.damage) > 0 {
-		n.forgetRepairs()
-		for _, d := range n.damage {
-			segment, isSegment := ledger.SegmentOf(d.name)
-			if at := segment.Start() + wire.Position(d.offset); isSegment && !d.unreadable && n.syncedBatch <= at && at < n.batchEnd {
-				w.ledger.RolledBack |= place.SetOf(n.Place)
-			}
-		}
-	}
-	if job != store.JobFlush.String() {
-		n.writing = n.writing && job != "open"
-		return
-	}
+// followWrites keeps track of the end of the log on the disk, so that damage can be aimed there.
+func (n *node) followWrites(job string, operation disk.Operation) {
 	switch segment, isSegment := ledger.SegmentOf(operation.Name); {
+	case job != store.JobFlush.String():
 	case !isSegment:
+		n.afterFrames = n.afterFrames && operation.Verb != disk.Sync
 	case operation.Verb == disk.Write:
-		at := segment.Start() + wire.Position(operation.Offset)
-		if n.batchEnd = at + wire.Position(operation.Length); !n.writing {
-			n.batch, n.writing = at, true
-		}
-	case operation.Verb == disk.Sync && n.writing && !n.WriteFailed():
-		n.syncedBatch, n.writing = n.batch, false
+		n.batchEnd = segment.Start() + wire.Position(operation.Offset) + wire.Position(operation.Length)
+	case operation.Verb == disk.Sync && !n.WriteFailed():
+		n.syncedEnd, n.afterFrames = n.batchEnd, true
 	}
 }
 

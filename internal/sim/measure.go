@@ -67,7 +67,7 @@ func (w *world) measure(a action) (quantity func() int) {
 	case plan.ExpectUnacknowledged:
 		return func() int { return int(w.ledger.Proposed()) - w.traffic.SavedEntries }
 	case plan.ExpectUnsynced:
-		return func() int { return int(n.Disk.Unsynced(store.SegmentName(n.batch.Segment()))) }
+		return func() int { return int(n.Disk.Unsynced(store.SegmentName(n.batchEnd.Segment()))) }
 	case plan.ExpectBehind:
 		return func() int { return w.ledger.Missing(n.Place) }
 	case plan.ExpectConflict:

@@ -20,13 +20,15 @@ import (
 
 // rehearseSometimes favours the rare operations over the stream of appends.
 func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation) {
-	const rareOneIn, appendOneIn, recoveryOneIn = 48, 600, 8
+	const rareOneIn, appendOneIn, floorOneIn, recoveryOneIn = 48, 600, 300, 8
 	if job == "found" || operation.Verb != disk.Write && operation.Verb != disk.Sync && operation.Verb != disk.Remove {
 		return
 	}
 	oneIn := rareOneIn
 	if _, isSegment := ledger.SegmentOf(operation.Name); isSegment && job == store.JobFlush.String() {
 		oneIn = appendOneIn
+	} else if n.afterFrames && job == store.JobFlush.String() {
+		oneIn = floorOneIn
 	} else if job == "open" && operation.Verb == disk.Write {
 		oneIn = recoveryOneIn
 	}
@@ -57,7 +59,7 @@ func (w *world) rehearseRestart(n *node) {
 	}
 }
 
-// rehearseDamage also flips a bit in something that recovery reads, short of the last synced batch. The replica must
+// rehearseDamage also flips a bit in something that recovery reads, often in the last synced write. The replica must
 // then know that it is Lost, or keep its promises all the same.
 func (w *world) rehearseDamage(n *node) {
 	if !w.mayRehearse(n) {
@@ -65,10 +67,10 @@ func (w *world) rehearseDamage(n *node) {
 	}
 	copied, victim := n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), block{name: "manifest"}
 	back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes)
-	if w.rehearsals.OneIn(3) || n.syncedBatch < back {
+	if w.rehearsals.OneIn(3) || n.syncedEnd < back {
 		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
 	} else {
-		victim = blockAt(w.ledger.SlotHolding(n.syncedBatch - back))
+		victim = blockAt(w.ledger.SlotHolding(n.syncedEnd - back))
 	}
 	if victim.offset >= copied.Size(victim.name) {
 		return

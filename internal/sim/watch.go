@@ -230,7 +230,7 @@ func (w *world) Operated(m *machine.Machine, job string, operation disk.Operatio
 		failure.Raise(failure.Recoverable, "replica %v could be left with two segments in one file, after %v", m.Place, operation)
 	}
 	w.checkBacklog(w.nodes[m.Place], job, operation)
-	w.followDamage(w.nodes[m.Place], job, operation)
+	w.nodes[m.Place].followWrites(job, operation)
 	w.rehearseSometimes(w.nodes[m.Place], job, operation)
 }
 

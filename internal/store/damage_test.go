@@ -13,7 +13,7 @@ import (
 	"tideline/internal/wire"
 )
 
-// writeSlowly gives a rig frames on both sides of the manifest's floor, each synced on its own.
+// writeSlowly gives a rig frames in several segments, the later ones each synced on its own.
 func writeSlowly(t *testing.T) *rig {
 	r := newRig(t, 1)
 	r.enterTerm()
@@ -26,7 +26,7 @@ func writeSlowly(t *testing.T) *rig {
 	return r
 }
 
-// Damage to any one block either changes nothing or makes the disk Lost. The design excepts the last synced batch.
+// Damage to any one block either changes nothing or makes the disk Lost. That holds for the last write too.
 func TestDamageToAnyBlockIsHarmlessOrNoticed(t *testing.T) {
 	r := writeSlowly(t)
 	image, last, noticed := r.disk.Image(), r.log[len(r.log)-1], 0
@@ -40,9 +40,6 @@ func TestDamageToAnyBlockIsHarmlessOrNoticed(t *testing.T) {
 	}
 	for _, name := range r.disk.Names() {
 		for _, at := range r.disk.Written(name) {
-			if name == store.SegmentName(last.Start().Segment()) && at >= last.Start().Within() {
-				continue
-			}
 			for i, harm := range harms {
 				harm(name, at)
 				recovered := r.open()

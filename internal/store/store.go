@@ -23,6 +23,8 @@ type Limits struct {
 	KeptSegments  int // The segments before this are formatted, since no dropped file will be there for them.
 	// FlushSpacing is the least time between flushes, unless much is queued. It is for a disk that nobody waits for.
 	FlushSpacing time.Duration
+	// NeverAcknowledges spares each flush its second sync. It is for a relay, on whose copy no commit rests.
+	NeverAcknowledges bool
 }
 
 // Store is the ordered queue in front of a replica's disk. It implements raft.Storage.
@@ -31,8 +33,9 @@ type Store struct {
 	jobs   *Jobs
 	board  *notice.Board
 
-	manifest Manifest // As it will be once the queue has drained.
-	saved    Manifest // As it is on disk.
+	manifest Manifest  // As it will be once the queue has drained.
+	saved    Manifest  // As it is on disk.
+	latest   *Manifest // The last that was queued.
 	// awaited is the generation that the latest hard state, truncation or snapshot is in.
 	awaited uint64
 	// newAnchorID is not 0 while the anchor that the manifest names is missing.
@@ -70,7 +73,7 @@ type operation struct {
 // New makes the queue for a recovered directory.
 func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *Store {
 	m := recovered.Manifest
-	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, end: m.Floor, durable: m.Floor.End}
+	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m, end: m.Floor, durable: m.Floor.End}
 	s.newAnchorID = recovered.newAnchorID
 	if s.doubt = recovered.Unreadable; s.Provisional() {
 		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
@@ -156,8 +159,7 @@ func (s *Store) SaveProof(proof wire.CommitProof) {
 	}
 }
 
-// SaveHints queues a manifest with facts that no reply waits for. It also raises the floor, after which damage to
-// the last frames can no longer pass for a torn write.
+// SaveHints queues a manifest with facts that no reply waits for. Like any manifest, it also raises the floor.
 func (s *Store) SaveHints(commit wire.Position, sightings []wire.Sighting, evidence wire.Outline) {
 	s.manifest.Commit = commit
 	s.manifest.Sightings = sightings
@@ -176,6 +178,7 @@ func (s *Store) queueManifest(cuts bool) uint64 {
 		s.manifest.Cut = s.manifest.Generation
 	}
 	queued := s.manifest
+	s.latest = &queued
 	s.queue = append(s.queue, operation{manifest: &queued})
 	return queued.Generation
 }
@@ -208,6 +211,14 @@ func (s *Store) Manifest() *Manifest { return &s.manifest }
 
 // Saved is the manifest that is on disk. The caller must not change it.
 func (s *Store) Saved() *Manifest { return &s.saved }
+
+// Latest is the last manifest that was queued, whether or not it is on disk yet. The caller must not change it.
+func (s *Store) Latest() *Manifest { return s.latest }
+
+// ManifestWaits reports whether a manifest is queued that the disk has not begun to write.
+func (s *Store) ManifestWaits() bool {
+	return slices.ContainsFunc(s.queue, func(waiting operation) bool { return waiting.manifest != nil })
+}
 
 // Idle reports whether everything asked for is durable.
 func (s *Store) Idle() bool { return !s.flushing && len(s.queue) == 0 }
@@ -279,6 +290,11 @@ func (s *Store) Advance(now time.Duration) {
 }
 
 func (s *Store) startFlush(now time.Duration) {
+	// No checksum can tell damage to the last write from a write that a power cut tore. So frames count as durable only
+	// once a second sync has put them below the floor, and what recovery cuts off was never acknowledged.
+	if s.manifest.Floor != s.end && !s.limits.NeverAcknowledges {
+		s.queueManifest(false)
+	}
 	f := flush{
 		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
 		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes,

@@ -100,7 +100,7 @@ func (u *Upkeep) dropOld() {
 }
 
 func (u *Upkeep) saveHints() {
-	saved := u.Store.Saved()
+	saved := u.Store.Latest()
 	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
 	keyChanged := saved.ProofKey != u.Node.ProofKey()
 	urgent := keyChanged || evidenceChanged && u.Node.EvidenceIsUrgent()
@@ -108,7 +108,7 @@ func (u *Upkeep) saveHints() {
 		return
 	}
 	u.checkpoints.hintsAt = u.now + hintInterval
-	if saved.Generation == u.Store.Manifest().Generation && (saved.Commit != u.State.Mark.End ||
+	if !u.Store.ManifestWaits() && (saved.Commit != u.State.Mark.End ||
 		saved.Floor != u.Node.Log().Last() || !slices.Equal(saved.Missing, u.missing()) ||
 		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged || keyChanged) {
 		u.SaveHints()

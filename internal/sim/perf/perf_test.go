@@ -68,15 +68,15 @@ func within[T ~float64](t *testing.T, what string, got, least, most T) {
 
 const loneClient = "seconds = 2\nwarmup_seconds = 1\n[[producers]]\ncount = 1\n"
 
-// An append needs a round trip between voters and a sync. It should not need more than four round trips and two syncs.
+// An append needs a round trip between voters and two syncs: of its frame, and of the floor above it.
 func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
 	for _, test := range []struct {
 		profile     string
 		settings    []string
 		least, most score.Milliseconds
 	}{
-		{"rack", nil, 2.2, 3},
-		{"rack", []string{"disk.sync_ms=20"}, 20.2, 21},
+		{"rack", nil, 4.2, 5},
+		{"rack", []string{"disk.sync_ms=20"}, 40.2, 41},
 		{"rack", []string{"network.round_trip_ms=10"}, 22, 44},
 		{"zones", nil, 2.7, 9},
 		{"regions", nil, 71, 284},
@@ -101,7 +101,8 @@ func TestTheScarceResourceSetsTheRate(t *testing.T) {
 		{"processor.order_us=100", 10e3, func(u report.Usage) float64 { return u.ThreadBusy }},
 	} {
 		t.Run(test.setting, func(t *testing.T) {
-			result := passes(t, options(t, parse(t, flood), 0, "rack", test.setting))
+			// With slower syncs, the limit on appends in flight would be the scarce resource.
+			result := passes(t, options(t, parse(t, flood), 0, "rack", "disk.sync_ms=1", test.setting))
 			within(t, "the rate", result.EntriesPerSecond, test.ceiling/10, test.ceiling*1.05)
 			var busiest float64
 			for _, usage := range result.Simulated.Nodes {
@@ -124,7 +125,7 @@ func TestSlowMachinesAreSlow(t *testing.T) {
 	} {
 		t.Run(fault, func(t *testing.T) {
 			result := passes(t, options(t, parse(t, steady+fault), 0, "rack"))
-			within(t, "the p99 before the fault", result.UsualP99, 2, 6)
+			within(t, "the p99 before the fault", result.UsualP99, 4, 10)
 			within(t, "the p99 during it", result.Faults[0].SlowAppendP99, least, score.Infinite)
 		})
 	}

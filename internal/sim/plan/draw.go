@@ -32,6 +32,8 @@ func Draw(seed uint64) *Plan {
 		d.restoreSoleVoter(old)
 	} else if d.Replicas > 1 && old.OneIn(2*d.Replicas*d.Replicas/3) {
 		d.bootOldMachinesFirst(old)
+	} else if harm := chance.New(seed, "unwitnessed harm", 0); d.Replicas == 5 && harm.OneIn(16) {
+		d.harmUnwitnessed(harm)
 	}
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
