@@ -164,3 +164,15 @@ An independent review checked the first two rows, which it did not write.
 | `rollBack` in `test/harm_test.go`, and `roll back` in the simulator | They restore the anchor with the disk. | As strict. Otherwise the anchor would give every rollback away, and the tests of sightings, evidence and witnesses could not fail. The rollback of a disk alone has tests of its own. |
 | the simulator's rollback of a sole voter | It is no longer skipped. | Stricter. |
 | the simulator's `[[members]]` | An intact voter's config lists the present voters, and no longer machines that do not exist yet. | Fair. A sole voter now waits for those in its config. |
+
+## The second sync
+
+These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be checked by someone who did not write them.
+
+| test | what changed | why |
+| --- | --- | --- |
+| `TestALoneClientWaitsForTheNetworkAndTheDisk` | Both bounds of the two cases that a sync dominates rose by one sync. | It pins the number of syncs, which is now two. |
+| `TestHarrowgateOnOneRack`, and the p99 before the fault in `TestSlowMachinesAreSlow` | The upper bounds rose by 4 ms, and the lower by 2. | An append waits for the flush in flight and for its own, and each has a sync of 2 ms more. This is the fix's cost in speed. No bound during a fault changed. |
+| `TestTheScarceResourceSetsTheRate` | Its syncs take 1 ms, not 2. | Its fixed number of appends in flight no longer filled the link. The bounds are the same. |
+| `TestInspectTellsDamageFromWhatIsOrdinary` | A flipped bit in the last write is now damage. The torn tail is staged with the manifest from before that write. | The old row asserted the bug. |
+| rehearsals in the simulator | The manifest that follows frames is rehearsed at 1 operation in 300, not 48. | Every flush now has one. Damage is also aimed at the last write. |
