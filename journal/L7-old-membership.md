@@ -13,6 +13,7 @@ has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` onl
 - The manifest names its anchor by a random ID. A plain flag would not do: the anchor that replaces a missing one knows nothing, and
   would speak for an old disk at the next start.
 - The verdict "missing" is not saved, but reached anew at each start. So putting the file back undoes it, and so does `tideline vouch`.
+- The default place is on another device if one can be found. The usual data directory is a folder on a volume, so a file beside it would be in the same snapshot.
 - `found` does not reset an anchor of the same cluster. A replica that is founded again is then behind it, and is rebuilt.
 - A replica that cannot save its anchor stops, as it does when its disk fails. Lack of room is waited out with a warning.
 

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
 	must(t, nodes[2].Stop())
 
 	c.rollBackDisk(nodes[2], image)
+	must(t, os.RemoveAll(archivedAnchorOf(nodes[2])))
 	c.start(nodes[2:]...)
 	if standing := c.status(nodes[2]).Standing; standing != wire.Lost {
 		t.Fatalf("the disk is behind its anchor, and is %v", standing)
@@ -38,6 +40,30 @@ func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
 	if got := c.command("", "status").done(); !strings.Contains(got, "shares a device with the data on: 2, 3, 4, 5") {
 		t.Errorf("status printed:\n%s", got)
 	}
+}
+
+func TestArchiveGivesAwayTheRollbackOfAWholeMachine(t *testing.T) {
+	c := startCluster(t)
+	victim := c.Node(3)
+	c.whole(victim)
+	image := c.image(victim)
+	// Each copy is begun after the one before is there, so the last of these is from well after the image.
+	for range 3 {
+		before, _ := os.ReadFile(archivedAnchorOf(victim))
+		eventually(t, "the archive has a newer anchor", func() bool {
+			c.command("later\n", "append", "--stream", "s").done()
+			after, _ := os.ReadFile(archivedAnchorOf(victim))
+			return !bytes.Equal(before, after)
+		})
+	}
+	c.Kill()
+
+	eventually(t, "the replica starts with an answer from the archive", func() bool {
+		victim.Kill()
+		c.rollBackDisk(victim, image)
+		c.overwrite(anchorOf(victim), image+".anchor")
+		return victim.Start() == nil && c.status(victim).Standing == wire.Lost
+	})
 }
 
 func TestDisksWithoutAnchorsCountOnlyOnTheOperatorsWord(t *testing.T) {

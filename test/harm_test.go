@@ -84,6 +84,10 @@ func (c cluster) image(node *local.Node) (path string) {
 
 func anchorOf(node *local.Node) string { return node.Config.DataDir + ".anchor" }
 
+func archivedAnchorOf(node *local.Node) string {
+	return filepath.Join(node.Config.Archive.Dir, store.AnchorName(store.Owner{Cluster: node.Config.Cluster, Node: node.ID()}))
+}
+
 func (c cluster) overwrite(path, with string) {
 	c.t.Helper()
 	data, err := os.ReadFile(with)
@@ -91,11 +95,12 @@ func (c cluster) overwrite(path, with string) {
 	must(c.t, os.WriteFile(path, data, 0o600))
 }
 
-// rollBack takes a stopped replica's whole machine back to an image, so that nothing on it can tell.
+// rollBack takes a stopped replica's whole machine back to an image, so that nothing on it can tell. Nor can the archive.
 func (c cluster) rollBack(node *local.Node, image string) {
 	c.t.Helper()
 	c.rollBackDisk(node, image)
 	c.overwrite(anchorOf(node), image+".anchor")
+	must(c.t, os.RemoveAll(archivedAnchorOf(node)))
 }
 
 // rollBackDisk writes an image over a stopped replica's files in place. They keep their identities, as they do when a

@@ -30,10 +30,10 @@ func (s *setup) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&s.dir, "dir", "tideline-setup", "where the cluster's files are kept")
 	command.Flags().StringVar(&s.dataDir, "data-dir", defaultDataDir, "where the hosts keep data, each in node-N")
 	command.Flags().StringVar(&s.anchorDir, "anchor-dir", "", "where the hosts keep anchors, on another device than the data "+
-		"(default: "+defaultAnchorDir+", or with --data-dir, beside each node-N)")
+		"(default: "+defaultAnchorDir+", or with --data-dir, each replica chooses)")
 }
 
-// anchorFile is empty for the default place, which is beside the data.
+// anchorFile is empty if the replica is to choose.
 func (s *setup) anchorFile(id wire.NodeID) string {
 	directory := s.anchorDir
 	if directory == "" && s.dataDir == defaultDataDir {
@@ -51,8 +51,8 @@ func (s *setup) explainAnchors() string {
 		return fmt.Sprintf("Each replica keeps its anchor, by which it notices a rolled-back disk, in %s. The replica's\n"+
 			"user must be able to write there. 'found' and 'status' say if it shares a device with the data.", filepath.Dir(file))
 	}
-	return "Each replica's anchor, by which it notices a rolled-back disk, is beside its data, and so shares a device with it\n" +
-		"unless node-N is a mount point.\n" + sharedAnchorAdvice
+	return "Each replica's anchor, by which it notices a rolled-back disk, goes to another device than its data if it finds one.\n" +
+		"Otherwise it shares a device with the data, and 'found' and 'status' say so.\n" + sharedAnchorAdvice
 }
 
 func newInitCommand() *cobra.Command {

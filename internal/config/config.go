@@ -24,8 +24,10 @@ type Config struct {
 	Bind    string `toml:"bind,omitempty"`
 	DataDir string `toml:"data_dir"`
 	PIDFile string `toml:"pid_file,omitempty"`
-	// AnchorFile belongs on a device that is never restored together with DataDir. By default it is beside DataDir.
+	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
+	// Dir is the directory that the configuration was loaded from, if any.
+	Dir string `toml:"-"`
 
 	// Follow is the source that a relay prefers.
 	Follow wire.NodeID `toml:"follow,omitempty"`

@@ -98,7 +98,7 @@ func TestDocumentedExample(t *testing.T) {
 		t.Fatalf("got %+v, %v", loaded, err)
 	}
 	loaded.DirectIO = false
-	path := filepath.Join(t.TempDir(), "saved.toml")
+	path := filepath.Join(loaded.Dir, "saved.toml")
 	if err := loaded.Save(path); err != nil {
 		t.Fatal(err)
 	}

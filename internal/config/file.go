@@ -33,6 +33,7 @@ func Load(path string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
+	config.Dir = filepath.Dir(path)
 	paths := []*string{&config.DataDir, &config.PIDFile, &config.AnchorFile, &config.Archive.Dir}
 	if s := config.Security; s != nil {
 		paths = append(paths, &s.CA, &s.Cert, &s.Key, &s.Users)

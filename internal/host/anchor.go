@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"sync"
 
 	"tideline/internal/config"
 	"tideline/internal/host/anchor"
@@ -16,8 +18,11 @@ import (
 // openReplica recovers the replica, and makes its first anchor durable. The anchor is left alone if the directory is refused.
 func (m *machine) openReplica(settings config.Config, config replica.Config, log *slog.Logger) (*replica.Replica, error) {
 	if m.anchor != nil {
+		if archive := m.devices.prompt.Archive; archive != nil {
+			m.anchor.Recall(archive, log)
+		}
 		config.Anchor = &m.anchor.Found
-		config.AnchorSharesDevice = m.anchor.SharesDevice(settings.DataDir)
+		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
 	}
 	core, err := replica.Open(config, m.devices.prompt.Disk, freshSeed())
 	if err != nil {
@@ -39,14 +44,14 @@ func (m *machine) keepAnchor(ctx context.Context, stop context.CancelCauseFunc, 
 		return func() error { return nil }
 	}
 	keeping, cancel := context.WithCancel(ctx)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		m.anchor.Keep(keeping, stop, log)
-	}()
+	var keepers sync.WaitGroup
+	keepers.Go(func() { m.anchor.Keep(keeping, stop, log) })
+	if archive := m.devices.prompt.Archive; archive != nil {
+		keepers.Go(func() { m.anchor.Mirror(keeping, archive, log) })
+	}
 	return func() error {
 		cancel()
-		<-ended
+		keepers.Wait()
 		return m.anchor.Sync()
 	}
 }
@@ -58,15 +63,23 @@ type Anchoring struct {
 	HasServed    bool // The replica has acknowledged entries in this cluster, or has been removed from it.
 }
 
-// InspectAnchor makes a blank anchor file if there is none.
+// InspectAnchor makes no file. The replica chooses the default place itself, since it may run with other rights.
 func InspectAnchor(settings config.Config) (Anchoring, error) {
+	path, err := anchor.Path(settings)
+	if err != nil {
+		return Anchoring{}, err
+	}
+	anchoring := Anchoring{Path: path, SharesDevice: anchor.SharesDevice(path, settings.DataDir)}
+	if _, err := os.Stat(path); err != nil {
+		return anchoring, nil
+	}
 	file, err := anchor.Open(settings)
 	if err != nil {
 		return Anchoring{}, err
 	}
 	defer file.Close()
-	hasServed := file.Found.Reached != wire.Mark{} || file.Found.Removed
-	return Anchoring{Path: file.Name(), SharesDevice: file.SharesDevice(settings.DataDir), HasServed: hasServed}, nil
+	anchoring.HasServed = file.Found.Reached != wire.Mark{} || file.Found.Removed
+	return anchoring, nil
 }
 
 // Vouch gives a stopped replica's directory an anchor in place of one that is missing, and returns the anchor's path.

@@ -87,8 +87,9 @@ func (s *shelf) hasSegment(segment wire.Segment) bool {
 
 func (s *shelf) clusters() (folders []string) {
 	for _, name := range s.names {
-		folder, _, _ := strings.Cut(name, "/")
-		folders = append(folders, folder)
+		if folder, _, _ := strings.Cut(name, "/"); folder != store.AnchorsFolder {
+			folders = append(folders, folder)
+		}
 	}
 	return slices.Compact(folders)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
@@ -27,6 +28,14 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	wire.Uint(c, &a.ID)
 	a.Reached.Fields(c)
 	c.Bool(&a.Removed)
+}
+
+// AnchorsFolder is where the archive has copies of anchors. It is apart from the clusters' folders, which hold only their logs.
+const AnchorsFolder = ".anchors"
+
+// AnchorName is the name of a replica's anchor in the archive.
+func AnchorName(owner Owner) string {
+	return fmt.Sprintf("%s/%v-%d", AnchorsFolder, owner.Cluster, owner.Node)
 }
 
 // CheckAnchor holds the anchor of an earlier run against the directory, and returns the anchor for this run. That must be

@@ -112,8 +112,11 @@ func clamp(value, least, most time.Duration) time.Duration { return min(max(valu
 // ForAtLeast is these timers, or those for a measured round trip if that is longer.
 func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.RoundTrip, measured)) }
 
-// A replica's anchor is written to its file, and synced, with these rests in between. No append waits for either.
+// A replica's anchor is written to its file, synced, and copied to the archive with these rests in between. No append waits for it.
 const (
-	AnchorWritePause = 5 * time.Millisecond
-	AnchorSyncPause  = 50 * time.Millisecond
+	AnchorWritePause   = 5 * time.Millisecond
+	AnchorSyncPause    = 50 * time.Millisecond
+	AnchorArchivePause = time.Second
+	// AnchorArchiveWait is how long a start or a stop waits for the archive's copy.
+	AnchorArchiveWait = time.Second
 )

@@ -192,11 +192,5 @@ func (f *File) writeSynced(r record) error {
 // Name is the file's path.
 func (f *File) Name() string { return f.file.Name() }
 
-// SharesDevice reports whether the file is on the same file system as a directory.
-func (f *File) SharesDevice(directory string) bool {
-	var own, other syscall.Stat_t
-	return syscall.Stat(f.Name(), &own) == nil && syscall.Stat(directory, &other) == nil && own.Dev == other.Dev
-}
-
 // Close gives up the lock.
 func (f *File) Close() error { return f.file.Close() }

@@ -25,9 +25,16 @@ func (f *File) Keep(ctx context.Context, stop context.CancelCauseFunc, log *slog
 		}
 		stop(fmt.Errorf("the anchor %s could not be saved, so a rollback of this disk would go unnoticed: %w", f.Name(), err))
 	}
+	watched := func(r record) error {
+		const patience = 10 * time.Second
+		defer time.AfterFunc(patience, func() {
+			log.Warn("the anchor's device has hung, so a rollback of this disk may go unnoticed", "anchor", f.Name())
+		}).Stop()
+		return f.writeSynced(r)
+	}
 	var writers sync.WaitGroup
 	writers.Go(func() { f.repeat(ctx, timing.AnchorWritePause, f.writeQuickly, failed) })
-	writers.Go(func() { f.repeat(ctx, timing.AnchorSyncPause, f.writeSynced, failed) })
+	writers.Go(func() { f.repeat(ctx, timing.AnchorSyncPause, watched, failed) })
 	writers.Wait()
 }
 

@@ -6,49 +6,95 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"tideline/internal/config"
 )
 
-// Path is where a replica keeps its anchor. By default that is beside its data directory. If the directory is a mount point
-// whose parent the replica may not write to, it is in the user's own directory for state.
+// Path is where a replica keeps its anchor. Unless its config says, that is one of three places: beside the data directory,
+// beside the config, or in the user's directory for state. An anchor that exists stays where it is. A new one goes to the first
+// place that is on another lasting device than the data, or failing that, to the first that can be written.
 func Path(settings config.Config) (string, error) {
 	data, err := filepath.Abs(settings.DataDir)
 	if err != nil {
 		return "", err
 	}
 	if settings.AnchorFile != "" {
-		return checkOutside(settings.AnchorFile, data)
+		path, err := filepath.Abs(settings.AnchorFile)
+		if err == nil && isWithin(path, data) {
+			err = fmt.Errorf("the anchor %s would be rolled back together with data_dir: set anchor_file to a file outside it", path)
+		}
+		return path, err
 	}
-	beside := data + ".anchor"
-	_, err = os.Lstat(beside)
-	if !errors.Is(err, fs.ErrNotExist) || mayWriteIn(filepath.Dir(beside)) {
-		return beside, nil
-	}
-	state := os.Getenv("XDG_STATE_HOME")
-	if home := os.Getenv("HOME"); state == "" && home != "" {
-		state = filepath.Join(home, ".local", "state")
-	}
-	if state == "" {
-		return beside, nil
-	}
-	return checkOutside(filepath.Join(state, "tideline", fmt.Sprintf("%v-%d.anchor", settings.Cluster, settings.ID)), data)
+	return choose(defaultPlaces(settings, data), func(path string) bool { return isApart(path, data) }), nil
 }
 
-func mayWriteIn(directory string) bool {
-	err := unix.Access(directory, unix.W_OK)
-	return err == nil || errors.Is(err, fs.ErrNotExist)
+func defaultPlaces(settings config.Config, data string) []string {
+	directories := []string{settings.Dir}
+	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
+		directories = append(directories, filepath.Join(state, "tideline"))
+	} else if home := os.Getenv("HOME"); home != "" {
+		directories = append(directories, filepath.Join(home, ".local", "state", "tideline"))
+	}
+	places := []string{data + ".anchor"}
+	for _, directory := range directories {
+		path, err := filepath.Abs(filepath.Join(directory, fmt.Sprintf("%v-%d.anchor", settings.Cluster, settings.ID)))
+		if directory != "" && err == nil && !isWithin(path, data) {
+			places = append(places, path)
+		}
+	}
+	return places
 }
 
-func checkOutside(path, data string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+// choose looks off the data's device first, since a snapshot of that device may bring back an anchor that was given up.
+func choose(places []string, isApart func(string) bool) string {
+	var apart []string
+	for _, path := range places {
+		if isApart(path) {
+			apart = append(apart, path)
+		}
 	}
-	if within, err := filepath.Rel(data, path); err == nil && filepath.IsLocal(within) {
-		return "", fmt.Errorf("the anchor %s would be rolled back together with data_dir: set anchor_file to a file outside it", path)
+	ranked := slices.Concat(apart, places)
+	for _, suits := range []func(string) bool{exists, mayCreate} {
+		if at := slices.IndexFunc(ranked, suits); at >= 0 {
+			return ranked[at]
+		}
 	}
-	return path, nil
+	return places[0]
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
+func mayCreate(path string) bool { return unix.Access(nearest(path), unix.W_OK) == nil }
+
+func isWithin(path, directory string) bool {
+	relative, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// nearest is the path, or if there is nothing there yet, its nearest ancestor.
+func nearest(path string) string {
+	for {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return path
+		}
+		path = filepath.Dir(path)
+	}
+}
+
+// SharesDevice reports whether two paths are on the same file system, or will be once they exist.
+func SharesDevice(one, other string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(nearest(one), &first) == nil && unix.Stat(nearest(other), &second) == nil && first.Dev == second.Dev
+}
+
+// isApart reports whether an anchor at the path would outlive a rollback of the data, and last just as long as the data. One in
+// memory or in a container's own layer would go missing at each restart, and one for data that is there would be left behind.
+func isApart(path, data string) bool {
+	return !SharesDevice(path, data) && !isFleeting(nearest(path)) && !isFleeting(nearest(data))
 }

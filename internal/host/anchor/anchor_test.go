@@ -1,0 +1,136 @@
+package anchor
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"tideline/internal/config"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func settingsIn(t *testing.T) config.Config {
+	root := t.TempDir()
+	return config.Config{
+		Cluster: 7, Member: config.Member{ID: 1}, DataDir: filepath.Join(root, "data"), AnchorFile: filepath.Join(root, "anchor"),
+	}
+}
+
+func open(t *testing.T, settings config.Config) *File {
+	t.Helper()
+	f, err := Open(settings)
+	must(t, err)
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+func at(end wire.Position) store.Anchor {
+	return store.Anchor{ID: 99, Reached: wire.Mark{Term: 1, End: end}}
+}
+
+// A power cut may tear every block that has been written since the last sync.
+func TestTornWritesLeaveTheLastSyncedAnchor(t *testing.T) {
+	settings := settingsIn(t)
+	for end := wire.Position(1); end <= 4; end++ {
+		f := open(t, settings)
+		must(t, f.Save(at(end)))
+		for _, block := range []int64{f.nextBlock, quickBlock} {
+			_, err := f.file.WriteAt([]byte("torn"), block*wire.BlockBytes+headerBytes)
+			must(t, err)
+		}
+		f.Close()
+		f = open(t, settings)
+		if f.Found != at(end) {
+			t.Fatalf("%+v was saved, and %+v found", at(end), f.Found)
+		}
+		f.Close()
+	}
+}
+
+func TestAnAnchorIsOnlyItsOwnersAndOverwritesNoOtherFile(t *testing.T) {
+	settings := settingsIn(t)
+	f := open(t, settings)
+	must(t, f.Save(at(5)))
+	if _, err := Open(settings); err == nil {
+		t.Error("two processes have one anchor")
+	}
+	f.Close()
+	settings.Cluster++
+	f = open(t, settings)
+	if f.Found != (store.Anchor{}) {
+		t.Errorf("another cluster's anchor gave %+v", f.Found)
+	}
+	f.Close()
+
+	must(t, os.WriteFile(settings.AnchorFile, []byte("somebody's notes"), 0o600))
+	if _, err := Open(settings); err == nil {
+		t.Error("some other file was taken for an anchor")
+	}
+	settings.AnchorFile = filepath.Join(settings.DataDir, "anchor")
+	if _, err := Open(settings); err == nil {
+		t.Error("an anchor may be inside the data directory")
+	}
+}
+
+func TestAnAnchorThatCannotBeSavedStopsTheReplica(t *testing.T) {
+	f := open(t, settingsIn(t))
+	f.Close()
+	f.Set(at(1))
+	ctx, stop := context.WithCancelCause(t.Context())
+	f.Keep(ctx, stop, quiet)
+	if cause := context.Cause(ctx); !strings.Contains(cause.Error(), "could not be saved") {
+		t.Errorf("it stopped with %v", cause)
+	}
+}
+
+func TestANewAnchorGoesToAnotherDeviceAndAnOldOneStays(t *testing.T) {
+	root := t.TempDir()
+	beside, elsewhere := filepath.Join(root, "data.anchor"), filepath.Join(root, "other", "7-1.anchor")
+	places := []string{beside, elsewhere}
+	isApart := func(path string) bool { return path == elsewhere }
+	if got := choose(places, func(string) bool { return false }); got != beside {
+		t.Errorf("with one device it goes to %s", got)
+	}
+	if got := choose(places, isApart); got != elsewhere {
+		t.Errorf("with two devices it goes to %s", got)
+	}
+	must(t, os.WriteFile(beside, nil, 0o600))
+	if got := choose(places, isApart); got != beside {
+		t.Errorf("it has moved to %s", got)
+	}
+}
+
+func TestTheArchivesCopyCountsOnlyIfThisMachineSignedIt(t *testing.T) {
+	shared := disk.NewArchive(1)
+	settings := settingsIn(t)
+	f := open(t, settings)
+	must(t, f.Save(at(1)))
+	f.Close()
+
+	for signer, want := range map[uint64]store.Anchor{at(1).ID: at(2), 0: at(1), 1234: at(1)} {
+		f := open(t, settings)
+		copied := f.current()
+		copied.anchor = store.Anchor{ID: signer, Reached: at(2).Reached}
+		must(t, shared.Put(store.AnchorName(copied.owner), seal(copied)))
+		synctest.Test(t, func(*testing.T) { f.Recall(shared, quiet) }) // So that a busy machine is not late.
+		if f.Found != want {
+			t.Errorf("a copy signed with %d gave %+v", signer, f.Found)
+		}
+		f.Close()
+	}
+}

@@ -1,0 +1,3 @@
+package anchor
+
+func isFleeting(string) bool { return false }
