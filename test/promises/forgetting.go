@@ -146,19 +146,27 @@ func expiry(c *cluster) {
 	defer c.span("void", 0, "")()
 	web, leader := c.web(), c.ranked()[0]
 	issue := func() string {
-		var answer webAnswer
-		if code, _ := web.json(leader, 5*time.Second, "POST", "/v1/clients", nil, &answer); code != 200 {
-			panic(unstaged("the log issued no ID"))
+		for range 5 {
+			if id := web.issue(leader); id != "" {
+				return id
+			}
 		}
-		return answer.Client
+		panic(unstaged("the log issued no ID"))
 	}
 	idle := c.newAppend("idle", 10, "s1")
 	idle.Client, idle.Seq = issue(), 1
 	web.append(leader, idle, 5*time.Second)
-	for range 128 {
-		id := issue()
+	// These are neighbours in the log's table, with no idle ID among them.
+	c.clients.hushed.Store(true)
+	c.sleep(1, 1)
+	var busy []string
+	for range 512 {
+		busy = append(busy, issue())
+	}
+	c.clients.hushed.Store(false)
+	for _, id := range busy {
 		c.clients.write("busy"+id, 1, func(a *actor) {
-			for web, seq := a.web(), uint64(1); a.pace(500); seq++ {
+			for web, seq := a.web(), uint64(1); a.pace(1000); seq++ {
 				add := a.newAppend(a.name, 10, "s1")
 				add.Client, add.Seq = id, seq
 				for web.append(pick(a, a.replicas()), add, time.Second).Outcome != Saved {
