@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,15 +120,41 @@ func apart(table int, one, other []*node) (undo func()) {
 	return func() { rules("del") }
 }
 
-// distant puts the nodes in three sites. The clients are near all of them.
-func distant(c *cluster) {
-	n := c.ranked()
-	sites := [][]*node{n[:2], n[2:4], {n[4], c.relay()}}
-	c.fault("distance", n...)
+// spread puts a round trip of 150 ms between each two of three sites.
+func (c *cluster) spread(sites ...[]*node) {
+	c.fault("distance")
 	for i, site := range sites {
 		delayLine(10+i, 75*time.Millisecond)
 		apart(10+i, site, sites[(i+1)%3])
 	}
+}
+
+// saturated has no fault: every node's link is as slow as every other's, so all stay sound.
+func saturated(c *cluster) {
+	c.fault("full links")
+	for _, n := range c.everyone() {
+		sh("tc -n n%d qdisc add dev eth0 root tbf rate 300mbit burst 128k latency 20ms", n.slot)
+	}
+	log := c.connect("", 0)
+	defer log.Close()
+	c.during(c.span("steady", 0, "appends of 7 MB on links of 300 Mbit/s"), func() {
+		for range 4 {
+			c.appendNative(log, c.newAppend("filler", 1e6, slices.Repeat([]string{"bulk"}, 7)...), 5*time.Second)
+			c.sleep(2, 2)
+		}
+	})
+	c.settle()
+	c.during(c.span("steady", 0, "a flood on links of 300 Mbit/s"), func() { c.clients.burst(func() { c.sleep(12, 12) }) })
+	for _, n := range c.everyone() {
+		sh("tc -n n%d qdisc del dev eth0 root", n.slot)
+	}
+}
+
+// distant puts the nodes in three sites. The clients are near all of them.
+func distant(c *cluster) {
+	n := c.ranked()
+	sites := [][]*node{n[:2], n[2:4], {n[4], c.relay()}}
+	c.spread(sites...)
 	c.sleep(3, 3)
 	log := c.connect("", 0)
 	defer log.Close()

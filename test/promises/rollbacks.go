@@ -38,7 +38,13 @@ func forking(c *cluster) {
 	}
 	switch c.Fork {
 	case "holder":
-		mend := c.throttle(holder, "20mbit", false)
+		var mend func()
+		if c.plan.far {
+			c.spread([]*node{leader, victim}, behind, []*node{holder, c.relay()})
+			mend = c.slowDisk(holder, 150*time.Millisecond)
+		} else {
+			mend = c.throttle(holder, "20mbit", false)
+		}
 		c.start(append(back, holder)...)
 		holder.mayExit.Store(true)
 		c.sleep(10, 10)
@@ -103,7 +109,11 @@ func (c *cluster) noWitnesses(nodes ...*node) (undo func()) {
 
 // flippedBit has three replicas save one last append. One of them then starts with a bit of it flipped, beside the two
 // that never had it. Four disks are intact, so those three must wait.
-func flippedBit(c *cluster) {
+func flippedBit(crash func(*cluster, ...*node)) func(*cluster) {
+	return func(c *cluster) { c.flipLastWrite(crash) }
+}
+
+func (c *cluster) flipLastWrite(crash func(*cluster, ...*node)) {
 	defer c.span("void", 0, "")()
 	n := c.ranked()
 	victim, behind := n[2], n[3:]
@@ -120,7 +130,7 @@ func flippedBit(c *cluster) {
 	if c.web().append(n[0], last, 3*time.Second).Outcome != Saved {
 		panic(unstaged("three replicas did not save the last write"))
 	}
-	c.kill(n[:3]...)
+	crash(c, n[:3]...)
 	_, value, _ := last.entry(0)
 	c.flip(victim, value)
 	unveil := c.noWitnesses(n[2:]...)

@@ -16,6 +16,7 @@ type round struct {
 	diskMB       int
 	fork         string
 	markApart    bool // Each node has a second device, for its mark of progress.
+	far          bool // The replicas return in distant sites.
 	noWitness    bool // Go clients and the relay cannot reach the replicas that return first.
 }
 
@@ -46,8 +47,10 @@ var rounds = []*round{
 	{name: "mark", about: "a data disk is rolled back with no witness or holder in reach; its mark of progress is on another device", play: forking, settings: small, fork: "mark", markApart: true, noWitness: true},
 	{name: "machine", about: "a whole machine is rolled back with no witness or holder in reach", play: forking, settings: small, fork: "unwinnable", noWitness: true},
 	{name: "lone-holder", about: "a whole machine is rolled back with no witness, and the intact holder is on a slow link", play: forking, settings: small, fork: "holder", noWitness: true},
+	{name: "far-holder", about: "the same, but the holder has a slow disk, and the sites are 150 ms apart", play: forking, settings: small + "\nround_trip_ms = 150", fork: "holder", noWitness: true, far: true},
 	{name: "lone-strict", about: "a whole machine is rolled back with no witness or holder, under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict", noWitness: true},
-	{name: "bit", about: "one bit flips in the last write of one disk, and the other holders are down", play: flippedBit, settings: small},
+	{name: "bit", about: "one bit flips in the last write of one disk, and the other holders are down", play: flippedBit((*cluster).kill), settings: small},
+	{name: "bit-power", about: "the same after a power cut", play: flippedBit((*cluster).powerOff), settings: small, markApart: true},
 	{name: "removed", about: "a removed replica starts again beside two rolled-back data disks, apart from the rest", play: removed, settings: small, markApart: true},
 	{name: "double", about: "a replica is rebuilt while its old machine lives, and the network splits between the two", play: double, settings: small + "\nstrict_recovery = true"},
 	{name: "recreate", about: "a Kafka topic is deleted and created again, or only purged from its producer", play: recreate, settings: small},
@@ -58,6 +61,7 @@ var rounds = []*round{
 	{name: "thin", about: "large appends and long reads of clients that share a slow link", play: thinLink, settings: small},
 	{name: "relay-key", about: "a relay's key is used to vote, to be sent the log as a replica, and to stop replicas; a browser's write", play: relayKey, settings: small, secure: true},
 	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150"},
+	{name: "saturated", about: "every link carries 300 Mbit/s: large appends, and a flood that fills the links", play: saturated, settings: "segment_mb = 32"},
 	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32"},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }
