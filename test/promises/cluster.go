@@ -243,8 +243,8 @@ func (c *cluster) configure(n *node, settings string) {
 	if (c.Seed+uint64(n.id))%3 == 0 { // Some nodes write through the page cache.
 		text += "direct_io = false\n"
 	}
-	if n.system != nil && n.id != relayID && knowsAnchors() {
-		text += fmt.Sprintf("anchor_file = '%s/anchor'\n", n.system.mount)
+	if disks := n.disks(); n.id != relayID && knowsAnchors() { // The default could be a device that no fault reaches.
+		text += fmt.Sprintf("anchor_file = '%s/anchor'\n", disks[len(disks)-1].mount)
 	}
 	if c.plan.archive {
 		text += fmt.Sprintf("archive.dir = '%s'\n", absolute(n.archive))
