@@ -34,7 +34,7 @@ type Batch struct {
 	//
 	// A number is saved once. To send it again with the same streams, keys, values and headers gives the first Receipt,
 	// marked as a Repeat; times and conditions may differ. To send it with anything else is ErrSequenceConflict, for as
-	// long as the log remembers the append (see Config.Remember).
+	// long as the log remembers the append (see Config.Remember). After that it is ErrUnchecked, whatever it holds.
 	Sequence uint64
 }
 
@@ -51,8 +51,9 @@ type Receipt struct {
 	// Repeat says that the log already held the append when the answered try arrived. It was saved by an earlier call,
 	// by another process with the same client ID, or by an earlier try of this call whose answer was lost.
 	Repeat bool
-	// Forgotten marks a Repeat of an append that was saved too long ago for the log to remember. Index and Offset then
-	// mean nothing, and the contents were not compared.
+	// Retried says that a try of this very call went unanswered. Without it, a Repeat is certainly not this call's doing.
+	Retried bool
+	// Forgotten is never set. It remains so that older programs compile: what it marked is now ErrUnchecked.
 	Forgotten bool
 
 	ClientID string
@@ -79,12 +80,12 @@ func (c *Client) AppendBatch(ctx context.Context, batch Batch) (Receipt, error) 
 
 func receiptOf(outcome *caller.Outcome) Receipt {
 	return Receipt{
-		Index:     uint64(outcome.Result.Index),
-		Offset:    uint64(outcome.Result.Offset),
-		Repeat:    outcome.Result.Repeat,
-		Forgotten: outcome.Result.Code == wire.Duplicate,
-		ClientID:  outcome.Client,
-		Sequence:  uint64(outcome.Sequence),
+		Index:    uint64(outcome.Result.Index),
+		Offset:   uint64(outcome.Result.Offset),
+		Repeat:   outcome.Result.Repeat,
+		Retried:  outcome.Retried,
+		ClientID: outcome.Client,
+		Sequence: uint64(outcome.Sequence),
 	}
 }
 

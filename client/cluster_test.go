@@ -15,6 +15,7 @@ import (
 	"tideline/client"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
 )
 
 func readAll(t *testing.T, log *client.Client, query client.Query) (entries []client.Entry) {
@@ -123,6 +124,38 @@ func TestTwoProcessesWithOneClientID(t *testing.T) {
 	}
 	_, err := replacement.AppendBatch(ctx, invoice("18", 1))
 	wantError(t, err, client.ErrRefused, client.ErrSequenceConflict)
+
+	for sequence := range uint64(wire.MinKeep) {
+		must(replacement.AppendBatch(ctx, client.Batch{Sequence: sequence + 2, Records: []client.Record{{Stream: "s"}}}))
+	}
+	_, err = old.AppendBatch(ctx, invoice("18", 1))
+	wantError(t, err, client.ErrUnknown, client.ErrUnchecked)
+}
+
+func TestARefusedConditionStopsTheAppendsBehindIt(t *testing.T) {
+	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
+	// With the small buffer each Submit waits for the append before it to end.
+	for stream, buffer := range map[string]int{"in-flight": 0, "waiting": 1} {
+		log := patientClient(t, client.Config{Addrs: cluster.Addrs(), BufferBytes: buffer})
+		record := client.Record{Stream: stream}
+		at := func(offset uint64) client.Batch {
+			return client.Batch{Records: []client.Record{record}, If: []client.Condition{{Stream: stream, NextOffset: offset}}}
+		}
+		// A rival's entry. Its callback holds back the news of the refusal until all are submitted.
+		submitted := make(chan struct{})
+		log.Submit(ctx, client.Batch{Records: []client.Record{record}}, func(client.Receipt, error) { <-submitted })
+		var outcomes [3]error
+		for offset := range uint64(len(outcomes)) {
+			log.Submit(ctx, at(offset), func(_ client.Receipt, err error) { outcomes[offset] = err })
+		}
+		close(submitted)
+		localtest.Must(t, log.Flush(ctx))
+		for _, err := range outcomes {
+			wantError(t, err, client.ErrRefused, client.ErrConditionFailed)
+		}
+		log.Submit(ctx, at(1), func(_ client.Receipt, err error) { outcomes[0] = err })
+		localtest.Must(t, errors.Join(log.Flush(ctx), outcomes[0]))
+	}
 }
 
 // TestFaultsCostNoEntry keeps a pipeline and a subscription going while each replica in turn fails, so that both the
@@ -141,7 +174,7 @@ func TestFaultsCostNoEntry(t *testing.T) {
 			submitted++
 			batch := client.Batch{Records: []client.Record{{Stream: "s", Value: fmt.Append(nil, want)}}}
 			producer.Submit(ctx, batch, func(receipt client.Receipt, err error) {
-				if err != nil || receipt.Forgotten || receipt.Index != want {
+				if err != nil || receipt.Index != want {
 					t.Errorf("append %d got %+v, %v", want, receipt, err)
 				}
 			})

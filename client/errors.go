@@ -46,6 +46,10 @@ var (
 	ErrStranded = errors.New("the client ID is stranded")
 )
 
+// ErrUnchecked matches an unknown outcome that no retry can settle. The append's number was used, or may have been, but the
+// log no longer remembers for what: the append is too old, or its client ID has ended. Only a read can tell.
+var ErrUnchecked = errors.New("the sequence number was used, and its contents cannot be checked")
+
 // ErrClosed matches a call that Close ended or that came after it. Like a context's error, it goes with either outcome.
 var ErrClosed = errors.New("the client or reader is closed")
 
@@ -79,6 +83,7 @@ func (e *Error) Error() string {
 	switch {
 	case e.cause == context.DeadlineExceeded:
 		parts = append(parts, "timed out")
+	case e.cause == ErrUnchecked: // The detail says so.
 	case e.cause != nil:
 		parts = append(parts, e.cause.Error())
 	case e.Unknown:
@@ -92,7 +97,7 @@ func (e *Error) Error() string {
 	return strings.Join(parts, ": ")
 }
 
-// Is matches the outcome, the reason for a refusal, and ErrClosed or the context's error if that ended the call.
+// Is matches the outcome, the reason for a refusal, and ErrUnchecked, ErrClosed or the context's error if that ended the call.
 func (e *Error) Is(target error) bool {
 	return target != nil && (target == e.outcome() || target == e.cause || (target == e.reason && !e.Unknown))
 }
@@ -106,6 +111,7 @@ var reasons = map[wire.Code]error{
 	wire.ClientRetired:    ErrClientRetired,
 	wire.TooLarge:         ErrTooLarge,
 	wire.Invalid:          ErrInvalid,
+	wire.NotIssued:        ErrInvalid,
 	wire.BeyondEnd:        ErrBeyondEnd,
 	wire.Gone:             ErrGone,
 	wire.WrongCluster:     ErrWrongCluster,
@@ -129,7 +135,14 @@ func failure(ctx context.Context, outcome *caller.Outcome) error {
 	if e.reason == nil {
 		e.reason = ErrUnavailable
 	}
+	if result.Code == wire.ClientRetired {
+		e.LastSequence = 0 // The result has only a bound.
+	}
 	switch outcome.Cause {
+	case caller.Answered:
+		if e.Unknown && (result.Code == wire.Unchecked || result.Code == wire.ClientRetired && e.Sequence != 0) {
+			e.cause = ErrUnchecked
+		}
 	case caller.TimedOut:
 		e.cause = context.DeadlineExceeded
 	case caller.Cancelled:

@@ -14,7 +14,9 @@ import (
 // buffer is full. The batch's memory is the caller's again when it returns.
 //
 // Appends that are saved are in the log in the order they were submitted. One that is refused does not stop those
-// after it; if it should, use conditions or sequence numbers.
+// after it; if it should, use conditions or sequence numbers. When an append with conditions fails, every later one that was
+// submitted before its callback began is refused for the same reason, if it has a condition on a stream that the failed
+// one required or wrote.
 //
 // The context's deadline is the append's. Cancelling the context only stops the wait for room.
 //
@@ -25,11 +27,13 @@ func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, err
 	s.client, s.done, s.call.Tag = c, done, s
 	c.mu.Lock()
 	c.unreported++
+	c.caller.Chain(&s.call)
 	c.mu.Unlock()
 	if err := c.start(ctx, &s.call); err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		s.unsent = err
+		c.caller.Abandon(&s.call)
 		s.finish(&s.call)
 	}
 }
@@ -100,6 +104,11 @@ func (s *submission) finish(*caller.Call) {
 }
 
 func (s *submission) report() {
+	if s.call.IsChained() {
+		s.client.mu.Lock()
+		s.client.caller.Unchain(&s.call)
+		s.client.mu.Unlock()
+	}
 	switch outcome := &s.call.Outcome; {
 	case s.unsent != nil:
 		s.done(Receipt{}, s.unsent)

@@ -176,3 +176,13 @@ These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be chec
 | `TestTheScarceResourceSetsTheRate` | Its syncs take 1 ms, not 2. | Its fixed number of appends in flight no longer filled the link. The bounds are the same. |
 | `TestInspectTellsDamageFromWhatIsOrdinary` | A flipped bit in the last write is now damage. The torn tail is staged with the manifest from before that write. | The old row asserted the bug. |
 | rehearsals in the simulator | The manifest that follows frames is rehearsed at 1 operation in 300, not 48. | Every flush now has one. Damage is also aimed at the last write. |
+
+## Saved needs proof (L1, W1, W2, W8)
+
+| test | what changed | why |
+| --- | --- | --- |
+| `TestAProducersNumbersWrap`, `TestStatesAndFramesOfTheOlderVersionsAreRead`, `TestHTTPClientIDsAndConditions`, the script `named_id` | A retry that cannot be compared is expected to be unchecked, where it was a success. So is an append under an issued ID that has ended. | They required the wrong answer of W1 and W2. |
+| `TestAnIssuedIDWorksBeforeItIsApplied` | An ID that is yet to be issued is not called retired. | W8. |
+| `TestAFloodOfIDsExpiresOnlyItsOwn` | It sets an idle time, so that the flood's IDs are out of use. | It required IDs to expire that had just been issued. `TestWhatIsInUseIsNeverForgottenToMakeRoom` requires the opposite. |
+| the simulator | The excuses for an heir's duplicate (0a70ecb), for Kafka duplicates after an expiry, and for expiring a row in use are gone. A Kafka batch may now fail as unknown, but only after a purge, an expiry, or five later batches. A numbered writer moves on after `Unchecked`. | Stricter, except for the new failure, which replaces a success without proof. |
+| `assay`, `bench`, `test/load_test.go` | `Receipt.Forgotten` is never set, and such a repeat is recorded as unknown. | W1. |

@@ -75,13 +75,17 @@ func TestHTTPClientIDsAndConditions(t *testing.T) {
 			send(c.Node(5), sequence, "").is(200, place+`,"repeat":true}`)
 			send(c.Node(5), sequence, "&key=other").is(409, `"outcome":"refused"`, `"reason":"sequence_conflict"`)
 		}
-		send(follower, 1, "").is(200, `{"outcome":"saved","repeat":true}`)
+		send(follower, 1, "").is(504, `{"outcome":"unknown","reason":"unchecked"`)
 		send(follower, 9, "").is(409, `"reason":"sequence_gap"`, `"last_sequence":6`)
 		send(follower, 7, "&if_next_offset=0").is(412, `"next_offset":6`)
 		a.call(follower, "GET /v1/clients/"+id, "").is(200, `"last_sequence":6`)
 		a.call(follower, "DELETE /v1/clients/"+id, "").is(200)
-		send(follower, 7, "").is(410, `"reason":"client_retired"`)
+		a.call(follower, "GET /v1/clients/"+id, "").is(410, `"reason":"client_retired"`)
+		send(follower, 6, "").is(504, `{"outcome":"unknown","reason":"unchecked"`)
 	}
+	a.call(follower, "POST /v1/append/s1?client=billing&sequence=7", "v").is(410, `"outcome":"refused"`, `"reason":"client_retired"`)
+	a.call(follower, "POST /v1/append/s0?sequence=7&client="+issued.Client, "v").is(504, `"reason":"unchecked"`)
+	a.call(follower, "DELETE /v1/clients/~1000", "").is(400, `"reason":"not_issued"`)
 	a.call(follower, "GET /v1/end", "").is(200, `"end":12`)
 }
 

@@ -116,8 +116,6 @@ func answerOf(receipt client.Receipt, err error) audit.Answer {
 		return audit.Answer{Outcome: audit.Refused}
 	case err != nil:
 		return audit.Answer{Outcome: audit.Unknown}
-	case receipt.Forgotten:
-		return audit.Answer{Outcome: audit.SavedWithoutIndex}
 	}
 	return audit.Answer{Outcome: audit.Saved, Index: wire.Index(receipt.Index), Offset: wire.Offset(receipt.Offset)}
 }

@@ -53,7 +53,7 @@ func (a *actor) produce(ctx context.Context) {
 			if err != nil {
 				err = client.ErrUnknown // A client reports only its last try.
 			}
-			a.finish(call, client.Receipt{Offset: uint64(sent.Offset), Forgotten: sent.Offset < 0}, err)
+			a.finish(call, client.Receipt{Offset: uint64(sent.Offset)}, err)
 		})
 	}
 	limit, cancel := context.WithTimeout(context.Background(), steadyTimeout)

@@ -61,8 +61,11 @@ func (a *actor) raceForNumber(ctx context.Context, logs [2]connection, sequence,
 func (a *actor) sendRepeat(log connection, sequence, serial uint32) {
 	try := a.sendNumbered(log, a.shortly(), sequence, serial)
 	a.finish(try.call, try.receipt, try.err)
-	if try.err == nil && (!try.receipt.Repeat || try.receipt.Forgotten) {
+	if try.err == nil && !try.receipt.Repeat {
 		a.fail(fmt.Errorf("the repeat of %+v was answered with %+v", try.call, try.receipt))
+	}
+	if errors.Is(try.err, client.ErrUnchecked) {
+		a.fail(fmt.Errorf("the repeat of %+v was not remembered", try.call))
 	}
 	if errors.Is(try.err, client.ErrSequenceConflict) {
 		a.fail(fmt.Errorf("the repeat of %+v was taken for other contents", try.call))

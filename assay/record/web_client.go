@@ -77,6 +77,8 @@ func (a answer) failure(status int) error {
 	reasons := map[string]error{"condition_failed": client.ErrConditionFailed, "beyond_the_end": client.ErrBeyondEnd,
 		"sequence_conflict": client.ErrSequenceConflict}
 	switch {
+	case a.Outcome == "unknown" && a.Reason == "unchecked" && status == http.StatusGatewayTimeout:
+		return errors.Join(client.ErrUnknown, client.ErrUnchecked)
 	case a.Outcome == "" || a.Outcome == "unknown" && status == http.StatusGatewayTimeout:
 		return client.ErrUnknown
 	case a.Outcome == "refused" && status != http.StatusGatewayTimeout:
@@ -165,7 +167,7 @@ func (w webClient) appendAt(ctx context.Context, replica client.Member, batch cl
 	case got.Outcome != "saved":
 		return client.Receipt{}, fmt.Errorf("the outcome %q came with the status 200", got.Outcome)
 	case got.Index == nil:
-		return client.Receipt{Forgotten: true, Repeat: got.Repeat}, nil
+		return client.Receipt{}, errors.New("an append was called saved without its index")
 	}
 	return client.Receipt{Index: *got.Index, Offset: got.Offset, Repeat: got.Repeat}, nil
 }

@@ -166,7 +166,7 @@ func (a *actor) begin(serial uint32, kind history.Kind, parts int) history.Appen
 func (a *actor) finish(call history.Append, receipt client.Receipt, err error) {
 	call.Ended = history.Now()
 	switch refused := errors.Is(err, client.ErrRefused); {
-	case err == nil && receipt.Forgotten:
+	case err == nil && int64(receipt.Offset) < 0: // How a Kafka client reports a success without an offset.
 		call.Outcome = history.Forgotten
 	case err == nil:
 		call.Outcome, call.Index, call.Offset = history.Saved, receipt.Index, receipt.Offset

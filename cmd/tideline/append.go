@@ -29,8 +29,10 @@ if any was refused. Should a line be saved after one that was not, "refused" or 
 
 With --client-id and --seq the lines are numbered, and running the same command again is safe: no number is saved
 twice. A repeated line prints its first index, and standard error says how many lines were repeats. A line whose number
-was saved with other contents is refused. One that was saved too long ago for the log to remember prints "saved", and
-is not compared.`,
+was saved with other contents is refused. The log remembers the last 1,024. An older line is not added either, but the
+log cannot tell it from another under the same number: it prints "unchecked", the input goes on, and the exit code is 4.
+
+With --client-id alone the lines are numbered from the ID's next number, and a failure says how to go on.`,
 		Example: `  echo '{"order": 17}' | tideline append --addr 127.0.0.1:7100 --stream orders
   tideline append --addr 127.0.0.1:7100 --stream orders --client-id import-2027 --seq 1 < orders.jsonl`,
 		Args: cobra.NoArgs,
@@ -42,10 +44,15 @@ is not compared.`,
 				if firstSequence == 0 || cluster.config.ClientID == "" {
 					return usageErrorf("--seq needs --client-id, and numbers start at 1")
 				}
+			}
+			if cluster.config.ClientID != "" {
 				cluster.config.Remember = client.MaxRemember
 			}
 			return cluster.with(func(log *client.Client) error {
-				lines := &lineAppender{log: log, stream: stream, firstSequence: firstSequence}
+				lines := &lineAppender{
+					log: log, stream: stream, clientID: cluster.config.ClientID,
+					mayRepeat: firstSequence != 0, firstSequence: firstSequence,
+				}
 				err := lines.run(command.Context(), command.InOrStdin(), command.OutOrStdout())
 				lines.reportRepeats(command.ErrOrStderr())
 				return err
@@ -61,21 +68,26 @@ is not compared.`,
 
 // lineAppender appends lines, and prints their outcomes in the same order.
 type lineAppender struct {
-	log           *client.Client
-	stream        string
+	log       *client.Client
+	stream    string
+	clientID  string
+	mayRepeat bool // The user chose the numbers, so an earlier run may have saved the same lines.
+	// firstSequence is 0 without a client ID. With one, every line has a number of its own, whatever becomes of the others.
 	firstSequence uint64
 	stop          context.CancelCauseFunc
 
-	mutex      sync.Mutex
-	output     *bufio.Writer
-	lines      int            // How many have been submitted.
-	waiting    []*lineOutcome // From the first that is not printed.
-	held       []byte         // The places of failed lines, printed only if a saved one follows.
-	saved      int
-	repeats    int // Of the saved, those that the log already held,
-	uncompared int // and of those, the ones that it no longer remembered.
-	unknown    int
-	failure    error // The first unknown outcome, or else the first refusal.
+	mutex         sync.Mutex
+	output        *bufio.Writer
+	lines         int            // How many have been submitted.
+	waiting       []*lineOutcome // From the first that is not printed.
+	held          []byte         // The places of failed lines, printed only if a saved one follows.
+	saved         int
+	repeats       int // Of the saved, those that the log already held.
+	unknown       int
+	unchecked     int   // Of the unknown, those whose numbers the log no longer remembered.
+	failure       error // The first unknown outcome, or else the first refusal. An unchecked line is neither.
+	failedLine    int   // The first such line of either kind.
+	numbersUnsafe bool  // The ID has ended, or its numbers are not in step with these lines.
 }
 
 type lineOutcome struct {
@@ -99,17 +111,38 @@ func (a *lineAppender) run(interrupted context.Context, input io.Reader, output 
 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	switch err := a.output.Flush(); {
-	case a.failure != nil && a.lines == 1:
-		return a.failure
-	case a.failure != nil:
-		return fmt.Errorf("%w\nOf %d lines read, %d are saved, %d unknown and %d refused.",
-			a.failure, a.lines, a.saved, a.unknown, a.lines-a.saved-a.unknown)
-	case cause != io.EOF:
-		return cause
-	default:
+	err := a.output.Flush()
+	if cause != io.EOF {
+		err = cause
+	}
+	if a.failure != nil {
+		err = a.explainFailure()
+	}
+	if a.unchecked > 0 {
+		doubt := fmt.Errorf("outcome unknown: the numbers of %d lines were used too long ago for their contents to be checked. "+
+			"Those lines were not added: read the stream to see whether it has them", a.unchecked)
+		return exitError{exitUnknown, errors.Join(doubt, err)}
+	}
+	return err
+}
+
+// explainFailure calls a retry safe only if every line would get the number that it had.
+func (a *lineAppender) explainFailure() error {
+	err := a.failure
+	switch {
+	case a.firstSequence != 0 && !a.numbersUnsafe && (a.unknown > a.unchecked || a.lines > 1):
+		err = fmt.Errorf("%w\nIt is safe to send the input again from line %d with --client-id %q --seq %d.",
+			err, a.failedLine, a.clientID, a.firstSequence+uint64(a.failedLine-1))
+	case a.unknown > a.unchecked && a.clientID == "":
+		err = fmt.Errorf("%w\nIt may be saved. Read the stream before you repeat it. --client-id with --seq makes repeats safe.", err)
+	case a.unknown > a.unchecked:
+		err = fmt.Errorf("%w\nIt may be saved. Read the stream before you repeat it.", err)
+	}
+	if a.lines == 1 {
 		return err
 	}
+	return fmt.Errorf("%w\nOf %d lines read, %d are saved, %d unknown and %d refused.",
+		err, a.lines, a.saved, a.unknown, a.lines-a.saved-a.unknown)
 }
 
 // submitLines returns io.EOF when it has submitted them all.
@@ -125,12 +158,31 @@ func (a *lineAppender) submitLines(ctx context.Context, input io.Reader) error {
 		case err != nil && err != io.EOF:
 			return fmt.Errorf("reading line %d: %w", number, err)
 		case len(line) > 0 && ctx.Err() == nil:
+			if err := a.findFirstSequence(ctx); err != nil {
+				return fmt.Errorf("line %d: %w", number, err)
+			}
 			a.submit(ctx, number, bytes.TrimSuffix(line, []byte("\n")))
 		}
 		if err != nil || ctx.Err() != nil {
 			return io.EOF
 		}
 	}
+}
+
+// findFirstSequence asks the log where the ID stands, once. Left to itself the client would give the number of a refused
+// line to the next one, and then no --seq could repeat the input.
+func (a *lineAppender) findFirstSequence(ctx context.Context) error {
+	if a.clientID == "" || a.firstSequence != 0 {
+		return nil
+	}
+	last, err := a.log.LastSequence(ctx, a.clientID)
+	if err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.firstSequence = last + 1
+	return nil
 }
 
 func (a *lineAppender) submit(ctx context.Context, number int, value []byte) {
@@ -145,8 +197,11 @@ func (a *lineAppender) submit(ctx context.Context, number int, value []byte) {
 	a.log.Submit(ctx, batch, func(receipt client.Receipt, err error) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
+		if err == nil && receipt.Repeat && !receipt.Retried && !a.mayRepeat {
+			err = fmt.Errorf("%w: %w: another process has used number %d", client.ErrRefused, client.ErrSequenceConflict, batch.Sequence)
+		}
 		outcome.ended, outcome.receipt, outcome.err = true, receipt, err
-		if err != nil {
+		if err != nil && !a.isOldRepeat(err) {
 			a.stop(err)
 		}
 		for ; len(a.waiting) > 0 && a.waiting[0].ended; a.waiting = a.waiting[1:] {
@@ -161,56 +216,63 @@ func (a *lineAppender) submit(ctx context.Context, number int, value []byte) {
 }
 
 func (a *lineAppender) print(outcome *lineOutcome) {
-	if outcome.err != nil {
+	if outcome.err != nil && !a.isOldRepeat(outcome.err) {
 		a.noteFailure(outcome)
 		return
 	}
-	a.saved++
 	a.output.Write(a.held)
 	a.held = nil
+	if outcome.err != nil {
+		a.unknown++
+		a.unchecked++
+		fmt.Fprintln(a.output, "unchecked")
+		return
+	}
+	a.saved++
 	if outcome.receipt.Repeat {
 		a.repeats++
 	}
-	if outcome.receipt.Forgotten {
-		a.uncompared++
-		fmt.Fprintln(a.output, "saved")
-	} else {
-		fmt.Fprintln(a.output, outcome.receipt.Index)
-	}
+	fmt.Fprintln(a.output, outcome.receipt.Index)
+}
+
+// isOldRepeat picks out the one failure that does not stop the input, since a long import could otherwise never be run again.
+func (a *lineAppender) isOldRepeat(err error) bool {
+	return a.mayRepeat && errors.Is(err, client.ErrUnchecked)
 }
 
 // reportRepeats is silent unless the user chose the numbers. Otherwise a repeat is only the client's own retry.
 func (a *lineAppender) reportRepeats(diagnostics io.Writer) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.firstSequence == 0 || a.repeats == 0 {
+	if !a.mayRepeat || a.repeats == 0 {
 		return
 	}
 	fmt.Fprintf(diagnostics, "repeat: %d of %d lines had already been saved, and were not added again.\n", a.repeats, a.lines)
-	if a.uncompared > 0 {
-		fmt.Fprintf(diagnostics, "%d of them were saved too long ago for their contents to be compared.\n", a.uncompared)
-	}
 }
 
 func (a *lineAppender) noteFailure(outcome *lineOutcome) {
 	place, first := "refused\n", a.failure == nil
 	if errors.Is(outcome.err, client.ErrUnknown) {
 		a.unknown++
-		place, first = "unknown\n", a.unknown == 1
+		place, first = "unknown\n", a.unknown-a.unchecked == 1
 	}
 	a.held = append(a.held, place...)
 	if first {
 		a.failure = fmt.Errorf("line %d: %w", outcome.line, outcome.err)
 	}
-	if failure, _ := errors.AsType[*client.Error](outcome.err); first && failure.Unknown {
-		a.failure = fmt.Errorf("%w\n%s", a.failure, howToRetry(failure))
+	if a.failedLine == 0 {
+		a.failedLine = outcome.line
+		// After the first failure a gap is only its consequence.
+		a.numbersUnsafe = errors.Is(outcome.err, client.ErrSequenceGap)
 	}
+	a.numbersUnsafe = a.numbersUnsafe || spoilsNumbers(outcome.err)
 }
 
-func howToRetry(failure *client.Error) string {
-	if wire.IsIssued(failure.ClientID) {
-		return "It may be saved. Read the stream before you repeat it. --client-id with --seq makes repeats safe."
+// spoilsNumbers reports whether a failure shows that a line's number is not to be had. Unless the client gave up waiting,
+// an unknown outcome is a line in doubt that was then turned down, most likely because another process took the number.
+func spoilsNumbers(err error) bool {
+	if errors.Is(err, client.ErrUnknown) {
+		return !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrClosed)
 	}
-	return fmt.Sprintf("It may be saved. It is safe to send the input again from that line with --client-id %q --seq %d.",
-		failure.ClientID, failure.Sequence)
+	return errors.Is(err, client.ErrSequenceConflict) || errors.Is(err, client.ErrClientRetired)
 }

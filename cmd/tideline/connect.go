@@ -69,7 +69,7 @@ func explain(err error) error {
 func adviceFor(err error) string {
 	failure, ok := errors.AsType[*client.Error](err)
 	switch {
-	case !ok:
+	case !ok, errors.Is(err, client.ErrUnchecked):
 		return ""
 	case errors.Is(err, client.ErrUnknown), errors.Is(err, client.ErrUnavailable):
 		return "Check --addr, and see which replicas are up with 'tideline status'."

@@ -127,8 +127,6 @@ func (t *translator) translate(receipt client.Receipt, err error) {
 		t.done(audit.Answer{Outcome: audit.Refused})
 	case err != nil:
 		t.done(audit.Answer{Outcome: audit.Unknown})
-	case receipt.Forgotten:
-		t.done(audit.Answer{Outcome: audit.SavedWithoutIndex})
 	default:
 		t.done(audit.Answer{Outcome: audit.Saved, Index: wire.Index(receipt.Index), Offset: wire.Offset(receipt.Offset)})
 	}

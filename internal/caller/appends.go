@@ -35,6 +35,8 @@ type appends struct {
 	lastSaved wire.Sequence
 	opening   *Call        // The errand that asks for an ID, or for a named one's last number.
 	spent     *wire.Result // Why no more numbers may be given out under this ID.
+
+	chains map[string]*chainLink // By stream, the last link.
 }
 
 // numbering is who chooses sequence numbers. The first append decides.
@@ -131,7 +133,7 @@ func (c *Caller) sendAppends() {
 			a.sent++
 			continue
 		}
-		if c.shed(call) {
+		if c.stopBehindFailure(call) || c.shed(call) {
 			continue
 		}
 		if call.write.sequence == 0 && a.numbering == byCaller {
@@ -169,6 +171,14 @@ func (c *Caller) appendAnswered(call *Call, result *wire.Result, again bool) {
 		a.lastSaved = max(a.lastSaved, call.write.sequence)
 		c.end(call, Outcome{Verdict: Succeeded, Result: result})
 		c.settle(call)
+	case mayBeSavedBefore(call, result):
+		// The user chose the number, so this call may repeat one that this client never saw.
+		call.write.inDoubt = true
+		if result.Code == wire.Unchecked {
+			a.lastSaved = max(a.lastSaved, call.write.sequence) // The number is taken, so those behind it can go on.
+		}
+		c.fail(call, Answered, result)
+		c.settle(call)
 	default:
 		if a.numbering == byCaller && call.write.inDoubt {
 			a.spent = result
@@ -176,6 +186,11 @@ func (c *Caller) appendAnswered(call *Call, result *wire.Result, again bool) {
 		c.fail(call, Answered, result)
 		c.settle(call)
 	}
+}
+
+// mayBeSavedBefore reports whether the log has used the append's number, or may have, and cannot say for what.
+func mayBeSavedBefore(call *Call, result *wire.Result) bool {
+	return result.Code == wire.Unchecked || result.Code == wire.ClientRetired && call.write.sequence <= result.Sequence
 }
 
 // gapIsReal tells a number that skips ahead from one that only arrived before, or without, its predecessor.

@@ -27,6 +27,7 @@ type Call struct {
 	result   wire.Result  // The memory of Outcome.Result.
 	write    writeState
 	query    *queryState
+	link     *chainLink
 }
 
 // Verdict is how a call ended.
@@ -57,6 +58,8 @@ const (
 	ShutDown
 	// Stranded means that the client ID's sequence numbers can no longer be used safely: see appends.go.
 	Stranded
+	// Stopped means that a conditional append ahead of it failed, with the code of Outcome.Result: see chain.go.
+	Stopped
 )
 
 // Outcome is the end of a call.
@@ -71,6 +74,8 @@ type Outcome struct {
 	// Client and Sequence identify an append, unless it was refused and its number has been freed.
 	Client   string
 	Sequence wire.Sequence
+	// Retried says that one of the call's own tries was in doubt, and so may be the original of a repeat.
+	Retried bool
 }
 
 // Released reports whether the call is an append that has ended and that the caller will never look at again, so that
@@ -92,7 +97,11 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 	if outcome.Result != nil {
 		call.result, outcome.Result = *outcome.Result, &call.result
 	}
+	outcome.Retried = call.write.inDoubt
 	call.Outcome = outcome
+	if call.link != nil {
+		call.link.noteOutcome(&outcome)
+	}
 	if isStripe := call.query != nil && call.query.stripe != nil; !isStripe {
 		c.effects.Done = append(c.effects.Done, call)
 	}

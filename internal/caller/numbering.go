@@ -118,12 +118,13 @@ func (c *Caller) renumber() {
 // process under the same name, whose last appends were still in flight when this one asked where to go on.
 func unexpected(call *Call, result *wire.Result) bool {
 	switch result.Code {
-	case wire.ClientRetired, wire.SequenceGap, wire.SequenceConflict:
+	case wire.ClientRetired, wire.NotIssued, wire.SequenceGap, wire.SequenceConflict:
+		return true
+	case wire.Unchecked: // The client has the log remember all that it may still ask about.
 		return true
 	}
 	// No earlier try of this call can have saved it, so whatever the log holds is someone else's, however alike.
-	isRepeat := result.Repeat || result.Code == wire.Duplicate
-	return isRepeat && !call.write.inDoubt
+	return result.Repeat && !call.write.inDoubt
 }
 
 // spend gives up the ID after an unexpected answer. An append that is not in doubt waits for the next ID, if any.
@@ -145,7 +146,7 @@ func (c *Caller) spend(call *Call, result *wire.Result) {
 
 // strandedBy explains the end of an append whose client ID was spent by this answer.
 func (c *Caller) strandedBy(result *wire.Result) (Cause, *wire.Result) {
-	if result.Code == wire.ClientRetired {
+	if result.Code == wire.ClientRetired || result.Code == wire.NotIssued {
 		return Answered, result
 	}
 	detail := fmt.Sprintf("client ID %q cannot safely number any more appends (%v: %s)",

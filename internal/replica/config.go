@@ -84,7 +84,7 @@ type Limits struct {
 	IndexFanout       int // Postings in one block of a stream's index.
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
-	IssuedClients     int // Issued client IDs kept before the least recently used expire.
+	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
 }
 
 // Timing is how long things take. Promise 5 holds with the defaults.

@@ -158,7 +158,7 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 			current = false // Any replica may say this of a committed batch, and the ledger checks that it is one.
 		}
 		w.checkClientRecord(n, n.asked[key], message)
-		if q := n.asked[key]; q.appends && message.Code.Saved() && !w.speaksOfAnother(q, message) {
+		if q := n.asked[key]; q.appends && message.Code.Saved() {
 			w.ledger.Acknowledged(n.Place, q.content, message)
 		} else if message.Code == wire.DiskFull && w.outcome.Faults[plan.FillDisk]+w.outcome.Faults[plan.Cramp] == 0 {
 			failure.Raise(failure.RightAnswer, "replica %v says that disks are full, and none has been", n.Place)
@@ -176,17 +176,17 @@ func (w *world) checkReply(n *node, out replica.ToClient) {
 	delete(n.asked, key)
 }
 
-// speaksOfAnother reports whether a success may be about another process's append under the same ID and number. That is
-// allowed only once the log no longer remembers the contents. The audit still judges what the client makes of it.
-func (w *world) speaksOfAnother(q question, result *wire.Result) bool {
-	last, _ := w.ledger.Client(q.client)
-	return result.Code == wire.Duplicate && slices.Contains(w.ledger.Inherited, q.client) && q.sequence <= last
-}
-
 // checkClientRecord holds a result against what the log says of the request's client ID.
 func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
-	if q.appends && result.Code == wire.Duplicate && w.ledger.Remembers(q.client, q.sequence) {
+	if q.appends && result.Code == wire.Unchecked && w.ledger.Remembers(q.client, q.sequence) {
 		failure.Raise(failure.RightAnswer, "replica %v has forgotten the index of number %d of %q", n.Place, q.sequence, q.client)
+	}
+	last, _ := w.ledger.Client(q.client)
+	if q.appends && !q.toTopic && result.Code == wire.Unchecked && q.sequence > last && !w.ledger.Forked() {
+		failure.Raise(failure.RightAnswer, "replica %v says that number %d of %q was used", n.Place, q.sequence, q.client)
+	}
+	if q.appends && result.Code == wire.ClientRetired && q.committed && q.sequence > result.Sequence && !w.ledger.Forked() {
+		failure.Raise(failure.RightAnswer, "replica %v denies that number %d of %q was saved", n.Place, q.sequence, q.client)
 	}
 	if q.appends && !q.toTopic && result.Code == wire.SequenceConflict && w.ledger.Holds(q.client, q.sequence, q.content) {
 		failure.Raise(failure.RightAnswer, "replica %v says that number %d of %q has other contents", n.Place, q.sequence, q.client)
@@ -194,7 +194,8 @@ func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
 	if q.appends && !q.toTopic && result.Code.Saved() && q.committed && !result.Repeat && !w.ledger.Forked() {
 		failure.Raise(failure.RightAnswer, "replica %v does not say that number %d of %q is a repeat", n.Place, q.sequence, q.client)
 	}
-	if !q.toTopic && q.client != "" && result.Code == wire.ClientRetired && w.ledger.Living(q.client) {
+	if !q.toTopic && q.client != "" && (result.Code == wire.ClientRetired || result.Code == wire.NotIssued) &&
+		w.ledger.Living(q.client) {
 		failure.Raise(failure.RightAnswer, "replica %v refuses %q as retired, and the log has not retired it", n.Place, q.client)
 	}
 	answersAgain := q == question{} // The network may repeat a result that a follower passes back.
@@ -209,6 +210,7 @@ func (w *world) checkClientRecord(n *node, q question, result *wire.Result) {
 // restOnTheLog are the results that only a leader which knows that it still leads may give.
 var restOnTheLog = []wire.Code{
 	wire.OK, wire.Duplicate, wire.SequenceGap, wire.SequenceConflict, wire.ClientRetired, wire.ConditionFailed, wire.OverQuota,
+	wire.Unchecked, wire.NotIssued,
 }
 
 // votesAlone covers a leader that has just removed the last other voter, in a frame that the ledger has yet to see.

@@ -132,7 +132,7 @@ func (s *State) finishFrame() {
 type ownedBatch struct {
 	wire.StreamBatch
 	owner  string
-	digest uint32
+	digest wire.Digest
 	first  wire.Index
 }
 

@@ -8,16 +8,17 @@ import (
 const (
 	// maxStretches bounds the stretches of sweepRows that one sweep looks at.
 	maxStretches = 128
-	// PressedIdleDivisor gives how long a row must be idle to expire while its user is short of quota. At the default it is
-	// over five minutes, and a Kafka producer gives up its retries after two.
+	// PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a
+	// Kafka producer gives up its retries after two.
 	PressedIdleDivisor = 256
 )
 
 // Expiries plans the end of issued client IDs, and of what is known of Kafka producers, up to about maxBytes of commands.
 //
-// A row expires when it has long been idle. It may go sooner, the least recently used first, for one of two reasons. Its
-// user is short of quota, or there are too many such rows and its user has at least the average number. So no user can
-// make the rows of a more modest one expire.
+// A row expires when it has long been idle. After some minutes it may go early, the least recently used first, for one of
+// two reasons. Its user is short of quota, or there are too many such rows and its user has at least the average number.
+// So no user can make the rows of a more modest one expire, and a row that is in use never goes: if all are, the quotas
+// refuse the next one.
 func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 	plan := func(command wire.Command) (more bool) {
 		commands = append(commands, command)
@@ -56,7 +57,7 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 // expiryRule says which rows of a table may expire now. Its times are ages of the log.
 type expiryRule struct {
 	idleBefore    int64 // Any row that was last used before this.
-	pressedBefore int64 // The same, for a user who is short of quota.
+	pressedBefore int64 // The same, for a row that may go early.
 	excess        int   // How many rows too many there are.
 	stretches     int
 	users         []userPressure // By account.
@@ -97,7 +98,7 @@ func (p *Planner) expiryRule(counted resource, limit int) expiryRule {
 
 func (r *expiryRule) mayExpireEarly(account accountID, usedAt int64) bool {
 	user := r.users[account]
-	return user.shortOfQuota && usedAt < r.pressedBefore || user.aboveAverage && r.excess > 0
+	return usedAt < r.pressedBefore && (user.shortOfQuota || user.aboveAverage && r.excess > 0)
 }
 
 // expirable is how a sweep deals with the rows of one table.

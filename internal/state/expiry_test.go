@@ -46,7 +46,7 @@ func TestExpiriesAreBoundedInBytes(t *testing.T) {
 
 func TestAFloodOfIDsExpiresOnlyItsOwn(t *testing.T) {
 	limits := roomyLimits()
-	limits.IssuedClients = 50
+	limits.IssuedClients, limits.ClientIdleMillis = 50, PressedIdleDivisor*longestTick
 	l := newLeader(t, New(wire.Membership{}), limits)
 	quiet := l.openID("modest")
 	for range 20 {
@@ -76,4 +76,29 @@ func TestDeadIDsMakeWayWhenTheirUserIsShortOfQuota(t *testing.T) {
 	l.pass(pressedIdle)
 	l.openID("ann")
 	l.expect(wire.OK, appendTo("s", bystander, 1, wire.Record{}))
+}
+
+func TestWhatIsInUseIsNeverForgottenToMakeRoom(t *testing.T) {
+	limits := roomyLimits()
+	limits.IssuedClients, limits.Quotas.Default.StateBytes = 4, 8<<10
+	l := newLeader(t, New(wire.Membership{}), limits)
+	l.expect(wire.OK, &wire.TopicRequest{Name: "t", Partitions: 1})
+	busy := l.openID("")
+	retries := []*wire.AppendRequest{appendTo("s", busy, 1, wire.Record{}), produceTo("t", "", wire.Producer{ID: 1}, wire.Record{})}
+	for _, first := range retries {
+		l.expect(wire.OK, first)
+	}
+	for refused, tries := false, 0; !refused; tries++ {
+		l.pass(longestTick)
+		opened := l.decide(&wire.ClientRequest{Action: wire.OpenID})
+		l.decide(produceTo("t", "", wire.Producer{ID: uint64(ProducerID(opened.Client))}, wire.Record{}))
+		if refused = opened.Code == wire.OverQuota; tries > 1000 {
+			t.Fatal("the flood is never refused")
+		}
+	}
+	for _, retry := range retries {
+		if result := l.decide(retry); !result.Code.Saved() || !result.Repeat {
+			t.Errorf("a retry got %+v", result)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 
 	"tideline/internal/index"
 	"tideline/internal/notice"
@@ -30,7 +31,7 @@ type Planner struct {
 
 	topics    map[string]plannedTopic
 	producers plannedProducers
-	forgotten uint64
+	doubts    doubts
 	reserved  reservations
 
 	chores
@@ -68,7 +69,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
-		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), forgotten: state.Forgotten,
+		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state.Forgotten),
 		reserved: newReservations(),
 		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
@@ -118,7 +119,7 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 		c = p.client(request.Client)
 		switch {
 		case c.retired:
-			return c, new(refuseRetired(request.Client))
+			return c, new(p.refuseEnded(request.Client, c))
 		case request.Sequence <= c.last:
 			p.traceRetry(request)
 			return c, &Decision{Retry: true}
@@ -185,8 +186,8 @@ func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 	}
 	c := p.client(request.Client)
 	switch {
-	case request.Action == wire.LastSequence && c.retired:
-		return refuseRetired(request.Client)
+	case request.Action == wire.LastSequence && c.retired, p.isUnissued(request.Client):
+		return p.refuseEnded(request.Client, c)
 	case request.Action == wire.LastSequence:
 		return Decision{Result: wire.Result{Sequence: c.last}}
 	case request.Action != wire.RetireID:
@@ -269,6 +270,9 @@ func (p *Planner) retire(command *wire.RetireClient) {
 		p.reserved.addExact(reservation{command: command, user: user, charge: clientCharge(id).negated()})
 	}
 	p.retiring[id] = true
+	if !wire.IsIssued(id) {
+		return // Its row stays, and so does what is planned for it.
+	}
 	p.sequences.forget(id)
 }
 
@@ -282,16 +286,29 @@ func (p *Planner) traceRetry(request *wire.AppendRequest) {
 	switch c := p.state.clients.get(request.Client); {
 	case c == nil || request.Sequence > c.last:
 		p.board.Trace(notice.RetryMetUncommitted)
-	case p.state.Recall(request.Client, request.Sequence).Code == wire.Duplicate:
+	case p.state.Recall(request.Client, request.Sequence).Code == wire.Unchecked:
 		p.board.Trace(notice.RetryBeyondWindow)
 	default:
 		p.board.Trace(notice.RetryMetCommitted)
 	}
 }
 
-func refuseRetired(id string) Decision {
-	return Decision{Result: wire.Result{Code: wire.ClientRetired,
-		Detail: fmt.Sprintf("client ID %q was retired, has expired or was never issued; use a new one", id)}}
+// isUnissued reports whether the log may yet hand the ID out, so that it would be wrong to call it retired.
+func (p *Planner) isUnissued(id string) bool {
+	return wire.IsIssued(id) && ProducerID(id) > int64(p.issued)
+}
+
+// refuseEnded refuses an ID that cannot be used, and says which of its numbers may have been saved.
+func (p *Planner) refuseEnded(id string, c plannedClient) Decision {
+	if p.isUnissued(id) {
+		return Decision{Result: refusal(wire.NotIssued, "client ID %q has not been handed out", id)}
+	}
+	result := refusal(wire.ClientRetired, "client ID %q was retired or has expired", id)
+	result.Sequence = c.last
+	if wire.IsIssued(id) && ProducerID(id) > 0 {
+		result.Sequence = math.MaxUint64 // Its row is gone.
+	}
+	return Decision{Result: result}
 }
 
 // RefuseFull is the decision on a write when there is no room for it.

@@ -9,8 +9,7 @@ import (
 )
 
 const (
-	// producerWindow is how many batches a Kafka producer may have in flight to one partition.
-	producerWindow = 5
+	producerWindow = wire.ProducerWindow
 	sequenceMask   = 1<<31 - 1
 	// producersPerClient is how many rows of producers are kept for each issued client ID that may be.
 	producersPerClient = 4
@@ -25,15 +24,17 @@ type producer struct {
 	// The latest batches, newest first. A count of 0 means that there were fewer, so a zero producer has sent nothing.
 	counts  [producerWindow]uint32
 	offsets [producerWindow]wire.Offset
-	digests [producerWindow]uint16 // See shortDigest. 0 if it is not known.
+	digests [producerWindow]wire.Digest // 0 if it is not known.
+
+	opening wire.Digest // The fingerprint of the batch with number 0, if that is known.
+	newest  int64       // The latest time in any batch with a digest.
+	doubted bool        // It was answered Unchecked in this epoch. See wire.DoubtProducer.
 }
 
-// shortDigest halves an append's digest, since a busy cluster has a million producer rows. Only 0 gives 0.
-func shortDigest(digest uint32) uint16 {
-	if digest == 0 {
-		return 0
-	}
-	return max(uint16(digest), 1)
+// fingerprint adds a batch's time to its digest. A retry need not have the same one, since some clients date each try.
+func fingerprint(batch wire.Batch, digest wire.Digest) wire.Digest {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return max(digest^wire.Digest(batch.MaxTime())*oddMultiplier, 1)
 }
 
 // producerKey has the owner in it, so that to borrow another user's producer ID does nothing to that producer.
@@ -88,20 +89,30 @@ func (p *producer) expects(mark wire.Producer) bool {
 	return mark.Epoch == p.epoch && mark.Sequence == p.next
 }
 
-func (p *producer) add(mark wire.Producer, batch wire.Batch, digest uint32) {
+func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
 	if mark.Epoch != p.epoch {
-		*p = producer{epoch: mark.Epoch, account: p.account}
+		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
 	}
 	copy(p.counts[1:], p.counts[:])
 	copy(p.offsets[1:], p.offsets[:])
 	copy(p.digests[1:], p.digests[:])
-	p.digests[0] = shortDigest(digest)
+	p.digests[0] = digest
+	if digest != 0 {
+		p.newest = max(p.newest, batch.MaxTime())
+	}
+	if digest != 0 && mark.Sequence == 0 {
+		p.opening = fingerprint(batch, digest)
+	}
 	p.counts[0], p.offsets[0] = uint32(batch.Count()), batch.Offset()
 	p.next = (mark.Sequence + p.counts[0]) & sequenceMask
 }
 
-// judge answers a batch that the producer does not expect. Only one whose records are all in the log is a success.
-func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest uint32) wire.Result {
+// judge answers a batch that the producer does not expect. A lower number alone proves nothing, since a client may start
+// again at 0 with the same ID and epoch: franz-go does when it is told that a topic is gone. So only a batch that is in
+// the window with the same digest is a success.
+//
+// start is the partition's first offset. What lies before it has been deleted.
+func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest wire.Digest, start wire.Offset) wire.Result {
 	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
@@ -120,27 +131,33 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest uint3
 	var distance uint32
 	for i := range producerWindow {
 		distance += p.counts[i]
-		if distance != behind || p.counts[i] != count {
+		if distance != behind || p.counts[i] != count || p.digests[i] == 0 || p.offsets[i] < start {
 			continue
 		}
-		if p.digests[i] != 0 && p.digests[i] != shortDigest(digest) {
+		if p.digests[i] != digest {
 			return refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
 				mark.Sequence, mark.ID, p.offsets[i])
 		}
 		return wire.Result{Code: wire.Duplicate, Repeat: true, Stream: part.Stream, Offset: p.offsets[i]}
 	}
-	return wire.Result{Code: wire.Duplicate, Repeat: true}
+	if mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch, digest) {
+		// This makes the client raise its epoch and send the batch again.
+		return refusal(wire.ClientRetired, "producer %d has started epoch %d again, and needs a new one", mark.ID, mark.Epoch)
+	}
+	return refusal(wire.Unchecked, "number %d of producer %d was used, and its contents can no longer be checked: "+
+		"this batch may be in the log or not, and nothing was added", mark.Sequence, mark.ID)
 }
 
 // Holds reports whether a producer's batch has been committed already, and if so gives its result.
 func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held bool) {
 	part := request.Batches[0]
 	mark, marked := part.Batch.Producer()
-	if !marked {
+	name, partition, isPartition := wire.StreamPartition(part.Stream)
+	if !marked || !isPartition {
 		return result, false
 	}
 	if sender := s.producers.get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
-		result = sender.judge(mark, part, request.Digest)
+		result = sender.judge(mark, part, request.Digest, s.storedTopic(name).Start(partition))
 	}
 	return result, result.Code == wire.Duplicate
 }
@@ -156,23 +173,33 @@ func (s *State) rememberProducer(part *ownedBatch) {
 		p.account = s.accounts.open(part.owner)
 		s.accounts.charge(p.account, producerCharge(key))
 	}
-	assert.That(p.expects(mark), "a producer's batches enter the log once each, in order")
+	assert.That(p.expects(mark) || created && mark.ID <= s.Forgotten, "a producer's batches enter the log once each, in order")
 	p.add(mark, part.Batch, part.digest)
 	p.usedAt = s.clock.age
 }
 
 func (s *State) forgetProducer(command *wire.ForgetProducer) {
 	key := producerKey(command.ID, command.Owner, command.Stream)
-	s.accounts.refund(s.producers.get(key).account, producerCharge(key))
+	row := s.producers.get(key)
+	s.accounts.list[row.account].forgotten.add(command.ID, row, s.clock.date)
+	s.accounts.refund(row.account, producerCharge(key))
 	s.producers.remove(key)
 	s.Forgotten = max(s.Forgotten, command.ID)
 }
 
+func (s *State) doubtProducer(command *wire.DoubtProducer) {
+	row, created := s.producers.create(producerKey(command.ID, command.Owner, command.Stream))
+	assert.That(!created, "only a producer that is remembered is doubted")
+	row.doubted, row.usedAt = true, s.clock.age
+}
+
 // produce decides an append to a topic. Kafka takes any sequence number from a producer that it does not know, which
-// lets a batch overtake a refused one before it. Here a producer starts at 0 or not at all.
+// lets a batch overtake a refused one before it. Here a producer starts at 0, unless it has been forgotten (doubts.go).
 func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	part := request.Batches[0]
-	if name, partition, ok := wire.StreamPartition(part.Stream); !ok || partition >= int(p.topic(name).Partitions) {
+	name, partition, isPartition := wire.StreamPartition(part.Stream)
+	topic := p.topic(name)
+	if !isPartition || partition >= int(topic.Partitions) {
 		return Decision{Result: refusal(wire.NoTopic, "no topic has a partition %q", part.Stream)}
 	}
 	mark, marked := part.Batch.Producer()
@@ -186,34 +213,57 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 			sender = *stored
 		}
 	}
-	switch {
-	case mark.ID == 0 || mark.ID > p.issued:
+	if mark.ID == 0 || mark.ID > p.issued {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
-	case sender.expects(mark):
-		var charge usage
-		if !sender.known() {
-			charge = producerCharge(key)
-		}
-		decision := p.append(request, hasRoom, charge)
-		if decision.Command != nil {
-			sender.add(mark, part.Batch, request.Digest)
-			p.producers.set(key, sender, decision.Command)
-		}
-		return decision
-	case !sender.known() && mark.ID <= p.forgotten:
-		return Decision{Result: refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, part.Stream)}
 	}
-	result := sender.judge(mark, part, request.Digest)
-	if result.Code == wire.SequenceGap && !hasRoom {
+	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
+	renumbered := sender.doubted && mark.Epoch > sender.epoch && mark.Sequence == 0
+	if mayBeForgotten || renumbered {
+		if refusal := p.screen(request, &sender); refusal != nil {
+			return Decision{Result: *refusal}
+		}
+	}
+	if mayBeForgotten || sender.expects(mark) {
+		return p.saveBatch(request, key, sender, hasRoom)
+	}
+	result := sender.judge(mark, part, request.Digest, topic.Start(partition))
+	switch {
+	case result.Code == wire.SequenceGap && !hasRoom:
 		return RefuseFull() // The batch before it was most likely refused for that reason.
+	case result.Code != wire.Unchecked || sender.doubted:
+		return Decision{Result: result}
+	case !hasRoom:
+		return RefuseFull()
 	}
-	return Decision{Result: result}
+	command := &wire.DoubtProducer{ID: mark.ID, Owner: request.Owner, Stream: part.Stream}
+	sender.doubted = true
+	p.producers.set(key, sender, command)
+	return Decision{Command: command, Result: result}
+}
+
+func (p *Planner) saveBatch(request *wire.AppendRequest, key string, sender producer, hasRoom bool) Decision {
+	var charge usage
+	if !sender.known() {
+		charge = producerCharge(key)
+	}
+	decision := p.append(request, hasRoom, charge)
+	if decision.Command == nil {
+		return decision
+	}
+	batch := request.Batches[0].Batch
+	mark, _ := batch.Producer()
+	sender.add(mark, batch, request.Digest)
+	p.producers.set(key, sender, decision.Command)
+	return decision
 }
 
 func (p *Planner) forgetProducer(key string) wire.Command {
 	command := parseProducerKey(key)
+	forgotten := p.doubts.planned[command.Owner]
+	forgotten.add(command.ID, p.state.producers.get(key), p.state.clock.date)
+	p.doubts.planned[command.Owner] = forgotten
+	p.doubts.highestID = max(p.doubts.highestID, command.ID)
 	p.producers.set(key, producer{}, command)
-	p.forgotten = max(p.forgotten, command.ID)
 	return command
 }
 
@@ -235,8 +285,11 @@ func (p *producer) Fields(c *wire.Codec) {
 	p.fieldsV2(c)
 	wire.Uint(c, &p.account)
 	for i := 0; i < producerWindow && p.counts[i] != 0; i++ {
-		wire.Uint(c, &p.digests[i])
+		p.digests[i].Fields(c)
 	}
+	p.opening.Fields(c)
+	wire.Int(c, &p.newest)
+	c.Bool(&p.doubted)
 }
 
 // fieldsV2 codes each offset as its distance from the newer one, since a busy cluster has a million of these rows.

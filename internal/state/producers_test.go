@@ -37,14 +37,14 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		"the latest again":         {mark(4), 3, wire.Duplicate, 160},
 		"the one across the wrap":  {mark(-2), 3, wire.Duplicate, 140},
 		"the oldest remembered":    {mark(-8), 3, wire.Duplicate, 120},
-		"one before that":          {mark(-11), 3, wire.Duplicate, 0},
-		"saved, but split anew":    {mark(2), 4, wire.Duplicate, 0},
+		"one before that":          {mark(-11), 3, wire.Unchecked, 0},
+		"saved, but split anew":    {mark(2), 4, wire.Unchecked, 0},
 		"only partly saved":        {mark(4), 4, wire.SequenceGap, 0},
 		"skipping ahead":           {mark(8), 1, wire.SequenceGap, 0},
 		"an old epoch":             {wire.Producer{Epoch: 2, Sequence: 7}, 1, wire.StaleEpoch, 0},
 		"a new epoch, from midway": {wire.Producer{Epoch: 4, Sequence: 7}, 1, wire.SequenceGap, 0},
 	} {
-		got := sender.judge(example.mark, part(example.count, 0), 7)
+		got := sender.judge(example.mark, part(example.count, 0), 7, 0)
 		if sender.expects(example.mark) || got.Code != example.code || got.Offset != example.offset {
 			t.Errorf("%s: got %+v", name, got)
 		}

@@ -36,11 +36,47 @@ func TestAnIssuedIDWorksBeforeItIsApplied(t *testing.T) {
 	id := l.expect(wire.OK, &wire.ClientRequest{Action: wire.OpenID, Owner: "ann"}).Client
 	l.expect(wire.OK, appendTo("s", id, 1, wire.Record{}))
 	l.expect(wire.ClientRetired, appendTo("s", "~1@bob", 1, wire.Record{}))
-	l.expect(wire.ClientRetired, appendTo("s", "~2@ann", 1, wire.Record{}))
+	l.expect(wire.NotIssued, appendTo("s", "~2@ann", 1, wire.Record{}))
 	l.commit()
 
 	l.expect(wire.OK, appendTo("s", id, 2, wire.Record{}))
 	l.expect(wire.OK, &wire.ClientRequest{Action: wire.RetireID, Client: id})
 	l.commit()
 	l.expect(wire.ClientRetired, appendTo("s", id, 3, wire.Record{}))
+}
+
+func TestARetryBeyondTheWindowIsNotCalledSaved(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	for sequence := range wire.Sequence(wire.MinKeep + 1) {
+		l.expect(wire.OK, appendTo("s", "billing", sequence+1, wire.Record{Value: []byte("new")}))
+	}
+	l.commit()
+	for _, value := range []string{"old", "new"} {
+		if l.expect(wire.Unchecked, appendTo("s", "billing", 1, wire.Record{Value: []byte(value)})).Code.Saved() {
+			t.Errorf("%q is called saved", value)
+		}
+	}
+	l.expect(wire.SequenceConflict, appendTo("another", "billing", 2, wire.Record{Value: []byte("new")}))
+}
+
+func TestAnEndedIDSaysWhichNumbersMayBeSaved(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	for _, id := range []string{"billing", l.openID("")} {
+		l.expect(wire.OK, appendTo("s", id, 1, wire.Record{}))
+		l.expect(wire.OK, &wire.ClientRequest{Action: wire.RetireID, Client: id})
+		for range 2 { // While that is only planned, and once it is applied.
+			if bound := l.expect(wire.ClientRetired, appendTo("s", id, 1, wire.Record{})).Sequence; bound < 1 || id == "billing" && bound > 1 {
+				t.Errorf("%q saved one number, and is said to have saved up to %d", id, bound)
+			}
+			l.commit()
+		}
+	}
+}
+
+func TestAnIDThatIsYetToBeIssuedIsNotCalledRetired(t *testing.T) {
+	l := newLeader(t, New(wire.Membership{}), roomyLimits())
+	l.expect(wire.NotIssued, &wire.ClientRequest{Action: wire.RetireID, Client: "~1"})
+	l.expect(wire.NotIssued, &wire.ClientRequest{Action: wire.LastSequence, Client: "~1"})
+	l.expect(wire.NotIssued, appendTo("s", "~1", 1, wire.Record{}))
+	l.expect(wire.OK, appendTo("s", l.openID(""), 1, wire.Record{}))
 }

@@ -143,6 +143,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 
 func (cl *client) Fields(c *wire.Codec) {
 	cl.commonFields(c)
+	wire.List(c, &cl.results)
 	wire.Uint(c, &cl.account)
 }
 
@@ -150,19 +151,21 @@ func (cl *client) commonFields(c *wire.Codec) {
 	wire.Uint(c, &cl.last)
 	c.Bool(&cl.retired)
 	wire.Int(c, &cl.usedAt)
-	wire.List(c, &cl.results)
 }
 
 // fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
 func (cl *client) fieldsV2(c *wire.Codec) {
 	cl.commonFields(c)
-	for i := range cl.results {
-		cl.results[i].digest = 0
-	}
+	wire.Each(c, &cl.results, func(c *wire.Codec, s *saved) {
+		*s = saved{}
+		wire.Uint(c, &s.index)
+		wire.Uint(c, &s.offset)
+		wire.Uint(c, new(uint32))
+	})
 }
 
 func (s *saved) Fields(c *wire.Codec) {
 	wire.Uint(c, &s.index)
 	wire.Uint(c, &s.offset)
-	wire.Uint(c, &s.digest)
+	s.digest.Fields(c)
 }

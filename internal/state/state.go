@@ -69,7 +69,7 @@ type client struct {
 }
 
 // allExtraResults bounds the results that all clients together have remembered beyond their first wire.MinKeep. They take
-// about 12 bytes each in a snapshot. Beyond its user's share a client's window stops growing, and no append is refused.
+// about 16 bytes each in a snapshot. Beyond its user's share a client's window stops growing, and no append is refused.
 const allExtraResults = 1 << 21
 
 // clientHead is what an append needs to know of a client ID.
@@ -97,7 +97,7 @@ func (c *client) charge(id string) usage {
 type saved struct {
 	index  wire.Index
 	offset wire.Offset
-	digest uint32
+	digest wire.Digest
 }
 
 // New makes the state of an empty log.
@@ -177,15 +177,20 @@ func (s *State) editClient(id, user string) *client {
 	return c
 }
 
-// retireClient keeps a named ID's row, so that it is never taken for new.
-func (s *State) retireClient(id, user string) {
+// retireClient keeps a named ID's row, so that it is never taken for new, and its last number, so that a late retry is not
+// called refused.
+func (s *State) retireClient(command *wire.RetireClient) {
+	id, user := command.Client, command.Owner
 	c := s.editClient(id, user)
 	s.accounts.refund(c.account, c.charge(id))
 	if wire.IsIssued(id) {
 		s.clients.remove(id)
 		return
 	}
-	*c = client{retired: true, account: c.account}
+	*c = client{last: c.last, retired: true, account: c.account}
+	if command.IsV1() {
+		c.last = 0 // As in the checkpoints of that time, since every replica must come to the same state.
+	}
 	s.accounts.charge(c.account, c.charge(id))
 }
 
@@ -220,7 +225,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Issued++
 		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age
 	case *wire.RetireClient:
-		s.retireClient(command.Client, command.Owner)
+		s.retireClient(command)
 	case *wire.IndexBlock:
 		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
@@ -229,6 +234,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.changeGroup(command)
 	case *wire.ForgetProducer:
 		s.forgetProducer(command)
+	case *wire.DoubtProducer:
+		s.doubtProducer(command)
 	case *wire.Unconfirmed:
 		s.Unconfirmed++
 	case *wire.Archived:
@@ -245,15 +252,23 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
 	original, remembered := s.findSaved(id, sequence)
 	if !remembered {
-		return wire.Result{Code: wire.Duplicate, Repeat: true}
+		return unchecked(id, sequence)
 	}
 	return wire.Result{Code: wire.OK, Index: original.index, Offset: original.offset, Repeat: true}
 }
 
-// AnswerRetry answers an append whose sequence number is known to be committed.
+func unchecked(id string, sequence wire.Sequence) wire.Result {
+	return refusal(wire.Unchecked, "number %d of client %q was used too long ago for its contents to be checked: "+
+		"the log holds this append or another under it, and nothing was added", sequence, id)
+}
+
+// AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
 func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 	original, _ := s.findSaved(retry.Client, retry.Sequence)
-	if original.digest != 0 && original.digest != retry.Digest {
+	if original.digest == 0 {
+		return unchecked(retry.Client, retry.Sequence)
+	}
+	if original.digest != retry.Digest {
 		return refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
 			"is another process using this client ID?", retry.Sequence, retry.Client, original.index)
 	}

@@ -13,7 +13,7 @@ const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
 func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	for slot := range s.clients.used {
 		if id := s.clients.at(slot).name; wire.IsIssued(id) {
-			s.retireClient(id, "")
+			s.retireClient(&wire.RetireClient{Client: id})
 		}
 	}
 	s.Issued += leapOf(cluster)

@@ -44,10 +44,10 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 		if used := s.accounts.total; used[streamCount] != 2 || used[clientCount] != 2 || used[offsetCount] != 2 || used[producerCount] != 1 {
 			t.Errorf("from %q the accounts add up to %v", start, used)
 		}
-		// The old appends have no digests, so their retries must be taken on trust.
+		// The old appends have no digests, so their retries can be neither checked nor saved again.
 		l := newLeader(t, reloaded(t, s), roomyLimits())
-		l.expect(wire.OK, appendTo("s", "job@ann", 1, wire.Record{Value: []byte("v")}))
-		l.expect(wire.Duplicate, produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{}))
+		l.expect(wire.Unchecked, appendTo("s", "job@ann", 1, wire.Record{Value: []byte("v")}))
+		l.expect(wire.Unchecked, produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{}))
 		l.expect(wire.OK, appendTo("s", "job@ann", 5, wire.Record{}))
 		l.commit()
 	}

@@ -53,7 +53,7 @@ func (u usage) minus(other usage) usage {
 const (
 	streamRowBytes   = 48
 	clientRowBytes   = 64
-	producerRowBytes = 48
+	producerRowBytes = 96
 	topicRowBytes    = 16
 	partitionBytes   = 8
 	groupRowBytes    = 16
@@ -112,8 +112,9 @@ type accountID uint32
 const anonymous accountID = 0
 
 type account struct {
-	user string
-	used usage
+	user      string
+	used      usage
+	forgotten forgottenBatches
 }
 
 // accounts is what each user's rows add up to. An account is never removed, so its ID is stable.
@@ -170,4 +171,6 @@ func (a *account) Fields(c *wire.Codec) {
 	for i := range a.used {
 		wire.Int(c, &a.used[i])
 	}
+	wire.Int(c, &a.forgotten.until)
+	wire.Uint(c, &a.forgotten.misdatedID)
 }

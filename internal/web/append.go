@@ -21,12 +21,11 @@ type condition struct {
 	NextOffset *uint64 `json:"next_offset"`
 }
 
-// receipt has no place for a retry that came after the log had forgotten it.
 type receipt struct {
-	Outcome string       `json:"outcome"`
-	Index   *wire.Index  `json:"index,omitempty"`
-	Offset  *wire.Offset `json:"offset,omitempty"`
-	Repeat  bool         `json:"repeat,omitempty"`
+	Outcome string      `json:"outcome"`
+	Index   wire.Index  `json:"index"`
+	Offset  wire.Offset `json:"offset"`
+	Repeat  bool        `json:"repeat,omitempty"`
 }
 
 func (v *visit) appendMany() error {
@@ -88,10 +87,7 @@ func (v *visit) save(request *appendRequest) error {
 		return err
 	}
 	result := e.Outcome.Result
-	if result.Code == wire.OK {
-		return v.reply(receipt{saved, &result.Index, &result.Offset, result.Repeat})
-	}
-	return v.reply(receipt{Outcome: saved, Repeat: result.Repeat})
+	return v.reply(receipt{saved, result.Index, result.Offset, result.Repeat})
 }
 
 // encode makes one batch of each run of entries in the same stream.

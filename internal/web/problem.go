@@ -36,6 +36,7 @@ func (p *problem) Error() string { return p.Outcome + ": " + p.Detail }
 // refusalStatuses leaves out the refusals that pass, which are 503. None is 504, which is kept for unknown.
 var refusalStatuses = map[wire.Code]int{
 	wire.Invalid:          http.StatusBadRequest,
+	wire.NotIssued:        http.StatusBadRequest,
 	wire.Unauthenticated:  http.StatusUnauthorized,
 	wire.Denied:           http.StatusForbidden,
 	wire.OverQuota:        http.StatusForbidden,
@@ -79,7 +80,12 @@ func failureOf(outcome *caller.Outcome) error {
 	case caller.Refused:
 		return refusalOf(outcome.Result)
 	}
-	return inDoubt(outcome.Result.Detail)
+	p := inDoubt(outcome.Result.Detail)
+	if code := outcome.Result.Code; code == wire.Unchecked || code == wire.ClientRetired && outcome.Sequence != 0 {
+		p.Reason = wire.Unchecked.String() // No retry can settle it.
+		p.Detail = "the append may be in the log, and only a read can tell: " + outcome.Result.Detail
+	}
+	return p
 }
 
 func inDoubt(detail string) *problem {

@@ -215,7 +215,8 @@ func TestNoCommandIsLargerThanItsEstimate(t *testing.T) {
 		&Append{Client: name, Sequence: 1<<64 - 1, Keep: 1<<16 - 1, Owner: name, Digest: 1<<32 - 1},
 		&SetTopic{Name: name, Owner: name, Topic: Topic{Starts: starts}},
 		&ChangeGroup{Name: name, Owner: name, Group: Group{Bookmarks: slices.Repeat([]Bookmark{bookmark}, 100)}},
-		&ForgetProducer{Owner: name, Stream: name}, &RetireClient{Client: name, Owner: name},
+		&ForgetProducer{Owner: name, Stream: name}, &DoubtProducer{Owner: name, Stream: name},
+		&RetireClient{Client: name, Owner: name},
 	) {
 		if size := len(SealFrame(FrameHeader{}, []Command{command})) - FrameHeaderBytes; size > EstimateSize(command) {
 			t.Errorf("a %T takes %d bytes, and is estimated at %d", command, size, EstimateSize(command))

@@ -21,6 +21,7 @@ const (
 	tagSetTopicV1
 	tagChangeGroupV1
 	tagForgetProducer
+	tagDoubtProducer
 )
 
 // These replace the V1 commands, which lack the user and the digest. Those are still read, but no longer written.
@@ -68,6 +69,8 @@ func codeCommand(c *Codec, command *Command) {
 			return &ChangeGroup{v1: true}
 		case tagForgetProducer:
 			return new(ForgetProducer)
+		case tagDoubtProducer:
+			return new(DoubtProducer)
 		}
 		return nil
 	})
@@ -78,7 +81,7 @@ func EstimateSize(command Command) int {
 	const framing = 24
 	switch command := command.(type) {
 	case *Append:
-		size := framing + binary.MaxVarintLen32 + len(command.Client) + len(command.Owner)
+		size := framing + binary.MaxVarintLen64 + len(command.Client) + len(command.Owner)
 		for _, part := range command.Batches {
 			size += framing/2 + len(part.Stream) + len(part.Batch)
 		}
@@ -101,9 +104,8 @@ type Append struct {
 	Keep     uint16 // How many of this client's latest results to remember, this one included.
 	Batches  []StreamBatch
 	Owner    string // The user who made the append, if there is security. The session sets it.
-	// Digest identifies the append's contents, so that a retry can be told from another append under the same number.
-	// AppendRequest.Check sets it. It is 0 if the append has no number, or IsV1.
-	Digest uint32
+	// Digest is set by AppendRequest.Check. It is 0 if the append has no number, or IsV1.
+	Digest Digest
 	// v1 marks an append that was read from the log under the older tag.
 	v1 bool
 }
@@ -128,6 +130,9 @@ type RetireClient struct {
 
 	v1 bool // It was read from the log under the older tag, which has no owner.
 }
+
+// IsV1 reports whether the retirement was written under the older tag.
+func (r *RetireClient) IsV1() bool { return r.v1 }
 
 // IndexBlock moves part of a stream's index from memory into the log. Package index defines Data.
 type IndexBlock struct {
@@ -163,6 +168,7 @@ func (*Deleted) commandTag() uint8        { return tagDeleted }
 func (*SetTopic) commandTag() uint8       { return tagSetTopic }
 func (*ChangeGroup) commandTag() uint8    { return tagChangeGroup }
 func (*ForgetProducer) commandTag() uint8 { return tagForgetProducer }
+func (*DoubtProducer) commandTag() uint8  { return tagDoubtProducer }
 
 func (a *Append) Fields(c *Codec) {
 	c.Text(&a.Client)
@@ -171,7 +177,7 @@ func (a *Append) Fields(c *Codec) {
 	List(c, &a.Batches)
 	c.Text(&a.Owner)
 	if !a.v1 {
-		Uint(c, &a.Digest)
+		a.Digest.Fields(c)
 	}
 }
 

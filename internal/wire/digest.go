@@ -1,5 +1,32 @@
 package wire
 
+import (
+	"encoding/binary"
+	"hash/crc32"
+)
+
+// Digest identifies an append's contents, so that a retry can be told from another append under the same number.
+// Zero means that the contents are not known.
+type Digest uint64
+
+// Fields codes a digest as eight bytes after a flag, or as the flag alone if it is zero. A varint would take ten.
+func (d *Digest) Fields(c *Codec) {
+	known := *d != 0
+	c.Bool(&known)
+	switch {
+	case !known && c.decoding:
+		*d = 0
+	case !known:
+	case c.decoding:
+		var bytes [8]byte
+		copy(bytes[:], c.take(len(bytes)))
+		*d = Digest(binary.LittleEndian.Uint64(bytes[:]))
+		c.Require(*d != 0)
+	default:
+		c.data = binary.LittleEndian.AppendUint64(c.data, uint64(*d))
+	}
+}
+
 // contentDigest summarises what an append says: each record's stream, key, value and headers, in order.
 //
 // It leaves out the records' times, the conditions, the compression and the division into batches. A client that
@@ -27,7 +54,9 @@ func (d *contentDigest) addBytes(data []byte) {
 		d.addNumber(0)
 		return
 	}
-	d.addNumber(uint64(len(data)+1)<<32 | uint64(Checksum(data)))
+	d.addNumber(uint64(len(data) + 1))
+	// Two CRCs with different polynomials make 64 bits, and the processor has instructions for both.
+	d.addNumber(uint64(crc32.ChecksumIEEE(data))<<32 | uint64(Checksum(data)))
 }
 
 // streamDigest is computed once for a batch, and then added for each of its records.
@@ -49,4 +78,4 @@ func (d *contentDigest) addRecord(stream contentDigest, record *RawRecord) {
 }
 
 // sum is never 0, which stands for "no digest".
-func (d contentDigest) sum() uint32 { return max(uint32(d), 1) }
+func (d contentDigest) sum() Digest { return max(Digest(d), 1) }

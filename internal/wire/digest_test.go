@@ -5,7 +5,7 @@ import "testing"
 func TestTheDigestCoversContentsAndNothingElse(t *testing.T) {
 	first := Record{Time: 1, Key: []byte("k"), Value: []byte("v"), Headers: []Header{{Name: "h", Value: []byte("x")}}}
 	second := Record{Time: 2, Value: []byte{}}
-	digestOf := func(parts ...StreamBatch) uint32 {
+	digestOf := func(parts ...StreamBatch) Digest {
 		request := &AppendRequest{Append: Append{Client: "c", Sequence: 1, Batches: parts, Digest: 7}}
 		if refusal := request.Check(); refusal != nil {
 			t.Fatal(refusal.Detail)
@@ -15,14 +15,14 @@ func TestTheDigestCoversContentsAndNothingElse(t *testing.T) {
 	in := func(stream string, records ...Record) StreamBatch {
 		return StreamBatch{Stream: stream, Batch: NewBatch(records...)}
 	}
-	with := func(change func(*Record)) uint32 {
+	with := func(change func(*Record)) Digest {
 		changed := first
 		change(&changed)
 		return digestOf(in("s", changed, second))
 	}
 	original := digestOf(in("s", first, second))
 
-	for change, digest := range map[string]uint32{
+	for change, digest := range map[string]Digest{
 		"a later time":     with(func(r *Record) { r.Time = 99 }),
 		"another batching": digestOf(in("s", first), in("s", second)),
 	} {
@@ -30,7 +30,7 @@ func TestTheDigestCoversContentsAndNothingElse(t *testing.T) {
 			t.Errorf("%s changes the digest", change)
 		}
 	}
-	for change, digest := range map[string]uint32{
+	for change, digest := range map[string]Digest{
 		"another key":           with(func(r *Record) { r.Key = []byte("K") }),
 		"another value":         with(func(r *Record) { r.Value = []byte("V") }),
 		"key and value swapped": with(func(r *Record) { r.Key, r.Value = r.Value, r.Key }),

@@ -36,3 +36,20 @@ func (f *ForgetProducer) Fields(c *Codec) {
 	c.Text(&f.Owner)
 	c.Text(&f.Stream)
 }
+
+// DoubtProducer is the command that records that a producer was answered Unchecked. A Kafka client fails that batch, and
+// sends those behind it again under a new epoch, though they may be in the log too.
+type DoubtProducer ForgetProducer
+
+func (d *DoubtProducer) Fields(c *Codec) { (*ForgetProducer)(d).Fields(c) }
+
+// ProducerWindow is how many batches a Kafka producer may have in flight to one partition.
+const ProducerWindow = 5
+
+// Persistence lets a producer go on whose earlier batches the log can no longer check.
+type Persistence struct {
+	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
+	PastDoubts bool
+	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
+	KeepsNumbers bool
+}

@@ -2,16 +2,16 @@ package wire
 
 import "time"
 
-// Code says how one try of a request ended. For a write, OK and Duplicate mean saved, Unknown means unknown, and
-// every other code means refused: this try put nothing in the log and never will. A refusal says nothing about
+// Code says how one try of a request ended. For a write, OK and Duplicate mean saved, Unknown and Unchecked mean unknown,
+// and every other code means refused: this try put nothing in the log and never will. A refusal says nothing about
 // earlier tries.
 type Code uint8
 
 const (
 	// OK is success.
 	OK Code = iota
-	// Duplicate is success for a retry so old that its index is no longer remembered. Of a Kafka producer's
-	// batch only the offset is ever remembered, and if it still is, Result.Stream and Result.Offset give it.
+	// Duplicate is success for the retry of a Kafka producer's batch, of which the log remembers the contents and the offset
+	// but not the index. Result.Stream and Result.Offset give its place.
 	Duplicate
 	// Unknown means that the leader was lost, or did not answer, while the write was in flight. It may yet commit.
 	Unknown
@@ -25,7 +25,8 @@ const (
 	DiskFull
 	// SequenceGap refuses a sequence number that skips ahead. Result.Sequence is the last one saved.
 	SequenceGap
-	// ClientRetired refuses a client ID that was retired, has expired, or was never handed out.
+	// ClientRetired refuses a client ID that was retired or has expired. For an append, Result.Sequence is the highest
+	// number that may have been saved under it.
 	ClientRetired
 	// ConditionFailed refuses a conditional append. Result.Stream and Result.Offset give the true next offset.
 	ConditionFailed
@@ -60,13 +61,18 @@ const (
 	SequenceConflict
 	// OverQuota refuses a write that would give its user more lasting state than the quotas allow.
 	OverQuota
+	// Unchecked answers an append whose number was used, or may have been, too long ago for the log to compare the contents.
+	// This try adds nothing. The log may hold this append under that number, or another one, and no retry will tell.
+	Unchecked
+	// NotIssued refuses a client ID of the kind that the log hands out, if the log has yet to do so.
+	NotIssued
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
-		"sequence conflict", "over quota")
+		"sequence conflict", "over quota", "unchecked", "not issued")
 }
 
 // Saved reports whether a write with this code is in the log.

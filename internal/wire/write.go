@@ -31,6 +31,8 @@ type AppendRequest struct {
 	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
 	// carry a Producer, which then does the work of a client ID.
 	ToTopic bool
+	// Persistence is what the Kafka door has seen of a producer that the log keeps turning away.
+	Persistence Persistence
 
 	checked       bool
 	expandedBytes int // Of the records in compressed batches.
@@ -195,6 +197,12 @@ func (r *AppendRequest) Fields(c *Codec) {
 	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
 	c.Bool(&r.ToTopic)
+	if r.ToTopic {
+		c.Bool(&r.Persistence.PastDoubts)
+		c.Bool(&r.Persistence.KeepsNumbers)
+	} else if c.decoding {
+		r.Persistence = Persistence{}
+	}
 }
 
 func (condition *Condition) Fields(c *Codec) {

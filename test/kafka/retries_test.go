@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,5 +156,26 @@ func TestProducersGetDistinctIDsWithoutWaitingForACommit(t *testing.T) {
 			t.Fatalf("after the IDs %v a producer got %+v", given, answer)
 		}
 		given[answer.ProducerID] = true
+	}
+}
+
+func TestAProducerThatPurgesATopicLosesNothing(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	producer := c.franz(kgo.MetadataMinAge(10 * time.Millisecond))
+	var sent []string
+	for _, run := range []string{"old", "new"} {
+		for i := range 8 {
+			sent = append(sent, fmt.Sprint(run, i))
+			localtest.Must(t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: "t", Value: []byte(sent[len(sent)-1])}).FirstErr())
+		}
+		producer.PurgeTopicsFromClient("t")
+	}
+	var saved []string
+	for _, entry := range c.entries("t") {
+		saved = append(saved, string(entry.Value))
+	}
+	if !slices.Equal(saved, sent) {
+		t.Errorf("%v were acknowledged, and the log has %v", sent, saved)
 	}
 }

@@ -72,6 +72,7 @@ type Conversation struct {
 	batches     int // How many have been produced.
 	resubmitted int // How many times one has been sent again.
 	gaps        gaps
+	streaks     streaks
 	producerIDs producerIDs
 	steering    steering
 

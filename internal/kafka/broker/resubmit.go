@@ -20,10 +20,12 @@ const (
 // submission is one batch on its way to the log.
 type submission struct {
 	sentBatch
-	exchange   *exchange
-	batch      wire.Batch
-	idempotent bool
-	then       func(protocol.Code, *wire.Result)
+	exchange    *exchange
+	batch       wire.Batch
+	idempotent  bool
+	checksum    uint32
+	persistence wire.Persistence // As of its arrival.
+	then        func(protocol.Code, *wire.Result)
 
 	tries   int
 	inDoubt bool // An earlier try may have saved it, or may yet.
@@ -38,6 +40,8 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 	s.sentBatch = sentBatch{stream: stream, ordinal: c.batches, at: x.arrivedAt}
 	if len(batch) >= wire.BatchHeaderBytes {
 		s.mark, s.idempotent = batch.Producer()
+		s.checksum = batch.Digest()
+		s.persistence = c.streaks.persistence(s)
 	}
 	c.submit(s)
 }
@@ -45,7 +49,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 func (c *Conversation) submit(s *submission) {
 	s.tries++
 	s.resubmittedBefore = c.resubmitted
-	request := &wire.AppendRequest{ToTopic: true}
+	request := &wire.AppendRequest{ToTopic: true, Persistence: s.persistence}
 	request.Batches = []wire.StreamBatch{{Stream: s.stream, Batch: s.batch}}
 	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
 }
@@ -61,11 +65,12 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	}
 	code := protocol.ProduceCode(result, s.batch)
 	switch {
-	case s.inDoubt && !result.Code.Saved():
+	case s.inDoubt && !result.Code.Saved() && result.Code != wire.Unchecked:
 		code = protocol.RequestTimedOut // A refusal speaks only for the last try.
 	case s.inDoubt:
 		result.Repeat = false // The client sent it once.
 	}
+	c.streaks.note(code, s)
 	s.then(c.gaps.revise(code, s.sentBatch), result)
 }
 

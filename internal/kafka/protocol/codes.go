@@ -7,6 +7,7 @@ type Code = int16
 
 // The codes that the door sends, by Kafka's names.
 const (
+	UnknownServerError                 Code = -1
 	None                               Code = 0
 	OffsetOutOfRange                   Code = 1
 	CorruptMessage                     Code = 2
@@ -60,19 +61,17 @@ const (
 
 // ProduceCode answers a batch. Three things must hold:
 //
-//   - Only a batch that is in the log gets None or DuplicateSequenceNumber.
+//   - Only a batch that is in the log gets None. No batch gets DuplicateSequenceNumber, which clients show as success.
 //   - One that may be gets RequestTimedOut. Kafka often says NotLeaderOrFollower, which clients read as "not written".
+//     If no retry can tell, it gets UnknownServerError, which every client reports and none retries.
 //   - OutOfOrderSequenceNumber and UnknownProducerID make clients renumber the batch and send it again, so they are
 //     never said of one that the log is known to hold.
 func ProduceCode(result *wire.Result, batch wire.Batch) Code {
 	switch result.Code {
-	case wire.OK:
+	case wire.OK, wire.Duplicate:
 		return None
-	case wire.Duplicate:
-		if result.Stream != "" {
-			return None // Its offset is known.
-		}
-		return DuplicateSequenceNumber
+	case wire.Unchecked:
+		return UnknownServerError
 	case wire.NotLeader, wire.Unavailable:
 		return NotLeaderOrFollower
 	case wire.Busy, wire.DiskFull:

@@ -85,14 +85,30 @@ func (j *judge) acknowledge(b *batch) {
 	}
 }
 
-// Audit checks every batch against the log. One that is there twice or out of turn is excused only if the log forgot
-// its producer after the batch was made.
+// savedAfter is how many of a producer's batches follow the one in the log, in its partition.
+func (j *judge) savedAfter(b *batch) (count int) {
+	for _, delivery := range slices.Backward(j.partition(b.partition)) {
+		if keyOf(delivery) == b.String() {
+			return count
+		}
+		if mark, marked := delivery.Batch.Producer(); marked && int64(mark.ID) == b.sender.id {
+			count++
+		}
+	}
+	return 0
+}
+
+func keyOf(delivery wire.Delivery) (key string) {
+	delivery.Batch.Records(func(record wire.Record) { key = string(record.Key) })
+	return key
+}
+
+// Audit checks every batch against the log. None may be there twice or out of turn, whatever the log has forgotten.
 func (j *judge) Audit() {
 	places := make(map[string][]int64)
 	for number := range partitions {
 		for _, delivery := range j.partition(number) {
-			var key string
-			delivery.Batch.Records(func(record wire.Record) { key = string(record.Key) })
+			key := keyOf(delivery)
 			places[key] = append(places[key], int64(delivery.Batch.Offset()))
 		}
 	}
@@ -104,7 +120,7 @@ func (j *judge) Audit() {
 			j.wrong("%v was acknowledged at offset %d, and is at %v", b, b.offset, at)
 		case b.refused && len(at) > 0:
 			j.wrong("%v was refused, and is at %v", b, at)
-		case len(at) == 0 || b.sender.idempotent && j.expiries(b.sender, b.partition) > b.expiries:
+		case len(at) == 0:
 		case len(at) > 1:
 			j.wrong("%v is at %v", b, at)
 		case b.sender.idempotent && at[0] < latest[q]:

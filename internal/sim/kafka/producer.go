@@ -10,6 +10,7 @@ import (
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/machine"
 	"tideline/internal/wire"
 )
 
@@ -17,7 +18,9 @@ const maxInFlight = 5
 
 // producer follows Java's rules. With idempotence it retries for ever, to a new leader even while batches are in flight
 // to the old one, and when the broker rejects the number of its oldest batch it raises its epoch and renumbers.
-// Without, it tries each batch once, and believes a code that says "not written".
+// So it does after a batch has failed for good. Now and then it starts a partition again at 0, as franz-go does when it is
+// told to purge a topic. Without idempotence it tries each batch once,
+// and believes a code that says "not written".
 //
 // It also fails where librdkafka would stop for good. That takes a batch in doubt for one that is saved, may send the
 // next one first, and cannot bear to hear that this is out of order.
@@ -36,6 +39,8 @@ type queue struct {
 	batches  []*batch
 	presumed int32         // The number after the last batch that was saved or left in doubt.
 	savedAt  time.Duration // When the latest batch that is saved was sent.
+	purged   bool          // It has started this epoch again.
+	doubted  bool          // A batch has failed for a good reason, so those that are renumbered may too.
 	stuck    bool          // The oldest batch was rejected, so all are renumbered once none is in flight.
 }
 
@@ -49,10 +54,10 @@ type batch struct {
 	inFlight  bool
 	tries     int
 
-	expiries int // How often the log had forgotten its sender when the batch was made.
-	saved    bool
-	offset   int64 // -1 if the producer was not told.
-	refused  bool
+	failed  bool // It was told that the log cannot say.
+	saved   bool
+	offset  int64 // -1 if the producer was not told.
+	refused bool
 }
 
 func (b *batch) String() string { return string(b.records[0].Key) }
@@ -91,6 +96,7 @@ func (p *producer) burst() {
 	for range chance.Between(p.random, 1, maxInFlight) {
 		partition := p.random.Below(p.random.Below(partitions) + 1)
 		if q := &p.queues[partition]; !p.Paused() && len(q.batches) < maxInFlight {
+			p.purgeSometimes(q)
 			p.made++
 			b := &batch{
 				sender:    p,
@@ -98,16 +104,22 @@ func (p *producer) burst() {
 				number:    p.made,
 				sequence:  q.sequence,
 				offset:    -1,
-				expiries:  p.expiries(p, partition),
 			}
 			b.records = slices.Repeat(
-				[]wire.Record{{Key: fmt.Appendf(nil, "%s/%d", p.name, p.made)}},
+				[]wire.Record{{Key: fmt.Appendf(nil, "%s/%d", p.name, p.made), Time: machine.Epoch + p.now().Milliseconds()}},
 				chance.Between(p.random, 1, 3),
 			)
 			q.batches, q.sequence, p.batches = append(q.batches, b), q.sequence+int32(len(b.records)), append(p.batches, b)
 		}
 	}
 	p.pump()
+}
+
+func (p *producer) purgeSometimes(q *queue) {
+	const oneIn = 25
+	if p.idempotent && len(q.batches) == 0 && q.sequence > 0 && p.random.OneIn(oneIn) {
+		q.sequence, q.purged = 0, true
+	}
 }
 
 func (p *producer) pump() {
@@ -121,6 +133,7 @@ func (p *producer) pump() {
 		}
 		if q.stuck {
 			q.stuck, q.epoch, q.sequence = false, q.epoch+1, 0
+			q.purged = false
 			for _, b := range q.batches {
 				b.sequence, q.sequence = q.sequence, q.sequence+int32(len(b.records))
 			}
@@ -129,6 +142,9 @@ func (p *producer) pump() {
 			// One that is passed over stands for one whose request went to an old leader, and is overtaken.
 			if !b.inFlight && !(p.idempotent && !p.Paused() && p.random.OneIn(16)) {
 				p.try(q, b)
+			}
+			if q.purged {
+				break // franz-go sends one batch at a time until one is saved.
 			}
 		}
 	}
@@ -149,8 +165,11 @@ func (p *producer) try(q *queue, b *batch) {
 		switch b.inFlight = false; code {
 		case protocol.None, protocol.DuplicateSequenceNumber:
 			p.acknowledge(b)
+			q.purged = false
+		case protocol.UnknownServerError, protocol.InvalidRecord:
+			p.giveUp(q, b, code)
 		case protocol.OutOfOrderSequenceNumber, protocol.UnknownProducerID:
-			if q.stuck = q.stuck || oldest; oldest && p.expiries(p, b.partition) == 0 {
+			if q.stuck = q.stuck || oldest; oldest && !q.purged && p.expiries(p, b.partition) == 0 {
 				p.wrong("%v was rejected with code %d, though all before it are saved and nothing has expired", b, code)
 			}
 		case protocol.NotLeaderOrFollower, protocol.NotEnoughReplicas, protocol.RequestTimedOut:
@@ -159,11 +178,21 @@ func (p *producer) try(q *queue, b *batch) {
 		default:
 			p.wrong("%v got code %d, which stops a producer", b, code)
 		}
-		if b.saved || !p.idempotent {
+		if b.saved || b.failed || !p.idempotent {
 			q.batches = slices.DeleteFunc(q.batches, func(other *batch) bool { return other == b })
 		}
 		p.later(p.pump)
 	})
+}
+
+// giveUp fails a batch for good. That needs a cause: the log has forgotten, or the producer has misused a number.
+func (p *producer) giveUp(q *queue, b *batch, code protocol.Code) {
+	outOfWindow := p.savedAfter(b) >= maxInFlight
+	q.doubted = q.doubted || outOfWindow || q.purged
+	if code == protocol.InvalidRecord && !q.purged || !p.idempotent || !q.doubted && !p.Ledger.HasForgotten() {
+		p.wrong("%v failed with code %d for no reason", b, code)
+	}
+	b.failed, q.stuck = true, true
 }
 
 func (p *producer) presume(q *queue, b *batch, code protocol.Code, sentAt time.Duration) {
@@ -175,7 +204,7 @@ func (p *producer) presume(q *queue, b *batch, code protocol.Code, sentAt time.D
 		q.presumed = b.sequence + int32(len(b.records))
 	case protocol.OutOfOrderSequenceNumber:
 		// The model's timeouts can be far shorter than librdkafka's.
-		if b.tries == 1 && b.sequence == q.presumed && sentAt-q.savedAt >= broker.HardOnTheHeels {
+		if b.tries == 1 && !q.purged && b.sequence == q.presumed && sentAt-q.savedAt >= broker.HardOnTheHeels {
 			p.wrong("%v overtook a batch in doubt and was called out of order, which stops librdkafka", b)
 		}
 	}

@@ -46,15 +46,21 @@ func (l *Ledger) idleSince(usedAt int64) bool {
 	return l.elapsed-usedAt > l.rules.ClientIdle.Milliseconds()
 }
 
+// outOfUse is whether a row may expire early, to make room.
+func (l *Ledger) outOfUse(usedAt int64) bool {
+	return l.elapsed-usedAt > l.rules.ClientIdle.Milliseconds()/state.PressedIdleDivisor
+}
+
 func (l *Ledger) produce(part wire.StreamBatch, owner string) {
 	if mark, marked := part.Batch.Producer(); marked {
 		l.producers[wire.ForgetProducer{ID: mark.ID, Owner: owner, Stream: part.Stream}] = l.elapsed
 	}
 }
 
-// forget holds the expiry of a Kafka producer to its rules, since the duplicates that follow one are excused.
+// forget holds the expiry of a Kafka producer to its rules, since some of its batches may then fail.
 func (l *Ledger) forget(producer wire.ForgetProducer, frame *sealed) {
-	if !l.idleSince(l.producers[producer]) && frame.Commit() >= l.producersCrowdedUntil {
+	usedAt, crowded := l.producers[producer], frame.Commit() < l.producersCrowdedUntil
+	if !l.idleSince(usedAt) && !(crowded && l.outOfUse(usedAt)) {
 		l.fail(failure.DeletedByRule, "the frame %v forgets the active producer %d", frame.Mark(), producer.ID)
 	}
 	delete(l.producers, producer)
@@ -101,14 +107,15 @@ func (l *Ledger) number(saving *wire.Append, index wire.Index, frame *sealed) {
 	c.saved, c.forgettable = append(c.saved, index), max(c.forgettable+keep, saving.Sequence)-keep
 }
 
-// retire allows an ID to end if its user asked. An issued one may also be idle, or one too many as far as the leader knew.
+// retire allows an ID to end if its user asked. An issued one may also be idle, or out of use and one too many
+// as far as the leader knew.
 func (l *Ledger) retire(id string, frame *sealed) {
 	mayExpire := false
 	if c := l.byID[id]; c != nil && wire.IsIssued(id) {
 		l.living--
-		mayExpire = l.idleSince(c.usedAt) || frame.Commit() < l.crowdedUntil
+		mayExpire = l.idleSince(c.usedAt) || frame.Commit() < l.crowdedUntil && l.outOfUse(c.usedAt)
 		if _, user := wire.SplitOwner(id); l.holdingOf(user) != nil { // It may have been short of quota.
-			mayExpire = mayExpire || l.elapsed-c.usedAt > l.rules.ClientIdle.Milliseconds()/state.PressedIdleDivisor
+			mayExpire = mayExpire || l.outOfUse(c.usedAt)
 		}
 		l.countClientID(id, -1, frame)
 	}
@@ -166,11 +173,4 @@ func (l *Ledger) Implies(saved *state.State) error {
 		return fmt.Errorf("its checkpoint at %v has %d client IDs, and the log then had %d", saved.Mark, count, rows)
 	}
 	return nil
-}
-
-// Inherit notes that a second process uses a client ID.
-func (l *Ledger) Inherit(id string) {
-	if !slices.Contains(l.Inherited, id) {
-		l.Inherited = append(l.Inherited, id)
-	}
 }

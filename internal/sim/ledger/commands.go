@@ -20,11 +20,12 @@ type implied struct {
 	deleted  wire.Segment
 }
 
-// Content identifies an append by what its first batch's records say. Their times may change in an honest retry.
+// Content identifies an append by what its first batch's stream and records are. Their times may change in an honest retry.
 type Content uint32
 
 // ContentOf identifies an append.
 func ContentOf(saved *wire.Append) (content Content) {
+	content = Content(wire.Checksum([]byte(saved.Batches[0].Stream)))
 	_ = saved.Batches[0].Batch.Records(func(record wire.Record) { // A batch that does not parse is caught elsewhere.
 		content = 31*content + Content(wire.Checksum(record.Key))
 		content = 31*content + Content(wire.Checksum(record.Value))
@@ -150,6 +151,9 @@ func (l *Ledger) kept() wire.Position { return max(l.archived, l.deleted).Start(
 
 // Expiries is how many times the committed log has forgotten what a Kafka producer sent to a stream.
 func (l *Ledger) Expiries(of wire.ForgetProducer) int { return l.expiries[of] }
+
+// HasForgotten reports whether the committed log has forgotten anything of any Kafka producer.
+func (l *Ledger) HasForgotten() bool { return len(l.expiries) > 0 }
 
 // Deleted is the segment before which the retention rule has given everything up.
 func (l *Ledger) Deleted() wire.Segment { return l.deleted }

@@ -44,8 +44,6 @@ type Ledger struct {
 	RolledBack place.Set
 	// Retiring are the client IDs that their users have asked to retire.
 	Retiring []string
-	// Inherited are those that a process has taken up afresh, so that two appends may have borne one number.
-	Inherited []string
 
 	rules    Rules
 	recorder *trace.Recorder

@@ -33,6 +33,8 @@ type writer struct {
 	open     int           // Calls that have not ended.
 	savedAt  time.Duration // When it was last told that an append is saved.
 
+	lastConditional *attempt
+
 	// A numbered writer keeps these through a crash.
 	journal []*attempt // By sequence number, from 1.
 	unsaved int        // The first in the journal that is not known to be saved.
@@ -45,6 +47,7 @@ type attempt struct {
 	began   time.Duration
 	saved   bool
 	open    bool
+	refused bool
 }
 
 func (t *Traffic) newWriter(c *client, identity identity) *writer {
@@ -66,6 +69,7 @@ func (w *writer) beginLife() {
 // resumeAs starts a process that knows nothing but its client ID.
 func (w *writer) resumeAs(id string) {
 	w.id, w.lives = id, w.lives+1
+	w.lastConditional = nil
 	w.record, w.open, w.journal, w.unsaved = w.History.Writer(w.name+"."+strconv.Itoa(w.lives)), 0, nil, 0
 	w.restart(w.id)
 }
@@ -73,7 +77,6 @@ func (w *writer) resumeAs(id string) {
 // crash leaves the open calls open in the history, where they count as unknown.
 func (w *writer) crash() {
 	if w.identity == named && w.random.OneIn(2) { // Its last appends may yet land, under numbers that it will use again.
-		w.Ledger.Inherit(w.id)
 		w.resumeAs(w.id)
 		return
 	} else if w.identity != numbered {
@@ -215,7 +218,15 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	if timing != nil {
 		timing.Begun++
 	}
-	w.submit(&caller.Call{Request: sent.request, Timeout: timeout}, handlers{done: func(outcome *caller.Outcome) {
+	call, running := &caller.Call{Request: sent.request, Timeout: timeout}, w.caller
+	running.Chain(call)
+	ahead := w.conditionalAhead(sent)
+	w.submit(call, handlers{done: func(outcome *caller.Outcome) {
+		running.Unchain(call)
+		sent.refused = outcome.Verdict == caller.Refused
+		if outcome.Verdict == caller.Succeeded && ahead != nil && ahead.refused {
+			w.wrong("had a conditional append saved behind one that was refused")
+		}
 		w.open--
 		sent.open = false
 		if timing != nil && outcome.Verdict == caller.Succeeded && w.now()-sentAt <= timing.Limit {
@@ -231,6 +242,19 @@ func (w *writer) send(sent *attempt, timeout time.Duration, then func(saved bool
 	}})
 }
 
+// conditionalAhead is the previous conditional append, if this one must not be saved without it.
+func (w *writer) conditionalAhead(sent *attempt) *attempt {
+	if len(sent.request.Conditions) == 0 {
+		return nil
+	}
+	ahead := w.lastConditional
+	w.lastConditional = sent
+	if ahead == nil || !ahead.open || ahead.request.Conditions[0].Stream != sent.request.Conditions[0].Stream {
+		return nil
+	}
+	return ahead
+}
+
 // AnswerOf is how the audit records the outcome of an append.
 func AnswerOf(outcome *caller.Outcome) audit.Answer {
 	switch {
@@ -238,8 +262,6 @@ func AnswerOf(outcome *caller.Outcome) audit.Answer {
 		return audit.Answer{Outcome: audit.Refused}
 	case outcome.Verdict == caller.Unknown:
 		return audit.Answer{Outcome: audit.Unknown}
-	case outcome.Result.Code == wire.Duplicate:
-		return audit.Answer{Outcome: audit.SavedWithoutIndex}
 	}
 	return audit.Answer{Outcome: audit.Saved, Index: outcome.Result.Index, Offset: outcome.Result.Offset}
 }
@@ -257,13 +279,15 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 			w.noted = w.id
 			w.noteID(w.id)
 		}
-		for w.unsaved < len(w.journal) && w.journal[w.unsaved].saved {
-			w.unsaved++
-		}
+		w.passSaved()
 		if first := sent.request.Batches[0]; result.Code == wire.OK {
 			w.offsets[first.Stream] = max(w.offsets[first.Stream], result.Offset+wire.Offset(first.Batch.Count()))
 			w.end = max(w.end, result.Index+1)
 		}
+	case result.Code == wire.Unchecked && w.identity == numbered:
+		sent.saved = true // It knows that nobody else saves under its ID.
+		w.passSaved()
+	case outcome.Cause == caller.Stopped:
 	case result.Code == wire.ConditionFailed:
 		// A writer expects the offset that it knows a stream to have reached, or the one after.
 		failed := slices.IndexFunc(sent.request.Conditions, func(c wire.Condition) bool { return c.Stream == result.Stream })
@@ -275,6 +299,12 @@ func (w *writer) learn(sent *attempt, outcome *caller.Outcome) {
 		w.beginLife()
 	case result.Code == wire.Invalid || result.Code == wire.TooLarge || result.Code == wire.WrongCluster:
 		w.wrong("had a good append refused: %v: %s", result.Code, result.Detail)
+	}
+}
+
+func (w *writer) passSaved() {
+	for w.unsaved < len(w.journal) && w.journal[w.unsaved].saved {
+		w.unsaved++
 	}
 }
 

@@ -39,7 +39,7 @@ func (t *Tally) count(write pending, code wire.Code, now time.Duration) {
 		bucket, _ := slices.BinarySearch(WaitBounds[:], now-write.since)
 		t.Waits[bucket]++
 		t.Saved, t.Waited = t.Saved+1, t.Waited+now-write.since
-	case code == wire.Unknown:
+	case code == wire.Unknown || code == wire.Unchecked:
 		t.Unknown++
 	default:
 		t.Refused++

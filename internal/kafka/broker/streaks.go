@@ -1,0 +1,62 @@
+package broker
+
+import (
+	"slices"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+// streaks has, by stream, the run of batches that the log has turned away because it no longer knows their producer.
+//
+// It counts on one connection, and not at the leader, since only that proves that the client has heard the answers. Old
+// requests can come late from many dead connections, but no more than wire.ProducerWindow from each.
+type streaks struct{ byStream map[string]*streak }
+
+type streak struct {
+	unchecked int           // How many were told that they may be in the log.
+	first     wire.Producer // Of the first batch in the latest epoch.
+	checksums []uint32      // Of the different batches in that epoch.
+}
+
+func (s *streaks) note(code protocol.Code, sent *submission) {
+	if code == protocol.None {
+		delete(s.byStream, sent.stream)
+	}
+	if !sent.idempotent || code != protocol.UnknownServerError && code != protocol.UnknownProducerID {
+		return
+	}
+	run := s.byStream[sent.stream]
+	if run == nil || run.first.ID != sent.mark.ID {
+		if len(s.byStream) >= maxDoubts {
+			return // This stream's turn comes when the others' runs have ended.
+		}
+		if s.byStream == nil {
+			s.byStream = make(map[string]*streak)
+		}
+		run = &streak{first: sent.mark}
+		s.byStream[sent.stream] = run
+	}
+	if run.first.Epoch != sent.mark.Epoch {
+		run.first, run.checksums = sent.mark, nil
+	}
+	if code == protocol.UnknownServerError {
+		run.unchecked++
+	}
+	if len(run.checksums) < wire.ProducerWindow && !slices.Contains(run.checksums, sent.checksum) {
+		run.checksums = append(run.checksums, sent.checksum)
+	}
+}
+
+func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
+	run := s.byStream[next.stream]
+	if run == nil || run.first.ID != next.mark.ID {
+		return shown
+	}
+	shown.PastDoubts = run.unchecked >= wire.ProducerWindow
+	if run.first.Epoch == next.mark.Epoch && !slices.Contains(run.checksums, next.checksum) {
+		// kafkajs gives the number of a batch that failed to the next one.
+		shown.KeepsNumbers = len(run.checksums) == wire.ProducerWindow || next.mark == run.first
+	}
+	return shown
+}

@@ -1,0 +1,41 @@
+package broker
+
+import (
+	"testing"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/wire"
+)
+
+func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
+	batch := func(epoch uint16, sequence, checksum uint32) *submission {
+		mark := wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence}
+		return &submission{sentBatch: sentBatch{stream: "t", mark: mark}, idempotent: true, checksum: checksum}
+	}
+	var s streaks
+	expect := func(when string, next *submission, want wire.Persistence) {
+		t.Helper()
+		if got := s.persistence(next); got != want {
+			t.Errorf("%s: got %+v, want %+v", when, got, want)
+		}
+	}
+	for i := range uint32(wire.ProducerWindow) {
+		expect("a full pipeline", batch(0, 7+i, i), wire.Persistence{})
+		s.note(protocol.UnknownProducerID, batch(0, 7+i, i))
+	}
+	expect("a retry", batch(0, 8, 1), wire.Persistence{})
+	expect("a renumbered batch", batch(1, 1, 50), wire.Persistence{})
+	expect("aiokafka's sixth", batch(0, 12, 5), wire.Persistence{KeepsNumbers: true})
+	s.note(protocol.None, batch(0, 12, 5))
+
+	s.note(protocol.UnknownProducerID, batch(0, 20, 6))
+	expect("the next number", batch(0, 21, 7), wire.Persistence{})
+	expect("kafkajs's second", batch(0, 20, 7), wire.Persistence{KeepsNumbers: true})
+	s.note(protocol.None, batch(0, 20, 7))
+
+	for epoch := range uint16(wire.ProducerWindow) {
+		expect("a batch that may be a retry", batch(epoch, 0, uint32(epoch)), wire.Persistence{})
+		s.note(protocol.UnknownServerError, batch(epoch, 0, uint32(epoch)))
+	}
+	expect("Java's sixth", batch(5, 0, 5), wire.Persistence{PastDoubts: true})
+}

@@ -1,0 +1,64 @@
+package state
+
+import "tideline/internal/wire"
+
+// doubts decides the batches that may be in the log although their numbers cannot show it. There are two kinds: those of
+// a producer that may have been forgotten, and those that a client has renumbered after it was answered Unchecked.
+//
+// To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But a retry keeps
+// its records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
+// batches in doubt, so once that many have failed, its next one is new too. The door counts those: see wire.Persistence.
+type doubts struct {
+	highestID uint64                      // Summary.Forgotten, with what is planned.
+	planned   map[string]forgottenBatches // By user: what this leader has planned to forget.
+}
+
+func newDoubts(highestID uint64) doubts {
+	return doubts{highestID: highestID, planned: make(map[string]forgottenBatches)}
+}
+
+// forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
+// the producers' own, so no two clocks need agree.
+type forgottenBatches struct {
+	until int64
+	// misdatedID is the highest producer that had a batch from the future. To count that time would put all of the user's
+	// later producers in doubt as well.
+	misdatedID uint64
+}
+
+func (f *forgottenBatches) add(id uint64, row *producer, now int64) {
+	if row.newest > now+wire.MaxTimeAhead {
+		f.misdatedID = max(f.misdatedID, id)
+		return
+	}
+	f.until = max(f.until, row.newest)
+	if row.digests[0] == 0 {
+		f.until = max(f.until, now) // The row is from a version that kept no times.
+	}
+}
+
+func (f forgottenBatches) mayInclude(id uint64, batch wire.Batch) bool {
+	return batch.MaxTime() <= f.until || id <= f.misdatedID
+}
+
+// screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
+func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
+	batch, user := request.Batches[0].Batch, request.Owner
+	mark, _ := batch.Producer()
+	mayBeSaved := batch.MaxTime() <= sender.newest
+	if !sender.known() {
+		mayBeSaved = p.doubts.planned[user].mayInclude(mark.ID, batch)
+		if id, exists := p.state.accounts.byUser[user]; exists {
+			mayBeSaved = mayBeSaved || p.state.accounts.list[id].forgotten.mayInclude(mark.ID, batch)
+		}
+	}
+	switch stream := request.Batches[0].Stream; {
+	case mayBeSaved && !request.Persistence.PastDoubts:
+		return new(refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
+			"this batch may be in it or not, and nothing was added", mark.ID, stream))
+	case mark.Sequence != 0 && !request.Persistence.KeepsNumbers:
+		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
+		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
+	}
+	return nil
+}

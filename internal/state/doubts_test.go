@@ -1,0 +1,124 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/wire"
+)
+
+const testIdle = 10 * longestTick
+
+// producing is a leader with a topic t, to which producer 1 has sent this many batches, dated 0, 1, 2 and so on.
+func producing(t *testing.T, batches int) *leader {
+	limits := roomyLimits()
+	limits.ClientIdleMillis = testIdle
+	l := newLeader(t, New(wire.Membership{}), limits)
+	l.openID("")
+	l.expect(wire.OK, &wire.TopicRequest{Name: "t", Partitions: 1})
+	for i := range batches {
+		l.expect(wire.OK, batchOf(0, i, fmt.Sprint("old ", i), i))
+	}
+	l.commit()
+	return l
+}
+
+func batchOf(epoch, sequence int, value string, time int) *wire.AppendRequest {
+	mark := wire.Producer{ID: 1, Epoch: uint16(epoch), Sequence: uint32(sequence)}
+	return produceTo("t", "", mark, wire.Record{Value: []byte(value), Time: int64(time)})
+}
+
+func persisting(request *wire.AppendRequest, shown wire.Persistence) *wire.AppendRequest {
+	request.Persistence = shown
+	return request
+}
+
+// succeeded is the next leader, which has restarted.
+func (l *leader) succeeded() *leader {
+	l.commit()
+	return newLeader(l.t, reloaded(l.t, l.state), l.planner.limits)
+}
+
+func TestAProducerThatStartsAgainLosesNothing(t *testing.T) {
+	l := producing(t, 8).succeeded()
+	for sequence := range 8 {
+		again := batchOf(0, sequence, "new", 100)
+		again.Check()
+		if _, held := l.state.Holds(again); held || l.decide(again).Code.Saved() {
+			t.Errorf("another batch under number %d is called saved", sequence)
+		}
+	}
+	l.expect(wire.ClientRetired, batchOf(0, 0, "new", 100))
+	l.expect(wire.OK, batchOf(1, 0, "new", 100))
+}
+
+func TestTheSameContentsInATopicThatWasCreatedAgainAreNotARepeat(t *testing.T) {
+	l := producing(t, 1)
+	l.expect(wire.OK, &wire.TopicRequest{Action: wire.DeleteTopic, Name: "t"})
+	l.expect(wire.OK, &wire.TopicRequest{Name: "t", Partitions: 1})
+	l.expect(wire.Unchecked, batchOf(0, 0, "old 0", 0))
+	l.expect(wire.ClientRetired, batchOf(0, 0, "old 0", 100))
+}
+
+func TestNoOtherBatchPassesForARetry(t *testing.T) {
+	l := producing(t, 1)
+	for i := range 1 << 18 { // A digest of 16 bits would let about four through.
+		l.expect(wire.SequenceConflict, batchOf(0, 0, fmt.Sprint("other ", i), 0))
+	}
+}
+
+func TestBatchesThatAreRenumberedAfterAnUncheckedOneAreNotSavedTwice(t *testing.T) {
+	l := producing(t, 8)
+	l.expect(wire.Unchecked, batchOf(0, 1, "old 1", 1))
+	l = l.succeeded()
+	l.expect(wire.Unchecked, batchOf(1, 0, "old 2", 2))
+	l.expect(wire.OK, batchOf(2, 0, "new", 100))
+	l.expect(wire.OK, batchOf(3, 0, "dated long ago", 0)) // The doubt has ended.
+}
+
+func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
+	for name, goesOn := range map[string]*wire.AppendRequest{
+		"under a new epoch":  batchOf(1, 0, "new", 100),
+		"with its numbers":   persisting(batchOf(0, 2, "new", 100), wire.Persistence{KeepsNumbers: true}),
+		"with earlier dates": persisting(batchOf(5, 0, "new", 0), wire.Persistence{PastDoubts: true}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := producing(t, 2)
+			for l.date < 2*testIdle {
+				l.date += longestTick
+				l.commit()
+			}
+			l.commands = l.planner.Expiries(64 << 10)
+			for range 2 { // While the expiry is only planned, and once it is applied.
+				l.expect(wire.Unchecked, batchOf(0, 0, "old 0", 0))
+				l.expect(wire.Unchecked, batchOf(0, 1, "old 1", 1))
+				l.expect(wire.Unchecked, batchOf(1, 0, "old 1", 1))
+				l.expect(wire.ClientRetired, batchOf(0, 2, "new", 100))
+				l = l.succeeded()
+			}
+			l.expect(wire.OK, goesOn)
+			l.succeeded().expect(wire.Duplicate, goesOn)
+		})
+	}
+}
+
+func TestABatchFromTheFuturePutsNoLaterProducerInDoubt(t *testing.T) {
+	l := producing(t, 0)
+	l.expect(wire.OK, batchOf(0, 0, "in microseconds", 1<<50))
+	l.openID("")
+	l.expect(wire.OK, produceTo("t", "", wire.Producer{ID: 2}, wire.Record{Time: 1}))
+	l.pass(2 * testIdle)
+	l.expect(wire.Unchecked, batchOf(0, 0, "in microseconds", 1<<50))
+	l.expect(wire.OK, produceTo("t", "", wire.Producer{ID: 2, Epoch: 1}, wire.Record{Time: 2}))
+}
+
+// kafkajs dates each try anew. With the row gone, such a retry of number 0 is byte for byte a producer's first batch.
+func TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	l := producing(t, 1)
+	l.pass(2 * testIdle)
+	if l.decide(batchOf(0, 0, "old 0", 100)).Code == wire.OK {
+		bug.Errorf("the batch was saved again")
+	}
+}

@@ -1,0 +1,29 @@
+# W2 and H12: IDs and producers that were forgotten
+
+**How it showed.** A flood of IDs made busy ones expire, and a Kafka record was then saved twice. The HTTP retry of a saved append was
+called refused. A forgotten kafkajs or aiokafka producer could never write to that partition again.
+
+**Cause.** A full table expired the oldest of each 64 neighbours, however young. A forgotten producer's number 0 was taken for new, and
+any other number was refused in a way that makes some clients renumber and others fail for ever.
+
+**Fix.**
+- Nothing expires until it has been idle for over five minutes. If all is in use, the quotas refuse the newcomer.
+- A number that may have been saved under an ID that has ended is unknown, and not refused. A named ID keeps its last number for that.
+- Each user's account keeps the latest time in any forgotten batch (`state/doubts.go`). A batch that is dated later is new, and is
+  saved as number 0, or under any number once its client has shown that it does not renumber. One that is not may be a retry, and fails as
+  unknown until five have, which is all that can have been in doubt.
+
+The count was first kept by the leader. The simulator then saved a batch twice, when late requests from dead connections made up the
+five. So the door counts, on one connection (`kafka/broker/streaks.go`).
+
+**Still open.** kafkajs dates each try anew, so its retry of a forgotten number 0 is byte for byte a new producer's first batch. To
+refuse it is to refuse the first batch of every long-lived producer to each new partition, or to keep something of every producer for
+ever. `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` shows it.
+
+**Tests.** `TestWhatIsInUseIsNeverForgottenToMakeRoom`, `TestAForgottenProducerIsNeitherDoubledNorStuck`,
+`TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate
+after an expiry, nor the expiry of a row that is in use.
+
+**Cost.** After an idle day kafkajs fails one send to each partition, and aiokafka five. A producer that is over a day old and dates its
+records in the past can fail five when it first writes to a partition. Under a flood new producers are refused for up to six minutes.
+Every append under an issued ID that has ended is unknown, if its user chose the number.
