@@ -34,6 +34,8 @@ type link struct {
 	conn       net.Conn
 	inflow     socket.Inflow
 	unreported int // Bytes that have come since the caller last heard of any.
+	// unfinishedAt is when a message was found unfinished, or was last reported as trickling. It is zero between messages.
+	unfinishedAt time.Time
 }
 
 func (c *Client) openLink(dial caller.Dial) *link {
@@ -134,6 +136,7 @@ func (l *link) read(conn net.Conn) (err error) {
 
 func (l *link) receive(messages []wire.Message) {
 	l.unreported = 0
+	l.unfinishedAt = time.Time{}
 	l.client.stepAndReport(func(now time.Duration) {
 		for _, message := range messages {
 			if result, lent := message.(*wire.Result); lent && result.Code != wire.OK {
@@ -149,6 +152,15 @@ func (l *link) receive(messages []wire.Message) {
 
 // Read reads the connection, and tells the caller when a long message is still arriving.
 func (l *link) Read(buffer []byte) (int, error) {
+	switch {
+	case l.unreported == 0:
+	case l.unfinishedAt.IsZero():
+		l.unfinishedAt = time.Now()
+	case time.Since(l.unfinishedAt) >= wire.TrickleTime:
+		l.unreported = 0
+		l.unfinishedAt = time.Now()
+		l.client.step(func(now time.Duration) { l.client.caller.Trickling(now, l.id) })
+	}
 	if l.unreported >= signOfLifeBytes {
 		l.unreported = 0
 		l.client.step(func(now time.Duration) { l.client.caller.Receiving(now, l.id) })

@@ -93,6 +93,7 @@ type Caller struct {
 	peers            []*peer          // In this client's own order of preference.
 	searchedAt       time.Duration
 	relaysSearchedAt time.Duration
+	patientUntil     time.Duration // See trickle.go.
 
 	writer  bool // It has had something to write, so it cares who leads.
 	route   route
@@ -118,6 +119,7 @@ func New(config Config, seed [2]uint64) *Caller {
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
 	c.appends.client, c.binding.final = config.ClientID, config.Cluster != 0
 	c.fixedWindow = fixedWindow
+	c.patientUntil = longAgo
 	c.lag = lagWatch{least: Never, formerLeast: Never}
 	c.salt = seed[0] ^ seed[1]<<1
 	for _, addr := range config.Seeds {
@@ -179,6 +181,8 @@ func (c *Caller) Received(now time.Duration, link Link, message wire.Message) {
 		c.welcomed(p, message)
 	case *wire.Committed:
 		c.proved(p, message.Proof)
+	case *wire.Arriving:
+		c.noteTrickle(p)
 	case *wire.Pong:
 		c.ponged(p, message)
 	case *wire.Result:

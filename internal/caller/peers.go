@@ -26,6 +26,8 @@ type peer struct {
 	usedAt    time.Duration
 	dialledAt time.Duration
 
+	trickleUntil time.Duration // A message is taken to be crossing the link slowly, in either direction: see trickle.go.
+
 	failure      string // Why the last link broke, until another one works.
 	failedAt     time.Duration
 	redialAfter  time.Duration // Zero while it works.
@@ -51,7 +53,7 @@ func (p *peer) silentSince() time.Duration { return max(p.askedAt, p.heardAt) }
 
 // responsive reports whether the replica has answered, and has not ignored a ping since.
 func (c *Caller) responsive(p *peer) bool {
-	return p != nil && p.view != nil && !(p.asking && c.due(p.silentSince()+suspectAfter))
+	return p != nil && p.view != nil && (!p.asking || !c.due(p.silentSince()+suspectAfter) || !c.due(c.excusedUntil(p)))
 }
 
 func (c *Caller) peerOn(link Link) *peer {
@@ -97,6 +99,7 @@ func (c *Caller) learn(node wire.NodeID, addr string) {
 	if !known && addr != "" {
 		fresh := &peer{addr: addr, askedAt: longAgo, demotedUntil: longAgo, avoidUntil: longAgo, writeRank: c.writeRank(addr)}
 		fresh.lagAt, fresh.slowUntil, fresh.lateUntil = longAgo, longAgo, longAgo
+		fresh.trickleUntil = longAgo
 		c.peers = slices.Insert(c.peers, c.random.IntN(len(c.peers)+1), fresh)
 		c.identify(fresh, node)
 	}
@@ -276,6 +279,10 @@ func (c *Caller) ponged(p *peer, pong *wire.Pong) {
 // turnedAway handles a refusal of the connection itself. One stranger may be a stale address, but when most
 // addresses are strangers, waiting will not help.
 func (c *Caller) turnedAway(p *peer, result *wire.Result) {
+	superseded := result.Code == wire.Superseded
+	if superseded {
+		result = &wire.Result{Code: wire.WrongCluster, Detail: result.Detail}
+	}
 	c.lose(p, fmt.Sprintf("%v: %s", result.Code, result.Detail))
 	if result.Code != wire.WrongCluster && result.Code != wire.WrongVersion && result.Code != wire.Unauthenticated {
 		return
@@ -291,9 +298,16 @@ func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 			others++
 		}
 	}
-	if strangers > others {
+	if strangers > others || superseded && !p.node.IsRelay() && c.clusterSeemsDead() {
 		c.abortAll(Answered, result)
 	}
+}
+
+// clusterSeemsDead reports whether every replica has been tried, and none has a leader. Only then is one believed that says
+// that it carries on from this cluster, since it may be the rehearsal of a restore, on a machine that was once a member.
+func (c *Caller) clusterSeemsDead() bool {
+	untried := func(p *peer) bool { return !c.aside(p) && p.view == nil && p.failure == "" }
+	return c.latestTerm() == 0 && !slices.ContainsFunc(c.peers, untried)
 }
 
 // lose gives up a link that has failed.
@@ -310,6 +324,8 @@ func (c *Caller) hangUp(p *peer) {
 		c.effects.Closes = append(c.effects.Closes, p.link)
 	}
 	p.link, p.welcome, p.view, p.asking = 0, nil, nil, false
+	c.noteWaste(p)
+	p.trickleUntil = longAgo
 	if c.route.peer == p {
 		c.loseRoute()
 	}
@@ -351,7 +367,9 @@ func (c *Caller) dropSilentLinks() {
 // tendLinks closes the links that nothing has used lately, and sets the alarm for the silent ones.
 func (c *Caller) tendLinks() {
 	for _, p := range c.peers {
-		if p.asking {
+		if c.tricklesInVain(p) {
+			c.hangUp(p)
+		} else if p.asking {
 			c.due(c.hangUpAt(p))
 		} else if p.link != 0 && p != c.route.peer && p != c.source.peer && c.due(p.usedAt+linger) {
 			c.hangUp(p)

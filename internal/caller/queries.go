@@ -29,6 +29,8 @@ type queryState struct {
 	held     int // Delivered, and not yet consumed.
 	window   int // The most that those two may come to.
 	meter    meter
+	// starvedSince is when it last got something or had reason to hope: see expireStarvedRead.
+	starvedSince time.Duration
 
 	striping *striping // Set while the read is striped. It is then with no replica itself.
 	stripe   *stripe   // Set if this is one stripe of another read.
@@ -36,7 +38,11 @@ type queryState struct {
 
 func (c *Caller) expireQueries() {
 	for _, call := range c.queries {
-		if !call.ended() && !call.query.open {
+		switch {
+		case call.ended():
+		case call.query.open:
+			c.expireStarvedRead(call)
+		default:
 			c.expireQuery(call)
 		}
 	}
@@ -55,7 +61,7 @@ func (c *Caller) flushQueries() {
 	}
 	for _, call := range c.queries {
 		q, target := call.query, c.targetOf(call)
-		if target != nil && target != q.peer && c.due(q.resumeAt) {
+		if target != nil && target != q.peer && !c.awaitsTrickle(q) && c.due(q.resumeAt) {
 			c.withdraw(call)
 			c.ask(call, target)
 		}
@@ -64,7 +70,7 @@ func (c *Caller) flushQueries() {
 			c.grantCredit(call)
 		}
 		if !q.open && q.peer != nil {
-			c.due(q.sentAt + q.patience)
+			c.due(c.overdueAt(q))
 		}
 	}
 	if len(c.queries) > 0 {
@@ -72,11 +78,37 @@ func (c *Caller) flushQueries() {
 	}
 }
 
+// awaitsTrickle keeps a query with its replica until it has got something there. On a link that is too slow for any replica
+// to look good, it would otherwise move again and again in the middle of its first message.
+func (c *Caller) awaitsTrickle(q *queryState) bool {
+	return !q.advanced && !c.due(c.excusedUntil(q.peer))
+}
+
+// overdueAt is when to give up on a replica's first reply, which may be the message that is trickling in, or be behind it.
+func (c *Caller) overdueAt(q *queryState) time.Duration {
+	return max(q.sentAt+q.patience, c.excusedUntil(q.peer))
+}
+
+// expireStarvedRead ends a read whose replica lacks the rest of it, and has no leader to get that from. That is as good as
+// having no replica. A read without an end waits for entries in any case.
+func (c *Caller) expireStarvedRead(call *Call) {
+	q := call.query
+	if call.Timeout == 0 || q.until == wire.Forever || q.peer == nil || q.stripe != nil {
+		return
+	}
+	if q.peer.view.Leader != 0 || q.credit <= 0 || c.now < q.peer.trickleUntil {
+		q.starvedSince = c.now
+	} else if c.due(q.starvedSince + min(call.Timeout, Never-c.now)) {
+		detail := fmt.Sprintf("replica %d has no leader, and has sent nothing from index %d on", q.peer.node, q.next)
+		c.abort(call, TimedOut, &wire.Result{Code: wire.Unavailable, Detail: detail})
+	}
+}
+
 func (c *Caller) expireQuery(call *Call) {
 	switch q := call.query; {
 	case c.due(call.deadline):
 		c.abort(call, TimedOut, nil)
-	case q.peer != nil && c.now >= q.sentAt+q.patience:
+	case q.peer != nil && c.now >= c.overdueAt(q):
 		q.patience = min(2*q.patience, longestReplyWithin)
 		c.demote(q.peer)
 		c.withdraw(call)
@@ -138,6 +170,7 @@ func (c *Caller) withdraw(call *Call) {
 	}
 	if _, isRead := call.Request.(*wire.ReadRequest); isRead {
 		c.send(q.peer, &wire.Cancel{ID: q.id})
+		c.noteWaste(q.peer)
 	}
 	c.detach(call)
 }

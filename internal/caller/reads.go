@@ -41,6 +41,9 @@ func (c *Caller) entriesArrived(p *peer, entries *wire.Entries) {
 // deliver moves a read on by one message, which goes to the user unless the read is a stripe.
 func (c *Caller) deliver(call *Call, entries *wire.Entries) {
 	q := call.query
+	if !q.begun || entries.Next > q.next {
+		q.starvedSince = c.now
+	}
 	q.begun, q.next, q.until = true, entries.Next, entries.Until
 	q.held += len(entries.Data)
 	if entries.Done() {

@@ -24,6 +24,7 @@ import (
 //	news N                                        has them say it unasked
 //	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
+//	trickle CALL SPAN                             keeps the request or the answer of its latest try on the way, for so long
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
 func TestScripts(t *testing.T) {
 	golden.Run(t, func(_ *testing.T, script string) string { return play(script) })
@@ -120,6 +121,8 @@ func (s *script) run(verb, subject, object string) {
 			ID: s.tries[subject].id, From: wire.Index(s.number("from", 0)), Next: wire.Index(s.number("next", 0)),
 			Until: wire.Index(s.number("until", -1)), Data: make([]byte, s.number("bytes", 0)),
 		})
+	case "trickle":
+		s.trickle(subject, object)
 	case "members":
 		status := &wire.Status{ID: s.tries[subject].id, Members: make([]wire.Member, s.number("count", 0))}
 		s.caller.Received(s.now, s.tries[subject].link, status)
@@ -136,6 +139,26 @@ func (s *script) run(verb, subject, object string) {
 		s.say("room: %t", s.caller.HasRoom(appendOf("x", s.number("bytes", 0))))
 	default:
 		panic("no such command: " + verb)
+	}
+}
+
+// trickle holds up the pings on the link too, and ends early if the caller hangs up.
+func (s *script) trickle(name, length string) {
+	link := s.tries[name].link
+	span, _ := time.ParseDuration(length)
+	node := s.links[link]
+	s.jammed = link
+	for end := s.now + span; s.now < end && s.links[link] != 0; s.settle() {
+		s.wait(wire.TrickleTime)
+		if _, isRead := s.calls[name].Request.(*wire.ReadRequest); isRead {
+			s.caller.Trickling(s.now, link)
+		} else {
+			s.caller.Received(s.now, link, new(wire.Arriving))
+		}
+	}
+	s.jammed = 0
+	if s.links[link] == 0 {
+		s.say("hung up on %d", node)
 	}
 }
 

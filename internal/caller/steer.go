@@ -63,6 +63,7 @@ func (c *Caller) routeCondition() condition {
 	if c.takesWrites(r.peer) {
 		since = max(since, r.takenAt) // A node that was only just chosen gets time to answer, unless it has lost the leader.
 	}
+	since = max(since, c.excusedUntil(r.peer))
 	overdue := c.due(since + r.stallAfter() + sending)
 	if overdue && r.peer != nil && !c.hasFreshView(r.peer) {
 		c.visit(r.peer)

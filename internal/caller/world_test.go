@@ -18,6 +18,7 @@ type world struct {
 	replicas   map[wire.NodeID]*pretendReplica
 	links      map[Link]wire.NodeID
 	deadBefore Link // The links before this one are black holes.
+	jammed     Link // This one answers no pings.
 	dials      int
 	pings      int
 
@@ -112,6 +113,9 @@ func (w *world) take(send Send) (reply wire.Message) {
 			}
 		}
 		reply = welcome
+		if slices.Contains(welcome.Forebears, message.Cluster) {
+			reply = &wire.Result{Code: wire.Superseded}
+		}
 	case *wire.Ping:
 		w.pings++
 		pong := replica.view
@@ -129,7 +133,7 @@ func (w *world) take(send Send) (reply wire.Message) {
 
 func (w *world) answers(link Link) bool {
 	replica := w.replicas[w.links[link]]
-	return replica != nil && replica.state == "up" && link >= w.deadBefore
+	return replica != nil && replica.state == "up" && link >= w.deadBefore && link != w.jammed
 }
 
 // wait flushes only when the caller asked for it, so that a forgotten alarm shows.

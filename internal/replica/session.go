@@ -78,7 +78,11 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 		r.reject(connection, wire.WrongVersion,
 			fmt.Sprintf("the client speaks version %d of the protocol, and this replica version %d", hello.Version, wire.ProtocolVersion))
 	case hello.Cluster != 0 && hello.Cluster != r.config.Cluster:
-		r.reject(connection, wire.WrongCluster, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
+		code := wire.WrongCluster
+		if slices.Contains(r.Forebears(), hello.Cluster) {
+			code = wire.Superseded
+		}
+		r.reject(connection, code, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
 			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
 	default:
 		r.sessions[connection].reader.User = hello.User()

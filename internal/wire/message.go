@@ -59,6 +59,7 @@ const (
 	tagCatalogRequest
 	tagCatalog
 	tagLogin
+	tagArriving
 )
 
 func freshMessage(tag uint8) Message {
@@ -113,6 +114,8 @@ func freshMessage(tag uint8) Message {
 		return new(CatalogRequest)
 	case tagCatalog:
 		return new(Catalog)
+	case tagArriving:
+		return new(Arriving)
 	case tagLogin:
 		return new(Login)
 	}
@@ -124,6 +127,7 @@ func (*Welcome) messageTag() uint8         { return tagWelcome }
 func (*PeerHello) messageTag() uint8       { return tagPeerHello }
 func (*Envelope) messageTag() uint8        { return tagEnvelope }
 func (*Ping) messageTag() uint8            { return tagPing }
+func (*Arriving) messageTag() uint8        { return tagArriving }
 func (*Pong) messageTag() uint8            { return tagPong }
 func (*Result) messageTag() uint8          { return tagResult }
 func (*AppendRequest) messageTag() uint8   { return tagAppendRequest }

@@ -55,7 +55,7 @@ const (
 	Unauthenticated
 	// Denied refuses a request that its user has no right to make.
 	Denied
-	// Superseded turns away a replica of a dead cluster, from which the one that it dialled carries on.
+	// Superseded turns away a replica or a client of a dead cluster, from which the one that it dialled carries on.
 	Superseded
 	// SequenceConflict refuses an append whose sequence number has already been saved with other contents.
 	SequenceConflict

@@ -98,6 +98,14 @@ type Pong struct {
 	Clock        int64 // As in Entries.
 }
 
+// TrickleTime is how long one message must take to cross a link, for that link to count as slow.
+const TrickleTime = 100 * time.Millisecond
+
+// Arriving is sent every TrickleTime while the bytes of one request are coming in, to a client that has pinged with Watch.
+type Arriving struct{}
+
+func (*Arriving) Fields(*Codec) {}
+
 func (l *Login) Fields(c *Codec) {
 	c.Text(&l.User)
 	c.Text(&l.Password)

@@ -124,6 +124,9 @@ func (in *intake) decode(admitted int) error {
 	if err != nil {
 		return err
 	}
+	if ping, ok := request.(*wire.Ping); ok && ping.Watch {
+		in.reader.OnTrickle(in.client.TellArriving)
+	}
 	cost := session.Cost(request)
 	if isCompressed(request) || cost > admitted+largeBytes && !in.client.Admits(in.cost+cost) {
 		in.deferred = request

@@ -17,6 +17,15 @@ func (s *Session) ChargeReader(reader *socket.Reader) {
 	})
 }
 
+// TellArriving lets the client know that a request of its is slow to arrive, and not lost. Its pings are behind that request.
+func (s *Session) TellArriving() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.ended && len(s.replies) == 0 { // So they cannot pile up for a client that reads nothing.
+		s.enqueue(new(wire.Arriving))
+	}
+}
+
 // Admits reports whether the session has room for a request of this cost.
 func (s *Session) Admits(cost int) bool {
 	p := s.pressure(cost)

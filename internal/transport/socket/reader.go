@@ -60,6 +60,9 @@ func (r *Reader) ChargeTo(allowance *Allowance, evict func()) {
 	allowance.watches.add(&r.watched)
 }
 
+// OnTrickle has report called every wire.TrickleTime, for as long as bytes of one message keep arriving. It must not block.
+func (r *Reader) OnTrickle(report func()) { r.watched.onTrickle = report }
+
 // Close undoes ChargeTo. It leaves the source open.
 func (r *Reader) Close() {
 	r.Release()
@@ -211,6 +214,7 @@ func (r *Reader) fill(need int) error {
 	}
 	switch {
 	case err == nil:
+		r.watched.endMessage()
 	case !errors.Is(err, poll.ErrWouldBlock):
 		r.Release()
 	case len(r.unread) == 0:
@@ -242,6 +246,7 @@ func (r *Reader) fillLarge(length int) error {
 		}
 		data = grown
 	}
+	r.watched.endMessage()
 	r.unread = data
 	return nil
 }

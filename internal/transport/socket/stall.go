@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tideline/internal/wire"
 )
 
 // A connection that stops in the middle of a message keeps its part of an Allowance. That costs nobody anything until the
@@ -22,6 +24,9 @@ type stallWatch struct {
 	allowance   *Allowance
 	evict       func()
 	silentSince atomic.Int64 // By stallWatches.now. It is 0 unless more of a message is awaited.
+
+	onTrickle  func()    // See Reader.OnTrickle.
+	trickledAt time.Time // When the message began to arrive, or onTrickle was last called. It is zero between messages.
 }
 
 func (w *stallWatch) Read(buffer []byte) (int, error) {
@@ -31,9 +36,23 @@ func (w *stallWatch) Read(buffer []byte) (int, error) {
 	count, err := w.source.Read(buffer)
 	if count > 0 {
 		w.reset()
+		w.noteArrival()
 	}
 	return count, err
 }
+
+func (w *stallWatch) noteArrival() {
+	switch {
+	case w.onTrickle == nil:
+	case w.trickledAt.IsZero():
+		w.trickledAt = time.Now()
+	case time.Since(w.trickledAt) >= wire.TrickleTime:
+		w.trickledAt = time.Now()
+		w.onTrickle()
+	}
+}
+
+func (w *stallWatch) endMessage() { w.trickledAt = time.Time{} }
 
 func (w *stallWatch) reset() {
 	if w.silentSince.Load() != 0 {
