@@ -37,7 +37,7 @@ type Config struct {
 	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first live one that answers.
 	Cluster string
 	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
-	// without a replica. The default is DefaultTimeout.
+	// without a replica that can serve it. The default is DefaultTimeout.
 	Timeout time.Duration
 
 	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one

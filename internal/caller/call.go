@@ -12,7 +12,7 @@ type Call struct {
 	// StatusRequest. It is never changed: each try is a copy with its own ID, route, credit and numbering. An append
 	// that sets Sequence keeps that number, which needs Config.ClientID.
 	Request wire.Message
-	// Timeout limits the call, unless it is zero. For a read it limits only each spell without a replica.
+	// Timeout limits the call, unless it is zero. For a read it limits only each spell without a replica that can serve it.
 	Timeout time.Duration
 	// Node, unless it is zero, is the only replica that may answer a read, end or status request.
 	Node wire.NodeID

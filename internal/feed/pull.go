@@ -89,12 +89,18 @@ func (p *pull) run(source index.Source) (wire.Entries, error) {
 
 // prefetchIndex reads many of the blocks that look will need at once, for a source that remembers them.
 func (p *pull) prefetchIndex(source index.Source) {
-	if p.origin != wire.FromIndex || len(p.trees) == 0 {
+	from := wire.Index(p.from)
+	if p.origin == wire.FromOldest {
+		from = 0
+	} else if p.origin != wire.FromIndex {
+		return // The others name one stream, whose search cannot be done a level at a time with any other.
+	}
+	if len(p.trees) == 0 {
 		return
 	}
 	share := p.budget / len(p.trees)
 	batches := func(first index.Pointer) int { return share / max(p.leastCost, int(first.Length)) }
-	index.Prefetch{Source: source, From: wire.Index(p.from), Floor: p.floor, Batches: batches}.Run(p.trees)
+	index.Prefetch{Source: source, From: from, Floor: p.floor, Batches: batches}.Run(p.trees)
 }
 
 // look reads only the index.

@@ -32,3 +32,49 @@ func TestAPullOfManyStreamsLooksAtAFewBudgetsOfPointers(t *testing.T) {
 		}
 	}
 }
+
+// distantBlocks is an index.Source that counts its round trips.
+type distantBlocks struct {
+	blocks     map[wire.Position][]byte
+	roundTrips int
+}
+
+func (d *distantBlocks) Fetch(pointers []index.Pointer, _ index.Check) (pieces [][]byte, _ error) {
+	d.roundTrips++
+	for _, p := range pointers {
+		pieces = append(pieces, d.blocks[p.At])
+	}
+	return pieces, nil
+}
+
+// One round trip for each stream would outlast the reader's patience, and its next try would begin from nothing.
+func TestAReadOfManyStreamsFromTheOldestTakesFewRoundTrips(t *testing.T) {
+	const blocks, perBlock, length = 32, 16, 100
+	archive := &distantBlocks{blocks: map[wire.Position][]byte{}}
+	trees := make([]index.Tree, wire.MaxStreamsPerRead)
+	var end wire.Index
+	var at wire.Position
+	for range blocks {
+		for range perBlock {
+			for i := range trees {
+				trees[i].Add(end, 1, 0, at, length, 0)
+				end, at = end+1, at+length
+			}
+		}
+		for i := range trees {
+			archive.blocks[at] = trees[i].Pack(perBlock)
+			trees[i].Absorb(archive.blocks[at], at)
+			at += wire.Position(len(archive.blocks[at]))
+		}
+	}
+	p := &pull{cursor: cursor{origin: wire.FromOldest, until: wire.Forever}, end: end, budget: 8 * length}
+	for _, tree := range trees {
+		p.include("s", tree)
+	}
+	source := &tracker{Source: archive}
+	p.prefetchIndex(source)
+	whole, err := p.look(source)
+	if err != nil || len(whole.matches) == 0 || archive.roundTrips > 12 {
+		t.Errorf("it found %d batches in %d round trips: %v", len(whole.matches), archive.roundTrips, err)
+	}
+}

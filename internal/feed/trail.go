@@ -61,7 +61,8 @@ type tracker struct {
 	blocks     map[wire.Position][]byte // All that it has read, up to maxTrackedBlocks.
 }
 
-const maxTrackedBlocks = 4096
+// maxTrackedBlocks has room for a way down each tree of the widest read.
+const maxTrackedBlocks = 16 * wire.MaxStreamsPerRead
 
 func (t *tracker) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, error) {
 	if !pointers[0].LeadsToBlock() {

@@ -7,8 +7,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// maxPrefetchBytes bounds the blocks that one Prefetch reads.
-const maxPrefetchBytes = 1 << 20
+// One Prefetch reads at most maxPrefetchBytes of blocks, and pathBytes more for each tree. That is enough to reach a leaf.
+const maxPrefetchBytes, pathBytes = 1 << 20, 4 << 10
 
 // Prefetch reads the blocks that walks of some trees are about to need, for a Source that remembers them.
 //
@@ -38,7 +38,7 @@ func (p Prefetch) Run(trees []Tree) {
 		top := block{children: trees[i].roots, pointers: trees[i].loose}
 		unread = p.expand(unread, subtree{horizon: new(wire.Offset)}, top)
 	}
-	for budget := maxPrefetchBytes; ; {
+	for budget := maxPrefetchBytes + pathBytes*len(trees); ; {
 		var level []subtree
 		level, unread = p.nextLevel(unread, &budget)
 		if len(level) == 0 {
@@ -66,7 +66,7 @@ func (p Prefetch) Run(trees []Tree) {
 func (p Prefetch) nextLevel(unread []subtree, budget *int) (level, rest []subtree) {
 	for _, s := range unread {
 		needed := s.start < *s.horizon || s.start == holdsFirst
-		if needed && s.root.At >= p.Floor && int(s.root.Length) <= *budget {
+		if needed && int(s.root.Length) <= *budget {
 			*budget -= int(s.root.Length)
 			level = append(level, s)
 		} else {
@@ -80,11 +80,16 @@ func (p Prefetch) nextLevel(unread []subtree, budget *int) (level, rest []subtre
 // holdsFirst, as a subtree's start, says that the first wanted batch is in it.
 const holdsFirst wire.Offset = 0
 
+// wants passes over what has been deleted, since a read from the oldest entry starts after that.
+func (p Prefetch) wants(pointer Pointer) bool {
+	return pointer.End.Index > p.From && pointer.At >= p.Floor
+}
+
 // expand adds the wanted children of a block that has been read.
 func (p Prefetch) expand(unread []subtree, parent subtree, read block) []subtree {
 	start := parent.start
 	for _, child := range read.children {
-		if child.End.Index > p.From {
+		if p.wants(child) {
 			unread = append(unread, subtree{root: child, start: start, horizon: parent.horizon})
 			start = child.End.Offset
 		}
@@ -92,7 +97,7 @@ func (p Prefetch) expand(unread []subtree, parent subtree, read block) []subtree
 	if start != holdsFirst {
 		return unread
 	}
-	at := slices.IndexFunc(read.pointers, func(batch Pointer) bool { return batch.End.Index > p.From })
+	at := slices.IndexFunc(read.pointers, p.wants)
 	if at >= 0 {
 		first := read.pointers[at]
 		*parent.horizon = first.End.Offset + wire.Offset(first.Count)*wire.Offset(p.Batches(first))

@@ -1,0 +1,37 @@
+# H5: work that was advancing was thrown away
+
+## Reads and appends on a slow or shared link
+
+**How it showed.** On a healthy cluster behind a link of 100 Mbit/s, 46 of 50 readers of 4 MB and 45 of 50 writers of 1 MB failed after
+60 s. The link carried 780 MB each time.
+
+**Cause.** The client's timers counted only whole messages. A read's first message had 1.5 s, and an append 150 ns a byte. Pings wait behind
+both, so the node also looked silent. The client moved, and its retry shared the link with the try that it had given up.
+
+**Fix.** The client learns that a message is *trickling*: from its own socket for replies, and from a new message, `Arriving`, for requests.
+Its socket cannot tell it the latter, since buffers hide megabytes. The slow link may be one node's, and then to wait would break promise 5.
+So the client leaves the first such node as promptly as before, and hangs up so as to free the link. If the next trickles too, it counts bytes as
+progress for as long as they come (internal/caller/trickle.go). The same 50 readers now take 26 s, where the link needs 16, and the writers 5 s.
+
+**Tests.** `trickle.txt` in internal/caller/testdata, and `TestALargeEntryCrossesASlowLink`, in which neither call ends without the fix.
+
+**Cost.** A new message in protocol 6. On a slow link the first try is still wasted, and a node that dies in the middle of a trickle is left up to 1.5 s later.
+A replica still allows one large request 30 s to arrive, since others may be waiting for its memory. So 8 MB needs 2.2 Mbit/s.
+
+## Many streams from the archive
+
+**How it showed.** A read of 100 streams from an archive that takes 30 ms a request had no entry after 120 s and 15,000 requests.
+
+**Cause.** A read from an index fetches a level of all its streams' indexes at a time. One from the oldest entry, which is the default, did not: it
+walked each stream in turn. That outlasted the client's patience, and each retry began from nothing. Beyond some hundreds of streams the
+prefetch also ran out of its budget.
+
+**Fix.** Such a read prefetches too, and the budget grows with the number of streams. 100 and 1,000 streams each start in 0.2 s.
+
+**Test.** `TestAReadOfManyStreamsFromTheOldestTakesFewRoundTrips`: at most 12, where there were 6,144.
+
+**Cost.** A job for the widest read may prefetch 5 MiB of index blocks, where it was 1 MiB, and remember four times as many.
+
+## A read on a slow disk
+
+This no longer showed. Turns on the disk now shrink with the queue, and twelve readers of scattered entries were all served in 36 s.
