@@ -26,7 +26,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}
       responses: &appendResponses
         "200":
-          description: Saved. A retry older than the log remembers has no index or offset.
+          description: Saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "400": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
@@ -235,7 +235,9 @@ components:
       description: The request changed nothing, and never will.
       content: {application/json: {schema: {$ref: "#/components/schemas/Refusal"}}}
     Unknown:
-      description: The request may have taken effect, or may yet. Repeat it with the same client and sequence.
+      description: >-
+        The request may have taken effect, or may yet. Repeat it with the same client and sequence, unless the reason is
+        unchecked. Then the log no longer remembers what that number was used for, and only a read can tell.
       content:
         application/json:
           schema:
@@ -244,7 +246,7 @@ components:
             required: [outcome, reason, detail]
             properties:
               outcome: {type: string, enum: [unknown]}
-              reason: {type: string, enum: [unknown]}
+              reason: {type: string, enum: [unknown, unchecked]}
               detail: {type: string}
   schemas:
     Number: {type: integer, format: int64, minimum: 0}
@@ -302,7 +304,7 @@ components:
       type: object
       description: The place of the first entry. The others follow it in the log without a gap.
       additionalProperties: false
-      required: [outcome]
+      required: [outcome, index, offset]
       properties:
         outcome: {type: string, enum: [saved]}
         index: {$ref: "#/components/schemas/Number"}
@@ -318,7 +320,7 @@ components:
           type: string
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
-                 beyond_the_end, busy, unavailable, disk_full]
+                 not_issued, beyond_the_end, busy, unavailable, disk_full]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}
