@@ -78,6 +78,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage, which it repairs by itself. Its disk may be failing."
 
+      - alert: TidelineArchiveDamaged
+        expr: increase(tideline_notices_total{notice="archive.damaged"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in the archive. If it goes on, put that object back from a backup."
+
+      - alert: TidelineDeletionRefused
+        expr: increase(tideline_notices_total{notice="retention.deletion-refused"}[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Only some replicas have delete_old, so nothing is deleted and disks will fill."
+
       - alert: TidelineArchiveFailing
         expr: increase(tideline_notices_total{notice="archive.failed"}[10m]) > 0
         for: 15m

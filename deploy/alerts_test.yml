@@ -42,6 +42,8 @@ tests:
       - {series: 'tideline_term{job="tideline",instance="b"}', values: 1x60 2+1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="disk.damage-found"}', values: 0x60 1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="archive.failed"}', values: 0x60 1+1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="retention.deletion-refused"}', values: 0x60 1+1x29}
+      - {series: 'tideline_notices_total{job="tideline",instance="b",notice="archive.damaged"}', values: 0x60 1+1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="recovery.forked"}', values: 0x60 1x29}
       - {series: 'tideline_notices_total{job="tideline",instance="b",notice="recovery.set-aside"}', values: 0x60 1x29}
       - {series: 'tideline_unconfirmed_resumes{job="tideline",instance="b"}', values: 2x60 _x3 0 3x25}
@@ -58,6 +60,8 @@ tests:
           - {labels: '{alertname="TidelineDiskFull"}', value: 1}
           - {labels: '{alertname="TidelineDiskDamaged"}', value: 1}
           - {labels: '{alertname="TidelineArchiveFailing"}', value: 1}
+          - {labels: '{alertname="TidelineDeletionRefused"}', value: 1}
+          - {labels: '{alertname="TidelineArchiveDamaged"}', value: 1}
           - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
           - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}
           - {labels: '{alertname="TidelineEntriesLost"}', value: 1}

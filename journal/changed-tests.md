@@ -186,3 +186,9 @@ These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be chec
 | `TestAFloodOfIDsExpiresOnlyItsOwn` | It sets an idle time, so that the flood's IDs are out of use. | It required IDs to expire that had just been issued. `TestWhatIsInUseIsNeverForgottenToMakeRoom` requires the opposite. |
 | the simulator | The excuses for an heir's duplicate (0a70ecb), for Kafka duplicates after an expiry, and for expiring a row in use are gone. A Kafka batch may now fail as unknown, but only after a purge, an expiry, or five later batches. A numbered writer moves on after `Unchecked`. | Stricter, except for the new failure, which replaces a success without proof. |
 | `assay`, `bench`, `test/load_test.go` | `Receipt.Forgotten` is never set, and such a repeat is recorded as unknown. | W1. |
+
+## Uploads need the archive's marker (L2)
+
+`TestAReadFindsASegmentThatWasDroppedAfterItBegan` and `TestAFrameThatChangedInMemoryIsNotArchived` in internal/store now give their
+archive a marker first. The second requires that the marker is all that the archive has, where it required that it had nothing.
+The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is where deletion is decided, and `no-scrub` follows a renamed call.

@@ -69,6 +69,7 @@ const (
 	SegmentArchived       Name = "archive.verified"
 	ArchiveFailed         Name = "archive.failed"
 	ArchiveDamaged        Name = "archive.damaged"
+	DeletionRefused       Name = "retention.deletion-refused"
 	ConvoyFormed          Name = "read.convoy"
 	ReadFromDisk          Name = "read.from-disk"
 	ReadFromArchive       Name = "read.from-archive"
@@ -93,7 +94,7 @@ func All() []Name {
 
 		SnapshotSourceChanged,
 		SnapshotSent, SnapshotInstalled, SnapshotOverConflict, SnapshotNotNeeded, FilledFromDisk, FilledFromPeer,
-		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, ReadFromDisk, ReadFromArchive,
+		FilledFromArchive, FillFinished, SegmentArchived, ArchiveFailed, ArchiveDamaged, DeletionRefused, ReadFromDisk, ReadFromArchive,
 		ConvoyFormed,
 	}
 }

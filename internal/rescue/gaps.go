@@ -191,7 +191,7 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 			continue
 		}
 		upload := store.Upload{Segment: segment, History: log.History, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
-		if _, err := upload.Run(store.Devices{Archive: s.archive}); err != nil {
+		if _, err := upload.RunUnidentified(store.Devices{Archive: s.archive}); err != nil {
 			return fmt.Errorf("the archive lacks %s, which a survivor has, and it could not be put back: %w", name, err)
 		}
 		salvage.PutBack++

@@ -149,7 +149,10 @@ func (w *world) upsetArchive(a action) bool {
 	case plan.WrongArchive:
 		archive.WrongPercent = a.N
 		w.lasts(a.For, func() { archive.WrongPercent = 0 })
-	case plan.DamageArchive:
+	case plan.Unmount:
+		w.each(a.who, func(n *node) { n.UnmountArchive(true) })
+		w.lasts(a.For, func() { w.each(a.who, func(n *node) { n.UnmountArchive(false) }) })
+	case plan.DamageArchive, plan.SpoilArchive:
 		return w.damageArchive(a)
 	default:
 		return false
@@ -157,7 +160,7 @@ func (w *world) upsetArchive(a action) bool {
 	return true
 }
 
-// damageArchive flips a bit in a verified segment. That may be the only copy, so the fault's end flips it back, as an
+// damageArchive flips or spoils a bit in a verified segment. That may be the only copy, so the fault's end flips it back, as an
 // operator would from the archive's own backup, unless a replica has replaced the object by then. Replicas that keep
 // everything are left to mend it themselves.
 func (w *world) damageArchive(a action) bool {
@@ -174,16 +177,21 @@ func (w *world) damageArchive(a action) bool {
 	frameBytes := wire.FrameLength(archive.Stored(name, wire.StampBytes, wire.FrameHeaderBytes))
 	inFrame := offset >= wire.StampBytes && offset < int64(wire.StampBytes+frameBytes)
 	original := slices.Clone(archive.Stored(name, offset, 1))
-	archive.FlipBit(name, offset, bit)
 	w.damagedObjects = append(w.damagedObjects, name)
-	mended := func() bool { return slices.Equal(archive.Stored(name, offset, 1), original) }
+	mended := func() bool { return slices.Equal(archive.Stored(name, offset, 1), original) && !archive.Spoilt(name) }
+	undo := func() { archive.FlipBit(name, offset, bit) }
+	if a.Verb == plan.SpoilArchive {
+		undo, inFrame = archive.Spoil(name, offset), true
+	} else {
+		archive.FlipBit(name, offset, bit)
+	}
 	if w.plan.Replica.RetainBytes == 0 && inFrame { // Nobody looks at an archived stamp, or at padding.
 		w.unmended = append(w.unmended, mended)
 		return true
 	}
 	w.lasts(a.For, func() {
 		if !mended() {
-			archive.FlipBit(name, offset, bit)
+			undo()
 		}
 	})
 	return true

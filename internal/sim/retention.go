@@ -27,12 +27,13 @@ func (w *world) expectUpkeep(deadline, lookEvery time.Duration) {
 	config, end := &w.plan.Replica, w.ledger.End()
 	archived, retained := min(w.ledger.Archived()+1, end.Segment()), w.ledger.RetainedFrom(end)
 	dropped := min(retained, max(w.ledger.Archived(), w.ledger.Deleted()))
+	keepers := w.ledger.Keepers() & w.ledger.Voters()
 	undone := func() string {
-		hoarders := w.those(w.ledger.Voters(), func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })
+		hoarders := w.those(w.ledger.Voters()&^keepers, func(n *node) bool { return n.Status == nil || n.Status.FirstLocal < dropped })
 		switch {
 		case config.HasArchive && w.ledger.Archived() < archived:
 			return fmt.Sprintf("segment %d is not archived", archived-1)
-		case config.DeleteOld && !config.HasArchive && w.ledger.Deleted() < retained:
+		case config.DeleteOld && !config.HasArchive && keepers == 0 && w.ledger.Deleted() < retained:
 			return fmt.Sprintf("segment %d is not deleted", retained-1)
 		case hoarders != 0:
 			return fmt.Sprintf("{%v} have not dropped segment %d", hoarders, dropped-1)
@@ -60,7 +61,7 @@ func (w *world) expectRemoval(dropped wire.Segment, lookEvery time.Duration) {
 		})) > strays
 	}
 	for deadline := w.now() + 4*patience; !w.ledger.Forked(); w.runFor(lookEvery) {
-		if hoarders := w.those(w.ledger.Voters(), hoards); hoarders == 0 {
+		if hoarders := w.those(w.ledger.Voters()&^w.ledger.Keepers(), hoards); hoarders == 0 {
 			return
 		} else if w.now() > deadline {
 			failure.Raise(failure.Retained, "{%v} have dropped the segments before %d, and keep their files", hoarders, dropped)

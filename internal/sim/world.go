@@ -86,6 +86,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	w.founders = firstMachines(p.Replicas)
 	rules := ledger.Rules{Founders: w.founders, StrictRecovery: p.Replica.StrictRecovery, DeleteOld: p.Replica.DeleteOld}
 	rules.RetainBytes = p.Replica.RetainBytes
+	if p.Keeper != 0 {
+		rules.Keepers = place.SetOf(wire.NodeID(p.Keeper))
+	}
 	rules.ClientIdle, rules.IssuedClients = p.Replica.Timing.ClientIdle, p.Replica.Limits.IssuedClients
 	rules.Quotas = p.Quotas().Users
 	if p.Replica.HasArchive {
@@ -155,6 +158,9 @@ func (w *world) addMachine(where place.Place) *node {
 	config.Timing.Timers = w.timers
 	config.Quotas = w.plan.Quotas()
 	config.Cluster, config.Node = cluster, where.Node()
+	if int(config.Node) == w.plan.Keeper {
+		config.RetainBytes, config.DeleteOld = 0, false
+	}
 	if config.Self = memberAt(where); where > place.FirstRelay && where < place.FirstRelay+3 {
 		config.Follow = config.Node - 1
 	}

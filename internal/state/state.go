@@ -32,6 +32,9 @@ type Summary struct {
 	Deleted     wire.Segment // The segments before this are gone for good.
 	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
 
+	ArchiveID wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
+	Consents  Consents       // To deletion.
+
 	Hashes hashtree.Tree // Of the archived segments.
 	Sizes  Sizes         // Of the latest segments.
 	Digest uint32        // Of the last frame applied, or 0 if that is not known.
@@ -221,6 +224,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	switch command := command.(type) {
 	case *wire.Membership:
 		s.Membership = *command
+		s.Consents = s.Consents.without(command.Removed)
 	case *wire.OpenClient:
 		s.Issued++
 		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age
@@ -243,6 +247,10 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ArchivedSegment:
 		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
 		s.AddArchived(command.Segment, command.Hash)
+	case *wire.AdoptArchive:
+		s.ArchiveID = command.ID
+	case *wire.Consent:
+		s.Consents = s.Consents.With(*command)
 	case *wire.Deleted:
 		s.Deleted = max(s.Deleted, command.Before)
 	}

@@ -18,6 +18,8 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	}
 	s.Issued += leapOf(cluster)
 	s.Membership = membership
+	// The new replicas have settings of their own, and may have been given a copy of the archive.
+	s.ArchiveID, s.Consents = 0, nil
 }
 
 func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }

@@ -59,6 +59,7 @@ func CheckArchiveUnused(archive Archive, cluster wire.ClusterID) error {
 type Upload struct {
 	Segment wire.Segment
 	History wire.History
+	ID      wire.ArchiveID
 	// Hashes is the state's tree. It must end at the segment if that is new to the archive and finishes a page.
 	Hashes hashtree.Tree
 	// Mending says that the log already records the segment as archived.
@@ -74,6 +75,18 @@ type Upload struct {
 // Run makes sure that the archive holds the segment and its hashes, by reading them back, and returns what the log should
 // record. It leaves a good object alone, since writing it again could only harm it.
 func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
+	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
+		return wire.ArchivedSegment{Segment: u.Segment}, err
+	}
+	record, err := u.RunUnidentified(devices)
+	if err != nil {
+		return record, err
+	}
+	return record, CheckIdentity(devices.Archive, u.ID) // It may have been unmounted meanwhile.
+}
+
+// RunUnidentified is Run for a rescue, which takes the archive that it is given. The new cluster adopts one for itself.
+func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
 	record := wire.ArchivedSegment{Segment: u.Segment}
 	frames, err := u.readFrames(devices.Disk)
 	if err != nil {
@@ -167,7 +180,7 @@ func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 func PutVerified(archive Archive, name string, chunkBytes int, object ...[]byte) error {
 	err := compare(archive, name, object, chunkBytes)
 	if err == nil {
-		return archive.Sync(name)
+		err = archive.Sync(name)
 	}
 	for tries := 0; tries < 3 && errors.Is(err, ErrDamaged); tries++ {
 		if err = archive.Put(name, object...); err == nil {
@@ -180,7 +193,7 @@ func PutVerified(archive Archive, name string, chunkBytes int, object ...[]byte)
 func compare(archive Archive, name string, object Parts, chunkBytes int) error {
 	at := int64(0)
 	for want := range object.Steps(func() int { return chunkBytes }) {
-		got, err := orEmpty(archive.Get(name, at, want.Bytes()))
+		got, err := readObject(archive, name, at, want.Bytes())
 		if err != nil {
 			return err
 		}
@@ -190,4 +203,13 @@ func compare(archive Archive, name string, object Parts, chunkBytes int) error {
 		at += int64(len(got))
 	}
 	return nil
+}
+
+// readObject treats an object that is absent like one that is too short, and one that its device cannot read as damaged.
+func readObject(archive Archive, name string, offset int64, length int) ([]byte, error) {
+	data, err := orEmpty(archive.Get(name, offset, length))
+	if errors.Is(err, ErrUnreadable) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return data, err
 }

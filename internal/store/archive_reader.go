@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -74,7 +75,7 @@ func (r *ArchiveReader) Medium(archive Archive) Medium {
 		if to <= at.Within() {
 			return nil, nil
 		}
-		data, err := orEmpty(archive.Get(ArchiveName(r.History, segment), from, int(to-from)))
+		data, err := readObject(archive, ArchiveName(r.History, segment), from, int(to-from))
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +122,7 @@ func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash
 		}
 	}
 	object := HashObject{Name: HashesName(r.History, node), Hash: hash}
-	data, err := orEmpty(archive.Get(object.Name, 0, maxHashObjectBytes))
+	data, err := readHashObject(archive, object.Name)
 	if err == nil && wire.HashOf(data) != hash {
 		object.Rebuilt = true
 		data, err = r.rebuild(archive, node)
@@ -139,14 +140,14 @@ func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash
 
 func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, error) {
 	if node.Level == 0 {
-		segment, err := orEmpty(archive.Get(ArchiveName(r.History, node.LastSegment()), 0, maxSegmentBytes))
+		segment, err := readObject(archive, ArchiveName(r.History, node.LastSegment()), 0, maxSegmentBytes)
 		return blockListOf(Parts{segment}), err
 	}
 	var page []byte
 	for i := range hashtree.Fanout {
 		var hash wire.Hash
 		if child := node.Child(i); child.LastSegment() >= r.Hashes.From {
-			data, err := orEmpty(archive.Get(HashesName(r.History, child), 0, maxHashObjectBytes))
+			data, err := readHashObject(archive, HashesName(r.History, child))
 			if err == nil && len(data) == 0 {
 				data, err = r.rebuild(archive, child)
 			}
@@ -158,6 +159,15 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 		page = append(page, hash[:]...)
 	}
 	return page, nil
+}
+
+// readHashObject gives nothing for an object that is unreadable, so that it is rebuilt like one that is absent.
+func readHashObject(archive Archive, name string) ([]byte, error) {
+	data, err := readObject(archive, name, 0, maxHashObjectBytes)
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
+	return data, err
 }
 
 func blockListOf(object Parts) hashtree.BlockList {
@@ -177,6 +187,6 @@ func HashOfSegment(frames []wire.Frame) wire.Hash {
 // UnverifiedArchive is the archive's segments as they are. A caller that has hashes for them must check those itself.
 func UnverifiedArchive(archive Archive, history wire.History) Medium {
 	return func(at wire.Position, length int) ([]byte, error) {
-		return orEmpty(archive.Get(ArchiveName(history, at.Segment()), at.Within(), length))
+		return readObject(archive, ArchiveName(history, at.Segment()), at.Within(), length)
 	}
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"tideline/internal/index"
@@ -17,7 +18,9 @@ func TestAReadFindsASegmentThatWasDroppedAfterItBegan(t *testing.T) {
 	r := writeSlowly(t)
 	devices, frame := store.Devices{Disk: r.disk, Archive: disk.NewArchive(1)}, r.log[0]
 	reader := &store.Reader{Devices: devices, Archive: store.ArchiveReader{History: historyOf(r.log)}}
-	record, err := store.Upload{History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
+	id, err := store.FindMarker(devices.Archive, 1, nil)
+	r.must(err)
+	record, err := store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
 	r.must(err)
 	r.must(r.disk.Remove(store.SegmentName(0)))
 	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
@@ -35,9 +38,11 @@ func TestAFrameThatChangedInMemoryIsNotArchived(t *testing.T) {
 	r, archive := writeSlowly(t), disk.NewArchive(1)
 	changed := bytes.Clone(r.log[2])
 	changed[len(changed)-1] ^= 1
-	upload := store.Upload{History: historyOf(r.log), Cached: []wire.Frame{changed}, ChunkBytes: segmentBytes}
-	_, err := upload.Run(store.Devices{Disk: r.disk, Archive: archive})
-	if err == nil || len(archive.Names()) > 0 {
+	id, err := store.FindMarker(archive, 1, nil)
+	r.must(err)
+	upload := store.Upload{ID: id, History: historyOf(r.log), Cached: []wire.Frame{changed}, ChunkBytes: segmentBytes}
+	_, err = upload.Run(store.Devices{Disk: r.disk, Archive: archive})
+	if err == nil || !slices.Equal(archive.Names(), []string{store.MarkerName(id)}) {
 		t.Errorf("the archive has %q, and the upload gave %v", archive.Names(), err)
 	}
 }

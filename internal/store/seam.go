@@ -6,7 +6,7 @@ import "errors"
 var (
 	ErrNotFound = errors.New("no such file")
 	ErrNoSpace  = errors.New("no space left on the disk")
-	// ErrUnreadable is a Read's, when the device could not give some block of it. Writing that block may cure it.
+	// ErrUnreadable is a Read's or a Get's, when the device could not give some block of it. Writing that block may cure it.
 	ErrUnreadable = errors.New("the device cannot read it")
 )
 
@@ -44,6 +44,7 @@ type Archive interface {
 	// Put stores the parts as one object, durably and atomically, replacing any of that name.
 	Put(name string, parts ...[]byte) error
 	// Sync makes an object durable that is there already. Whoever put it may have died just before its Put returned.
+	// It returns ErrDamaged if only another Put can make sure of that.
 	Sync(name string) error
 	// Get reads part of an object, as Disk.Read does.
 	Get(name string, offset int64, length int) ([]byte, error)

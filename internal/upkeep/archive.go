@@ -59,15 +59,26 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 	if a.term != u.Node.Term() {
 		return nil
 	}
+	commands = append(u.adoptArchive(), u.recordConsents()...)
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)
 	}
-	if u.config.DeleteOld && !u.config.HasArchive && u.retainedFrom() > a.recordedDeleted {
-		a.recordedDeleted = u.retainedFrom()
+	if before := u.deletable(); before > a.recordedDeleted {
+		a.recordedDeleted = before
 		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
 	}
 	return commands
+}
+
+// forgetEarlierTerms drops what the replicas told this one when it led before. What they tell it in this term is kept,
+// though it may come before this leader can act on it.
+func (u *Upkeep) forgetEarlierTerms() {
+	if u.toldInTerm != u.Node.Term() || u.adoption.seen == nil {
+		u.toldInTerm = u.Node.Term()
+		u.adoption = adoption{seen: map[wire.NodeID]wire.ArchiveID{}}
+		u.deletion = deletion{}
+	}
 }
 
 func (u *Upkeep) orderUploads() {
@@ -78,8 +89,10 @@ func (u *Upkeep) orderUploads() {
 	if a.term != u.Node.Term() {
 		a.term, a.orders = u.Node.Term(), nil
 		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Deleted
+		u.forgetEarlierTerms()
+		u.deletion.proposed = u.State.Consents
 	}
-	for u.config.HasArchive && len(a.orders) < maxOrders {
+	for u.State.ArchiveID != 0 && len(a.orders) < maxOrders {
 		next := a.recordedArchived + wire.Segment(len(a.orders))
 		if next >= u.State.Mark.End.Segment() || !u.readyToUpload(next) || u.uploadCanWait(next) {
 			break
@@ -99,8 +112,9 @@ func (u *Upkeep) orderUploads() {
 			a.turn++
 			o.to, o.givenAt, o.heardAt = candidates[a.turn%len(candidates)], u.now, u.now
 		}
-		o.remindAt = u.now + u.config.Retry/4
-		u.sendOrder(o.to, o.segment)
+		// An order can overtake the commit that it depends on, so the first reminders come soon.
+		o.remindAt = u.now + min(max(u.now-o.givenAt, u.config.Retry/32), u.config.Retry/4)
+		u.tell(o.to, &wire.ArchiveOrder{Segment: o.segment})
 	}
 }
 
@@ -138,22 +152,6 @@ func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
 	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
 }
 
-func (u *Upkeep) sendOrder(to wire.NodeID, segment wire.Segment) {
-	if to == u.config.Node {
-		u.receiveOrder(to, segment)
-	} else {
-		u.Node.Send(to, &wire.ArchiveOrder{Segment: segment})
-	}
-}
-
-func (u *Upkeep) sendReport(to wire.NodeID, report *wire.ArchiveReport) {
-	if to == u.config.Node {
-		u.receiveReport(to, report)
-	} else {
-		u.Node.Send(to, report)
-	}
-}
-
 func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
 	for _, o := range u.archiving.orders {
 		switch {
@@ -177,13 +175,13 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 	done := slices.IndexFunc(a.verified, func(record wire.ArchivedSegment) bool { return record.Segment == segment })
 	switch {
 	case slices.Contains(a.uploading, segment):
-		u.sendReport(from, report)
+		u.tell(from, report)
 	case done >= 0 && segment >= u.State.Archived:
-		u.sendReport(from, &wire.ArchiveReport{ArchivedSegment: a.verified[done], Verified: true})
+		u.tell(from, &wire.ArchiveReport{ArchivedSegment: a.verified[done], Verified: true})
 	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
 		report.Failed = true
-		u.sendReport(from, report)
-	case segment < u.settled().Segment() && len(a.uploading) < maxUploads && u.readyToUpload(segment):
+		u.tell(from, report)
+	case segment < u.settled().Segment() && len(a.uploading) < maxUploads && u.readyToUpload(segment) && u.State.ArchiveID != 0:
 		u.upload(from, segment)
 	}
 }
@@ -192,7 +190,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a := &u.archiving
 	a.uploading = append(a.uploading, segment)
 	upload := store.Upload{
-		Segment: segment, History: u.State.History, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
+		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
 		Mending: segment < u.State.Archived,
 	}
 	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
@@ -222,7 +220,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		default:
 			u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
 		}
-		u.sendReport(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
+		u.tell(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
 	})
 }
 
@@ -240,8 +238,11 @@ func (u *Upkeep) keepHashObjects(fetched store.HashCache) {
 		return
 	}
 	a.restoringHashes = true
-	object, chunkBytes := fetched[at], u.config.ChunkBytes
+	object, id, chunkBytes := fetched[at], u.State.ArchiveID, u.config.ChunkBytes
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		if err := store.CheckIdentity(devices.Archive, id); err != nil {
+			return struct{}{}, err
+		}
 		return struct{}{}, store.PutVerified(devices.Archive, object.Name, chunkBytes, object.Data)
 	}, func(_ struct{}, err error) {
 		a.restoringHashes = false
@@ -273,6 +274,6 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
 		"unless a replica still has it, restore the object from the archive's own backup", segment)
 	for _, id := range append(u.Node.InTouch(), u.config.Node) {
-		u.sendOrder(id, segment)
+		u.tell(id, &wire.ArchiveOrder{Segment: segment})
 	}
 }

@@ -79,26 +79,6 @@ func (u *Upkeep) checkpoint() {
 	})
 }
 
-// retainedFrom is the oldest segment that the retention size still covers.
-func (u *Upkeep) retainedFrom() wire.Segment {
-	if u.config.RetainBytes == 0 {
-		return 0
-	}
-	return u.State.RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
-}
-
-// droppable is the segment before which this replica need keep nothing. Only the committed log can allow that.
-func (u *Upkeep) droppable() wire.Segment {
-	return max(u.State.Deleted, min(u.State.Archived, u.retainedFrom()))
-}
-
-func (u *Upkeep) dropOld() {
-	m := u.Store.Manifest()
-	if before := min(u.droppable(), m.Checkpoint.Mark.End.Segment()); before > m.First {
-		u.Store.Drop(before)
-	}
-}
-
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
 	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit

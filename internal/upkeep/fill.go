@@ -65,6 +65,14 @@ func (u *Upkeep) reportDamage(from wire.Position) {
 	}
 }
 
+// reportDamageUnlessGap is for what a job found. A gap reads just as damage does, and it may have been filled since the
+// job began, so what counts is whether it was missing then.
+func (u *Upkeep) reportDamageUnlessGap(from wire.Position, missingThen store.Ranges) {
+	if !missingThen.Overlaps(store.Range{From: from, To: from + 1}) {
+		u.reportDamage(from)
+	}
+}
+
 func (u *Upkeep) fill() {
 	f := &u.filling
 	if f.hadGap && !u.HasGap() {
@@ -111,6 +119,10 @@ func (u *Upkeep) hireFillers() {
 	for _, gap := range u.missing() {
 		for gap.To = min(gap.To, u.settled(), u.Store.Saved().Floor.End); gap.From < gap.To && vacancies > 0; {
 			segment := gap.From.Segment()
+			if next := u.nextWorthFilling(segment); next > segment {
+				gap.From = next.Start()
+				continue
+			}
 			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
 			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
 				f.fillers, vacancies = append(f.fillers, &filler{rest: part}), vacancies-1
@@ -243,8 +255,9 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 		u.Node.Send(to, &wire.Fetched{From: fetch.From, Frames: frames})
 		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
 		// scrub finds real damage soon enough.
+		at := endOf(frames, wanted.From)
 		if errors.Is(err, store.ErrDamaged) && !to.IsRelay() {
-			u.reportDamage(endOf(frames, wanted.From))
+			u.reportDamageUnlessGap(at, holdings.Missing)
 		}
 	})
 }

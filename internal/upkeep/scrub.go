@@ -1,10 +1,8 @@
 package upkeep
 
 import (
-	"errors"
 	"time"
 
-	"tideline/internal/notice"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -32,25 +30,31 @@ func (s *sweep) due(now time.Duration) bool { return !s.busy && now >= s.nextAt 
 func (u *Upkeep) scrub() {
 	local := store.Range{From: u.Store.Manifest().First.Start(), To: u.settled()}
 	if u.scrubbing.disk.due(u.now) {
+		missing := u.missing()
 		u.sweepOn(&u.scrubbing.disk, local, u.config.ScrubPause,
 			func(devices store.Devices, _ *store.ArchiveReader) store.Medium { return store.OnDisk(devices.Disk) },
-			func(at wire.Position, _ error) { u.reportDamage(at) })
+			func(at wire.Position, _ error) { u.reportDamageUnlessGap(at, missing) })
 	}
-	if !u.config.HasArchive || u.config.Node.IsRelay() || !u.scrubbing.archive.due(u.now) {
+	if !u.config.HasArchive || u.config.Node.IsRelay() || u.State.ArchiveID == 0 || !u.scrubbing.archive.due(u.now) {
 		return
 	}
 	archived := store.Range{From: u.State.Deleted.Start(), To: u.State.Archived.Start()}
+	id := u.State.ArchiveID
 	u.sweepOn(&u.scrubbing.archive, archived, archivePauses*u.config.ScrubPause,
 		func(devices store.Devices, reader *store.ArchiveReader) store.Medium {
-			return reader.Medium(devices.Archive)
+			return identified(devices.Archive, id, reader.Medium(devices.Archive))
 		},
-		func(at wire.Position, err error) {
-			if errors.Is(err, store.ErrDamaged) {
-				u.reportArchiveDamage(at.Segment())
-			} else {
-				u.Board.Warn(notice.ArchiveFailed, "the scrub could not read segment %d in the archive: %v", at.Segment(), err)
-			}
-		})
+		func(at wire.Position, err error) { u.reportArchiveTrouble(at.Segment(), err) })
+}
+
+// identified reads only from the cluster's archive. What some other place lacks is not damage.
+func identified(archive store.Archive, id wire.ArchiveID, read store.Medium) store.Medium {
+	return func(at wire.Position, length int) ([]byte, error) {
+		if err := store.CheckIdentity(archive, id); err != nil {
+			return nil, err
+		}
+		return read(at, length)
+	}
 }
 
 func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
@@ -59,16 +63,17 @@ func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	if whole.From >= whole.To {
 		return
 	}
-	if s.passes == 0 {
-		// From a random segment, so that replicas which restart often still cover everything.
+	if s.passes == 0 || s.at < whole.From {
+		// From a random segment, so that replicas which restart often still cover everything. And again when retention has
+		// overtaken the pass, which would otherwise read nothing but what is about to be dropped.
 		span := uint32(whole.To.Segment() - whole.From.Segment())
 		s.at, s.end, s.passes = (whole.From.Segment() + wire.Segment(u.Random.Uint32N(span+1))).Start(), whole.To, 1
 	}
-	if s.at = max(s.at, whole.From); s.at >= min(s.end, whole.To) {
+	if s.at >= min(s.end, whole.To) {
 		if s.passes > 1 { // The first was only part of one.
 			s.nextAt = u.now + passPauses*pause
 		}
-		s.at, s.end, s.passes = 0, whole.To, s.passes+1
+		s.at, s.end, s.passes = whole.From, whole.To, s.passes+1
 		return
 	}
 	s.busy = true

@@ -1,12 +1,14 @@
 // Package upkeep is the background work that keeps a replica's copy of the log whole and of bounded size.
 //
-//   - checkpoint.go saves the state now and then, so that a restart replays little, and drops old segments.
+//   - checkpoint.go saves the state now and then, so that a restart replays little, and lets old segments go.
 //   - snapshot.go sends the state to a node that is far behind, and install.go puts it in place there. The follower
 //     then acknowledges the live tail at once, with a gap behind it.
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges.
 //   - scrub.go reads old data to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
+//     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
+//   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //
 // None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
 // any of it can be interrupted or repeated at any point.
@@ -66,7 +68,13 @@ type Upkeep struct {
 	filling     filling
 	scrubbing   scrubbing
 	archiving   archiving
+	adopting    adopting
+	adoption    adoption
+	consenting  consenting
+	deletion    deletion
+	dropping    dropping
 	aging       aging
+	toldInTerm  wire.Term // Of adoption and deletion.
 }
 
 // New makes the upkeep of a replica.
@@ -95,6 +103,21 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveOrder(envelope.From, body.Segment)
 	case *wire.ArchiveReport:
 		u.receiveReport(envelope.From, body)
+	case *wire.ArchiveSeen:
+		u.receiveSeen(envelope.From, body.ID)
+	case *wire.ArchiveChecked:
+		u.receiveChecked(envelope.From, body.Segment)
+	case *wire.Consent:
+		u.receiveConsent(envelope.From, *body)
+	}
+}
+
+// tell sends a body to a replica, which may be this one.
+func (u *Upkeep) tell(to wire.NodeID, body wire.Body) {
+	if to == u.config.Node {
+		u.Receive(&wire.Envelope{From: to, Body: body})
+	} else {
+		u.Node.Send(to, body)
 	}
 }
 
@@ -108,6 +131,8 @@ func (u *Upkeep) Advance() {
 	u.fill()
 	u.scrub()
 	u.orderUploads()
+	u.lookForMarker()
+	u.offerConsent()
 	u.evict()
 }
 

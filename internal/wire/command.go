@@ -57,6 +57,10 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Archived)
 		case tagArchivedSegment:
 			return new(ArchivedSegment)
+		case tagAdoptArchive:
+			return new(AdoptArchive)
+		case tagConsentCommand:
+			return new(Consent)
 		case tagDeleted:
 			return new(Deleted)
 		case tagSetTopic:

@@ -156,6 +156,12 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveOrder)
 	case tagArchiveReport:
 		return new(ArchiveReport)
+	case tagArchiveSeen:
+		return new(ArchiveSeen)
+	case tagArchiveChecked:
+		return new(ArchiveChecked)
+	case tagConsentBody:
+		return new(Consent)
 	case tagVisit:
 		return new(Visit)
 	case tagBeacon:

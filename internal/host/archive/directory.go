@@ -12,12 +12,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"tideline/internal/host/disk"
+	"tideline/internal/store"
 )
 
 // partialPrefix starts the name of an object that is still being written, or whose writer died.
 const partialPrefix = ".partial-"
+
+// syncFolder is a variable so that a test can make it fail.
+var syncFolder = disk.SyncPath
 
 // directory is an archive on a file system that all replicas share.
 type directory struct {
@@ -55,19 +60,46 @@ func (d directory) Put(name string, parts ...[]byte) error {
 	if err := d.objects.Write(partial, parts); err != nil {
 		return disk.Classify(err)
 	}
+	if err := os.WriteFile(doubtOf(target), nil, 0o660); err != nil {
+		return disk.Classify(err)
+	}
 	if err := os.Rename(partial, target); err != nil {
 		return err
 	}
-	return d.Sync(name)
+	if err := d.syncFolders(name); err != nil {
+		return err
+	}
+	if err := os.Remove(doubtOf(target)); !errors.Is(err, fs.ErrNotExist) { // Another replica may have put it too.
+		return err
+	}
+	return nil
 }
 
-// Sync need not sync the content, since an object gets its name only after that. Another replica may have made a parent
-// and died before syncing it, so all of them are synced every time.
+// doubtOf names a file that exists from just before an object gets its name until that name is durable. A sync that has
+// failed may succeed the next time and write nothing, so whoever finds this file must put the object again.
+func doubtOf(target string) string {
+	return filepath.Join(filepath.Dir(target), partialPrefix+filepath.Base(target)+".unsynced")
+}
+
+// Sync need not sync the content, since an object gets its name only after that.
 func (d directory) Sync(name string) error {
-	_, err := d.locate(name)
+	target, err := d.locate(name)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(doubtOf(target)); err == nil {
+		return fmt.Errorf("%w: the name of %s was never made durable", store.ErrDamaged, target)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.syncFolders(name)
+}
+
+// syncFolders syncs all of them every time. Another replica may have made a parent and died before syncing it.
+func (d directory) syncFolders(name string) (err error) {
 	for name != "." && err == nil {
 		name = filepath.Dir(name)
-		err = disk.SyncPath(filepath.Join(d.root, name))
+		err = syncFolder(filepath.Join(d.root, name))
 	}
 	return err
 }
@@ -81,7 +113,15 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	if err != nil {
 		err = cmp.Or(d.checkMounted(), err)
 	}
-	return data, disk.Classify(err)
+	return data, classifyRead(err)
+}
+
+// classifyRead knows how a bad sector shows, and a failed checksum in a file system that has them.
+func classifyRead(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
+	}
+	return disk.Classify(err)
 }
 
 func (d directory) List(prefix string) ([]string, error) {

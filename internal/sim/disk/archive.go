@@ -18,11 +18,12 @@ type Archive struct {
 
 	random  *rand.Rand
 	objects map[string][]byte
+	spoilt  map[string]int64 // A byte of each of these objects cannot be read.
 }
 
 // NewArchive returns an empty archive. The seed decides what its failures do.
 func NewArchive(seed uint64) *Archive {
-	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}}
+	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, spoilt: map[string]int64{}}
 }
 
 // Put implements store.Archive.
@@ -39,6 +40,7 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	}
 	if failure == nil || a.random.IntN(2) == 0 {
 		a.objects[name] = data
+		delete(a.spoilt, name)
 	}
 	return failure
 }
@@ -55,6 +57,9 @@ func (a *Archive) Get(name string, offset int64, length int) ([]byte, error) {
 	defer a.after(operation)
 	if _, found := a.objects[name]; !found {
 		return nil, fmt.Errorf("%s: %w", name, store.ErrNotFound)
+	}
+	if at, spoilt := a.spoilt[name]; spoilt && at >= offset && at-offset < int64(length) {
+		return nil, fmt.Errorf("%s: %w", name, store.ErrUnreadable)
 	}
 	stored := a.Stored(name, offset, length)
 	data := a.memory(len(stored))
@@ -95,3 +100,18 @@ func (a *Archive) Stored(name string, offset int64, length int) []byte {
 
 // FlipBit damages one bit, from 0 to 7, of a byte in an existing object.
 func (a *Archive) FlipBit(name string, offset int64, bit int) { a.objects[name][offset] ^= 1 << bit }
+
+// Spoil makes every read of one byte of an object fail, until the object is put again or mend is called.
+func (a *Archive) Spoil(name string, offset int64) (mend func()) {
+	a.spoilt[name] = offset
+	return func() { delete(a.spoilt, name) }
+}
+
+// Spoilt reports whether an object has a byte that cannot be read.
+func (a *Archive) Spoilt(name string) bool {
+	_, spoilt := a.spoilt[name]
+	return spoilt
+}
+
+// Remove loses an object.
+func (a *Archive) Remove(name string) { delete(a.objects, name) }

@@ -106,7 +106,7 @@ func (l *Ledger) apply(frame *sealed) {
 		case *wire.ArchivedSegment:
 			l.checkArchive(command.Segment + 1)
 		case *wire.Deleted:
-			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld ||
+			if l.deleted = max(l.deleted, command.Before); !l.rules.DeleteOld || frame.voters&l.rules.Keepers != 0 ||
 				command.Before > l.RetainedFrom(frame.Start()) {
 				l.fail(failure.DeletedByRule, "the frame %v deletes the log before %d", frame.Mark(), command.Before)
 			}
@@ -154,6 +154,9 @@ func (l *Ledger) Expiries(of wire.ForgetProducer) int { return l.expiries[of] }
 
 // HasForgotten reports whether the committed log has forgotten anything of any Kafka producer.
 func (l *Ledger) HasForgotten() bool { return len(l.expiries) > 0 }
+
+// Keepers are the replicas that are set to keep everything.
+func (l *Ledger) Keepers() place.Set { return l.rules.Keepers }
 
 // Deleted is the segment before which the retention rule has given everything up.
 func (l *Ledger) Deleted() wire.Segment { return l.deleted }

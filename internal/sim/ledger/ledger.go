@@ -28,6 +28,7 @@ type Rules struct {
 	StrictRecovery bool
 	DeleteOld      bool
 	RetainBytes    int64         // The least that is kept before the newest segment. Zero keeps everything.
+	Keepers        place.Set     // These keep everything, so nothing may be deleted while one of them votes.
 	Archive        *disk.Archive // Nil if there is none.
 	// An issued client ID may expire once it has been idle this long, or while there are more than this many.
 	ClientIdle    time.Duration

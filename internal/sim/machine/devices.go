@@ -10,10 +10,11 @@ import (
 
 // diskTrouble is what is wrong with a disk's behaviour, as opposed to its contents.
 type diskTrouble struct {
-	slowness time.Duration
-	hung     bool
-	failing  string // The operation that is to fail: a verb, or "job/verb".
-	cramped  string // The same, of one that is to find no room.
+	slowness  time.Duration
+	hung      bool
+	unmounted bool   // The archive is not mounted.
+	failing   string // The operation that is to fail: a verb, or "job/verb".
+	cramped   string // The same, of one that is to find no room.
 }
 
 // SlowDisk adds up to this much to each operation.
@@ -107,6 +108,31 @@ func (s *Site) AddArchive() {
 		return err
 	}
 	a.Scratch, s.Archive = s.scratch, a
+}
+
+// UnmountArchive leaves the machine with the directory beneath the mount point, which is its own, or mounts the archive again.
+func (m *Machine) UnmountArchive(unmounted bool) { m.trouble.unmounted = unmounted }
+
+// mountPoint is the archive as one machine sees it.
+type mountPoint struct{ *Machine }
+
+func (m mountPoint) target() store.Archive {
+	if !m.trouble.unmounted {
+		return m.site.Archive
+	}
+	if m.beneathMount == nil {
+		m.beneathMount = disk.NewArchive(0)
+		m.beneathMount.Hooks = m.site.Archive.Hooks
+	}
+	return m.beneathMount
+}
+
+func (m mountPoint) Put(name string, parts ...[]byte) error { return m.target().Put(name, parts...) }
+func (m mountPoint) Sync(name string) error                 { return m.target().Sync(name) }
+func (m mountPoint) List(prefix string) ([]string, error)   { return m.target().List(prefix) }
+
+func (m mountPoint) Get(name string, offset int64, length int) ([]byte, error) {
+	return m.target().Get(name, offset, length)
 }
 
 // scratch lends memory to the jobs that keep nothing of what they read, which between them read the most.

@@ -79,6 +79,7 @@ type Machine struct {
 	lastConnection replica.Connection
 	anchor         anchorFile
 	trouble        diskTrouble
+	beneathMount   *disk.Archive
 	bandwidth      timeline.Bandwidth // Of the disk.
 }
 

@@ -50,7 +50,7 @@ func (s *Site) together(count int, call func(int)) {
 func (m *Machine) newProcess() *process {
 	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: m.site.together}}
 	if m.site.Archive != nil {
-		p.devices.Archive = m.site.Archive
+		p.devices.Archive = mountPoint{m}
 	}
 	p.alarm = m.site.Timeline.NewAlarm(p.round)
 	var opened *replica.Replica

@@ -19,6 +19,10 @@ func Draw(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "plan", 0)}
 	d.steadiness = chance.New(seed, "steadiness", 0)
 	d.drawSwarm()
+	archives := chance.New(seed, "archives", 0)
+	if d.Replica.RetainBytes > 0 && archives.OneIn(5) {
+		d.Keeper = chance.Between(archives, 1, d.Replicas)
+	}
 	d.pace = chance.Scale(d.random, 60*time.Millisecond, 800*time.Millisecond)
 	d.aimPercent = chance.Pick(d.random, 0, 30, 60, 90)
 
@@ -40,6 +44,7 @@ func Draw(seed uint64) *Plan {
 		d.note = "Faults."
 		d.weather()
 		d.upsetRelay()
+		d.splitArchive(archives)
 		for range chance.Scale(d.random, 3, 16) {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()

@@ -252,6 +252,18 @@ func (d *drawing) upsetArchive() {
 	d.add(step, Step{Verb: Replay, Who: d.victim})
 }
 
+// splitArchive has one replica see another archive than the rest do, or gives the real one a bad sector.
+func (d *drawing) splitArchive(random *chance.Stream) {
+	if !d.Replica.HasArchive || d.Replicas < 3 || !random.OneIn(3) {
+		return
+	}
+	length := chance.Scale(random, 100*time.Millisecond, 5*time.Second)
+	d.add(chance.Pick(random,
+		Step{Verb: Unmount, Who: chance.Pick(random, Leader, Target(strconv.Itoa(chance.Between(random, 1, d.Replicas)))), For: length},
+		Step{Verb: SpoilArchive, N: random.Below(1000), For: length},
+	))
+}
+
 func (d *drawing) damage() {
 	step := Step{
 		Verb: chance.Pick(d.random, FlipBit, FlipBit, Stale, Misdirect, Spoil, Spoil), Who: d.victim, N: d.random.Below(1000),

@@ -120,6 +120,9 @@ const (
 	SlowArchive   Verb = "slow the archive by TIME"
 	WrongArchive  Verb = "falsify N percent of the archive"
 	DamageArchive Verb = "flip a bit in the archive at N"
+	SpoilArchive  Verb = "spoil a byte in the archive at N" // Reads of it fail.
+	// Unmount leaves a machine with a directory of its own in the archive's place.
+	Unmount Verb = "unmount the archive of WHO"
 )
 
 // Faults of what a disk holds. They are skipped if they would impair a majority. Those that replace the whole
@@ -210,6 +213,7 @@ func Verbs() []Verb {
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
+		SpoilArchive, Unmount,
 		BackUp, Wipe, CopyBack, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,

@@ -21,6 +21,8 @@ type Settings struct {
 	Gateway bool // There is also one, numbered 9001.
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
+	// Keeper, unless it is 0, is a replica that is set to keep everything, whatever the others are.
+	Keeper  int
 	Latency time.Duration // Of the network.
 	// Distance is added to every message's time, one way. Unlike a delay it is no fault, and no rescue ends it.
 	Distance time.Duration
@@ -96,6 +98,7 @@ func (s *Settings) list() []setting {
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
+		{"keeper", &s.Keeper},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},

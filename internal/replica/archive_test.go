@@ -1,0 +1,221 @@
+package replica_test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const tinySegment = 4 * wire.BlockBytes
+
+// trio is three replicas, each with its own settings and its own idea of where the archive is.
+type trio struct {
+	*testing.T
+	lockstep.Cluster
+	configs  [3]replica.Config
+	disks    [3]*disk.Disk
+	archives [3]*disk.Archive
+}
+
+func newTrio(t *testing.T, archive *disk.Archive) *trio {
+	c := &trio{T: t}
+	for i := range c.configs {
+		config := configFor(wire.NodeID(i + 1))
+		config.Limits.SegmentBytes, config.Limits.CacheBytes = tinySegment, tinySegment
+		config.Timing.ScrubPause = time.Hour // So that it does not happen to find the damage first.
+		c.configs[i], c.disks[i], c.archives[i] = config, disk.New(uint64(i)), archive
+		check(t, replica.Found(c.disks[i], config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
+	}
+	return c
+}
+
+// restart stops every replica, and starts these.
+func (c *trio) restart(which ...int) {
+	c.Members = nil
+	for _, i := range which {
+		devices := store.Devices{Disk: c.disks[i]}
+		if c.configs[i].HasArchive = c.archives[i] != nil; c.configs[i].HasArchive {
+			devices.Archive = c.archives[i]
+		}
+		check(c.T, c.Start(c.configs[i], devices))
+	}
+}
+
+func (c *trio) retain(segments int64, deleteOld bool, which ...int) {
+	for _, i := range which {
+		c.configs[i].RetainBytes, c.configs[i].DeleteOld = segments*tinySegment, deleteOld
+	}
+}
+
+// grow appends until the log reaches a segment, and lets the upkeep follow.
+func (c *trio) grow(to wire.Segment) {
+	for c.Members[0].Status().Commit.Segment() < to {
+		_, err := c.Write(lockstep.Append("", 0, "s", nil))
+		check(c.T, err)
+	}
+	check(c.T, c.Wait(15*time.Second))
+}
+
+func (c *trio) firstLocal() (firsts []wire.Segment) {
+	for _, m := range c.Members {
+		firsts = append(firsts, m.Status().FirstLocal)
+	}
+	return firsts
+}
+
+func objectOf(segment wire.Segment) string {
+	return fmt.Sprintf("%v/%s", configFor(1).Cluster, store.SegmentName(segment))
+}
+
+// expectDroppedAreIn requires that replica 1 has dropped this many segments, and that the archive has all that it dropped.
+func (c *trio) expectDroppedAreIn(archive *disk.Archive, least wire.Segment) {
+	c.Helper()
+	first := c.firstLocal()[0]
+	if first < least {
+		c.Errorf("only the segments before %d are dropped", first)
+	}
+	for segment := range first {
+		if !slices.Contains(archive.Names(), objectOf(segment)) {
+			c.Errorf("segment %d is dropped, and is not in the cluster's archive", segment)
+		}
+	}
+}
+
+func TestAnUnmountedArchiveTakesNoSegments(t *testing.T) {
+	for odd := range 3 { // One of them leads.
+		shared := disk.NewArchive(1)
+		c := newTrio(t, shared)
+		c.archives[odd] = disk.NewArchive(2)
+		c.retain(2, false, 0, 1, 2)
+		c.restart((odd+1)%3, (odd+2)%3, odd)
+		c.grow(12)
+		c.expectDroppedAreIn(shared, 10)
+		if stray := c.archives[odd].Names(); len(stray) > 1 || c.firstLocal()[2] != 0 {
+			t.Errorf("replica %d dropped the segments before %d, and has %q beneath its mount point", odd+1, c.firstLocal()[2], stray)
+		}
+	}
+}
+
+func TestNothingIsArchivedWhileNoMajoritySharesAnArchive(t *testing.T) {
+	c := newTrio(t, nil)
+	c.archives = [3]*disk.Archive{disk.NewArchive(1), disk.NewArchive(2), disk.NewArchive(3)}
+	c.retain(2, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(8)
+	if archived := c.Members[0].Status().Archived; archived != 0 {
+		t.Fatalf("%d segments count as archived", archived)
+	}
+	c.archives[1], c.archives[2] = c.archives[0], c.archives[0]
+	c.restart(0, 1, 2)
+	c.grow(9)
+	c.expectDroppedAreIn(c.archives[0], 7)
+}
+
+// A copy has the marker too, so uploads to it are recorded. The others must notice before they drop those segments.
+func TestUploadsToACopyOfTheArchiveAreMadeAgain(t *testing.T) {
+	shared := disk.NewArchive(1)
+	c := newTrio(t, shared)
+	c.retain(2, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(4)
+	for _, odd := range []int{1, 2} { // One of them does not lead, and so gets orders.
+		c.archives = [3]*disk.Archive{shared, shared, shared}
+		c.archives[odd] = disk.NewArchive(2)
+		for _, name := range shared.Names() {
+			check(t, c.archives[odd].Put(name, shared.Stored(name, 0, math.MaxInt)))
+		}
+		c.restart(0, 1, 2)
+		c.grow(wire.Segment(4 + 6*odd))
+	}
+	c.expectDroppedAreIn(shared, 14)
+}
+
+// The error says to make an empty object of the marker's name.
+func TestAnArchiveThatLostItsMarkerIsUsedOnceThatIsMadeAgain(t *testing.T) {
+	shared := disk.NewArchive(1)
+	c := newTrio(t, shared)
+	c.retain(2, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(4)
+	markers, err := shared.List(store.MarkerFolder)
+	check(t, err)
+	before := c.firstLocal()
+	shared.Remove(markers[0])
+	c.grow(8)
+	if !slices.Equal(c.firstLocal(), before) {
+		t.Errorf("without the marker, the replicas went from keeping %v to %v", before, c.firstLocal())
+	}
+	check(t, shared.Put(markers[0]))
+	c.grow(9)
+	c.expectDroppedAreIn(shared, 7)
+}
+
+func TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies(t *testing.T) {
+	for name, harm := range map[string]func(*disk.Archive, string){
+		"a bad sector":  func(a *disk.Archive, object string) { a.Spoil(object, 2*wire.BlockBytes) },
+		"a flipped bit": func(a *disk.Archive, object string) { a.FlipBit(object, 2*wire.BlockBytes+50, 0) },
+		"a lost object": (*disk.Archive).Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			shared := disk.NewArchive(1)
+			c := newTrio(t, shared)
+			c.retain(8, false, 0, 1, 2)
+			c.restart(0, 1, 2)
+			c.grow(7)
+			var good [][]byte
+			for segment := range wire.Segment(6) {
+				good = append(good, bytes.Clone(shared.Stored(objectOf(segment), 0, math.MaxInt)))
+				harm(shared, objectOf(segment))
+			}
+			c.grow(15)
+			c.expectDroppedAreIn(shared, 6)
+			for segment := range wire.Segment(6) {
+				if got, err := shared.Get(objectOf(segment), 0, math.MaxInt); err != nil || !bytes.Equal(got, good[segment]) {
+					t.Errorf("segment %d is dropped, and is damaged in the archive: %v", segment, err)
+				}
+			}
+		})
+	}
+}
+
+func TestDeletionNeedsTheSettingsOfEveryVoter(t *testing.T) {
+	for odd := range 3 { // One of them leads.
+		c := newTrio(t, nil)
+		expect := func(when string, want wire.Segment) {
+			t.Helper()
+			if got := c.firstLocal(); slices.Min(got) != want || slices.Max(got) != want {
+				t.Errorf("with replica %d as the odd one, %s, the replicas keep from %v and not %d", odd+1, when, got, want)
+			}
+		}
+		others := []int{(odd + 1) % 3, (odd + 2) % 3}
+		c.retain(2, true, others...)
+		c.restart(0, 1, 2)
+		c.grow(10)
+		expect("while it keeps everything", 0)
+
+		c.retain(6, true, odd)
+		c.restart(0, 1, 2)
+		c.grow(12)
+		expect("while it keeps more", 6)
+
+		c.restart(others...)
+		c.grow(16)
+		expect("while it is down", 10)
+
+		c.retain(0, false, odd)
+		c.restart(0, 1, 2)
+		c.grow(16)
+		c.restart(others...)
+		c.grow(20)
+		expect("after it has withdrawn", 10)
+	}
+}

@@ -1,0 +1,182 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const (
+	// A replica works on the checkWindow oldest segments that it wants to drop, with up to maxChecks jobs.
+	checkWindow, maxChecks = 16, 4
+	// turnPatience is how long a replica waits for the one whose turn it is to read a segment back, in retries.
+	turnPatience = 6
+	// checkLife is how long a check is believed, in retries.
+	checkLife = 100
+)
+
+// dropping guards the last copies outside the archive. That the log records an upload says only that it was sound
+// then, in the uploader's archive. So a replica drops a segment only once it finds the object in an archive with the
+// cluster's marker, and some replica has just read all of it back. They take turns at that, and tell each other.
+type dropping struct {
+	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
+	running int
+	vouched []vouch // The latest that other replicas have read back.
+}
+
+type pendingDrop struct {
+	segment     wire.Segment
+	since       time.Duration
+	busy        bool
+	failed      bool // The last check did.
+	retryAt     time.Duration
+	passedUntil time.Duration
+}
+
+type vouch struct {
+	segment wire.Segment
+	until   time.Duration
+}
+
+// retainedFrom is the oldest segment that the retention size still covers.
+func (u *Upkeep) retainedFrom() wire.Segment {
+	if u.config.RetainBytes == 0 {
+		return 0
+	}
+	return u.State.RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
+}
+
+// droppable is the segment before which this replica need keep nothing. Only the committed log can allow that.
+func (u *Upkeep) droppable() wire.Segment {
+	return max(u.State.Deleted, min(u.State.Archived, u.retainedFrom()))
+}
+
+func (u *Upkeep) dropOld() {
+	d, m := &u.dropping, u.Store.Manifest()
+	wanted := min(u.droppable(), m.Checkpoint.Mark.End.Segment())
+	before := m.First
+	for before < wanted && u.mayDrop(before) {
+		before++
+	}
+	d.pending = slices.DeleteFunc(d.pending, func(p *pendingDrop) bool { return p.segment < before })
+	if before > m.First {
+		u.Store.Drop(before)
+	}
+	for next := before + wire.Segment(len(d.pending)); next < wanted && len(d.pending) < checkWindow; next++ {
+		d.pending = append(d.pending, &pendingDrop{segment: next, since: u.now})
+	}
+	for _, p := range d.pending {
+		u.checkWhenDue(p, wanted-p.segment > checkWindow)
+		if p.failed {
+			break // What comes after cannot be dropped before it.
+		}
+	}
+}
+
+func (u *Upkeep) mayDrop(segment wire.Segment) bool {
+	if segment < u.State.Deleted || u.config.Node.IsRelay() { // Nothing relies on a relay's copy.
+		return true
+	}
+	p := u.pendingDrop(segment)
+	if p != nil && (p.busy || u.now < p.retryAt) {
+		return false
+	}
+	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0
+}
+
+func (u *Upkeep) pendingDrop(segment wire.Segment) *pendingDrop {
+	for _, p := range u.dropping.pending {
+		if p.segment == segment {
+			return p
+		}
+	}
+	return nil
+}
+
+// nextWorthFilling passes over the segments that only wait to be dropped, but for one that may be needed to mend the archive.
+func (u *Upkeep) nextWorthFilling(from wire.Segment) wire.Segment {
+	for _, p := range u.dropping.pending {
+		if p.failed && p.segment >= from {
+			return p.segment
+		}
+	}
+	return max(from, u.droppable())
+}
+
+// held is the parts of a segment that are not missing here.
+func (u *Upkeep) held(segment wire.Segment) store.Ranges {
+	held := store.Ranges{store.WholeSegment(segment)}
+	for _, gap := range u.missing() {
+		held = held.Without(gap)
+	}
+	return held
+}
+
+// checkWhenDue leaves the reading to the replica whose turn it is, unless that takes too long or there is a backlog.
+func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
+	d := &u.dropping
+	if p.busy || d.running >= maxChecks || u.now < p.retryAt || u.now < p.passedUntil {
+		return
+	}
+	vouched := slices.ContainsFunc(d.vouched, func(v vouch) bool { return v.segment == p.segment && u.now < v.until })
+	switch {
+	case !u.config.HasArchive:
+		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
+		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
+	case u.State.ArchiveID == 0 || len(u.held(p.segment)) == 0:
+	case vouched && !p.failed:
+		u.check(p, nil)
+	case backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment):
+		u.check(p, u.held(p.segment))
+	}
+}
+
+func (u *Upkeep) isOwnTurn(segment wire.Segment) bool {
+	replicas := append(u.Node.InTouch(), u.config.Node)
+	slices.Sort(replicas)
+	return replicas[int(segment)%len(replicas)] == u.config.Node
+}
+
+func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
+	d, reader := &u.dropping, u.archiveReader()
+	check := store.Check{Segment: p.segment, ID: u.State.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
+	p.busy = true
+	d.running++
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		return struct{}{}, check.Run(devices.Archive, &reader)
+	}, func(_ struct{}, err error) {
+		d.running--
+		p.busy, p.failed = false, err != nil
+		u.keepHashObjects(reader.Fetched)
+		if err != nil {
+			p.retryAt = u.now + 2*u.config.Retry
+			u.reportArchiveTrouble(p.segment, err)
+			return
+		}
+		p.passedUntil = u.now + checkLife*u.config.Retry
+		if slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}) {
+			for _, id := range u.Node.InTouch() {
+				u.Node.Send(id, &wire.ArchiveChecked{Segment: p.segment})
+			}
+		}
+	})
+}
+
+func (u *Upkeep) receiveChecked(from wire.NodeID, segment wire.Segment) {
+	const remembered = 16 * checkWindow
+	if d := &u.dropping; !from.IsRelay() {
+		d.vouched = append(d.vouched[max(0, len(d.vouched)-remembered):], vouch{segment, u.now + checkLife*u.config.Retry})
+	}
+}
+
+func (u *Upkeep) reportArchiveTrouble(segment wire.Segment, err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		u.reportArchiveDamage(segment)
+	} else {
+		u.Board.Warn(notice.ArchiveFailed, "could not check segment %d in the archive: %v", segment, err)
+	}
+}
