@@ -21,7 +21,9 @@ type follower struct {
 	probeAt     time.Duration  // When the next probe is due.
 	judgedAt    time.Duration  // When the leader's health was last judged, and how much it had replicated by then.
 	judgedBytes uint64
-	reported    bool // The operator has been told that this replica stands against the leader.
+	// Since then part of a message has come from the leader, and part of one that is larger than any batch has passed either way.
+	arriving, largeUnderWay bool
+	reported                bool // The operator has been told that this replica stands against the leader.
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -103,6 +105,7 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 	if heartbeat.Round > f.report.Round {
 		leader.link.CountNumbered(f.report.Round, heartbeat.Round)
 		f.report = *heartbeat
+		f.largeUnderWay = f.largeUnderWay || heartbeat.Receiving
 	}
 	if f.trustsLeader() {
 		f.trial = nil

@@ -229,8 +229,9 @@ func (l *leader) emit() {
 			l.SendTo(p.id, p.boot, &wire.Heartbeat{
 				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
 				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
-				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id),
+				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id), Receiving: p.largeArriving,
 			})
+			p.largeArriving = p.largeArriving && round == 0
 		}
 	}
 }

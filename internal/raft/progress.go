@@ -25,6 +25,7 @@ type progress struct {
 
 	probes         []probe // Oldest first.
 	probesToIgnore int     // See WritesUnreadable.
+	largeArriving  bool    // Part of a large append has come from it since the last round of heartbeats.
 
 	round      uint64
 	repliedAt  time.Duration

@@ -84,10 +84,15 @@ func (n *Node) sound(p *peer) bool {
 func (f *follower) judgeLeader() {
 	leader := f.enrol(f.leader)
 	established := f.log.Commit().Term == f.hard.Term
-	delivered := leader.deliveredAt > f.judgedAt || f.report.ReplicatedBytes > f.judgedBytes
-	if !established && delivered && f.mayCatchUp(leader.neededAt) {
+	delivered := leader.deliveredAt > f.judgedAt || f.report.ReplicatedBytes > f.judgedBytes || f.arriving
+	// A new leader answers nothing until it has levelled the logs, and no leader does while a large append is ahead of the probes.
+	advancing := !established && delivered || f.largeUnderWay
+	// An election would throw that work away. It is worth it only to be rid of a leader that a majority can do without.
+	needed := !f.majorityAmong(func(p *peer) bool { return p != leader })
+	if advancing && (needed || f.mayCatchUp(leader.neededAt)) {
 		f.monitor.CatchingUp(f.now)
 	}
+	f.arriving, f.largeUnderWay = false, false
 	f.judgedAt = f.now
 	f.judgedBytes = f.report.ReplicatedBytes
 
@@ -106,6 +111,22 @@ func (f *follower) judgeLeader() {
 		LogEnd:          uint64(f.report.Last),
 		Settled:         uint64(f.log.Commit().End),
 	})
+}
+
+// PartArrived tells the node that more of a long message has come from a peer.
+func (n *Node) PartArrived(from wire.NodeID, messageBytes int) {
+	large := messageBytes > wire.MaxEntryBytes+wire.BlockBytes
+	switch role := n.role.(type) {
+	case *follower:
+		if role.leader == from {
+			role.arriving = true
+			role.largeUnderWay = role.largeUnderWay || large
+		}
+	case *leader:
+		if p := role.progressOf(from); p != nil && large {
+			p.largeArriving = true
+		}
+	}
 }
 
 // judgeSelf brings a leader's opinion of itself up to date.

@@ -53,6 +53,16 @@ type SegmentsSent struct {
 	Packets health.Packets
 }
 
+// PartArrived says that more of a long message has just come from a replica. A driver says so about every ArrivalPause
+// while one is arriving. Like PeerGone it only affects who leads.
+type PartArrived struct {
+	From         wire.NodeID
+	MessageBytes int // Of the whole message.
+}
+
+// ArrivalPause is the time between reports of PartArrived.
+const ArrivalPause = 50 * time.Millisecond
+
 // Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead.
 type Superseded struct{ Detail string }
 
@@ -68,6 +78,7 @@ func (ClientGone) isEvent()    {}
 func (ClientClogged) isEvent() {}
 func (PeerGone) isEvent()      {}
 func (SegmentsSent) isEvent()  {}
+func (PartArrived) isEvent()   {}
 func (Superseded) isEvent()    {}
 func (JobDone) isEvent()       {}
 func (Shutdown) isEvent()      {}

@@ -104,6 +104,8 @@ func (r *Replica) handle(event Event) {
 		}
 	case SegmentsSent:
 		r.node.CountSegments(event.To, event.Packets)
+	case PartArrived:
+		r.node.PartArrived(event.From, event.MessageBytes)
 	case PeerGone:
 		r.node.PeerGone(event.Node)
 	case Superseded:

@@ -99,7 +99,7 @@ func (r *Replica) mustDefer(event Event) bool {
 // leavesStateAlone reports whether an event is about who leads, or only passes on old frames that have been read.
 func leavesStateAlone(event Event) bool {
 	switch event := event.(type) {
-	case PeerGone:
+	case PeerGone, PartArrived:
 		return true
 	case JobDone:
 		return event.Job.Kind == store.JobFetch

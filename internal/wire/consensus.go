@@ -142,8 +142,10 @@ type Heartbeat struct {
 	// SnapshotAfter, if not 0, says that the receiver has fallen out of the leader's cache, which starts there.
 	SnapshotAfter Position
 	Yielding      bool // The leader is handing over.
-	Admit         bool // The receiver has caught up enough to become Proven.
-	Reached       Mark // The leader's sighting of the receiver.
+	// Receiving says that a large append from this follower is arriving. Its probes are behind that.
+	Receiving bool
+	Admit     bool // The receiver has caught up enough to become Proven.
+	Reached   Mark // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -263,6 +265,7 @@ func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.SnapshotAfter)
 	Uint(c, &h.Last)
 	c.Bool(&h.Yielding)
+	c.Bool(&h.Receiving)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
 }

@@ -220,3 +220,20 @@ func TestALinkReportsItsSegmentsThroughTheSpool(t *testing.T) {
 		return ok && report.Packets.Total > 0
 	})
 }
+
+func TestALongMessageIsReportedWhileItArrives(t *testing.T) {
+	s := startStation(t, 2, "127.0.0.1:0")
+	connection, err := net.Dial("tcp", s.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	socket.Write(connection, &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: 7, From: 1, To: 2, Lane: wire.BulkLane})
+	long := wire.Encode(nil, &wire.Envelope{From: 1, To: 2, Body: &wire.SnapshotChunk{Data: make([]byte, 1<<20)}})
+	unsent := long
+	trickle := func() {
+		connection.Write(unsent[:100])
+		unsent = unsent[100:]
+	}
+	s.await(t, trickle, func(event replica.Event) bool { return event == replica.PartArrived{From: 1, MessageBytes: len(long)} })
+}

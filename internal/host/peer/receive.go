@@ -32,7 +32,8 @@ func (m *Mesh) Serve(listener net.Listener) {
 
 // receive returns why the other side is turned away, or nil if the connection broke.
 func (m *Mesh) receive(connection net.Conn) *wire.Result {
-	reader := socket.NewReader(connection, nil)
+	source := &arrivals{source: connection}
+	reader := socket.NewReader(source, nil)
 	hello, err := readHello(reader)
 	if err != nil {
 		if !errors.Is(err, io.EOF) {
@@ -54,6 +55,14 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 	var batch []wire.Message
 	var events []replica.Event
 	for err == nil {
+		source.report = nil
+		length, lengthErr := reader.Length()
+		if lengthErr != nil {
+			return socket.Complaint(lengthErr)
+		}
+		if length > longMessageBytes {
+			source.watch(func() { m.Urgent.OfferQuietly(replica.PartArrived{From: hello.From, MessageBytes: length}) })
+		}
 		batch, err = reader.Batch(batch)
 		bytes := 0
 		for _, message := range batch {

@@ -174,6 +174,13 @@ func (m *Machine) Deliver(envelope *wire.Envelope) {
 	m.process.post(replica.FromPeer{Envelope: envelope})
 }
 
+// PartArrived implements network.Host.
+func (m *Machine) PartArrived(from wire.NodeID, bytes int) {
+	if m.Listening() {
+		m.process.post(replica.PartArrived{From: from, MessageBytes: bytes})
+	}
+}
+
 // Refused implements network.Host.
 func (m *Machine) Refused(by wire.NodeID) {
 	if m.Listening() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
@@ -46,8 +47,26 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		if l.echo > 0 {
 			n.echo(l, lane, trace.KindOf(envelope), sent)
 		}
+		firstByteAt := max(lane.lastAt, n.timeline.Now()+n.Distance+l.delay)
 		n.carry(lane, sent, 0, l.arrive)
+		if sent.size > packetBytes && (l.bytesPerSecond > 0 || n.outlets[l.from].BytesPerSecond > 0) {
+			n.trickle(lane, sent.size, firstByteAt, lane.lastAt)
+		}
 	}
+}
+
+// trickle tells the receiver of an envelope that takes long to cross how its parts keep coming.
+func (n *Network) trickle(lane *pipe, bytes int, from, until time.Duration) {
+	l, at := lane.link, from+replica.ArrivalPause
+	if at >= until {
+		return
+	}
+	n.timeline.At(at, func() {
+		if host := n.hosts[l.to]; host != nil && !l.cut && !lane.blocked() {
+			host.PartArrived(l.from.Node(), bytes)
+		}
+		n.trickle(lane, bytes, at, until)
+	})
 }
 
 // echo now and then repeats an old envelope just ahead of a fresh one of its kind. That is when the receiver is

@@ -25,6 +25,8 @@ type Host interface {
 	// Listening says whether a process is there.
 	Listening() bool
 	Deliver(*wire.Envelope)
+	// PartArrived says that more of a long envelope has come.
+	PartArrived(from wire.NodeID, bytes int)
 	// Refused says that another machine has refused this one's envelope.
 	Refused(by wire.NodeID)
 	Accept(*Connection) Endpoint
