@@ -60,9 +60,7 @@ func Inspect(disk store.Disk, visit func(frame wire.Frame, committed bool) error
 	if err := r.summarise(survey); err != nil {
 		return nil, err
 	}
-	if r.Copied, err = r.Manifest.IsCopy(disk); err != nil {
-		return nil, err
-	}
+	r.Copied = survey.Copied
 	if r.SetAside, err = store.ListSetAside(disk); err != nil {
 		return nil, err
 	}

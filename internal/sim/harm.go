@@ -49,7 +49,7 @@ func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offse
 func (w *world) harmDisks(a action) (done bool) {
 	var harm func(*node) bool
 	switch a.Verb {
-	case plan.Wipe, plan.CopyBack, plan.RollBack, plan.RollBackDisk, plan.SwapDisk, plan.AlienDisk:
+	case plan.Wipe, plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.SwapDisk, plan.AlienDisk:
 		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
 	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
 		harm = func(n *node) bool { return w.damageBlock(n, a) }
@@ -71,10 +71,17 @@ func (w *world) harmDisks(a action) (done bool) {
 }
 
 func (w *world) replaceDirectory(n *node, a action) bool {
-	if n.backup == nil && (a.Verb == plan.CopyBack || a.Verb == plan.RollBack || a.Verb == plan.RollBackDisk) {
+	needsBackup := slices.Contains([]plan.Verb{plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk}, a.Verb)
+	if needsBackup && n.backup == nil {
 		return false
 	}
-	w.cutPower(n)
+	if a.Verb == plan.CopyOver {
+		// A power loss might take the generation file's name back to the backup's, which is then a rollback.
+		n.wanted = false
+		n.Crash()
+	} else {
+		w.cutPower(n)
+	}
 	w.ledger.Harm(n.Place, func() {
 		switch a.Verb {
 		case plan.Wipe:
@@ -85,6 +92,9 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 				image = image.Incomplete(chance.Mix(w.plan.Seed + uint64(w.now())))
 			}
 			n.Disk.CopyFrom(image)
+		case plan.CopyOver:
+			n.Disk.CopyOver(*n.backup, a.N%2 == 1)
+			n.SetAnchor(n.backupAnchor) // The directory alone must show it.
 		case plan.RollBack:
 			n.Disk.RollBack(*n.backup)
 			n.SetAnchor(n.backupAnchor)
@@ -101,7 +111,11 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			w.foundOn(n, cluster+1)
 		}
 	})
-	w.replaced(n, a.Verb)
+	if a.Verb == plan.CopyOver { // As after damage, it must know that it is Lost, or keep its promises all the same.
+		n.scarred, n.rolledBackTo = true, nil
+	} else {
+		w.replaced(n, a.Verb)
+	}
 	n.foreign, n.fate = a.Verb == plan.SwapDisk || a.Verb == plan.AlienDisk, ""
 	w.lasts(a.For, func() { w.start(n) })
 	return true

@@ -108,7 +108,9 @@ func TestATornManifestLeavesThePreviousOne(t *testing.T) {
 			}
 		}
 		r.enterTerm()
-		r.drain()
+		const writes = 2 // The power fails before the sync that follows them has returned.
+		r.dies(writes, r.drain)
+		r.must(r.disk.Sync("manifest"))
 		r.disk.After = nil
 		for _, at := range written {
 			r.disk.FlipBit("manifest", at, 0)

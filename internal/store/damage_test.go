@@ -211,3 +211,63 @@ func TestFramesOfADeposedLeaderAreNotTheLogs(t *testing.T) {
 		t.Errorf("read %d frames and %v", len(frames), err)
 	}
 }
+
+// The backup is of a running replica, and no later segment is left to give it away.
+func TestABackupCopiedOverTheFilesIsNoticed(t *testing.T) {
+	for name, since := range map[string]func(*rig){
+		"an entry":  func(r *rig) { r.append(1) },
+		"a vote":    (*rig).enterTerm,
+		"a restart": func(r *rig) { r.open() },
+	} {
+		for _, deleteOthers := range []bool{false, true} {
+			r := writeSlowly(t)
+			backup := r.disk.Image()
+			since(r)
+			r.drain()
+			r.disk.LoseUnsynced()
+			r.disk.CopyOver(backup, deleteOthers)
+			copied := r.disk.Image()
+			for died, n := true, 0; died; n++ { // No crash of the recovery may lose the evidence.
+				r.disk.RollBack(copied)
+				died = r.dies(n, func() { r.open() })
+				r.disk.PowerLoss()
+				if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+					t.Fatalf("after %s (deleting: %t, crash at %d) the disk came back %v", name, deleteOthers, n, m.Hard.Standing)
+				}
+			}
+			r.enterTerm() // It has been rebuilt.
+			r.drain()
+			if m := r.open().Manifest; m.Hard.Standing != wire.Unproven {
+				t.Errorf("after %s (deleting: %t) the rebuilt disk came back %v", name, deleteOthers, m.Hard.Standing)
+			}
+		}
+	}
+}
+
+func removeGenerationFiles(r *rig) {
+	for _, name := range r.disk.Names() {
+		if strings.HasPrefix(name, "generation-") {
+			r.must(r.disk.Remove(name))
+		}
+	}
+	r.must(r.disk.SyncDirectory())
+}
+
+// An older version kept no generation file, so its absence proves nothing. Later segments still do.
+func TestADirectoryWithoutAGenerationFile(t *testing.T) {
+	r := writeSlowly(t)
+	removeGenerationFiles(r)
+	r.append(1)
+	r.drain()
+	r.checkIntact(r.open())
+
+	r.drain()
+	removeGenerationFiles(r)
+	backup := r.disk.Image()
+	r.append(4, 4, 4, 4, 4)
+	r.drain()
+	r.disk.CopyOver(backup, false)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+		t.Errorf("with later segments in it, the disk came back %v", m.Hard.Standing)
+	}
+}

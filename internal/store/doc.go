@@ -1,9 +1,10 @@
 // Package store keeps a replica's log on its disk, and finds it again after a crash. It is pure: it reaches the
 // machine only through [Disk] and [Archive], from inside a [Job].
 //
-// A directory holds four kinds of file:
+// A directory holds five kinds of file:
 //
 //	manifest              who owns the directory, the term and vote, and how far the log is surely durable
+//	generation-N          named for the manifest's generation, which gives away a backup that is copied over the rest
 //	checkpoint-0, -1      the state as of a committed mark, written in turn; the manifest says which is current
 //	0000000000.segment    frames, each in a slot at the position that its leader chose
 //	index-N-….set-aside   frames that an unconfirmed election replaced, kept for the operator (rare)

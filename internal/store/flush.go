@@ -8,12 +8,13 @@ type flush struct {
 	salt         uint64
 	key          Key
 	generation   uint64 // Of the manifest on disk.
+	named        generationFile
 	prepared     segments
 	segmentBytes int
 }
 
 // run returns how many operations are durable.
-func (f flush) run(devices Devices) (done int, err error) {
+func (f *flush) run(devices Devices) (done int, err error) {
 	for done < len(f.operations) {
 		if m := f.operations[done].manifest; m != nil {
 			if err := m.write(devices.Disk); err != nil {
@@ -36,7 +37,8 @@ func (f flush) run(devices Devices) (done int, err error) {
 		}
 		done += len(frames)
 	}
-	return done, nil
+	f.named, err = f.named.advance(devices.Disk, f.generation)
+	return done, err
 }
 
 // leadingRun is the first frames that can share one write and one sync.
@@ -51,7 +53,7 @@ func leadingRun(operations []operation) (frames []wire.Frame) {
 	return frames
 }
 
-func (f flush) write(disk Disk, frames []wire.Frame) error {
+func (f *flush) write(disk Disk, frames []wire.Frame) error {
 	start := frames[0].Start()
 	if !f.prepared.holds(start.Segment()) {
 		if err := prepare(disk, start.Segment(), f.segmentBytes); err != nil {

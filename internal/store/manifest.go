@@ -39,6 +39,8 @@ type Manifest struct {
 	Identity   uint64 // Of the manifest file itself. A file-level copy has another.
 	Salt       uint64 // Keys the stamps, so that neither a payload nor another disk's slot can pass for one.
 	Key        Key    // Unlike the salt, it never changes.
+	// GenerationFile is the identity of the file that is named for the generation, or 0. See generation.go.
+	GenerationFile uint64
 
 	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.
 
@@ -89,7 +91,8 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
 	// The first manifests of this version ended here.
-	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0
+	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0 ||
+		m.GenerationFile != 0
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
 	}
@@ -101,6 +104,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		wire.List(c, (*[]Range)(&m.Skipped))
 		wire.Uint(c, &m.KeyGeneration)
 		wire.Uint(c, &m.AnchorID)
+		wire.Uint(c, &m.GenerationFile)
 	}
 }
 
@@ -131,12 +135,6 @@ func (m *Manifest) create(disk Disk) (err error) {
 		return err
 	}
 	return disk.SyncDirectory()
-}
-
-// IsCopy reports whether the manifest was read from a file-level copy of the directory that it was written in.
-func (m *Manifest) IsCopy(disk Disk) (bool, error) {
-	identity, err := disk.Identity(manifestName)
-	return identity != m.Identity, err
 }
 
 // readManifest returns the newest whole generation, or nil if there is none. With it comes ErrUnreadable if blocks that

@@ -26,7 +26,8 @@ type Recovered struct {
 	Unreadable error
 	Former     Checkpoint
 
-	newAnchorID uint64 // Not 0 if the anchor that the manifest names is missing.
+	newAnchorID    uint64 // Not 0 if the anchor that the manifest names is missing.
+	generationFile generationFile
 }
 
 // Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
@@ -37,6 +38,7 @@ type Recovered struct {
 //	synced frames are damaged           Lost               up to the damage
 //	a block that it needs is unreadable Lost, unsaved      up to that block
 //	a copy, made file by file           Lost               kept, but all of it is verified again
+//	a copy, written over the files      Lost               the same
 //	the checkpoint is damaged           Lost               empty
 //	empty, or no readable manifest      Lost               empty
 //	another replica's or cluster's      refused
@@ -52,8 +54,12 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		if err := checkStrayFrames(disk, owner); err != nil {
 			return nil, err
 		}
-		err := m.create(disk)
-		return &Recovered{Manifest: m}, err
+		stale, err := findGenerationFiles(disk, 0)
+		if err != nil {
+			return nil, err
+		}
+		file, err := m.saveWithGenerationFile(disk, stale, m.create)
+		return &Recovered{Manifest: m, generationFile: file}, err
 	}
 
 	m := survey.Manifest
@@ -61,39 +67,37 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		return nil, fmt.Errorf("the data directory belongs to replica %d of cluster %v, but the config is for replica %d of "+
 			"cluster %v. %s", m.Node, m.Cluster, owner.Node, owner.Cluster, adviceFor(owner, m.Cluster))
 	}
-	copied, err := m.IsCopy(disk)
-	if err != nil {
-		return nil, err
-	}
 	m.Generation++
 	m.Salt, m.Key = cmp.Or(m.Salt, salt), cmp.Or(m.Key, Key(salt)) // A directory is founded without them.
 	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
+	// A fresh verdict of Lost takes a new salt, which voids the stamps of generations that this manifest has yet to reach.
+	save := m.create
 	switch {
-	case copied:
+	case survey.Copied:
 		board.Warn(notice.DiskCopied, "the data directory is a copy and may be old; this replica will not vote or answer "+
 			"readers until it is rebuilt")
 		m.Missing = m.Missing.With(Range{m.First.Start(), m.Checkpoint.Mark.End})
+		m.Hard.Standing, m.Salt = wire.Lost, salt
 	case errors.Is(survey.Damage, ErrUnreadable):
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired, which "+
 			"begins once the others have a leader", survey.Damage)
 		m.Hard.Standing, m.Salt = wire.Lost, salt
 		return &Recovered{
 			Manifest: m, State: survey.State, Frames: survey.Frames, Unreadable: survey.Damage, Former: survey.checkpoint,
+			generationFile: survey.generationFiles.own,
 		}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
+		m.Hard.Standing, m.Salt = wire.Lost, salt
 	default:
 		if survey.Torn {
 			board.Info(notice.TornTailCut, "cut off an unsynced tail after %v", survey.Last)
 		}
-		err = m.write(disk)
-		return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames}, err
+		save = m.write
 	}
-	// Stamps of generations that this manifest has yet to reach may lie ahead. A new salt makes them void.
-	m.Hard.Standing, m.Salt = wire.Lost, salt
-	err = m.create(disk)
-	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames}, err
+	file, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
+	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, generationFile: file}, err
 }
 
 // adviceFor is what to do about a directory that is not the owner's. After a disaster it may have the only copy of the log.
@@ -147,5 +151,5 @@ func Found(disk Disk, owner Owner, state []byte) error {
 	if m.Checkpoint, err = m.Checkpoint.WriteNext(disk, wire.Mark{}, state); err != nil {
 		return err
 	}
-	return m.create(disk)
+	return m.createFirst(disk)
 }

@@ -34,7 +34,7 @@ func TestAnIdleStoreFormatsAsMuchAsItWillKeep(t *testing.T) {
 	r.store = store.New(r.open(), store.Limits{SegmentBytes: segmentBytes, KeptSegments: 6}, &r.jobs, &r.board)
 	r.drain()
 	present, err := store.ListSegments(r.disk)
-	if r.must(err); len(present) != 6 || len(r.disk.Names()) != 8 || r.store.Formatting() {
+	if r.must(err); len(present) != 6 || len(r.disk.Names()) != 9 || r.store.Formatting() {
 		t.Errorf("the directory holds %v", r.disk.Names())
 	}
 	if size := r.disk.Size(store.SegmentName(5)); size != int64(wire.WholeBlocks(segmentBytes)) {

@@ -30,6 +30,8 @@ type Disk interface {
 	// Reuse gives a file a new name, and no write to the old name lands in it afterwards. It may do nothing instead, and
 	// always does if the new name is taken or the old one is not.
 	Reuse(old, name string) error
+	// Rename gives a new name, which must be free, to a file that is never written. Unlike Reuse it waits for no write.
+	Rename(old, name string) error
 	// SyncDirectory makes creations, removals and new names durable.
 	SyncDirectory() error
 	// List names the files, in order.

@@ -39,7 +39,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 	if m.Checkpoint, err = old.Checkpoint.WriteNext(disk, mark, state); err != nil {
 		return err
 	}
-	return m.create(disk)
+	return m.createFirst(disk)
 }
 
 // checkNoSegments keeps segments that have lost their manifest from being written over. The key that sealed them went

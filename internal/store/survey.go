@@ -21,8 +21,11 @@ type Survey struct {
 	Torn bool
 	// Damage says what was synced and can no longer be read. The other fields then describe what is left.
 	Damage error
+	// Copied says that the directory is a file-level copy, or that one was written over its files.
+	Copied bool
 
-	checkpoint Checkpoint // The manifest's, even if it is damaged.
+	generationFiles generationFiles
+	checkpoint      Checkpoint // The manifest's, even if it is damaged.
 }
 
 // TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
@@ -36,9 +39,20 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 		return nil, doubt
 	}
 	s, err := surveyFrom(m, disk)
-	if err == nil && doubt != nil {
-		s.Damage = doubt
+	if err != nil {
+		return nil, err
 	}
+	generation := m.Generation
+	if doubt != nil {
+		s.Damage = doubt
+		generation++ // The blocks that could not be read may hold the next.
+	}
+	identity, err := disk.Identity(manifestName)
+	if err != nil {
+		return nil, err
+	}
+	s.generationFiles, err = findGenerationFiles(disk, m.GenerationFile)
+	s.Copied = identity != m.Identity || s.generationFiles.showCopy(generation)
 	return s, err
 }
 
@@ -133,11 +147,35 @@ func (s *Survey) examineTail(disk Disk) error {
 		}
 		switch {
 		case !stamped:
-			return nil // Writes fill a segment from its start, so one that begins with no stamp was never reached.
+			// Writes fill a segment from its start, so one that begins with no stamp was never reached, or is a backup's.
+			return s.examineLaterSegments(disk, at.Segment())
 		case len(data) == surveyBytes:
 			at += surveyBytes
 		default:
 			at, stamped = (at.Segment() + 1).Start(), false
 		}
 	}
+}
+
+// examineLaterSegments looks for segments that a backup lacked, and so left as they were when it was copied over the rest.
+// It needs no generation file, which an older version's directory does not have.
+func (s *Survey) examineLaterSegments(disk Disk, after wire.Segment) error {
+	present, err := ListSegments(disk)
+	if err != nil {
+		return err
+	}
+	for _, segment := range present {
+		if segment <= after {
+			continue
+		}
+		slot, err := OnDisk(disk)(segment.Start(), wire.StampBytes)
+		if err != nil && !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		if found, valid := parseStamp(slot, s.Manifest.Salt, segment.Start()); valid && found.generation >= s.Manifest.Cut {
+			s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, found.durable)
+			return nil
+		}
+	}
+	return nil
 }

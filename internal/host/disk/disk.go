@@ -221,6 +221,14 @@ func (d *Disk) Reuse(old, name string) error {
 	})
 }
 
+// Rename implements store.Disk.
+func (d *Disk) Rename(old, name string) error {
+	return d.change(func() error {
+		defer d.files.forget(old)
+		return Classify(syscall.Rename(filepath.Join(d.path, old), filepath.Join(d.path, name)))
+	})
+}
+
 func links(info fs.FileInfo) uint64 { return uint64(info.Sys().(*syscall.Stat_t).Nlink) }
 
 // List implements store.Disk. It leaves out directories, such as the lost+found of a disk's root.

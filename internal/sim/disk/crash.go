@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -50,6 +51,7 @@ func (d *Disk) AfterCrash(seed uint64) *Disk {
 		if copied.unsynced = append(copied.unsynced, change); change.removed {
 			delete(copied.files, change.name)
 		} else {
+			delete(copied.files, change.formerly)
 			copied.files[change.name] = change.file
 		}
 	}
@@ -62,7 +64,7 @@ func (d *Disk) AfterCrash(seed uint64) *Disk {
 func (d *Disk) MayShareFile() bool {
 	for i, later := range d.unsynced {
 		renamed := func(earlier link) bool { return earlier.file == later.file && earlier.formerly != "" }
-		if later.formerly != "" && slices.ContainsFunc(d.unsynced[:i], renamed) {
+		if later.formerly != "" && !later.isRename && slices.ContainsFunc(d.unsynced[:i], renamed) {
 			return true
 		}
 	}
@@ -82,9 +84,15 @@ func (d *Disk) drawSeverity() severity {
 
 func (d *Disk) cutPower(draw func() severity) {
 	odds := draw()
+	keeps := map[*file]string{} // The name that a file still has, if its last Rename was undone.
 	for _, change := range d.unsynced {
+		if change.isRename {
+			change.formerly = cmp.Or(keeps[change.file], change.formerly)
+			keeps[change.file] = change.formerly
+		}
 		if d.random.IntN(8) < odds.kept {
 			d.saveLink(change)
+			delete(keeps, change.file)
 		}
 	}
 	d.files, d.unsynced = maps.Clone(d.durable), nil

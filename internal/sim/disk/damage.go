@@ -95,6 +95,25 @@ func (d *Disk) CopyFrom(image Image) {
 	}
 }
 
+// CopyOver writes an image over the directory's files, which keep their identities, and syncs. The files that the image
+// lacks are deleted, or else stay as they are.
+func (d *Disk) CopyOver(image Image, deleteOthers bool) {
+	files := cloneFiles(image.files)
+	for _, name := range sortedKeys(files) {
+		if present := d.files[name]; present != nil {
+			files[name].identity = present.identity
+		} else {
+			files[name].identity += d.next() << 32
+		}
+	}
+	for _, name := range d.Names() {
+		if files[name] == nil && !deleteOthers {
+			files[name] = d.files[name]
+		}
+	}
+	d.RollBack(Image{files})
+}
+
 // Wipe leaves the directory empty.
 func (d *Disk) Wipe() { d.RollBack(Image{}) }
 

@@ -35,6 +35,7 @@ type link struct {
 	file     *file
 	removed  bool
 	formerly string // The name that the file loses by the same change.
+	isRename bool   // It is a Rename's and not a Reuse's.
 }
 
 type file struct {
@@ -232,6 +233,21 @@ func (d *Disk) Reuse(old, name string) error {
 		d.files[name], f.unreadable = f, nil // Faults are followed by name, so none is handed on.
 		d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old})
 	}
+	return nil
+}
+
+// Rename implements store.Disk.
+func (d *Disk) Rename(old, name string) error {
+	operation := Operation{Verb: Rename, Name: old}
+	f, err := d.open(operation)
+	defer d.after(operation)
+	if err != nil {
+		return err
+	}
+	assert.That(d.files[name] == nil, "a file is renamed to a free name")
+	delete(d.files, old)
+	d.files[name] = f
+	d.unsynced = append(d.unsynced, link{serial: d.next(), name: name, file: f, formerly: old, isRename: true})
 	return nil
 }
 

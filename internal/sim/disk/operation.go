@@ -20,6 +20,7 @@ const (
 	Sync
 	Remove
 	Reuse
+	Rename
 	SyncDirectory
 	List
 	Identity
@@ -30,7 +31,7 @@ const (
 
 func (v Verb) String() string {
 	return [...]string{
-		"allocate", "write", "read", "sync", "remove", "reuse", "sync-directory", "list", "identity",
+		"allocate", "write", "read", "sync", "remove", "reuse", "rename", "sync-directory", "list", "identity",
 		"put", "get", "list-objects",
 	}[v]
 }

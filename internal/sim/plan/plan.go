@@ -139,6 +139,8 @@ const (
 	FlipBit      Verb = "flip a bit in the WHAT of WHO at N"
 	Stale        Verb = "make a block stale in the WHAT of WHO at N"
 	Misdirect    Verb = "misdirect a block into the WHAT of WHO at N"
+	// CopyOver leaves the files their identities. With an odd N it deletes those that the backup lacks.
+	CopyOver Verb = "copy the backup of WHO over its files at N"
 	// Spoil makes reads of a block fail. Given a length the fault passes, and otherwise what the block held is gone.
 	Spoil Verb = "spoil a block in the WHAT of WHO at N"
 	// DamageIndex flips a bit in each block of the streams' indexes, which other damage to the log seldom hits.
@@ -214,7 +216,7 @@ func Verbs() []Verb {
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		SpoilArchive, Unmount,
-		BackUp, Wipe, CopyBack, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
+		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,

@@ -57,12 +57,16 @@ func (d *drawing) rollBackUnwitnessed(random *chance.Stream) {
 // harmUnwitnessed opens a run with harm that costs a disk its latest entries, while nobody who knows of them is in reach.
 // Unlike a rollback it leaves a trace on the disk, so no loss is excused.
 func (d *drawing) harmUnwitnessed(random *chance.Stream) {
+	harm := Step{Verb: chance.Pick(random, FlipBit, FlipBit, Stale), What: "tail", Who: "3", N: random.Below(1000)}
+	if random.OneIn(2) {
+		harm = Step{Verb: CopyOver, Who: "3", N: random.Below(2)}
+	}
 	d.note = "1, 2 and 3 commit without 4 and 5, and then the end of the log of 3 is harmed."
 	d.add(
 		Step{Verb: Crash, Who: "4,5"}, Step{Verb: Wait, Time: 1500 * time.Millisecond},
+		Step{Verb: BackUp, Who: "3"}, Step{Verb: Wait, Time: 300 * time.Millisecond},
 		Step{Verb: Cut, Who: Clients + "," + Relays, Whom: All}, Step{Verb: Wait, Time: 100 * time.Millisecond},
-		Step{Verb: Crash, Who: "1,2,3"},
-		Step{Verb: chance.Pick(random, FlipBit, FlipBit, Stale), What: "tail", Who: "3", N: random.Below(1000)},
+		Step{Verb: Crash, Who: "1,2,3"}, harm,
 		Step{Verb: Start, Who: "3,4,5"}, Step{Verb: Wait, Time: 3 * time.Second},
 		Step{Verb: Heal}, Step{Verb: ExpectResumption},
 	)

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// A backup that is copied over a directory's files puts old bytes in them and leaves their identities as they were. But a
+// copy cannot take back a name. So one file, whose content does not matter, is named for the manifest's generation, and is
+// renamed before anything is acknowledged. After such a copy either it is still there, ahead of the manifest, or it has been
+// deleted, and the backup's file stands in its place with another identity.
+//
+// No append waits for the name to be synced. A power loss may take it back by a second or so, which accuses nobody.
+const (
+	generationPrefix = "generation-"
+	nameSyncInterval = time.Second
+)
+
+// generationFile is the generation that such a file is named for. 0 is the name that it is made under, and says nothing.
+type generationFile uint64
+
+func (g generationFile) name() string { return generationPrefix + strconv.FormatUint(uint64(g), 10) }
+
+// advance returns the name that the file has afterwards. Without room to rename it, or if somebody has deleted it, the
+// log goes on: the file is only evidence.
+func (g generationFile) advance(disk Disk, generation uint64) (generationFile, error) {
+	next := generationFile(generation)
+	if next == g {
+		return g, nil
+	}
+	err := disk.Rename(g.name(), next.name())
+	if errors.Is(err, ErrNoSpace) || errors.Is(err, ErrNotFound) {
+		return g, nil
+	}
+	return next, err
+}
+
+// generationFiles is those that a directory has.
+type generationFiles struct {
+	own    generationFile // The one with the identity that the manifest names, or 0.
+	others []generationFile
+}
+
+func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err error) {
+	names, err := disk.List()
+	if err != nil {
+		return found, err
+	}
+	for _, name := range names {
+		number, _ := strconv.ParseUint(strings.TrimPrefix(name, generationPrefix), 10, 64)
+		file := generationFile(number)
+		if file == 0 || file.name() != name {
+			continue
+		}
+		its, err := disk.Identity(name)
+		if err != nil {
+			return found, err
+		}
+		if its == identity && found.own == 0 {
+			found.own = file
+		} else {
+			found.others = append(found.others, file)
+		}
+	}
+	return found, nil
+}
+
+// showCopy reports whether the files contradict a manifest that should be of this generation.
+func (f generationFiles) showCopy(generation uint64) bool {
+	isAhead := func(file generationFile) bool { return uint64(file) > generation }
+	isReplaced := f.own == 0 && len(f.others) > 0
+	return isReplaced || isAhead(f.own) || slices.ContainsFunc(f.others, isAhead)
+}
+
+// saveWithGenerationFile saves a run's first manifest, and leaves just one generation file, named for it. The evidence of a
+// copy goes only once the verdict is durable. It returns the name that the file has.
+func (m *Manifest) saveWithGenerationFile(disk Disk, files generationFiles, save func(Disk) error) (generationFile, error) {
+	if files.own == 0 {
+		if err := m.makeGenerationFile(disk); err != nil {
+			return 0, err
+		}
+	}
+	if err := save(disk); err != nil {
+		return 0, err
+	}
+	if err := removeGenerationFiles(disk, files.others); err != nil {
+		return 0, err
+	}
+	own, err := files.own.advance(disk, m.Generation)
+	if err != nil {
+		return 0, err
+	}
+	if uint64(own) > m.Generation { // There was no room to rename it, and it would accuse the next run too.
+		return 0, removeGenerationFiles(disk, []generationFile{own})
+	}
+	return own, disk.SyncDirectory()
+}
+
+// makeGenerationFile gives the file a block, so that nobody clears it away as empty. A full disk starts without one.
+func (m *Manifest) makeGenerationFile(disk Disk) error {
+	name := generationFile(0).name()
+	if err := disk.Allocate(name, wire.BlockBytes); err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	identity, err := disk.Identity(name)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	m.GenerationFile = identity
+	return disk.SyncDirectory()
+}
+
+func removeGenerationFiles(disk Disk, files []generationFile) error {
+	if len(files) == 0 {
+		return nil
+	}
+	for _, file := range files {
+		if err := disk.Remove(file.name()); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDirectory()
+}
+
+// createFirst writes a new cluster's first manifest, which no file of an earlier life must contradict.
+func (m *Manifest) createFirst(disk Disk) error {
+	stale, err := findGenerationFiles(disk, 0)
+	if err != nil {
+		return err
+	}
+	if err := removeGenerationFiles(disk, stale.others); err != nil {
+		return err
+	}
+	return m.create(disk)
+}
+
+// naming is the store's care of the generation file.
+type naming struct {
+	named, synced generationFile
+	syncing       bool
+	syncAt        time.Duration
+}
+
+func (s *Store) syncName(now time.Duration) {
+	n := &s.naming
+	if n.named == n.synced || n.syncing || now < n.syncAt {
+		return
+	}
+	n.syncing, n.syncAt = true, now+nameSyncInterval
+	named := n.named
+	Start(s.jobs, JobPrepare, func(devices Devices) (generationFile, error) {
+		return named, devices.Disk.SyncDirectory()
+	}, func(synced generationFile, err error) {
+		if n.syncing = false; s.Check(err) {
+			n.synced = synced
+		}
+	})
+}
