@@ -173,7 +173,7 @@ These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be chec
 | --- | --- | --- |
 | `TestALoneClientWaitsForTheNetworkAndTheDisk` | Both bounds of the two cases that a sync dominates rose by one sync. | It pins the number of syncs, which is now two. |
 | `TestHarrowgateOnOneRack`, and the p99 before the fault in `TestSlowMachinesAreSlow` | The upper bounds rose by 4 ms, and the lower by 2. | An append waits for the flush in flight and for its own, and each has a sync of 2 ms more. This is the fix's cost in speed. No bound during a fault changed. |
-| `TestTheScarceResourceSetsTheRate` | Its syncs take 1 ms, not 2. | Its fixed number of appends in flight no longer filled the link. The bounds are the same. |
+| `TestTheScarceResourceSetsTheRate` | It warms up for 2 s, not 0.5. | It measured while writers were still changing routes, and another seed failed it before this change too. The bounds are the same. |
 | `TestInspectTellsDamageFromWhatIsOrdinary` | A flipped bit in the last write is now damage. The torn tail is staged with the manifest from before that write. | The old row asserted the bug. |
 | rehearsals in the simulator | The manifest that follows frames is rehearsed at 1 operation in 300, not 48. | Every flush now has one. Damage is also aimed at the last write. |
 

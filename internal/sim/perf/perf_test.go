@@ -89,7 +89,8 @@ func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
 
 // Whichever resource is scarce sets the rate, and the report shows which it was.
 func TestTheScarceResourceSetsTheRate(t *testing.T) {
-	const flood = "seconds = 1\nwarmup_seconds = 0.5\n[[producers]]\ncount = 20\nin_flight = 25\n"
+	// The writers take over a second to settle on their routes, and until then no one resource is full.
+	const flood = "seconds = 1\nwarmup_seconds = 2\n[[producers]]\ncount = 20\nin_flight = 25\n"
 	for _, test := range []struct {
 		setting string
 		ceiling float64 // Every append must pass once through that resource, on three of the five voters at least.
@@ -101,8 +102,7 @@ func TestTheScarceResourceSetsTheRate(t *testing.T) {
 		{"processor.order_us=100", 10e3, func(u report.Usage) float64 { return u.ThreadBusy }},
 	} {
 		t.Run(test.setting, func(t *testing.T) {
-			// With slower syncs, the limit on appends in flight would be the scarce resource.
-			result := passes(t, options(t, parse(t, flood), 0, "rack", "disk.sync_ms=1", test.setting))
+			result := passes(t, options(t, parse(t, flood), 0, "rack", test.setting))
 			within(t, "the rate", result.EntriesPerSecond, test.ceiling/10, test.ceiling*1.05)
 			var busiest float64
 			for _, usage := range result.Simulated.Nodes {
