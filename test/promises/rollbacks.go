@@ -95,7 +95,7 @@ func manifestTimes(n *node) (times string) {
 func setAside(n *node) bool {
 	entries, _ := os.ReadDir(n.data())
 	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
-		return !slices.ContainsFunc([]string{"manifest", "checkpoint-?", "[0-9]*[0-9].segment", "blank"}, func(pattern string) bool {
+		return !slices.ContainsFunc([]string{"manifest", "generation-*", "checkpoint-?", "[0-9]*[0-9].segment", "blank"}, func(pattern string) bool {
 			match, _ := filepath.Match(pattern, e.Name())
 			return match
 		})
