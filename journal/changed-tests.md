@@ -193,6 +193,8 @@ These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be chec
 archive a marker first. The second requires that the marker is all that the archive has, where it required that it had nothing.
 The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is where deletion is decided, and `no-scrub` follows a renamed call.
 
+## The generation file
+
 [L6](L6-backup-copied-over-the-files.md) changed two more. `TestAnIdleStoreFormatsAsMuchAsItWillKeep` counts one more file.
 `TestATornManifestLeavesThePreviousOne` now dies before the manifest's sync, as a power loss that tears it must. It used to spoil both copies after the flush
 had ended, which is damage, and is now noticed.
