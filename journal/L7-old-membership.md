@@ -9,7 +9,8 @@ later. A replica that was told of its removal recorded nothing. No rule of elect
 **The fix.** Each replica keeps an [anchor](../docs/architecture.md#the-anchor) off its data disk: its latest acknowledgement, and whether it
 has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` only keeps the file.
 
-- It holds what a leader's sighting would, and not the replica's term. A term that nobody else heard of could accuse a rebuilt disk.
+- It names an acknowledged frame, and not the replica's term. A term that nobody else heard of could accuse a rebuilt disk.
+- The frame's term is compared too. An image may hold a longer tail, which the leader of the same term then cut off.
 - The manifest names its anchor by a random ID. A plain flag would not do: the anchor that replaces a missing one knows nothing, and
   would speak for an old disk at the next start.
 - The verdict "missing" is not saved, but reached anew at each start. So putting the file back undoes it, and so does `tideline vouch`.
@@ -25,4 +26,5 @@ has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` onl
 take some of its time. One more field in the manifest and in `Status`. A lost anchor now counts as a lost disk, so three of them stop the cluster until the operator
 vouches. A directory from an earlier release is taken on trust once.
 
-**What is left.** Machines that are rolled back with their anchors: see the README. The refusal of risky growth stays for their sake.
+**What is left.** Machines that are rolled back with their anchors: see the README. A replica that counts only because it elected the leader moves its
+anchor once it is admitted, which is a heartbeat after the first commit. The refusal of risky growth stays for their sake.

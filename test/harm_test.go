@@ -82,7 +82,7 @@ func (c cluster) image(node *local.Node) (path string) {
 	return path
 }
 
-func anchorOf(node *local.Node) string { return node.Config.DataDir + ".anchor" }
+func anchorOf(node *local.Node) string { return node.Config.AnchorFile }
 
 func archivedAnchorOf(node *local.Node) string {
 	return filepath.Join(node.Config.Archive.Dir, store.AnchorName(store.Owner{Cluster: node.Config.Cluster, Node: node.ID()}))

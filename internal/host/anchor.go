@@ -105,7 +105,7 @@ func Vouch(settings config.Config) (string, error) {
 		return "", fmt.Errorf("%s does not hold this replica's log", settings.DataDir)
 	}
 	hard := survey.Manifest.Hard.Restarted(survey.Last)
-	if hard.Standing == wire.Lost || file.Found.Reached.Compare(hard.Reached) > 0 {
+	if hard.Standing == wire.Lost || file.Found.Accuses(hard, survey.Last) {
 		return "", errors.New("this disk is known to have lost something, so nobody can vouch for it. Start enough intact " +
 			"replicas to rebuild it, or see 'A lost majority' in the runbook")
 	}

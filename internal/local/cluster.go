@@ -190,6 +190,7 @@ func (c *Cluster) configure(cluster wire.ClusterID, port int, id wire.NodeID, se
 	settings := config.Default()
 	settings.Cluster, settings.Member, settings.Members = cluster, memberAt(port, id), slices.Clone(seeds)
 	settings.DataDir, settings.PIDFile = nodeName(id), nodeName(id)+".pid"
+	settings.AnchorFile = nodeName(id) + ".anchor" // So that all of the cluster is in its directory.
 	settings.Archive.Dir, settings.RetainMB, settings.Prewarm = "archive", c.options.RetainMB, c.options.Prewarm
 	if c.options.Faults {
 		settings.Testing.FaultAddr = address(port, faultPorts, id)

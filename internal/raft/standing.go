@@ -43,14 +43,15 @@ func (n *Node) recordSighting(sighting wire.Sighting) {
 	}
 }
 
-// Acknowledged is the replica's sighting of its own disk: the term and position of its latest acknowledgement while it was
-// Proven. An intact disk has reached that at every later start. It is zero until this run has made one.
+// Acknowledged is the replica's sighting of its own disk: the last frame that it acknowledged while it was Proven, in that
+// frame's own term. An intact disk has reached that at every later start. It is zero until this run has made one.
 func (n *Node) Acknowledged() wire.Mark { return n.acknowledged }
 
 // noteAcknowledged must be called only while the hard state is durable.
 func (n *Node) noteAcknowledged(match wire.Position) {
-	if n.hard.Standing == wire.Proven && match != 0 {
-		n.acknowledged = wire.Mark{Term: n.hard.Term, End: match}
+	mark := wire.Mark{Term: n.hard.Term, End: match}
+	if n.hard.Standing == wire.Proven && match != 0 && mark != n.acknowledged && n.log.Passes(mark) {
+		n.acknowledged = mark
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"tideline/internal/wire"
 )
 
-// checkAnchor sees that the anchor covers every acknowledgement that counts. So the only rollback of a disk that it can
+// checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. So the only rollback of a disk that it can
 // miss is one into the moment before a power cut.
 func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
@@ -16,7 +16,8 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		if !isAck || envelope.Standing != wire.Proven {
 			continue
 		}
-		if acked := (wire.Mark{Term: envelope.Term, End: ack.Match}); ack.Match != 0 && acked.Compare(effects.Anchor.Reached) > 0 {
+		acked := w.ledger.MarkAt(envelope.Term, ack.Match)
+		if acked.Term == envelope.Term && acked.Compare(effects.Anchor.Reached) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, effects.Anchor.Reached)
 		}
 	}
@@ -28,7 +29,8 @@ func (n *node) isBehindAnchor() bool {
 	if err != nil || survey == nil {
 		return false
 	}
-	return n.Anchor().Reached.Compare(survey.Manifest.Hard.Restarted(survey.Last).Reached) > 0
+	anchored, hard := n.Anchor().Reached, survey.Manifest.Hard.Restarted(survey.Last)
+	return anchored.Compare(hard.Reached) > 0 || hard.Term == anchored.Term && survey.Last.Term < anchored.Term
 }
 
 // loseAnchor leaves the disk as it is, but nobody can know that.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tideline/internal/notice"
+	"tideline/internal/raft"
 	"tideline/internal/wire"
 )
 
@@ -17,7 +18,7 @@ type Anchor struct {
 	// ID is in the manifest too. It is drawn anew when an anchor has gone missing, so that the new one, which knows nothing
 	// yet, does not speak for the old disk. It is 0 only in the anchor that is missing.
 	ID uint64
-	// Reached is the replica's latest acknowledgement while it was Proven: the term, and the position.
+	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
 	Reached wire.Mark
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
@@ -28,6 +29,14 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	wire.Uint(c, &a.ID)
 	a.Reached.Fields(c)
 	c.Bool(&a.Removed)
+}
+
+// Accuses reports whether a disk has lost something, given its restarted hard state and where its log ends. Only a leader of a
+// later term can have taken the anchor's frame out of the log. Positions alone would not tell: an old disk may have a longer
+// tail, which the anchor's leader then cut off.
+func (a Anchor) Accuses(hard raft.HardState, last wire.Mark) bool {
+	lacksFrame := hard.Term <= a.Reached.Term && a.Reached.Compare(last) > 0
+	return lacksFrame || a.Reached.Compare(hard.Reached) > 0
 }
 
 // AnchorsFolder is where the archive has copies of anchors. It is apart from the clusters' folders, which hold only their logs.
@@ -51,9 +60,9 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
 	case m.Hard.Standing == wire.Lost:
-	case anchor.Reached.Compare(m.Hard.Reached) > 0:
+	case anchor.Accuses(m.Hard, m.Floor):
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
-			"it will not vote or answer readers until it is rebuilt", m.Hard.Reached, anchor.Reached)
+			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Reached)
 		m.Hard.Standing = wire.Lost
 	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+

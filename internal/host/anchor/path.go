@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tideline/internal/config"
+	"tideline/internal/wire"
 )
 
 // Path is where a replica keeps its anchor. Unless its config says, that is one of three places: beside the data directory,
@@ -38,9 +39,11 @@ func defaultPlaces(settings config.Config, data string) []string {
 	} else if home := os.Getenv("HOME"); home != "" {
 		directories = append(directories, filepath.Join(home, ".local", "state", "tideline"))
 	}
+	// Trials on one machine may use a cluster's ID again, each with a data directory of its own.
+	name := fmt.Sprintf("%v-%d-%08x.anchor", settings.Cluster, settings.ID, wire.Checksum([]byte(data)))
 	places := []string{data + ".anchor"}
 	for _, directory := range directories {
-		path, err := filepath.Abs(filepath.Join(directory, fmt.Sprintf("%v-%d.anchor", settings.Cluster, settings.ID)))
+		path, err := filepath.Abs(filepath.Join(directory, name))
 		if directory != "" && err == nil && !isWithin(path, data) {
 			places = append(places, path)
 		}
