@@ -72,14 +72,25 @@ func (l *leader) established() bool { return l.log.Commit().End > l.termStart }
 // Propose seals the commands, which hold this many entries, as the log's next frame.
 func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
 	assert.That(n.Role() == wire.Leader, "only a leader proposes")
-	last, size := n.log.Last(), wire.StampBytes+wire.FrameHeaderBytes
+	size := wire.StampBytes + wire.FrameHeaderBytes
 	for _, command := range commands {
 		size += wire.EstimateSize(command)
 	}
+	size = wire.WholeBlocks(size)
+	// A full disk could not write a frame that overruns its file, nor anything after it, such as the record that frees room.
+	// So it begins the next segment, unless it opens the term: that frame says how the leader was elected.
+	last := n.log.Last()
+	overruns := int(last.End.Within())+size > n.config.FileBytes
+	if overruns && size > wire.BlockBytes && size <= n.config.FileBytes && last.Term == n.hard.Term {
+		n.seal(nil, 0, true)
+	}
+	return n.seal(commands, entries, int(n.log.Last().End.Within())+size >= n.config.SegmentBytes)
+}
+
+func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
 	frame := wire.SealFrame(wire.FrameHeader{
-		Cluster: n.config.Cluster, Term: n.hard.Term, After: last, Commit: n.log.Commit().End,
-		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall,
-		EndsSegment: last.End.Within()+int64(wire.WholeBlocks(size)) >= int64(n.config.SegmentBytes),
+		Cluster: n.config.Cluster, Term: n.hard.Term, After: n.log.Last(), Commit: n.log.Commit().End,
+		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
 	}, commands)
 	n.log.append(frame)
 	n.storage.Append(frame)

@@ -24,6 +24,8 @@ type Config struct {
 	Follow wire.NodeID
 
 	SegmentBytes int
+	// FileBytes is the room that a disk reserves for a segment.
+	FileBytes int
 	WindowBytes  int
 	MessageBytes int
 	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.

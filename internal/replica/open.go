@@ -70,7 +70,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.node = raft.New(raft.Config{
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
-		SegmentBytes: limits.SegmentBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		Timers: timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),

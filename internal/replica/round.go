@@ -127,7 +127,7 @@ func (r *Replica) sealRound() bool {
 		}
 		w.window.Add(&next.flight, head.size)
 		size += head.size
-		decision, hold := r.decide(head, hasRoom)
+		decision, hold := r.decide(head, hasRoom, wire.MaxFrameBytes-room)
 		if decision.Command != nil {
 			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries
 			commandBytes := wire.EstimateSize(decision.Command)
@@ -210,8 +210,20 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 	return append(commands, w.planner.IndexBlocks(r.config.Limits.FrameBytes/4)...)
 }
 
+// reserveAdmits lets consumer groups go on while the disks are full, in the room that the current segment already has. They
+// never end it, so the rest is left for elections and for the records that free room. Offsets stop first, since a group
+// that cannot save its roster cannot read at all.
+func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
+	limit := r.config.Limits.SegmentBytes * 3 / 4
+	if len(change.Roster) > 0 {
+		limit = r.config.Limits.SegmentBytes * 7 / 8
+	}
+	end := r.node.Log().Last().End
+	return r.store.HasRoom(end) && int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
+}
+
 // decide returns a write's decision, and whether it must be held for its round rather than being answered elsewhere.
-func (r *Replica) decide(w write, hasRoom bool) (decision state.Decision, hold bool) {
+func (r *Replica) decide(w write, hasRoom bool, frameBytes int) (decision state.Decision, hold bool) {
 	switch request := w.request.(type) {
 	case *wire.AppendRequest:
 		decision = r.writes.planner.Append(request, hasRoom)
@@ -220,7 +232,7 @@ func (r *Replica) decide(w write, hasRoom bool) (decision state.Decision, hold b
 	case *wire.TopicRequest:
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:
-		decision = r.writes.planner.Group(request, hasRoom)
+		decision = r.writes.planner.Group(request, hasRoom || r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.HandoverRequest:

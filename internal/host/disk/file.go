@@ -68,7 +68,7 @@ func (f *file) allocate(size int64) error {
 		return err
 	}
 	if info.Size() >= size {
-		return f.reserve(size) // It will not grow, so writes may go on. But a copy of a file can have holes.
+		return f.reserve(info, size) // It will not grow, so writes may go on. But a copy of a file can have holes.
 	}
 	f.growing.Lock()
 	defer f.growing.Unlock()
@@ -76,14 +76,23 @@ func (f *file) allocate(size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := f.reserve(size); err != nil {
+	if err := f.reserve(before, size); err != nil {
 		return errors.Join(err, f.handle.Truncate(before.Size()))
 	}
 	return nil
 }
 
-func (f *file) reserve(size int64) error {
-	err := f.control("allocate", func(descriptor int) error { return reserve(descriptor, size) })
+// reserve does not ask for room that the file has. XFS wants the whole range to be free, so a full disk would refuse.
+func (f *file) reserve(info os.FileInfo, size int64) error {
+	const statBlockBytes = 512
+	var from int64
+	if status, known := info.Sys().(*syscall.Stat_t); known && status.Blocks*statBlockBytes >= info.Size() {
+		from = info.Size() // It has no holes.
+	}
+	if from >= size {
+		return nil
+	}
+	err := f.control("allocate", func(descriptor int) error { return reserve(descriptor, from, size) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		return f.appendZeros(size)
 	}

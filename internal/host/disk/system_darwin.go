@@ -12,7 +12,7 @@ func bypassCache(descriptor int) error {
 	return err
 }
 
-func reserve(int, int64) error { return errors.ErrUnsupported }
+func reserve(int, int64, int64) error { return errors.ErrUnsupported }
 
 func renameUnlessTaken(from, to string) error { return unix.RenamexNp(from, to, unix.RENAME_EXCL) }
 

@@ -1,0 +1,133 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+const crampedSegment = 32 * wire.BlockBytes
+
+// cramped is three replicas that keep two segments, and whose archive is down until it is mended.
+type cramped struct {
+	*testing.T
+	lockstep.Cluster
+	disks   []*disk.Disk
+	archive *disk.Archive
+}
+
+func newCramped(t *testing.T) *cramped {
+	c := &cramped{T: t, archive: disk.NewArchive(1)}
+	for i := range 3 {
+		config := configFor(wire.NodeID(i + 1))
+		config.HasArchive, config.RetainBytes = true, 2*crampedSegment
+		config.Limits.SegmentBytes, config.Limits.FrameBytes, config.Limits.CacheBytes = crampedSegment, wire.BlockBytes, crampedSegment
+		c.disks = append(c.disks, disk.New(uint64(i)))
+		check(t, replica.Found(c.disks[i], config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
+		check(t, c.Start(config, store.Devices{Disk: c.disks[i], Archive: c.archive}))
+	}
+	check(t, c.Wait(3*time.Second))
+	c.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	c.growTo(6, 0)
+	check(t, c.Wait(30*time.Second)) // For checkpoints.
+	return c
+}
+
+func (c *cramped) leader() *wire.Status {
+	for _, m := range c.Members {
+		if status := m.Status(); status.Role == wire.Leader {
+			return status
+		}
+	}
+	return new(wire.Status)
+}
+
+func (c *cramped) try(request wire.Write) wire.Code {
+	c.Helper()
+	results, err := c.Write(request)
+	check(c.T, err)
+	return results[0].Code
+}
+
+func (c *cramped) append(bytes int) wire.Code {
+	return c.try(lockstep.Append("", 0, "s", make([]byte, bytes)))
+}
+
+func (c *cramped) growTo(segment wire.Segment, within int) {
+	for c.leader().Commit < segment.Start()+wire.Position(within) {
+		if code := c.append(0); code != wire.OK {
+			c.Fatalf("an append gave %v", code)
+		}
+	}
+}
+
+func (c *cramped) fill(which ...int) {
+	for _, i := range which {
+		c.disks[i].Capacity = c.disks[i].Used()
+	}
+}
+
+// resumes mends the archive, and reports whether appends are then saved again.
+func (c *cramped) resumes() bool {
+	c.archive.Before = nil
+	check(c.T, c.Wait(time.Minute))
+	return c.leader().Node != 0 && c.append(0) == wire.OK
+}
+
+func TestALargeAppendDoesNotBlockTheCureOfFullDisks(t *testing.T) {
+	c := newCramped(t)
+	c.growTo(6, crampedSegment*3/4)
+	c.fill(0, 1, 2)
+	if code := c.append(crampedSegment * 3 / 4); code != wire.OK {
+		t.Errorf("an append for which the spare segments have room gave %v", code)
+	}
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
+	c := newCramped(t)
+	c.fill(0, 1, 2)
+	for c.append(0) == wire.OK {
+	}
+	saved := func(group wire.Group) (count int) {
+		request := wire.GroupRequest{Term: c.leader().Term, ChangeGroup: wire.ChangeGroup{Name: "g", Group: group}}
+		for count < 1000 && c.try(new(request)) == wire.OK {
+			count++
+		}
+		return count
+	}
+	segment := c.leader().Commit.Segment()
+	offsets, rosters := saved(wire.Group{Bookmarks: []wire.Bookmark{{Topic: "s"}}}), saved(wire.Group{Roster: []byte("r")})
+	if end := c.leader().Commit; offsets == 0 || rosters == 0 || end.Segment() != segment {
+		t.Errorf("%d offsets and then %d rosters were saved, from segment %d to %v", offsets, rosters, segment, end)
+	}
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+// The follower has used its last room, so it can hear what is archived only from a snapshot, for which it has no room.
+func TestAFullFollowerDropsWhatASnapshotSaysIsArchived(t *testing.T) {
+	c := newCramped(t)
+	follower := int(c.leader().Node) % 3
+	c.fill(follower)
+	c.growTo(12, 0)
+	for i := range 300 {
+		c.try(lockstep.Append("", 0, fmt.Sprint("stream number ", i), nil))
+	}
+	if !c.resumes() {
+		t.Fatal("a majority has room, and takes no append")
+	}
+	check(t, c.Wait(time.Minute))
+	if status := c.Members[follower].Status(); status.DiskFull || status.Entries != c.leader().Entries {
+		t.Errorf("the follower has %d of %d entries, and keeps the segments from %d", status.Entries, c.leader().Entries, status.FirstLocal)
+	}
+}
