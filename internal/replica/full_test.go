@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -92,6 +93,21 @@ func TestALargeAppendDoesNotBlockTheCureOfFullDisks(t *testing.T) {
 	}
 }
 
+// The burst is more than the spare segments hold, and comes before any replica has found that its disk is full.
+func TestABurstOfAppendsDoesNotUseUpTheReserve(t *testing.T) {
+	c := newCramped(t)
+	c.fill(0, 1, 2)
+	var burst []wire.Write
+	for range 40 {
+		burst = append(burst, lockstep.Append("", 0, "s", make([]byte, crampedSegment/8)))
+	}
+	_, err := c.Write(burst...)
+	check(t, err)
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
 func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
 	c := newCramped(t)
 	c.fill(0, 1, 2)
@@ -111,6 +127,16 @@ func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
 	}
 	if !c.resumes() {
 		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+// A file holds one segment and a little more, so nothing reserves room for an append that is larger than that.
+func TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCramped(t)
+	c.fill(0, 1, 2)
+	if _, err := c.Write(lockstep.Append("", 0, "s", make([]byte, 2*crampedSegment))); err != nil || !c.resumes() {
+		bug.Errorf("the log stopped behind a frame that no disk has room for")
 	}
 }
 

@@ -72,7 +72,8 @@ func (r *Replica) sealRounds() {
 func (r *Replica) logHasRoom() bool {
 	limits, log := r.config.Limits, r.node.Log()
 	frames, bytes := log.Uncommitted()
-	diskKeepsUp := r.store.HasRoom(log.Last().End) || r.node.OutOfRoom() // Without room, writes are decided as refusals.
+	// Writes never outrun the reserve, which must hold the records that free room. Without room they are decided as refusals.
+	diskKeepsUp := r.store.HasRoom(log.Last().End) && r.store.HasReserve() || r.node.OutOfRoom()
 	worthAFrame := frames < limits.FramesInFlight || r.writes.queue.bytes >= limits.FrameBytes
 	return bytes < limits.UncommittedBytes && len(r.writes.rounds) < maxRounds && diskKeepsUp && worthAFrame
 }

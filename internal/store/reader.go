@@ -133,7 +133,8 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 		r.Damaged, s.tried = append(r.Damaged, segment), false
 	}
 	archived := segment < r.Archived
-	if r.Devices.Archive == nil || !archived && r.Missing.Overlaps(WholeSegment(segment)) {
+	// A full disk may have dropped a segment before its own state says that it is archived.
+	if r.Devices.Archive == nil || !archived && (segment < r.First || r.Missing.Overlaps(WholeSegment(segment))) {
 		return fmt.Errorf("segment %d on this replica: %w", segment, cmp.Or(s.err, ErrDamaged))
 	}
 	if !archived {

@@ -35,6 +35,10 @@ func (s *Store) sparesReady() bool {
 	return s.prepared.holds(current) && s.prepared.holds(current+spareSegments)
 }
 
+// HasReserve reports whether a whole segment is allocated beyond the one being written. Until the store has tried, it
+// cannot know whether the disk is full.
+func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() + 1) }
+
 func (s *Store) setFull(full bool) {
 	if full && !s.full {
 		s.board.Warn(notice.DiskFilled, "the disk is full; appends are refused unless a majority has room")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/notice"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -26,6 +27,8 @@ type dropping struct {
 	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
 	running int
 	vouched []vouch // The latest that other replicas have read back.
+	// unsaved is from the latest snapshot that the disk had no room for.
+	unsaved state.Summary
 }
 
 type pendingDrop struct {
@@ -42,17 +45,28 @@ type vouch struct {
 	until   time.Duration
 }
 
+// furthestKnown is the latest that this replica knows of the committed log. A full disk can take neither frames nor a
+// snapshot, so it would never make room if it went only by what it has applied.
+func (u *Upkeep) furthestKnown() *state.Summary {
+	unsaved := &u.dropping.unsaved
+	if unsaved.Mark.End > u.State.Mark.End && unsaved.History.Passes(u.State.Mark, unsaved.Mark.End) {
+		return unsaved
+	}
+	return &u.State.Summary
+}
+
 // retainedFrom is the oldest segment that the retention size still covers.
 func (u *Upkeep) retainedFrom() wire.Segment {
 	if u.config.RetainBytes == 0 {
 		return 0
 	}
-	return u.State.RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
+	return u.furthestKnown().RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
 }
 
 // droppable is the segment before which this replica need keep nothing. Only the committed log can allow that.
 func (u *Upkeep) droppable() wire.Segment {
-	return max(u.State.Deleted, min(u.State.Archived, u.retainedFrom()))
+	known := u.furthestKnown()
+	return max(known.Deleted, min(known.Archived, u.retainedFrom()))
 }
 
 func (u *Upkeep) dropOld() {
@@ -78,7 +92,7 @@ func (u *Upkeep) dropOld() {
 }
 
 func (u *Upkeep) mayDrop(segment wire.Segment) bool {
-	if segment < u.State.Deleted || u.config.Node.IsRelay() { // Nothing relies on a relay's copy.
+	if segment < u.furthestKnown().Deleted || u.config.Node.IsRelay() { // Nothing relies on a relay's copy.
 		return true
 	}
 	p := u.pendingDrop(segment)
@@ -127,7 +141,7 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
 		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
-	case u.State.ArchiveID == 0 || len(u.held(p.segment)) == 0:
+	case u.furthestKnown().ArchiveID == 0 || len(u.held(p.segment)) == 0:
 	case vouched && !p.failed:
 		u.check(p, nil)
 	case backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment):
@@ -142,8 +156,9 @@ func (u *Upkeep) isOwnTurn(segment wire.Segment) bool {
 }
 
 func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
-	d, reader := &u.dropping, u.archiveReader()
-	check := store.Check{Segment: p.segment, ID: u.State.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
+	d, known := &u.dropping, u.furthestKnown()
+	reader := store.ArchiveReader{History: known.History, Hashes: known.Hashes, Cache: u.archiving.hashCache}
+	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
 	p.busy = true
 	d.running++
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {

@@ -81,6 +81,9 @@ func (u *Upkeep) install() {
 		return result, err
 	}, func(result installed, err error) {
 		u.receiving, k.writing = nil, false
+		if errors.Is(err, store.ErrNoSpace) {
+			u.dropping.unsaved = result.state.Summary
+		}
 		if errors.Is(err, wire.ErrMalformed) || !u.Store.Check(err) {
 			k.retryAt = u.now + u.config.Retry
 			return
