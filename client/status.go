@@ -31,6 +31,7 @@ type ReplicaStatus struct {
 	Clients uint64
 
 	MissingBytes uint64 // About how much older log it has yet to fill in or repair.
+	Unfound      []Loss // The parts of that which it has looked for everywhere, in vain.
 	FirstLocal   uint64 // It has dropped the segments before this one.
 	Archived     uint64 // The archive holds the segments before this one.
 	DiskFull     bool
@@ -56,6 +57,9 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 		AnchorSharesDevice: s.AnchorSharesDevice,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
+	for _, span := range s.Unfound {
+		status.Unfound = append(status.Unfound, Loss{span})
+	}
 	return status, nil
 }
 

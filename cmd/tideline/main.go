@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newVouchCommand(),
 		newRestoreCommand(),
 		newForceRestartCommand(),
+		newGiveUpCommand(),
 		newBenchCommand(),
 		newSimCommand(),
 		newVersionCommand(),

@@ -102,6 +102,9 @@ func notesOn(node client.Node, cluster client.Status) string {
 	if missing := node.Status.MissingBytes; missing > 0 {
 		notes = append(notes, fmt.Sprintf("%s to fill in", megabytes(missing)))
 	}
+	if len(node.Status.Unfound) > 0 {
+		notes = append(notes, fmt.Sprintf("cannot find %v", node.Status.Unfound[0]))
+	}
 	if node.Status.DiskFull {
 		notes = append(notes, "disk full")
 	}

@@ -68,7 +68,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}
-	case *wire.HandoverRequest, *wire.MemberRequest:
+	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
 		if !r.Admin.CoverEverything() {
 			return "administer the cluster"
 		}

@@ -66,6 +66,7 @@ const (
 	FilledFromPeer        Name = "fill.from-peer"
 	FilledFromArchive     Name = "fill.from-archive"
 	FillFinished          Name = "fill.finished"
+	FillStuck             Name = "fill.stuck"
 	SegmentArchived       Name = "archive.verified"
 	ArchiveFailed         Name = "archive.failed"
 	ArchiveDamaged        Name = "archive.damaged"

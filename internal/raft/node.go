@@ -25,7 +25,7 @@ type Config struct {
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.
-	FileBytes int
+	FileBytes    int
 	WindowBytes  int
 	MessageBytes int
 	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.

@@ -68,6 +68,23 @@ func (r *Replica) changeMembers(request *wire.MemberRequest) state.Decision {
 	return state.Decision{}
 }
 
+// giveUp may use the reserve, since a loss stops the archiving that would free a full disk. The operator has asked the other
+// replicas, and the leader vouches for itself.
+func (r *Replica) giveUp(span wire.Span) state.Decision {
+	lacks := append(r.upkeep.Unfound(), wire.Span{To: r.store.Manifest().First.Start()})
+	switch {
+	case span.From >= span.To || span.From%wire.BlockBytes != 0 || span.To%wire.BlockBytes != 0:
+		return refuse(wire.Invalid, "that is no part of the log")
+	case r.state.GivenUp.Skip(span.From) >= span.To:
+		return state.Decision{}
+	case lacks.Skip(span.From) < span.To:
+		return refuse(wire.Unsafe, fmt.Sprintf("the leader has some of the log from %v to %v, or may yet find it", span.From, span.To))
+	case !r.store.HasRoom(r.node.Log().Last().End):
+		return state.RefuseFull()
+	}
+	return state.Decision{Command: &wire.GiveUp{Span: span}}
+}
+
 func refuse(code wire.Code, detail string) state.Decision {
 	return state.Decision{Result: wire.Result{Code: code, Detail: detail}}
 }

@@ -236,6 +236,8 @@ func (r *Replica) decide(w write, hasRoom bool, frameBytes int) (decision state.
 		decision = r.writes.planner.Group(request, hasRoom || r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
+	case *wire.GiveUpRequest:
+		decision = r.giveUp(request.Span)
 	case *wire.HandoverRequest:
 		r.handOver(w, request)
 		return decision, false

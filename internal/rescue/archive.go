@@ -140,15 +140,17 @@ func (s *shelf) end() (end wire.Segment) {
 	return end
 }
 
-// readSegment returns all of a segment's frames, which must form a chain and each pass the check.
-func (s *shelf) readSegment(segment wire.Segment, check func(wire.Frame) bool) (frames []wire.Frame, err error) {
+// readSegment returns all of a segment's frames, which must each pass the check, and form a chain but for what was given up.
+func (s *shelf) readSegment(segment wire.Segment, givenUp wire.Spans, check func(wire.Frame) bool) (frames []wire.Frame, err error) {
 	read, rest := store.UnverifiedArchive(s.archive, s.lineage), store.WholeSegment(segment)
 	sealer := s.lineage.ReignEnding(rest.To).Cluster
-	for failures := 0; rest.From < rest.To; {
+	for failures := 0; givenUp.Skip(rest.From) < rest.To; {
+		rest.From = givenUp.Skip(rest.From)
 		before := rest.From
 		rest.From, err = read.Scan(rest, chunkBytes, func(frame wire.Frame, _ []byte) bool {
-			good := check(frame) && (len(frames) == 0 || frame.After() == frames[len(frames)-1].Mark()) &&
-				(frame.Cluster() == sealer || s.lineage.Holds(frame))
+			follows := len(frames) == 0 || frame.After() == frames[len(frames)-1].Mark() ||
+				givenUp.Overlaps(frame.Start()-1, frame.Start())
+			good := check(frame) && follows && (frame.Cluster() == sealer || s.lineage.Holds(frame))
 			if good {
 				frames = append(frames, frame)
 			}

@@ -15,6 +15,7 @@ type Report struct {
 	Copied   bool
 	Members  []wire.Member
 	History  wire.History
+	GivenUp  wire.Spans
 
 	Last      wire.Mark
 	Commit    wire.Position
@@ -88,6 +89,7 @@ func (r *Report) summarise(survey *store.Survey) error {
 			r.Committed = log.Entries()
 		}
 	}
+	r.GivenUp = log.GivenUp
 	r.Members, r.History, r.Entries, r.Archived = log.Membership.Members, log.History, log.Entries(), log.Archived
 	return nil
 }
@@ -129,6 +131,9 @@ func (r *Report) unlisted(unread store.Range) store.Ranges {
 	rest := store.Ranges{unread}
 	for _, gap := range r.Manifest.Missing {
 		rest = rest.Without(gap)
+	}
+	for _, span := range r.GivenUp {
+		rest = rest.Without(store.Range(span))
 	}
 	return rest
 }

@@ -79,7 +79,7 @@ func (r *replay) findStart() error {
 func (r *replay) bearsOut(start *state.State) error {
 	last := (start.Mark.End - 1).Segment()
 	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
-		frames, err := r.readSegment(segment, func(frame wire.Frame) bool {
+		frames, err := r.readSegment(segment, start.GivenUp, func(frame wire.Frame) bool {
 			return frame.Start() >= start.Mark.End || start.History.Holds(frame)
 		})
 		if err != nil {
@@ -97,7 +97,7 @@ func (r *replay) bearsOut(start *state.State) error {
 func (r *replay) applySegments() error {
 	for log := r.salvage.State; r.hasSegment(log.Mark.End.Segment()); {
 		segment := log.Mark.End.Segment()
-		frames, err := r.readSegment(segment, func(frame wire.Frame) bool {
+		frames, err := r.readSegment(segment, log.GivenUp, func(frame wire.Frame) bool {
 			return frame.Start() != log.Mark.End || frame.After() == log.Mark
 		})
 		if errors.Is(err, store.ErrDamaged) && log.Mark.End == segment.Start() {

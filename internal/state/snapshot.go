@@ -133,6 +133,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	if version >= 3 {
 		s.Hashes.Fields(c)
 		s.Sizes.Fields(c)
+		wire.List(c, (*[]wire.Span)(&s.GivenUp))
 		wire.Uint(c, &s.ArchiveID)
 		wire.List(c, (*[]wire.Consent)(&s.Consents))
 		wire.Uint(c, &s.Digest)

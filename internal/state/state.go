@@ -11,6 +11,7 @@
 package state
 
 import (
+	"slices"
 	"strconv"
 
 	"tideline/internal/assert"
@@ -34,6 +35,8 @@ type Summary struct {
 
 	ArchiveID wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
 	Consents  Consents       // To deletion.
+
+	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
 	Hashes hashtree.Tree // Of the archived segments.
 	Sizes  Sizes         // Of the latest segments.
@@ -251,6 +254,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.ArchiveID = command.ID
 	case *wire.Consent:
 		s.Consents = s.Consents.With(*command)
+	case *wire.GiveUp:
+		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
 	case *wire.Deleted:
 		s.Deleted = max(s.Deleted, command.Before)
 	}

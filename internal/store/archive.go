@@ -64,6 +64,8 @@ type Upload struct {
 	Hashes hashtree.Tree
 	// Mending says that the log already records the segment as archived.
 	Mending bool
+	// GivenUp is the parts of the log that are left out. The object has zeros there.
+	GivenUp wire.Spans
 	// Cached may give the frames that end the segment, to spare reading them from the disk.
 	Cached []wire.Frame
 	// State, if not nil, is an encoded state to upload as well. Its log ends at StateEnd.
@@ -97,9 +99,14 @@ func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
 			return record, err
 		}
 	}
-	segment := slotParts(frames, unsigned)
+	segment := objectOf(frames)
 	list := blockListOf(segment)
 	record.Hash = wire.HashOf(list)
+	if u.Mending && u.leavesOut() {
+		if err := u.checkIsRecorded(devices.Archive, record.Hash); err != nil {
+			return record, err
+		}
+	}
 
 	// The segment goes last, so that a restore which finds it also finds what goes with it.
 	var objects []object
@@ -129,7 +136,45 @@ type object struct {
 	content Parts
 }
 
+// objectOf lays out the frames of a segment at their positions. It is never empty, which would look like absence.
+func objectOf(frames []wire.Frame) (object Parts) {
+	if len(frames) == 0 {
+		return Parts{zeros[:]}
+	}
+	var end int64
+	for len(frames) > 0 {
+		run := 1
+		for run < len(frames) && frames[run].Start() == frames[run-1].End() {
+			run++
+		}
+		for ; end < frames[0].Start().Within(); end += wire.BlockBytes {
+			object = append(object, zeros[:])
+		}
+		object = append(object, slotParts(frames[:run], unsigned)...)
+		end = frames[run-1].End().Within()
+		frames = frames[run:]
+	}
+	return object
+}
+
+func (u Upload) leavesOut() bool {
+	return u.GivenUp.Overlaps(u.Segment.Start(), (u.Segment + 1).Start())
+}
+
+// checkIsRecorded keeps a segment that was archived whole from being replaced by a part of it, which no reader would accept.
+func (u Upload) checkIsRecorded(archive Archive, hash wire.Hash) error {
+	if reader := (ArchiveReader{History: u.History, Hashes: u.Hashes}); u.Hashes.Covers(u.Segment) {
+		if recorded, err := reader.SegmentHash(archive, u.Segment); err != nil || recorded == hash {
+			return err
+		}
+	}
+	return errors.New("a part of it was given up after it was archived, so only a backup can mend it")
+}
+
 func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
+	if u.leavesOut() {
+		u.Cached = nil // Every replica must write the same bytes, whatever it remembers.
+	}
 	for _, frame := range u.Cached { // This copy will be the only one, and must not replace a good one.
 		if _, err := wire.ParseFrame(frame); err != nil {
 			return nil, fmt.Errorf("a frame has changed in memory: %w", err)
@@ -140,12 +185,18 @@ func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
 		rest.To = u.Cached[0].Start()
 	}
 	var frames []wire.Frame
-	for ; rest.From < rest.To; rest.From = frames[len(frames)-1].End() {
-		more, err := OnDisk(disk).Frames(u.History, rest, u.ChunkBytes)
-		if err != nil {
+	for rest.From = u.GivenUp.Skip(rest.From); rest.From < rest.To; rest.From = u.GivenUp.Skip(rest.From) {
+		var err error
+		rest.From, err = OnDisk(disk).Scan(rest, u.ChunkBytes, func(frame wire.Frame, _ []byte) bool {
+			wanted := u.History.Holds(frame) && !u.GivenUp.Overlaps(frame.Start(), frame.Start()+1)
+			if wanted {
+				frames = append(frames, frame)
+			}
+			return wanted
+		})
+		if err != nil && !u.GivenUp.Overlaps(rest.From, rest.From+1) {
 			return nil, fmt.Errorf("%w: %w", ErrOwnCopy, err)
 		}
-		frames = append(frames, more...)
 	}
 	return append(frames, u.Cached...), nil
 }

@@ -181,7 +181,7 @@ func blockListOf(object Parts) hashtree.BlockList {
 
 // HashOfSegment is the hash that the log records for a segment with these frames.
 func HashOfSegment(frames []wire.Frame) wire.Hash {
-	return wire.HashOf(blockListOf(slotParts(frames, unsigned)))
+	return wire.HashOf(blockListOf(objectOf(frames)))
 }
 
 // UnverifiedArchive is the archive's segments as they are. A caller that has hashes for them must check those itself.

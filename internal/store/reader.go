@@ -27,6 +27,7 @@ type Reader struct {
 	First    wire.Segment // The disk has dropped the segments before this.
 	Archived wire.Segment
 	Missing  Ranges
+	GivenUp  wire.Spans
 	// Unsynced is the committed frames that the disk may not have yet.
 	Unsynced []wire.Frame
 
@@ -49,12 +50,23 @@ func (r *Reader) Fetch(pointers []index.Pointer, check index.Check) ([][]byte, e
 		}
 		for i := range spans {
 			if err := r.fetchSpan(&spans[i], check); err != nil {
-				return nil, err
+				return nil, r.explain(&spans[i], err)
 			}
 			pieces, pointers = append(pieces, spans[i].pieces...), pointers[len(spans[i].pointers):]
 		}
 	}
 	return pieces, nil
+}
+
+// explain says where a read can go on, if it failed for want of what was given up. That is no new damage.
+func (r *Reader) explain(failed *span, err error) error {
+	for _, p := range slices.Backward(failed.pointers) {
+		if errors.Is(err, ErrDamaged) && r.GivenUp.Overlaps(p.At, p.At+1) {
+			r.ArchiveDamaged = nil
+			return fmt.Errorf("%w: some entries before index %d were given up as lost", ErrDamaged, p.End.Index)
+		}
+	}
+	return err
 }
 
 // span is the pointers of one read, and what came of it: no pieces and no error if the bytes were wrong.

@@ -191,7 +191,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	a.uploading = append(a.uploading, segment)
 	upload := store.Upload{
 		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
-		Mending: segment < u.State.Archived,
+		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp,
 	}
 	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
 	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; {
@@ -260,6 +260,9 @@ func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 	stride := wire.Segment(leastStateStride)
 	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.Store.Manifest().Checkpoint.Length {
 		stride *= 2
+	}
+	if segment >= u.State.Archived && u.State.GivenUp.Overlaps(segment.Start(), (segment+1).Start()) {
+		return true // No replay can pass what was given up.
 	}
 	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
 	return segment >= u.State.Archived && (segment%stride == 0 || segment == u.State.Deleted || before.Cluster != sealer.Cluster)

@@ -124,7 +124,7 @@ func (u *Upkeep) nextWorthFilling(from wire.Segment) wire.Segment {
 // held is the parts of a segment that are not missing here.
 func (u *Upkeep) held(segment wire.Segment) store.Ranges {
 	held := store.Ranges{store.WholeSegment(segment)}
-	for _, gap := range u.missing() {
+	for _, gap := range u.lacking() {
 		held = held.Without(gap)
 	}
 	return held

@@ -43,8 +43,11 @@ type filler struct {
 	busy     bool     // A job is running.
 	asked    bool     // A peer has been asked.
 	stuck    bool     // Every source has failed since it last made progress.
-	resumeAt time.Duration
-	archive  *store.ArchiveReader // Set while a job reads the archive.
+	failures int      // How many times they all have.
+	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
+	unfoundTo wire.Position
+	resumeAt  time.Duration
+	archive   *store.ArchiveReader // Set while a job reads the archive.
 }
 
 // source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.
@@ -54,6 +57,9 @@ const archiveSource source = 0
 
 // reportDamage lists the rest of a segment as missing, from a frame boundary on.
 func (u *Upkeep) reportDamage(from wire.Position) {
+	if u.isGivenUp(from) {
+		return
+	}
 	damaged := store.Range{From: from, To: min((from.Segment() + 1).Start(), u.settled())}
 	if from.Segment() < u.Store.Manifest().First || from >= damaged.To || u.missing().Overlaps(store.Range{From: from, To: from + 1}) {
 		return
@@ -75,12 +81,15 @@ func (u *Upkeep) reportDamageUnlessGap(from wire.Position, missingThen store.Ran
 
 func (u *Upkeep) fill() {
 	f := &u.filling
+	u.forgetGivenUp()
 	if f.hadGap && !u.HasGap() {
 		u.Board.Info(notice.FillFinished, "this replica's copy is whole")
 	}
 	u.pace()
 	f.hadGap = u.HasGap()
-	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool { return !w.busy && !u.missing().Overlaps(w.rest) })
+	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool {
+		return !w.busy && (!u.missing().Overlaps(w.rest) || u.isGivenUp(w.rest.From))
+	})
 	if !f.hadGap {
 		return
 	}
@@ -118,6 +127,10 @@ func (u *Upkeep) hireFillers() {
 	vacancies = min(vacancies, maxFillers-len(f.fillers))
 	for _, gap := range u.missing() {
 		for gap.To = min(gap.To, u.settled(), u.Store.Saved().Floor.End); gap.From < gap.To && vacancies > 0; {
+			if u.isGivenUp(gap.From) {
+				gap.From = u.State.GivenUp.Skip(gap.From)
+				continue
+			}
 			segment := gap.From.Segment()
 			if next := u.nextWorthFilling(segment); next > segment {
 				gap.From = next.Start()
@@ -151,6 +164,8 @@ func (u *Upkeep) nextSource(w *filler) {
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
 	if len(w.sources) == 0 {
 		w.stuck, w.resumeAt = true, u.now+u.config.Retry
+		w.failures++
+		u.measureLoss(w)
 	}
 }
 
@@ -234,6 +249,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 			u.Board.Trace(origin)
 			u.Store.SetMissing(u.missing().Without(store.Range{From: w.rest.From, To: reached}))
 			w.rest.From, w.stuck = reached, false
+			w.failures, w.unfoundTo = 0, 0
 		}
 	})
 }
@@ -263,7 +279,7 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 }
 
 func (u *Upkeep) holdings() store.Holdings {
-	return store.Holdings{History: u.State.History, Key: u.Store.Manifest().Key, Missing: u.missing()}
+	return store.Holdings{History: u.State.History, Key: u.Store.Manifest().Key, Missing: u.lacking()}
 }
 
 func endOf(frames []wire.Frame, start wire.Position) wire.Position {

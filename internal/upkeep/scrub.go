@@ -91,7 +91,9 @@ func (u *Upkeep) sweepOn(s *sweep, whole store.Range, pause time.Duration,
 	}, func(reached wire.Position, err error) {
 		u.keepHashObjects(reader.Fetched)
 		s.at, s.busy, s.nextAt = reached, false, u.now+pause
-		if u.Store.Check(syncErr); err != nil {
+		if u.Store.Check(syncErr); u.isGivenUp(reached) {
+			s.at = u.State.GivenUp.Skip(reached)
+		} else if err != nil {
 			trouble(reached, err)
 			s.at = (reached.Segment() + 1).Start()
 		}

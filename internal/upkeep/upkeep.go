@@ -181,7 +181,8 @@ func (u *Upkeep) evict() {
 // NewReader makes a reader of the committed log as it now stands, for one job.
 func (u *Upkeep) NewReader() *store.Reader {
 	reader := &store.Reader{
-		Archive: u.archiveReader(), First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.missing(),
+		Archive: u.archiveReader(), First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.lacking(),
+		GivenUp: u.State.GivenUp,
 	}
 	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
 		frame := u.Node.Log().FrameAt(at)

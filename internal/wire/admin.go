@@ -23,6 +23,7 @@ type Status struct {
 	Clients uint64
 
 	MissingBytes uint64  // About how much older log it has yet to fill in or repair.
+	Unfound      Spans   // The parts of that which it has looked for everywhere, in vain.
 	FirstLocal   Segment // It has dropped the segments before this.
 	Archived     Segment // The archive holds the segments before this.
 	DiskFull     bool
@@ -72,6 +73,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Streams)
 	Uint(c, &s.Clients)
 	Uint(c, &s.MissingBytes)
+	List(c, (*[]Span)(&s.Unfound))
 	Uint(c, &s.FirstLocal)
 	Uint(c, &s.Archived)
 	c.Bool(&s.DiskFull)

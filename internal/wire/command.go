@@ -61,6 +61,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(AdoptArchive)
 		case tagConsentCommand:
 			return new(Consent)
+		case tagGiveUp:
+			return new(GiveUp)
 		case tagDeleted:
 			return new(Deleted)
 		case tagSetTopic:

@@ -104,6 +104,8 @@ func freshMessage(tag uint8) Message {
 		return new(Status)
 	case tagHandoverRequest:
 		return new(HandoverRequest)
+	case tagGiveUpRequest:
+		return new(GiveUpRequest)
 	case tagMemberRequest:
 		return new(MemberRequest)
 	case tagTopicRequest:
@@ -164,7 +166,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
-		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest:
+		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:
 		return length, nil
 	}
 	return 0, ErrNotARequest

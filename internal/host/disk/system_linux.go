@@ -14,7 +14,9 @@ func bypassCache(descriptor int) error {
 	return err
 }
 
-func reserve(descriptor int, from, to int64) error { return unix.Fallocate(descriptor, 0, from, to-from) }
+func reserve(descriptor int, from, to int64) error {
+	return unix.Fallocate(descriptor, 0, from, to-from)
+}
 
 func renameUnlessTaken(from, to string) error {
 	return unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE)

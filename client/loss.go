@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"tideline/internal/caller"
+	"tideline/internal/wire"
+)
+
+// Loss is a part of the log of which no copy can be found.
+type Loss struct{ span wire.Span }
+
+// String gives each end as a segment and a byte in it.
+func (l Loss) String() string { return fmt.Sprintf("the log from %v to %v", l.span.From, l.span.To) }
+
+// Losses is what every member that answered has looked for in vain, or has dropped. One that did not answer may have a copy.
+func (s Status) Losses() (losses []Loss) {
+	everywhere, sought := wire.Spans{{To: math.MaxUint64}}, wire.Spans(nil)
+	for _, node := range s.Nodes {
+		if node.Status == nil || wire.NodeID(node.ID).IsRelay() {
+			continue
+		}
+		lacks := wire.Spans{{To: wire.Segment(node.Status.FirstLocal).Start()}}
+		for _, loss := range node.Status.Unfound {
+			lacks = append(lacks, loss.span)
+		}
+		everywhere, sought = everywhere.Shared(lacks), append(sought, lacks[1:]...)
+	}
+	for _, span := range everywhere.Shared(sought) {
+		if !slices.Contains(losses, Loss{span}) {
+			losses = append(losses, Loss{span})
+		}
+	}
+	return losses
+}
+
+// GiveUp has the cluster stop waiting for a loss, so that it can rebuild and replace replicas and go on archiving. The entries
+// there are gone for good, though they were acknowledged. Repeating the call does no harm.
+func (c *Client) GiveUp(ctx context.Context, loss Loss) error {
+	return c.do(ctx, &caller.Call{Request: &wire.GiveUpRequest{Span: loss.span}})
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+)
+
+func newGiveUpCommand() *cobra.Command {
+	const risk = "lose-acknowledged-appends"
+	var cluster connection
+	var accepted bool
+	command := &cobra.Command{
+		Use:   "give-up --addr A,B [--" + risk + "]",
+		Short: "Stop waiting for a part of the log of which no copy is left",
+		Long: "Stop waiting for a part of the log that no replica and no archive has, as after a rescue from a damaged disk.\n" +
+			"Until then no replica can be rebuilt or replaced, and nothing after it is archived.\n\n" +
+			"THE ENTRIES THERE ARE LOST FOR GOOD. A read of them fails. Without the flag, this only lists what would be given up.",
+		Example: "  tideline give-up --addr 127.0.0.1:7100",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return cluster.with(func(log *client.Client) error {
+				status, err := log.Status(command.Context())
+				if err != nil {
+					return err
+				}
+				out, losses := command.OutOrStdout(), status.Losses()
+				if len(losses) == 0 {
+					return errors.New("there is nothing that every replica has looked for in vain; 'tideline status' shows who is filling in")
+				}
+				for _, node := range status.Nodes {
+					if node.Status == nil && !isRelay(node) {
+						fmt.Fprintf(out, "replica %d does not answer, and may have a copy\n", node.ID)
+					}
+				}
+				for _, loss := range losses {
+					if !accepted {
+						fmt.Fprintf(out, "%v cannot be found; --%s gives it up\n", loss, risk)
+					} else if err := log.GiveUp(command.Context(), loss); err != nil {
+						return err
+					} else {
+						fmt.Fprintf(out, "%v is given up\n", loss)
+					}
+				}
+				return nil
+			})
+		},
+	}
+	cluster.addFlags(command, "how long the change may take")
+	command.Flags().BoolVar(&accepted, risk, false, "give the entries up for good")
+	return command
+}

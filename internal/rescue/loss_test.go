@@ -1,0 +1,116 @@
+package rescue
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// startDespiteDamage founds and starts the next cluster.
+func (s *site) startDespiteDamage(salvage *Salvage) {
+	seed := s.seed(salvage)
+	for i := range s.disks {
+		must(s.T, s.plant(seed, i))
+	}
+	s.start(0, 1, 2, 3, 4)
+	s.append(1)
+}
+
+// losses is what no replica can find, once they have had time to look.
+func (s *site) losses() wire.Spans {
+	must(s.T, s.Wait(10*time.Second))
+	shared := s.Members[0].Status().Unfound
+	for _, m := range s.Members {
+		shared = shared.Shared(m.Status().Unfound)
+	}
+	return shared
+}
+
+func (s *site) giveUp(spans wire.Spans) {
+	for _, span := range slices.Concat(spans, spans) { // To repeat it does no harm.
+		if result := s.write(&wire.GiveUpRequest{Span: span}); result.Code != wire.OK {
+			s.Fatalf("giving up %v gave %+v", span, result)
+		}
+	}
+}
+
+// rebuilds requires that a replica with an empty disk counts again, and that all that is sealed is archived.
+func (s *site) rebuilds() {
+	s.Helper()
+	s.Members = s.Members[:4]
+	s.disks[4].Wipe()
+	s.start(4)
+	s.append(2 * entriesPerSegment)
+	must(s.T, s.Wait(20*time.Second))
+	for _, m := range s.Members {
+		if got := m.Status(); got.Standing != wire.Proven || got.MissingBytes != 0 || got.Archived != got.Commit.Segment() {
+			s.Fatalf("replica %d is %v, lacks %d bytes, and has archived %d of %d segments",
+				got.Node, got.Standing, got.MissingBytes, got.Archived, got.Commit.Segment())
+		}
+	}
+}
+
+func TestAFrameThatIsGivenUpCostsOnlyItself(t *testing.T) {
+	for _, lostFrames := range [][]int{{8}, {9}, {10}, {11}, {8, 10}, {8, 9, 10, 11, 12, 13, 14}} { // Each place in a segment.
+		s := newSite(t, nil, 50)
+		s.die(1, 2, 3, 4)
+		frames := s.framesOf(0)
+		for _, i := range lostFrames {
+			s.harm(0, frames[i])
+		}
+		s.archive = disk.NewArchive(1)
+		s.startDespiteDamage(s.fromSurvivor(0))
+		whole := wire.Span{From: frames[20].Start(), To: frames[20].End()}
+		if result := s.write(&wire.GiveUpRequest{Span: whole}); result.Code != wire.Unsafe {
+			t.Errorf("giving up a frame that is there gave %+v", result)
+		}
+		for losses := s.losses(); len(losses) > 0; losses = s.losses() {
+			s.giveUp(losses)
+		}
+		s.rebuilds()
+		if _, err := s.Read(s.Members[4]); err == nil || !strings.Contains(err.Error(), "given up") {
+			t.Errorf("a read across the loss gave %v", err)
+		}
+		for i, frame := range frames {
+			name, at := store.ArchiveName(wire.History{{Cluster: frame.Cluster()}}, frame.Start().Segment()), frame.Address().Within()
+			if i < 40 && bytes.Equal(s.archive.Stored(name, at, len(frame)), frame) == slices.Contains(lostFrames, i) {
+				t.Errorf("with frames %v lost, the archive is wrong about frame %d", lostFrames, i)
+			}
+		}
+		if salvage := s.fromArchive(); len(s.values)-int(salvage.State.Entries()) >= entriesPerSegment || salvage.Damage != nil {
+			t.Errorf("a restore keeps %d of %d entries: %q", salvage.State.Entries(), len(s.values), salvage.Damage)
+		}
+	}
+}
+
+func TestRotInTheArchiveCanBeGivenUpButAnOutageCannot(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 100)
+	s.die(0, 1, 2, 3, 4)
+	s.archive.FlipBit(s.objectOf(2), wire.BlockBytes+50, 0)
+	salvage := s.fromArchive()
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.archive.Before = func(operation disk.Operation) error {
+		if strings.HasSuffix(operation.Name, ".segment") {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.startDespiteDamage(salvage)
+	if losses := s.losses(); losses != nil {
+		t.Errorf("while the archive is down, %v is taken for lost", losses)
+	}
+	s.archive.Before = nil
+	losses := s.losses()
+	if len(losses) != 1 || losses[0].From.Segment() != 2 {
+		t.Fatalf("%v is taken for lost", losses)
+	}
+	s.giveUp(losses)
+	s.rebuilds()
+}

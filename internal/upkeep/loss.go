@@ -1,0 +1,77 @@
+package upkeep
+
+import (
+	"errors"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// After a disaster a part of the log may be whole nowhere. Every replica then has a gap for ever, so none can be rebuilt or
+// replaced, and nothing after it is archived. No replica can tell that from a copy that is only out of reach. So each says
+// what it has failed to find, and the operator decides whether to give that up.
+
+// searchRounds is how often every source must fail before a replica says that it cannot find a frame.
+const searchRounds = 5
+
+// Unfound is the parts of the log that this replica has looked for everywhere, in vain.
+func (u *Upkeep) Unfound() (spans wire.Spans) {
+	for _, w := range u.filling.fillers {
+		if w.unfoundTo > w.rest.From {
+			spans = append(spans, wire.Span{From: w.rest.From, To: w.unfoundTo})
+		}
+	}
+	return spans
+}
+
+// measureLoss finds how far a stuck filler's loss reaches: to the next whole frame on the disk or in the archive. An archive
+// that does not answer may have it all, so then nothing is said.
+func (u *Upkeep) measureLoss(w *filler) {
+	rest, holdings, reader, id := w.rest, u.holdings(), u.archiveReader(), u.State.ArchiveID
+	archived := rest.From.Segment() < u.State.Archived
+	if w.failures < searchRounds || w.unfoundTo != 0 || archived && (!u.config.HasArchive || id == 0) {
+		return
+	}
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
+		var err error
+		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived {
+			return rest.To, err
+		}
+		read := identified(devices.Archive, id, reader.Medium(devices.Archive))
+		if frames, err := read.Frames(holdings.History, rest, 1); len(frames) > 0 || !errors.Is(err, store.ErrDamaged) {
+			return 0, err
+		}
+		return reader.NextFrame(devices.Archive, rest)
+	}, func(to wire.Position, err error) {
+		w.busy, w.failures = false, 0
+		if err != nil || to == 0 {
+			return
+		}
+		w.unfoundTo = to
+		u.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
+			"a copy, or if none is left, see `tideline give-up`", w.rest.From, to)
+	})
+}
+
+// forgetGivenUp stops waiting for what was given up. A gap after the checkpoint stays listed, since it forces a new one.
+func (u *Upkeep) forgetGivenUp() {
+	for _, span := range u.State.GivenUp {
+		lost := store.Range{From: span.From, To: min(span.To, u.Store.Manifest().Checkpoint.Mark.End)}
+		if u.missing().Overlaps(lost) {
+			u.Store.SetMissing(u.missing().Without(lost))
+		}
+	}
+}
+
+func (u *Upkeep) isGivenUp(at wire.Position) bool { return u.State.GivenUp.Overlaps(at, at+1) }
+
+// lacking is all that the disk should not be expected to hold.
+func (u *Upkeep) lacking() store.Ranges {
+	lacking := u.missing()
+	for _, span := range u.State.GivenUp {
+		lacking = lacking.With(store.Range(span))
+	}
+	return lacking
+}
