@@ -79,4 +79,4 @@ the same archive twice would issue the same IDs twice.
   segment is filed under the dead cluster. Should the dead cluster have archived another segment of that number, the
   salvage sees it and prefers it. But if the archive was unreadable and the operator went on despite that, or the dead
   cluster runs again, the later upload is refused: see [L16](L16-forced-restart-keeps-all.md).
-- A gap that no survivor and no archive can fill stays for ever, and nothing after it is archived.
+- A gap that no survivor and no archive can fill stays until it is [given up](H3-giving-up-a-lost-range.md).

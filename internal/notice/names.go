@@ -77,7 +77,9 @@ const (
 )
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
-func Alarms() []Name { return []Name{HistoryForked, HolderAwaited, MembersAwaited, KeysDiffer} }
+func Alarms() []Name {
+	return []Name{HistoryForked, HolderAwaited, MembersAwaited, KeysDiffer, FillStuck}
+}
 
 // All lists every other name.
 func All() []Name {

@@ -5,6 +5,7 @@
 //     then acknowledges the live tail at once, with a gap behind it.
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges.
+//   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
 //   - scrub.go reads old data to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.

@@ -84,6 +84,7 @@ func TestARelayWritesOnlyForThoseWhoLoggedInThere(t *testing.T) {
 		"deleting a topic":              {&wire.TopicRequest{Owner: "ann", Action: wire.DeleteTopic, Name: "ann.s"}, false},
 		"changing a group":              {&wire.GroupRequest{ChangeGroup: wire.ChangeGroup{Owner: "ann", Name: "g"}}, false},
 		"removing a member":             {&wire.MemberRequest{Remove: 1}, false},
+		"giving entries up":             {&wire.GiveUpRequest{}, false},
 		"handing over":                  {&wire.HandoverRequest{}, false},
 	} {
 		forward := &wire.Forward{Bundle: wire.Bundle(nil).Add(wire.BundledWrite{Request: example.write})}

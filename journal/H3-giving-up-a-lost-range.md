@@ -1,0 +1,21 @@
+# H3: one bad bit stopped every rebuild, replacement and upload
+
+**How it showed.** After a rescue one frame was whole nowhere. Every replica listed it as missing for ever. An emptied replica
+never counted again, `member replace` never ended, and no later segment was archived.
+
+**Cause.** All three rightly wait for a whole copy, and nothing could say that none will come.
+
+**Fix.** A replica whose sources have all failed five times finds the next whole frame on its disk or in the archive, and reports
+the range between. An archive that does not answer, or is not the cluster's, yields no report. `tideline give-up` takes what all the
+answering members report, and with `--lose-acknowledged-appends` has the log record it. The leader refuses a range that it has not
+itself sought in vain. Replicas then stop listing the range as missing, and fill in what follows it. The segment is archived with
+zeros there, and with a state, since no replay can pass the hole. A read of the range fails and says why. It is not `Gone`, on which a
+Kafka consumer would jump.
+
+Nothing is given up by itself, nor by `--despite-damage`: a copy that is out of reach looks just like one that is lost.
+
+**Tests.** `TestAFrameThatIsGivenUpCostsOnlyItself`, `TestRotInTheArchiveCanBeGivenUpButAnOutageCannot`, and on real processes
+`TestALostFrameCanBeGivenUp`. The simulator's drawn plans never destroy every copy, so they do not reach this.
+
+**Cost.** A new command in the log (48), a new request, a list in state format 3 and a field in `Status`. A segment that was
+archived whole and then lost a part cannot be mended from the replicas, only from a backup.
