@@ -45,6 +45,8 @@ const (
 	MembersAwaited  Name = "recovery.awaiting-members"
 	HistoryForked   Name = "recovery.forked"
 	HolderAwaited   Name = "recovery.awaiting-holder"
+	FoundedTooLate  Name = "recovery.founded-too-late"
+	FoundersAwaited Name = "recovery.awaiting-founders"
 	KeysDiffer      Name = "recovery.key-generations-differ"
 	FramesSetAside  Name = "recovery.set-aside"
 	Admitted        Name = "recovery.admitted"

@@ -65,6 +65,7 @@ func (n *Node) advanceTrial() {
 	t.isWon = t.tally(t.votes) != noMandate
 	if !t.isWon {
 		t.reportUnheldGap()
+		t.reportMissingFounders()
 		return
 	}
 	t.countWaitsEndedBy(n.now)

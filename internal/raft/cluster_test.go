@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -76,6 +77,8 @@ type machine struct {
 	checked int  // Committed frames of this run that have been compared with the others'.
 	damaged bool // It has been rolled back or emptied, and not admitted since.
 
+	founders *wire.Membership // If it was founded with others than the cluster was.
+
 	ticket     ReadTicket
 	ticketOwed int // How many frames were committed when the read began.
 }
@@ -107,7 +110,7 @@ func (c *cluster) printf(format string, args ...any) {
 
 func (c *cluster) start(m *machine) {
 	saved := m.disk.saved
-	log := NewLog(Base{Membership: c.founders}, saved.frames, 0)
+	log := NewLog(Base{Membership: *cmp.Or(m.founders, &c.founders)}, saved.frames, 0)
 	m.disk = &fakeStorage{asked: platter{saved.hard.Restarted(log.Last()), slices.Clone(saved.frames)}, unsaved: true}
 	m.disk.flush()
 	c.boots++

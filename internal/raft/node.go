@@ -99,6 +99,8 @@ type Node struct {
 	nextAloneAlarmAt  time.Duration
 	nextKeyAlarmAt    time.Duration
 
+	nextFounderAlarmAt time.Duration
+
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
 	stalledSince time.Duration // The same, or if that is later, when a leader last served.
 	comparedAt   time.Duration // When it first looked for a better log than a candidate's, if that is since the stall began.
@@ -155,6 +157,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil || n.settleFork(from, envelope) {
 		return false
 	}
+	n.checkFoundedInTime(envelope)
 	n.TakeEvidence(envelope)
 	// Any envelope tells of its sender's standing. If a later leader made it Proven, then what it acknowledged in this
 	// term while it was not would begin to count, so no leader outlasts news of a later term, however it comes.
@@ -212,6 +215,9 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 		if ballot.Granted {
 			return // A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
 		}
+	}
+	if n.isNewlyFounded() {
+		return // Its first term comes from a first election, or it could not tell that it was founded too late.
 	}
 	if envelope.Term > n.hard.Term {
 		n.enterTerm(envelope.Term, 0)

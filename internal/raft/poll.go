@@ -44,6 +44,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 
 func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
 	request.Outline = n.log.outline()
+	request.Founders = n.founders()
 	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
 		if id != n.config.ID {
 			send(n.enrol(id), request)
@@ -114,6 +115,9 @@ func (p *poll) answered(id wire.NodeID) bool {
 
 func (p *poll) tally(votes []vote) mandate {
 	won := tally(votes, p.log.seats, len(p.learners) == 0)
+	if won != byAll && p.isBlank(p.log.history) {
+		return noMandate // See founding.go.
+	}
 	lacksFrames := len(p.unheld) > 0
 	mayReuseTerm := !p.isTrial && !p.leapt
 	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm) {

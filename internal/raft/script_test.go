@@ -46,6 +46,8 @@ func (c *cluster) command(verb string, args []string) {
 			})
 			c.start(c.machines[len(c.machines)-1])
 		}
+	case "newcomers": // NODE...: those of them that do not exist yet are founded, with these as the members.
+		c.foundNewcomers(args)
 	case "elect": // NODE: a first election, whose output would only repeat election_by_all.txt.
 		c.quiet = true
 		c.command("stand", args)
@@ -91,6 +93,20 @@ func (c *cluster) command(verb string, args []string) {
 	default:
 		for _, name := range args {
 			c.commandNode(verb, c.machine(name))
+		}
+	}
+}
+
+func (c *cluster) foundNewcomers(names []string) {
+	var members wire.Membership
+	for _, name := range names {
+		members = members.With(wire.Member{ID: wire.NodeID(c.number(name))})
+	}
+	for _, id := range members.Voters() {
+		if int(id) > len(c.machines) {
+			m := &machine{id: id, disk: new(fakeStorage), founders: &members}
+			c.machines = append(c.machines, m)
+			c.commandNode("found", m)
 		}
 	}
 }
@@ -161,6 +177,10 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		c.start(m)
 	case "wipe": // Restarts empty.
 		m.disk.saved, m.damaged = platter{}, true
+		m.key = wire.ProofKey{}
+		c.start(m)
+	case "found": // Restarts empty, as a founder.
+		m.disk.saved, m.damaged = platter{hard: HardState{Standing: wire.Unproven}}, true
 		m.key = wire.ProofKey{}
 		c.start(m)
 	default:

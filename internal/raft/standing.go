@@ -27,10 +27,7 @@ func (n *Node) recordSighting(sighting wire.Sighting) {
 	if sighting.Node == n.config.ID && n.hard.Standing == wire.Unproven && sighting.Reached.Compare(n.hard.Reached) > 0 {
 		n.board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but a peer saw it reach %v; "+
 			"it will not vote or answer readers until it is rebuilt", n.hard.Reached, sighting.Reached)
-		n.setStanding(wire.Lost)
-		if _, following := n.role.(*follower); !following {
-			n.becomeFollower()
-		}
+		n.becomeLost()
 	}
 	if sighting.Reached.Compare(n.sightingOf(sighting.Node)) <= 0 {
 		return
@@ -52,6 +49,13 @@ func (n *Node) noteAcknowledged(match wire.Position) {
 	mark := wire.Mark{Term: n.hard.Term, End: match}
 	if n.hard.Standing == wire.Proven && match != 0 && mark != n.acknowledged && n.log.Passes(mark) {
 		n.acknowledged = mark
+	}
+}
+
+func (n *Node) becomeLost() {
+	n.setStanding(wire.Lost)
+	if _, following := n.role.(*follower); !following {
+		n.becomeFollower()
 	}
 }
 

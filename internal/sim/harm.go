@@ -47,6 +47,9 @@ type damage struct {
 func (n *node) contentOf(b block) []byte { return n.Disk.Durable(b.name, b.offset, wire.BlockBytes) }
 
 func (w *world) harmDisks(a action) (done bool) {
+	if w.ledger.Frames() == 0 {
+		return false // A founder that loses its disk before the first commit must be founded again by hand.
+	}
 	var harm func(*node) bool
 	switch a.Verb {
 	case plan.Wipe, plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.SwapDisk, plan.AlienDisk:

@@ -193,7 +193,8 @@ func (w *world) heal() {
 func (w *world) rescue(without place.Set) {
 	voters := w.ledger.Voters()
 	majority := (voters | w.joining()) &^ w.ledger.Impaired
-	if w.joining()|w.leaving() == 0 {
+	isFounded := w.ledger.Frames() > 0 // Until then there is no cluster, and every founder is needed.
+	if isFounded && w.joining()|w.leaving() == 0 {
 		for _, spare := range []place.Set{without, voters} {
 			for majority.Count() > voters.Majority() && majority&spare != 0 {
 				majority &^= (majority & spare).Nth(w.rescues + int(w.plan.Seed%turns))

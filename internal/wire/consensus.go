@@ -93,6 +93,8 @@ type VoteRequest struct {
 	Trial    bool // A pre-vote: would you? It changes nothing.
 	Transfer bool // The leader asked for this election, so trust in it is no reason to refuse.
 	Again    bool // The candidate stood in the term before, and has not won.
+
+	Founders []NodeID // In a cluster's first election, the voters that the candidate was founded with, in order.
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
@@ -217,6 +219,7 @@ func (r *VoteRequest) Fields(c *Codec) {
 	c.Bool(&r.Trial)
 	c.Bool(&r.Transfer)
 	c.Bool(&r.Again)
+	Each(c, &r.Founders, Uint)
 }
 
 func (b *Ballot) Fields(c *Codec) {

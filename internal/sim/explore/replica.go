@@ -67,7 +67,8 @@ func newReplica(id wire.NodeID) *replica {
 }
 
 func (r *replica) start() {
-	var base raft.Base
+	// The log starts as one that the cluster has already written to. A rollback to a newly founded disk would be noticed.
+	base := raft.Base{History: wire.History{{Cluster: 1}}}
 	for id := wire.NodeID(1); id <= replicas; id++ {
 		base.Membership = base.Membership.With(wire.Member{ID: id})
 	}

@@ -1,0 +1,20 @@
+# L11: `found` on new or emptied machines overthrew the log
+
+**How it showed.** Three new machines were founded with the members `[1, 2, 6, 7, 8]` while the five old ones were out of their reach.
+They elected a leader with an empty log, and 1 and 2 exited. Three emptied replicas that were founded again did the same while the
+other two were down. Acknowledged entries were then missing from linearizable reads.
+
+**Cause.** A founded disk was Unproven, like one that has restarted. A majority of them could win an unconfirmed election, and
+each could lend its vote to a log that was behind.
+
+**Fix** (`raft/founding.go`). A log with no frame of its own cluster is elected only by all founders, none of them Lost, and all with
+the same list of voters. So every true founder saves a term before any frame exists. A founded disk that has saved none, and hears
+of a frame, becomes Lost. The same holds for a cluster that is founded from a seed.
+
+**Tests.** `raft/testdata/founding_*.txt`.
+
+**Cost.** A new cluster, seeded or not, does not start until all its founders run. One that loses its disk before the first commit
+must be founded again. `VoteRequest` has a new field.
+
+**Not covered.** If every member in a list is founded afresh, and none of the real cluster is in that list, they are a new cluster.
+Only a shared archive tells them that their ID is taken.
