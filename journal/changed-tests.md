@@ -198,3 +198,9 @@ The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is
 [L6](L6-backup-copied-over-the-files.md) changed two more. `TestAnIdleStoreFormatsAsMuchAsItWillKeep` counts one more file.
 `TestATornManifestLeavesThePreviousOne` now dies before the manifest's sync, as a power loss that tears it must. It used to spoil both copies after the flush
 had ended, which is damage, and is now noticed.
+## Founding
+
+| test | what changed | why |
+| --- | --- | --- |
+| the simulator's `rescue`, and its harm to disks | Before the first commit, a rescue mends every founder, and no disk is harmed. | The first election now needs all founders (L11). From the first commit on, nothing differs. |
+| package `explore` | Its logs start with a reign of their own cluster. | Its rollback returns to the first disk, which would now be noticed as founded too late. This keeps it unnoticed. |
