@@ -64,6 +64,7 @@ func frameCount(end wire.Position) int { return int(end / wire.BlockBytes) }
 type machine struct {
 	*Node
 	id      wire.NodeID
+	boot    wire.Boot
 	disk    *fakeStorage
 	image   platter
 	notices notice.Board
@@ -94,6 +95,7 @@ type cluster struct {
 	now       time.Duration
 	founders  wire.Membership
 	machines  []*machine
+	ghosts    []*machine // Machines that were taken for dead and replaced, and still run.
 	boots     wire.Boot
 	committed []wire.Frame     // By anyone, ever.
 	witnessed wire.CommitProof // What a relay has been given.
@@ -114,7 +116,7 @@ func (c *cluster) start(m *machine) {
 	m.disk = &fakeStorage{asked: platter{saved.hard.Restarted(log.Last()), slices.Clone(saved.frames)}, unsaved: true}
 	m.disk.flush()
 	c.boots++
-	m.checked = 0
+	m.checked, m.boot = 0, c.boots
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
@@ -135,7 +137,7 @@ func scriptTimers(roundTrip time.Duration) timing.Timers {
 func (c *cluster) settle() {
 	for busy := true; busy; {
 		busy = false
-		for _, m := range c.machines {
+		for _, m := range slices.Concat(c.machines, c.ghosts) {
 			if m.Node != nil && !m.paused {
 				busy = c.turn(m) || busy
 			}
@@ -172,8 +174,18 @@ func (c *cluster) deliver(envelope *wire.Envelope) bool {
 	if envelope.To.IsRelay() {
 		return false // Scripts only speak for a relay, and run none.
 	}
-	to := c.machines[envelope.To-1]
-	if to.Node == nil || to.side != c.machines[envelope.From-1].side ||
+	from, to := c.machines[envelope.From-1], c.machines[envelope.To-1]
+	for _, ghost := range c.ghosts {
+		if ghost.boot == envelope.FromBoot {
+			from = ghost
+		}
+	}
+	for _, ghost := range c.ghosts {
+		if ghost.id == envelope.To && to.side != from.side { // The address leads to whichever is on this side.
+			to = ghost
+		}
+	}
+	if to.Node == nil || to.side != from.side ||
 		slices.Contains(c.lost, reflect.TypeOf(envelope.Body).Elem().Name()) {
 		return false
 	}
@@ -184,12 +196,16 @@ func (c *cluster) deliver(envelope *wire.Envelope) bool {
 	return true
 }
 
+func (c *cluster) hasGhost(id wire.NodeID) bool {
+	return slices.ContainsFunc(c.ghosts, func(ghost *machine) bool { return ghost.id == id })
+}
+
 func (c *cluster) report(m *machine) {
 	for _, posted := range m.notices.Take() {
 		if posted.Level != notice.Trace && posted.Name != notice.LeaderFound {
 			c.printf("n%d: %s", m.id, posted.Name)
 		}
-		if posted.Name == notice.DiskRolledBack && !m.damaged {
+		if posted.Name == notice.DiskRolledBack && !m.damaged && !c.hasGhost(m.id) {
 			c.t.Fatalf("%s\nn%d is intact, and was accused", &c.output, m.id)
 		}
 	}
@@ -200,7 +216,12 @@ func (c *cluster) report(m *machine) {
 			c.t.Fatalf("%s\nn%d served a stale read: %d frames were committed before it", &c.output, m.id, m.ticketOwed)
 		}
 	}
-	if expelled := m.Expelled(); expelled != nil {
+	if expelled := m.Expelled(); expelled != nil && expelled.Replaced {
+		c.printf("n%d: replaced", m.id)
+		if !c.hasGhost(m.id) {
+			c.t.Fatalf("%s\nn%d has only one run, and was told that another has replaced it", &c.output, m.id)
+		}
+	} else if expelled != nil {
 		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
 		if !expelled.Removed && !c.forked {
 			c.t.Fatalf("%s\nn%d holds committed frames that its leader lacks", &c.output, m.id)

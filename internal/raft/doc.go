@@ -28,7 +28,7 @@
 //	               v                                       │
 //	empty, copied or damaged disk ──────> Lost ────────────┘
 //
-// A leader admits a replica once it holds a frame that was sealed after the leader first heard its boot number, and
+// A leader admits a replica once it holds a frame that names its boot number (runs.go), and
 // that frame has committed without it. Whatever the replica once acknowledged lies before that frame. Any candidate it
 // once voted for lacks the frame, so the majority that holds it will refuse that candidate.
 //

@@ -58,7 +58,7 @@ func (l *leader) isDistant(p *progress) bool {
 
 // healthy reports whether a member is Proven, in touch, and able to follow the live tail.
 func (l *leader) healthy(p *progress) bool {
-	return p.standing == wire.Proven && (p.id == l.config.ID || l.inTouch(l.enrol(p.id)) && !l.straggles(p))
+	return l.isProven(p) && (p.id == l.config.ID || l.inTouch(l.enrol(p.id)) && !l.straggles(p))
 }
 
 func (l *leader) chooseSuccessor() *progress {

@@ -58,7 +58,10 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 		opening = append(opening, l.bet(patient))
 	}
 	l.reviseMembers()
-	n.Propose(opening, 0)
+	l.proposeNaming(opening, func(p *progress) bool {
+		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
+		return voted && p.standing != wire.Proven
+	})
 }
 
 // Accepting reports whether the node leads, has committed in its term, and is not handing over.
@@ -155,6 +158,9 @@ func (l *leader) advance() {
 	if l.Accepting() {
 		l.advanceMembership()
 	}
+	if l.Accepting() {
+		l.nameRuns()
+	}
 	if l.Accepting() && l.wantsAdmissionFrame() {
 		l.Propose(nil, 0)
 	}
@@ -203,15 +209,16 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 
 // counts reports whether a member's word can be relied on in this term.
 func (l *leader) counts(p *progress) bool {
-	return p.standing == wire.Proven || p.standing == wire.Unproven &&
+	return l.isProven(p) || p.standing == wire.Unproven &&
 		slices.ContainsFunc(l.vouched, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
 }
 
-// admissible reports whether a member that is not Proven holds a committed frame sealed after its run was first seen.
+// admissible reports whether a member that is not Proven holds the frame that names its run, and that has committed.
 func (l *leader) admissible(p *progress) bool {
-	return p.standing != wire.Proven && min(p.match, l.log.Commit().End) > p.greetedAt
+	return p.standing != wire.Proven && p.namedAt != 0 && min(p.match, l.log.Commit().End) >= p.namedAt
 }
 
+// wantsAdmissionFrame reports whether a new run has been sent no frame by which it could show that it is alive.
 func (l *leader) wantsAdmissionFrame() bool {
 	return l.storage.HasRoom(l.log.Last().End) && slices.ContainsFunc(l.members, func(p *progress) bool {
 		return p.boot != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End

@@ -15,6 +15,7 @@ type Base struct {
 	Entries    wire.Index
 	History    wire.History
 	Membership wire.Membership
+	Runs       wire.Runs
 	// NewlyUnconfirmed says that a snapshot records an unconfirmed election of which its receiver did not know.
 	NewlyUnconfirmed bool
 }
@@ -33,6 +34,9 @@ type Log struct {
 	membership          wire.Membership // The latest, which is the one in force.
 	membershipEnd       wire.Position   // The end of the frame that announced it.
 	seats               []wire.Seat     // Its seats.
+
+	committedRuns wire.Runs
+	runs          wire.Runs // The latest, which are in force. See runs.go.
 }
 
 type cached struct {
@@ -44,7 +48,7 @@ type cached struct {
 func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
 		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
-		committedMembership: base.Membership, baseDigest: base.Digest,
+		committedMembership: base.Membership, baseDigest: base.Digest, committedRuns: base.Runs, runs: base.Runs,
 	}
 	l.setMembership(base.Membership, 0)
 	for _, frame := range frames {
@@ -197,6 +201,9 @@ func (l *Log) adopt(frame wire.Frame) {
 	if membership := frame.Membership(); membership != nil {
 		l.setMembership(*membership, frame.End())
 	}
+	if runs := frame.Runs(); runs != nil {
+		l.runs = *runs
+	}
 }
 
 func (l *Log) setMembership(membership wire.Membership, end wire.Position) {
@@ -211,6 +218,7 @@ func (l *Log) truncate(to wire.Mark) {
 	l.frames = l.frames[:keep]
 	l.history = l.history.Before(to.End)
 	l.setMembership(l.committedMembership, 0)
+	l.runs = l.committedRuns
 	for _, frame := range l.frames[l.search(l.commit.End):] {
 		l.adopt(frame.Frame)
 	}
@@ -223,6 +231,9 @@ func (l *Log) commitTo(end wire.Position) {
 	for _, frame := range l.frames[l.search(l.commit.End):l.search(end)] {
 		if membership := frame.Membership(); membership != nil {
 			l.committedMembership = *membership
+		}
+		if runs := frame.Runs(); runs != nil {
+			l.committedRuns = *runs
 		}
 		l.commit = frame.Mark()
 	}

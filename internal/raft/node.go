@@ -76,6 +76,7 @@ type Node struct {
 	stillLost bool
 	// acknowledged is for the anchor. See Acknowledged.
 	acknowledged wire.Mark
+	admittedAt   wire.Mark // A committed log that names this run, once it is Proven. See runs.go.
 
 	roster
 	turns
@@ -233,6 +234,7 @@ func (n *Node) Advance() {
 	if n.stillLost && n.storage.StateSaved() {
 		n.stillLost, n.pulseAt = false, n.now
 	}
+	n.checkOwnRun()
 	n.expireEvidence()
 	n.reportMissingHolder()
 	n.reportUnheardMembers()

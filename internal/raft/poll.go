@@ -29,7 +29,8 @@ type poll struct {
 func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
 	n.askForVotes(request, send)
 	learners := decisiveLearners(n.log.Membership())
-	own := vote{from: n.config.ID, boot: n.config.Boot, standing: n.hard.Standing, granted: true}
+	own := vote{from: n.config.ID, boot: n.config.Boot, granted: true}
+	own.standing = n.standingOf(own.from, own.boot, n.hard.Standing)
 	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
 	if request.Trial {
 		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
@@ -90,6 +91,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 		return
 	}
 	from := envelope.From
+	standing := p.standingOf(from, envelope.FromBoot, envelope.Standing)
 	if p.isTrial {
 		// A pre-vote promises nothing, so a voter may change its mind.
 		p.votes = slices.DeleteFunc(p.votes, func(v vote) bool { return v.from == from })
@@ -98,10 +100,10 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 	case p.answered(from):
 	case p.log.Membership().IsVoter(from):
 		p.votes = append(p.votes, vote{
-			from: from, boot: envelope.FromBoot, standing: envelope.Standing,
+			from: from, boot: envelope.FromBoot, standing: standing,
 			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
 		})
-		if ballot.Granted && envelope.Standing != wire.Lost {
+		if ballot.Granted && standing != wire.Lost {
 			p.unheld = intersect(p.unheld, ballot.Lacks)
 		}
 	case ballot.Granted:

@@ -16,6 +16,8 @@ type progress struct {
 	// greetedAt is where the log ended when this run was first seen.
 	greetedAt wire.Position
 	seenAt    time.Duration
+	// namedAt is the end of the frame in which this leader named the run, or 0. See runs.go.
+	namedAt wire.Position
 
 	match       wire.Position // It has the leader's log, on disk, up to here.
 	next        wire.Mark     // Frames up to here have been sent.

@@ -17,10 +17,11 @@ var schedules = flag.Int("schedules", 300, "how many random schedules to run")
 // storm gives a cluster random script commands, on a network that delays, repeats and loses envelopes.
 type storm struct {
 	*cluster
-	random  *rand.Rand
-	flying  []flight
-	calm    bool
-	forgets bool // Whether disks may be rolled back or emptied.
+	random   *rand.Rand
+	flying   []flight
+	calm     bool
+	rebuilds bool // Whether a replica may be rebuilt while its old machine runs on.
+	forgets  bool // Whether disks may be rolled back or emptied.
 }
 
 type flight struct {
@@ -47,6 +48,22 @@ func TestRandomSchedules(t *testing.T) {
 			}
 			if s.mend(); !s.forgets {
 				s.checkResumes()
+			}
+		})
+	}
+}
+
+// Two runs of one replica are alive, and each partition may put one on either side.
+func TestRandomSchedulesWithTwoRunsOfOneReplica(t *testing.T) {
+	for seed := range uint64(*schedules) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 1)), rebuilds: true}
+			s.intercept = s.launch
+			s.do("cluster %d strict", 3+seed%2*2)
+			for range 150 {
+				s.disturb()
+				s.pass(time.Duration(1+s.random.IntN(1<<s.random.IntN(11))) * time.Millisecond)
 			}
 		})
 	}
@@ -105,7 +122,12 @@ func (s *storm) disturb() {
 		for _, other := range s.machines {
 			sides[s.random.IntN(2)] += fmt.Sprint(" ", other.id)
 		}
+		for _, ghost := range s.ghosts {
+			sides[s.random.IntN(2)] += fmt.Sprint(" old", ghost.id)
+		}
 		s.do("partition %s | %s", sides[0], sides[1])
+	case dice == 7 && s.rebuilds && len(s.ghosts) == 0 && s.count(func(other *machine) bool { return other.damaged }) == 0:
+		s.do("rebuild %d", m.id)
 	case dice < 10 && s.forgets && (m.damaged || s.count(func(other *machine) bool { return other.damaged }) < 2):
 		s.do("%s %d", []string{"rollback", "rollback", "wipe"}[s.random.IntN(3)], m.id)
 	case m.Node == nil:

@@ -26,7 +26,9 @@ type peer struct {
 	id       wire.NodeID
 	boot     wire.Boot // 0 until it is first heard.
 	standing wire.Standing
-	heardAt  time.Duration
+	// replacedBoot is another run, which is known to have been replaced.
+	replacedBoot wire.Boot
+	heardAt      time.Duration
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
 	// countsUntil is the same for any of its runs that was not Lost.
@@ -84,12 +86,15 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		return nil
 	}
 	p := n.enrol(envelope.From)
+	if n.turnsAwayReplaced(p, envelope) {
+		return nil
+	}
 	if p.boot != envelope.FromBoot {
 		// Boot numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
 			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true,
-			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil,
+			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot,
 		}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
@@ -166,6 +171,7 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		AtSnapshot: n.endsAtSnapshot(), SnapshotFrom: n.request.source, SnapshotAfter: n.request.after,
 		Sightings: n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
 	}
+	pulse.AdmittedAt = n.admittedAt
 	if n.distrustsLeader() {
 		pulse.Distrusts = n.hard.Term
 	}

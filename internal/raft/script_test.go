@@ -54,7 +54,7 @@ func (c *cluster) command(verb string, args []string) {
 		c.settle()
 		c.quiet = false
 	case "partition": // NODE... | NODE...: a node that is not named is alone.
-		for i, m := range c.machines {
+		for i, m := range slices.Concat(c.machines, c.ghosts) {
 			m.side = -1 - i
 		}
 		for side, group := range strings.Split(strings.Join(args, " "), "|") {
@@ -63,7 +63,7 @@ func (c *cluster) command(verb string, args []string) {
 			}
 		}
 	case "heal":
-		for _, m := range c.machines {
+		for _, m := range slices.Concat(c.machines, c.ghosts) {
 			m.side = 0
 		}
 	case "lose": // [BODY...]: these kinds, and no others.
@@ -179,6 +179,14 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		m.disk.saved, m.damaged = platter{}, true
 		m.key = wire.ProofKey{}
 		c.start(m)
+	case "rebuild": // An empty machine takes its address, while the old one runs on under a name such as old3.
+		ghost := *m
+		c.ghosts = append(c.ghosts, &ghost)
+		if ghost.Node != nil {
+			ghost.board = &ghost.notices
+		}
+		*m = machine{id: m.id, disk: new(fakeStorage), strict: m.strict, side: m.side}
+		c.commandNode("wipe", m)
 	case "found": // Restarts empty, as a founder.
 		m.disk.saved, m.damaged = platter{hard: HardState{Standing: wire.Unproven}}, true
 		m.key = wire.ProofKey{}
@@ -188,7 +196,12 @@ func (c *cluster) commandNode(verb string, m *machine) {
 	}
 }
 
-func (c *cluster) machine(name string) *machine { return c.machines[c.number(name)-1] }
+func (c *cluster) machine(name string) *machine {
+	if id, isGhost := strings.CutPrefix(name, "old"); isGhost {
+		return c.ghosts[slices.IndexFunc(c.ghosts, func(m *machine) bool { return int(m.id) == c.number(id) })]
+	}
+	return c.machines[c.number(name)-1]
+}
 
 func (c *cluster) number(word string) int {
 	number, err := strconv.Atoi(word)

@@ -23,6 +23,9 @@ var ErrShutDown = errors.New("shut down")
 // ErrRemoved is the Halt of a replica that is no longer a member.
 var ErrRemoved = errors.New("this replica was removed from the cluster")
 
+// ErrReplaced is the Halt of a run whose place has been taken by another process with the same ID.
+var ErrReplaced = errors.New("another process has been admitted as this replica")
+
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
@@ -215,6 +218,9 @@ func (r *Replica) checkHalt() {
 		r.halt = r.store.Failure()
 	case expelled != nil && expelled.Removed:
 		r.halt = ErrRemoved
+	case expelled != nil && expelled.Replaced:
+		r.halt = fmt.Errorf("%w: two machines are running as replica %d, and this one no longer counts. Keep one of them "+
+			"stopped for good", ErrReplaced, r.config.Node)
 	case expelled != nil:
 		r.halt = fmt.Errorf("%w: its log is committed to %v, and the leader's differs. The others resumed while a disk "+
 			"among them had been rolled back. Save the entries that you need with `tideline inspect`, then empty this "+

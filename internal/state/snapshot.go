@@ -131,6 +131,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.Uint(c, &s.Issued)
 	wire.Uint(c, &s.Forgotten)
 	if version >= 3 {
+		s.Runs.Fields(c)
 		s.Hashes.Fields(c)
 		s.Sizes.Fields(c)
 		wire.List(c, (*[]wire.Span)(&s.GivenUp))

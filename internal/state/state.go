@@ -25,6 +25,7 @@ type Summary struct {
 	Mark       wire.Mark // The last frame applied.
 	History    wire.History
 	Membership wire.Membership
+	Runs       wire.Runs
 	Whole      index.Tree // The index of frames.
 
 	Issued      uint64       // Client IDs handed out so far.
@@ -228,6 +229,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.Membership:
 		s.Membership = *command
 		s.Consents = s.Consents.without(command.Removed)
+	case *wire.Runs:
+		s.Runs = *command
 	case *wire.OpenClient:
 		s.Issued++
 		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age

@@ -34,6 +34,8 @@ const (
 
 const tagArchivedSegment = 32
 
+const tagRuns = 40
+
 func codeCommand(c *Codec, command *Command) {
 	tagged(c, command, Command.commandTag, func(tag uint8) Command {
 		switch tag {
@@ -43,6 +45,8 @@ func codeCommand(c *Codec, command *Command) {
 			return &Append{v1: true}
 		case tagMembership:
 			return new(Membership)
+		case tagRuns:
+			return new(Runs)
 		case tagOpenClient:
 			return new(OpenClient)
 		case tagRetireClient:

@@ -24,6 +24,7 @@ type Pulse struct {
 	DiskFull      bool
 	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Sightings     []Sighting
+	AdmittedAt    Mark // A committed log that names the sender's run, if that is Proven.
 
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
@@ -165,9 +166,10 @@ type ReadAnswer struct {
 	Commit Tip
 }
 
-// Expel tells a replica to stop: it was removed, or else it holds committed entries that the cluster has lost.
+// Expel tells a replica to stop: it was removed or replaced, or else it holds committed entries that the cluster has lost.
 type Expel struct {
 	Removed       bool
+	Replaced      bool   // Another run of the same replica has been admitted.
 	MembershipAge uint64 // For a fork: that of the sender's committed membership.
 }
 
@@ -198,6 +200,7 @@ func (p *Pulse) Fields(c *Codec) {
 	c.Bool(&p.DiskFull)
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
+	p.AdmittedAt.Fields(c)
 	Uint(c, &p.CacheStart)
 	Uint(c, &p.StateBytes)
 	c.Bool(&p.AtSnapshot)
@@ -285,5 +288,6 @@ func (q *ReadQuery) Fields(c *Codec)      { Uint(c, &q.Number) }
 
 func (e *Expel) Fields(c *Codec) {
 	c.Bool(&e.Removed)
+	c.Bool(&e.Replaced)
 	Uint(c, &e.MembershipAge)
 }

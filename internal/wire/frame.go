@@ -50,6 +50,7 @@ const (
 
 	flagEndsSegment = 1 << 0
 	flagMembership  = 1 << 1
+	flagRuns        = 1 << 2
 )
 
 // FrameHeader is what the leader decides about a frame besides its commands.
@@ -73,6 +74,9 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	c := Codec{data: make([]byte, FrameHeaderBytes, size)}
 	for i := range commands {
 		codeCommand(&c, &commands[i])
+		if commands[i].commandTag() == tagRuns {
+			c.data[frameFlagsAt] |= flagRuns
+		}
 	}
 	f := Frame(c.data)
 	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")

@@ -1,0 +1,93 @@
+package raft
+
+import (
+	"slices"
+
+	"tideline/internal/wire"
+)
+
+// A replica that was taken for dead, and rebuilt on another machine, may still be running. Both runs are then Proven by their
+// own word, and if both counted, two majorities could have no run in common.
+//
+// So the log names one run for each member, and no other counts as Proven. A run is admitted only once the frame that names it
+// has committed, which it does without the run before. Every later leader has that frame, and so never counts that run again.
+//
+// A leader names a run only on a sign of life that is newer than its own first sight of that run: a ballot in its election, or
+// the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
+
+// standingOf is how far a run can be trusted, given its own word. One that has been replaced is no better than an empty disk.
+func (n *Node) standingOf(id wire.NodeID, boot wire.Boot, claimed wire.Standing) wire.Standing {
+	if claimed == wire.Proven && !n.log.runs.Has(id, boot) {
+		return wire.Lost
+	}
+	return claimed
+}
+
+func (l *leader) isProven(p *progress) bool {
+	return l.standingOf(p.id, p.boot, p.standing) == wire.Proven
+}
+
+// awaitsName reports whether a member is ready for the frame that will admit it.
+func (l *leader) awaitsName(p *progress) bool {
+	return p.standing != wire.Proven && p.namedAt == 0 && p.match > p.greetedAt
+}
+
+// nameRuns proposes the frame that admits the members that are ready for it.
+func (l *leader) nameRuns() {
+	if !slices.ContainsFunc(l.members, l.awaitsName) || !l.storage.HasRoom(l.log.Last().End) {
+		return
+	}
+	l.proposeNaming(nil, l.awaitsName)
+}
+
+// proposeNaming proposes some commands, and with them names the present runs of the members that pass a test.
+func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) bool) {
+	runs := slices.DeleteFunc(slices.Clone(l.log.runs), func(run wire.Run) bool { return l.progressOf(run.Node) == nil })
+	var named []*progress
+	for _, p := range l.members {
+		if test(p) {
+			runs = runs.With(wire.Run{Node: p.id, Boot: p.boot})
+			named = append(named, p)
+		}
+	}
+	if len(named) > 0 {
+		commands = append(commands, &runs)
+	}
+	frame := l.Propose(commands, 0)
+	for _, p := range named {
+		p.namedAt = frame.End()
+		// A run that counted only because it elected this leader is retired too.
+		isReplaced := func(v vote) bool { return v.from == p.id && v.boot != p.boot }
+		l.vouched = slices.DeleteFunc(l.vouched, isReplaced)
+		l.reserve.votes = slices.DeleteFunc(l.reserve.votes, isReplaced)
+	}
+}
+
+// checkOwnRun stops this run once the committed log names a later one in its place.
+func (n *Node) checkOwnRun() {
+	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Boot)
+	isMember := !slices.Contains(n.log.committedMembership.Removed, n.config.ID)
+	switch {
+	case n.hard.Standing != wire.Proven:
+	case isNamed && n.admittedAt.End == 0:
+		n.admittedAt = n.log.Commit()
+	case !isNamed && n.admittedAt.End != 0 && isMember:
+		n.expelled = &wire.Expel{Replaced: true}
+	}
+}
+
+// turnsAwayReplaced reports whether an envelope is from a run that the committed log named once, and names no longer. It tells
+// that run to stop. Such a run must also be kept out of the roster, where it would displace the one that counts.
+func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
+	pulse, isPulse := envelope.Body.(*wire.Pulse)
+	if isPulse && n.hasReplaced(from.id, envelope.FromBoot, pulse.AdmittedAt) {
+		from.replacedBoot = envelope.FromBoot
+		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
+	}
+	return envelope.FromBoot == from.replacedBoot
+}
+
+func (n *Node) hasReplaced(id wire.NodeID, boot wire.Boot, admittedAt wire.Mark) bool {
+	knowsOfAdmission := admittedAt.End != 0 && admittedAt.End <= n.log.Commit().End && n.log.Passes(admittedAt)
+	return knowsOfAdmission && !n.log.committedRuns.Has(id, boot)
+}
