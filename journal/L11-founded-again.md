@@ -7,14 +7,18 @@ other two were down. Acknowledged entries were then missing from linearizable re
 **Cause.** A founded disk was Unproven, like one that has restarted. A majority of them could win an unconfirmed election, and
 each could lend its vote to a log that was behind.
 
-**Fix** (`raft/founding.go`). A log with no frame of its own cluster is elected only by all founders, none of them Lost, and all with
+**Fix** (`raft/founding.go`). An empty log is elected only by all founders, none of them Lost, and all with
 the same list of voters. So every true founder saves a term before any frame exists. A founded disk that has saved none, and hears
-of a frame, becomes Lost. The same holds for a cluster that is founded from a seed.
+of a frame, becomes Lost.
 
 **Tests.** `raft/testdata/founding_*.txt`.
 
-**Cost.** A new cluster, seeded or not, does not start until all its founders run. One that loses its disk before the first commit
+**Cost.** A new cluster does not start until all its founders run. One that loses its disk before the first commit
 must be founded again. `VoteRequest` has a new field.
 
 **Not covered.** If every member in a list is founded afresh, and none of the real cluster is in that list, they are a new cluster.
 Only a shared archive tells them that their ID is taken.
+
+The rules were first applied to `found --seed` too. That broke the forced restart, which is promised to resume once a majority is up, and
+three tests of it failed. To a majority that is founded from the same seed a second time, while the rest are down, everything looks
+as it did the first time. So that mistake, which takes three lost disks and a seed that was kept, still loses what was saved since.

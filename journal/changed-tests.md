@@ -205,3 +205,5 @@ had ended, which is damage, and is now noticed.
 | the simulator's `rescue`, and its harm to disks | Before the first commit, a rescue mends every founder, and no disk is harmed. | The first election now needs all founders (L11). From the first commit on, nothing differs. |
 | package `explore` | Its logs start with a reign of their own cluster. | Its rollback returns to the first disk, which would now be noticed as founded too late. This keeps it unnoticed. |
 | `gap-beside-damage` | It waits for one append before it crashes 2. | It crashed a founder before the first election. Its faults and expectations are the same. |
+| Raft's scripts | Their logs show one more frame for each admission under a leader. No command changed. | That frame names the run (L10). |
+| the planted bugs `unproven-commits`, `admit-without-frame` and `admit-before-commit` | Reworded to follow the code. | They make the same mistakes. |

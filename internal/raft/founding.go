@@ -15,15 +15,13 @@ import (
 //   - Every true founder has therefore saved a term before any frame exists. One that has not, and hears of a frame, was
 //     founded too late. It is Lost, like any empty disk.
 //
-// A log is blank until it has a frame of its own cluster. One that was founded from a seed holds only its forebears'.
+// Neither applies to a cluster that is founded from a seed. Its log is not blank, and after a disaster a majority must do.
 
-func (n *Node) isBlank(reigns wire.History) bool {
-	return len(reigns) == 0 || reigns[len(reigns)-1].Cluster != n.config.Cluster
-}
+func isBlank(reigns wire.History) bool { return len(reigns) == 0 }
 
 // founders lists the voters while the log is blank, and is nil afterwards.
 func (n *Node) founders() []wire.NodeID {
-	if !n.isBlank(n.log.history) {
+	if !isBlank(n.log.history) {
 		return nil
 	}
 	return slices.Sorted(slices.Values(n.log.Membership().Voters()))
@@ -31,12 +29,12 @@ func (n *Node) founders() []wire.NodeID {
 
 // isNewlyFounded reports whether this disk was founded, and has taken part in no election since.
 func (n *Node) isNewlyFounded() bool {
-	return n.hard.Standing == wire.Unproven && n.isBlank(n.log.history) && n.hard.Term == n.log.Last().Term
+	return n.hard.Standing == wire.Unproven && isBlank(n.log.history) && n.hard.Term == 0
 }
 
 // checkFoundedInTime makes a newly founded disk Lost if an envelope shows that the cluster already has a log.
 func (n *Node) checkFoundedInTime(envelope *wire.Envelope) {
-	if !n.isNewlyFounded() || !n.showsFrames(envelope) {
+	if !n.isNewlyFounded() || !showsFrames(envelope) {
 		return
 	}
 	n.board.Warn(notice.FoundedTooLate, "this directory was founded, but replica %d shows that the cluster already has a log; "+
@@ -44,12 +42,12 @@ func (n *Node) checkFoundedInTime(envelope *wire.Envelope) {
 	n.becomeLost()
 }
 
-func (n *Node) showsFrames(envelope *wire.Envelope) bool {
+func showsFrames(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.Pulse:
-		return !n.isBlank(body.Reigns) || !n.isBlank(body.Evidence.Reigns)
+		return !isBlank(body.Reigns) || !isBlank(body.Evidence.Reigns)
 	case *wire.VoteRequest:
-		return !n.isBlank(body.Reigns)
+		return !isBlank(body.Reigns)
 	case *wire.Heartbeat, *wire.Replicate:
 		return true
 	}
@@ -58,15 +56,15 @@ func (n *Node) showsFrames(envelope *wire.Envelope) bool {
 
 // refusesToFound reports whether a candidate asks for a first election in which this replica must have no part.
 func (n *Node) refusesToFound(request *wire.VoteRequest) bool {
-	if !n.isBlank(request.Reigns) {
+	if !isBlank(request.Reigns) {
 		return false
 	}
-	return n.hard.Standing == wire.Lost || !n.isBlank(n.log.history) || !slices.Equal(request.Founders, n.founders())
+	return n.hard.Standing == wire.Lost || !isBlank(n.log.history) || !slices.Equal(request.Founders, n.founders())
 }
 
 // reportMissingFounders tells the operator what a first election is waiting for.
 func (p *poll) reportMissingFounders() {
-	if !p.isBlank(p.log.history) || p.now < 2*p.timers.Grace || p.now < p.nextFounderAlarmAt || p.awaitsAnswer() {
+	if !isBlank(p.log.history) || p.now < 2*p.timers.Grace || p.now < p.nextFounderAlarmAt || p.awaitsAnswer() {
 		return
 	}
 	missing := slices.DeleteFunc(p.founders(), func(id wire.NodeID) bool {

@@ -1,0 +1,19 @@
+# L10: two machines counted as one replica
+
+**How it showed.** Replica 3 was taken for dead and rebuilt on another machine at its address. The old one still ran. After a split
+with one of them on each side, both sides acknowledged appends, under `strict_recovery` too.
+
+**Cause.** Each run was Proven by its own word, and a leader or candidate believed whichever had spoken last.
+
+**Fix** (`raft/runs.go`). The frame that admits a run names it. Like a membership, the list of runs takes effect when it enters a log, and
+is part of the state. A leader or a candidate counts a Proven run only if its own log names it. A run that has been replaced is told so
+by any replica that hears it, or finds it in the log, and exits.
+
+To name a run at first sight was ruled out: a late envelope from a run that has ended would retire the living one. A run is named only
+after it has voted in the election, or has acknowledged a frame that was sealed after the leader first saw it.
+
+**Tests.** `raft/testdata/runs_*.txt`, and `TestRandomSchedulesWithTwoRunsOfOneReplica`, which draws a rebuild beside a running machine, and
+partitions that put either run on either side. The whole-system simulator has one machine for each ID, and does not draw this.
+
+**Cost.** To admit a replica under a sitting leader takes two frames, where it took one: one more commit's time. Admission at an election
+takes no longer. A new command and frame flag, a new field in the state, and new fields in `Pulse` and `Expel`.
