@@ -26,7 +26,7 @@ func (n *Node) AddMember(member wire.Member, mayFork bool) error {
 	old, present := membership.Find(member.ID)
 	switch {
 	case present && old.Addr == member.Addr && old.Peer == member.Peer:
-		return nil
+		return checkRepeated(membership, old, member)
 	case present || slices.Contains(membership.Removed, member.ID):
 		return fmt.Errorf("the ID %d has been used; a new replica needs a new ID", member.ID)
 	case member.ID.IsRelay():
@@ -42,6 +42,25 @@ func (n *Node) AddMember(member wire.Member, mayFork bool) error {
 		return err
 	}
 	return l.changeAsAsked(next, fmt.Sprintf("adding replica %d as a learner", member.ID))
+}
+
+// checkRepeated says why a request to add a replica that is already a member asks for something other than was done.
+func checkRepeated(membership wire.Membership, old, asked wire.Member) error {
+	replacing := old.Replaces
+	if !membership.IsVoter(replacing) {
+		replacing = 0
+	}
+	isDone := asked.Replaces == 0 || slices.Contains(membership.Removed, asked.Replaces)
+	switch {
+	case old.Kafka != asked.Kafka || old.HTTP != asked.HTTP:
+		return fmt.Errorf("replica %d is already a member, with other addresses; to change them it needs a new ID", old.ID)
+	case replacing == asked.Replaces || replacing == 0 && isDone:
+		return nil
+	case replacing != 0:
+		return fmt.Errorf("replica %d is already set to replace replica %d; to undo that, remove replica %d before it votes, "+
+			"and give it a new ID", old.ID, replacing, old.ID)
+	}
+	return fmt.Errorf("replica %d is already a member, and replaces nobody; to be rid of replica %d, remove it", old.ID, asked.Replaces)
 }
 
 // RemoveMember proposes that a member leave. The node must be Accepting. With mayFork it does not return ErrMayFork.
@@ -115,6 +134,9 @@ func (l *leader) change(next wire.Membership, why string) error {
 	if raisesTolerance(l.log.seats, seats) && l.countSeats(l.log.seats, l.holdsMembership) < len(l.log.seats) {
 		return ErrChangeLater
 	}
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.writes) < majority(len(seats)) {
+		return l.awaitWriters(seats)
+	}
 	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
 	l.Propose([]wire.Command{&next}, 0)
 	l.reviseMembers()
@@ -133,6 +155,30 @@ func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count
 
 func (l *leader) audible(p *progress) bool {
 	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
+}
+
+// writes reports whether a member has room, and has lately synced a frame. One whose disk has hung goes on pulsing. A change
+// takes effect before it commits, so if its majority rested on such a voter, nothing could commit it or undo it.
+func (l *leader) writes(p *progress) bool {
+	return l.hasRoom(p) && p.match > l.termStart && l.now-p.matchedAt < l.timers.Grace
+}
+
+func (l *leader) hasRoom(p *progress) bool {
+	if p.id == l.config.ID {
+		return !l.Conditions.DiskFull
+	}
+	return !l.enrol(p.id).pulse.DiskFull
+}
+
+// awaitWriters puts a change off. If the log has merely been quiet, it gives the voters a frame to write.
+func (l *leader) awaitWriters(seats []wire.Seat) error {
+	end := l.log.Last().End
+	mayWrite := func(p *progress) bool { return l.writes(p) || l.hasRoom(p) && p.match == end }
+	if l.countSeats(seats, mayWrite) >= majority(len(seats)) && l.storage.HasRoom(end) {
+		l.Propose(nil, 0)
+	}
+	return fmt.Errorf("%w: only %d of the %d voters that would remain have room, and have lately written to their disks",
+		ErrChangeLater, l.countSeats(seats, l.writes), len(seats))
 }
 
 // inherited reports whether a member holds everything up to the latest membership's frame.

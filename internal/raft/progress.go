@@ -20,6 +20,7 @@ type progress struct {
 	namedAt wire.Position
 
 	match       wire.Position // It has the leader's log, on disk, up to here.
+	matchedAt   time.Duration // When that last rose.
 	next        wire.Mark     // Frames up to here have been sent.
 	windowStart wire.Position // Frames from here to next are in flight.
 	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
@@ -75,6 +76,7 @@ func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Stan
 		return
 	}
 	p.match, p.windowStart, p.probeAt = match, max(p.windowStart, match), l.now+l.probeInterval()
+	p.matchedAt = l.now
 	if match > p.next.End {
 		p.next = l.log.markAt(match)
 	}
