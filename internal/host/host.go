@@ -125,6 +125,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		Log:         log,
 	})
 	mesh.Learn(settings.WireMembers())
+	mesh.Follow(0, owner.replica.Removed())
 	owner.mesh = mesh
 	owner.courier = startCourier(ctx, hub)
 	owner.notices = startNoticeLog(log, owner.monitor)
@@ -145,7 +146,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	if machine.web != nil {
 		go web.Serve(ctx, machine.web, web.Options{
 			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
-			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...),
+			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...), IsRemoved: mesh.IsRemoved,
 		})
 	}
 }

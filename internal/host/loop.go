@@ -175,6 +175,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 		l.mesh.Learn(effects.Members)
 		l.fallbacks.Learn(effects.Members)
 	}
+	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)

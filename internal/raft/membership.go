@@ -177,8 +177,7 @@ func (l *leader) awaitWriters(seats []wire.Seat) error {
 	if l.countSeats(seats, mayWrite) >= majority(len(seats)) && l.storage.HasRoom(end) {
 		l.Propose(nil, 0)
 	}
-	return fmt.Errorf("%w: only %d of the %d voters that would remain have room, and have lately written to their disks",
-		ErrChangeLater, l.countSeats(seats, l.writes), len(seats))
+	return fmt.Errorf("%w: no majority of the voters that would remain has room, and has lately written to its disks", ErrChangeLater)
 }
 
 // inherited reports whether a member holds everything up to the latest membership's frame.

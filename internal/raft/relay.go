@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -17,6 +18,7 @@ type relay struct {
 	sourcing
 	beacon  wire.Beacon   // The source's latest.
 	members []wire.Member // What a gateway has been told.
+	removed []wire.NodeID
 
 	attempt uint64
 	told    wire.Position // What the source last heard that this relay has taken.
@@ -37,6 +39,9 @@ func (n *Node) becomeRelay() {
 // receiveRelaying takes an envelope to or from a relay. Only the bodies listed here pass, so none from a relay can
 // touch a term or a commit. For its one effect on votes, see witness.go.
 func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
+	if slices.Contains(n.Removed(), envelope.From) {
+		return false
+	}
 	if visit, isVisit := envelope.Body.(*wire.Visit); isVisit && envelope.From.IsRelay() {
 		n.receiveVisit(envelope, visit)
 		return false
@@ -74,6 +79,14 @@ func (n *Node) Members() []wire.Member {
 		return r.members
 	}
 	return n.log.Membership().Members
+}
+
+// Removed lists the replicas whose removal this node knows to be committed. The caller must not change it.
+func (n *Node) Removed() []wire.NodeID {
+	if r, isRelay := n.role.(*relay); isRelay && r.isGateway() {
+		return r.removed
+	}
+	return n.log.committedMembership.Removed
 }
 
 func (r *relay) receive(from *peer, envelope *wire.Envelope) {
@@ -123,7 +136,7 @@ func (r *relay) receiveBeacon(from *peer, envelope *wire.Envelope, beacon *wire.
 	if r.isGateway() {
 		r.currentUntil = r.now + r.timers.ElectionTimeout
 		if len(beacon.Members) > 0 && r.fit(from.id) {
-			r.members = beacon.Members
+			r.members, r.removed = beacon.Members, beacon.Removed
 		}
 		return
 	}

@@ -54,7 +54,6 @@ func (r *relay) noteProspect(from *peer, envelope *wire.Envelope, beacon *wire.B
 // reviseProspects has the relay visit the members, the seeds in case those have all changed, and the relays that it
 // might follow. While no replica is any use, that is all of those before it.
 func (r *relay) reviseProspects() {
-	membership := r.log.Membership()
 	wanted := slices.Concat(r.config.Seeds, []wire.NodeID{r.source, r.config.Follow, r.planned()})
 	for _, member := range r.Members() {
 		wanted = append(wanted, member.ID)
@@ -64,7 +63,7 @@ func (r *relay) reviseProspects() {
 			wanted = append(wanted, other.ID)
 		}
 	}
-	wanted = slices.DeleteFunc(wanted, func(id wire.NodeID) bool { return id == 0 || slices.Contains(membership.Removed, id) })
+	wanted = slices.DeleteFunc(wanted, func(id wire.NodeID) bool { return id == 0 || slices.Contains(r.Removed(), id) })
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return !slices.Contains(wanted, p.id) })
 	for _, id := range wanted {
 		r.enrol(id)

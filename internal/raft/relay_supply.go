@@ -97,7 +97,7 @@ func (n *Node) sendBeacon(v *visitor, withRelays bool) {
 		beacon.Relays = n.relays
 	}
 	if withRelays && v.Self.ID.IsGateway() {
-		beacon.Members = n.Members()
+		beacon.Members, beacon.Removed = n.Members(), n.Removed()
 	}
 	n.SendTo(v.Self.ID, v.boot, beacon)
 }

@@ -46,6 +46,12 @@ func (r *Replica) welcome(connection Connection) {
 	r.send(connection, welcome)
 }
 
+// Leader is the replica that is known to lead, or 0.
+func (r *Replica) Leader() wire.NodeID { return r.node.Leader() }
+
+// Removed lists the replicas whose removal is known to be committed. The list never changes.
+func (r *Replica) Removed() []wire.NodeID { return r.node.Removed() }
+
 // Forebears lists the dead clusters that this replica's carries on from.
 func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
 

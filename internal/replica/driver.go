@@ -63,8 +63,12 @@ type PartArrived struct {
 // ArrivalPause is the time between reports of PartArrived.
 const ArrivalPause = 50 * time.Millisecond
 
-// Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead.
-type Superseded struct{ Detail string }
+// Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead unless
+// that is only a rehearsal.
+type Superseded struct {
+	Detail    string
+	HasLeader bool // The other cluster has one.
+}
 
 // JobDone hands back a job that has run.
 type JobDone struct{ Job *store.Job }

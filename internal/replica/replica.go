@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"tideline/internal/compact"
@@ -66,6 +67,7 @@ type Replica struct {
 	results       results
 	handovers     []pendingHandover
 	leaving       *leaving
+	succession    succession
 
 	directory
 	effects Effects
@@ -112,7 +114,7 @@ func (r *Replica) handle(event Event) {
 	case PeerGone:
 		r.node.PeerGone(event.Node)
 	case Superseded:
-		r.halt = fmt.Errorf("%w: %s. Found this replica again from that cluster's seed", ErrSuperseded, event.Detail)
+		r.hearOfSuccessor(event)
 	case JobDone:
 		event.Job.Finish()
 	case Shutdown:
@@ -124,6 +126,10 @@ func (r *Replica) handle(event Event) {
 }
 
 func (r *Replica) fromPeer(envelope *wire.Envelope) {
+	if slices.Contains(r.node.Removed(), envelope.From) {
+		r.node.Receive(envelope) // Which only tells it to stop.
+		return
+	}
 	taken := r.intercept(envelope)
 	if !taken {
 		r.toRaft(envelope)
@@ -159,6 +165,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		}
 		r.expandFrames()
 		r.node.Advance()
+		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
 		current := r.applySome()
 		r.advanceWrites()
 		r.advanceHandovers()

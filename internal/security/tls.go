@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 
+	"tideline/internal/config"
 	"tideline/internal/wire"
 )
 
@@ -86,13 +87,14 @@ func (k *Keyring) ToPeersDoor(node wire.NodeID) *tls.Config {
 	return settings
 }
 
-// IsPeer reports whether a connection to a door was made with ToPeersDoor, by a replica or relay of this cluster.
-func (k *Keyring) IsPeer(state *tls.ConnectionState) bool {
+// IsPeer reports whether a connection to a door was made with ToPeersDoor, by a replica or relay of this cluster
+// that has not been removed.
+func (k *Keyring) IsPeer(state *tls.ConnectionState, isRemoved func(wire.NodeID) bool) bool {
 	if state == nil || state.ServerName != peerServerName || len(state.PeerCertificates) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(state.PeerCertificates[0].URIs, func(uri *url.URL) bool {
-		return uri.Scheme == "tideline" && uri.Host == k.self.Cluster.String()
+	return slices.ContainsFunc(identitiesOf(state.PeerCertificates[0]), func(named Identity) bool {
+		return named.Cluster == k.self.Cluster && !isRemoved(named.Node)
 	})
 }
 
@@ -118,19 +120,47 @@ func (k *Keyring) ForPeers() *tls.Config {
 func (k *Keyring) ToPeer(node wire.NodeID) *tls.Config {
 	return k.dialling(func(certificate *x509.Certificate) error {
 		err := Identity{k.self.Cluster, node}.IsNamedBy(certificate)
-		if len(certificate.URIs) == 1 && certificate.URIs[0].Host != k.self.Cluster.String() {
+		if err != nil && k.checkSuccessor(certificate, nil) == nil {
 			return fmt.Errorf("%w: %w", ErrOtherCluster, err)
 		}
 		return err
 	})
 }
 
-// ErrOtherCluster ends a handshake of ToPeer's with one whom the same authority has certified for another cluster.
+// ErrOtherCluster ends a handshake of ToPeer's with a replica of a cluster that may carry on from this one.
 var ErrOtherCluster = errors.New("another cluster is at that address")
 
 // ToOtherCluster is the TLS for asking such a one whether it carries on from this cluster. Send it nothing else.
-func (k *Keyring) ToOtherCluster() *tls.Config {
-	return k.dialling(func(*x509.Certificate) error { return nil })
+// The forebears are the clusters that this one carries on from.
+func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
+	return k.dialling(func(certificate *x509.Certificate) error { return k.checkSuccessor(certificate, forebears) })
+}
+
+// checkSuccessor says why a certificate's holder cannot be a replica of a cluster that carries on from this one, if it cannot.
+// The same authority may also certify relays, other clusters, and services that are none of ours.
+func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
+	for _, named := range identitiesOf(certificate) {
+		isOther := named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
+		if isOther && config.IsSeeded(named.Cluster) && !named.Node.IsRelay() {
+			return nil
+		}
+	}
+	return fmt.Errorf("the certificate is for %v, which is no replica of a cluster that began from a seed", certificate.URIs)
+}
+
+// identitiesOf lists the replicas and relays that a certificate names.
+func identitiesOf(certificate *x509.Certificate) (identities []Identity) {
+	for _, uri := range certificate.URIs {
+		var named Identity
+		_, err := fmt.Sscanf(uri.Path, "/replica/%d", &named.Node)
+		if err != nil || named.Node == 0 || named.Cluster.UnmarshalText([]byte(uri.Host)) != nil {
+			continue
+		}
+		if uri.String() == named.URI().String() {
+			identities = append(identities, named)
+		}
+	}
+	return identities
 }
 
 func (k *Keyring) dialling(check func(*x509.Certificate) error) *tls.Config {

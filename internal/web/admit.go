@@ -61,7 +61,7 @@ func (v *visit) admit(openTo audience) error {
 	if v.Keyring == nil {
 		return v.admitWithoutSecurity(openTo)
 	}
-	if openTo == usersAndPeers && v.Keyring.IsPeer(v.request.TLS) {
+	if openTo == usersAndPeers && v.Keyring.IsPeer(v.request.TLS, v.IsRemoved) {
 		v.user = security.Peer
 		return v.enter(openTo)
 	}

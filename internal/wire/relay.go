@@ -43,6 +43,7 @@ type Beacon struct {
 	Relays    []Member // In order of ID, if they were asked for.
 	// Members comes with Relays, for a gateway, which has no log to find them in.
 	Members []Member
+	Removed []NodeID
 }
 
 func (v *Visit) Fields(c *Codec) {
@@ -67,6 +68,7 @@ func (b *Beacon) Fields(c *Codec) {
 	Int(c, &b.WriteTime)
 	List(c, &b.Relays)
 	List(c, &b.Members)
+	Each(c, &b.Removed, Uint)
 }
 
 // SparesReplicas reports whether there are so many relays that writers should use only those.

@@ -4,14 +4,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/client"
+	"tideline/internal/config"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
+	"tideline/internal/security"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -137,4 +141,54 @@ func TestARelayPassesOnItsUsersWritesButNoChangeOfMembers(t *testing.T) {
 	}))(t)
 	defer admin.Close()
 	c.expect("a removal by a client that knows only the relay", admin.RemoveMember(c.ctx, int(removed)), nil)
+}
+
+// Replica 3 is dead. Whoever has its address answers that its own cluster carries on from this one, and has a leader.
+func TestOnlyASuccessorsReplicaStopsTheCluster(t *testing.T) {
+	c := startCluster(t)
+	c.leader()
+	c.Node(3).Kill()
+	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
+	defer listener.Close()
+	claim := func(settings *tls.Config) {
+		for range 40 { // Each replica dials again only when it has dealt with the last answer.
+			connection := tls.Server(localtest.Get(listener.Accept())(t), settings)
+			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
+				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
+			}
+			connection.Close()
+		}
+	}
+	listener.(*net.TCPListener).SetDeadline(time.Now().Add(localtest.Patience))
+	sibling, seeded := c.files(), c.files()
+	sibling.ID, seeded.ID = config.NewClusterID(), config.NewSeededID()
+	for _, keyring := range []*security.Keyring{c.files().Keyring(3), sibling.Keyring(3), seeded.Keyring(wire.FirstRelay)} {
+		claim(keyring.ForDoors())
+	}
+	localtest.Get(c.as("alice", "").Append(c.ctx, client.Record{Stream: "a.x"}))(t)
+}
+
+func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
+	c := startCluster(t)
+	removed := c.Node(3)
+	status := func() int {
+		settings := c.files().Keyring(3).ToPeersDoor(1)
+		browser := &http.Client{Transport: &http.Transport{TLSClientConfig: settings, DisableKeepAlives: true}}
+		response, err := browser.Get("https://" + c.Node(1).Config.HTTP + "/live/data/replica")
+		if err != nil {
+			return 0
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	c.eventually("a member's key opens the HTTP door", func() bool { return status() == http.StatusOK })
+	localtest.Must(t, c.as("admin", "").RemoveMember(c.ctx, 3))
+	c.eventually("the HTTP door turns the key away", func() bool { return status() == http.StatusUnauthorized })
+
+	hello := &wire.PeerHello{Version: wire.ProtocolVersion, Cluster: c.files().ID, From: 3, To: 1, Lane: wire.CopyLane}
+	envelope := &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: new(wire.Pulse)}
+	result := c.dial(c.Node(1).Config.Peer, socket.Credentials{TLS: c.presenting(removed.Config)}, hello, envelope).result()
+	if result.Code != wire.Denied {
+		t.Errorf("the peer port answered %+v", result)
+	}
 }

@@ -126,7 +126,7 @@ func (l *link) open(ctx context.Context, settings *tls.Config) (*stream, error) 
 
 // greetOtherCluster sends nothing but a hello, to hear whether that cluster carries on from this one.
 func (l *link) greetOtherCluster(ctx context.Context) {
-	connection, err := l.open(ctx, l.mesh.Keyring.ToOtherCluster())
+	connection, err := l.open(ctx, l.mesh.Keyring.ToOtherCluster(l.mesh.Forebears))
 	if err != nil {
 		return
 	}
@@ -141,7 +141,7 @@ func (l *link) greetOtherCluster(ctx context.Context) {
 // heed tells the replica if a refusal says that its cluster is dead.
 func (l *link) heed(refusal wire.Message) {
 	if result, ok := refusal.(*wire.Result); ok && result.Code == wire.Superseded {
-		l.mesh.Urgent.Put(0, replica.Superseded{Detail: result.Detail})
+		l.mesh.Urgent.Put(0, replica.Superseded{Detail: result.Detail, HasLeader: result.Leader != 0})
 	}
 }
 
@@ -179,7 +179,9 @@ func (l *link) carry(ctx context.Context, connection *stream) {
 	l.send(connection, broken)
 	connection.Close()
 	<-broken
-	l.heed(refusal)
+	if l.mesh.Keyring == nil { // Otherwise the other side has proved to be of this cluster, and so is no successor.
+		l.heed(refusal)
+	}
 	if result, ok := refusal.(*wire.Result); ok {
 		l.report("a replica turns this one away", fmt.Errorf("%v: %s", result.Code, result.Detail))
 	}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -45,6 +46,9 @@ type Mesh struct {
 	ctx   context.Context
 	links map[wire.NodeID]*[wire.LaneCount]*link // Only Enqueue uses it.
 
+	leader  atomic.Uint64 // These two are as Follow was last told.
+	removed atomic.Pointer[[]wire.NodeID]
+
 	mutex     sync.Mutex
 	addresses map[wire.NodeID]string
 }
@@ -66,6 +70,20 @@ func (m *Mesh) Learn(members []wire.Member) {
 	for _, member := range members {
 		m.addresses[member.ID] = member.Peer
 	}
+}
+
+// Follow records who leads, if anyone does, and who has been removed. The list must never change.
+func (m *Mesh) Follow(leader wire.NodeID, removed []wire.NodeID) {
+	m.leader.Store(uint64(leader))
+	if known := m.removed.Load(); known == nil || !slices.Equal(*known, removed) {
+		m.removed.Store(new(removed))
+	}
+}
+
+// IsRemoved reports whether a replica is known to have been removed from the cluster.
+func (m *Mesh) IsRemoved(node wire.NodeID) bool {
+	removed := m.removed.Load()
+	return removed != nil && slices.Contains(*removed, node)
 }
 
 // meet takes a replica's word for its address only if nothing better is known.

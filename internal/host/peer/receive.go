@@ -64,6 +64,9 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 			source.watch(func() { m.Urgent.OfferQuietly(replica.PartArrived{From: hello.From, MessageBytes: length}) })
 		}
 		batch, err = reader.Batch(batch)
+		if len(batch) > 0 && m.IsRemoved(hello.From) {
+			return m.turnAwayRemoved(hello.From, batch[0])
+		}
 		bytes := 0
 		for _, message := range batch {
 			if voucher, ok := message.(*wire.Voucher); ok && vouched != nil {
@@ -89,6 +92,15 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 	return socket.Complaint(err)
 }
 
+// turnAwayRemoved passes on nothing of a removed replica's message but which run sent it, so that the run is told to stop.
+func (m *Mesh) turnAwayRemoved(from wire.NodeID, message wire.Message) *wire.Result {
+	if envelope, ok := message.(*wire.Envelope); ok {
+		bare := &wire.Envelope{From: from, FromBoot: envelope.FromBoot, To: m.Node, Body: new(wire.Pulse)}
+		m.Urgent.PutAndCall(m.Arrived, bare.EstimateSize(), replica.FromPeer{Envelope: bare})
+	}
+	return refuse(wire.Denied, "replica %d was removed from the cluster", from)
+}
+
 func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 	length, err := reader.Length()
 	if err != nil {
@@ -106,7 +118,9 @@ func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 // admit holds a replica to the ID in its certificate, since every envelope must then come from that ID.
 func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
 	if slices.Contains(m.Forebears, hello.Cluster) {
-		return refuse(wire.Superseded, "cluster %v, at %s, carries on from cluster %v", m.Cluster, m.Address, hello.Cluster)
+		refusal := refuse(wire.Superseded, "cluster %v, at %s, carries on from cluster %v", m.Cluster, m.Address, hello.Cluster)
+		refusal.Leader = wire.NodeID(m.leader.Load())
+		return refusal
 	}
 	if m.Keyring != nil {
 		certificate := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
@@ -116,6 +130,9 @@ func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
 	}
 	if refusal := m.vet(hello); refusal != nil {
 		return refusal
+	}
+	if m.IsRemoved(hello.From) {
+		return nil // It keeps a stranger's limits, and is turned away at its first envelope.
 	}
 	if err := gate.Admit(connection); err != nil {
 		return refuse(wire.Busy, "%v", err)

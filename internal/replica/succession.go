@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"tideline/internal/notice"
+)
+
+// succession is what a replica goes by when another cluster says that it carries on from this one.
+type succession struct {
+	hadLeader  bool // At any time in this run.
+	nextWarnAt time.Duration
+}
+
+// hearOfSuccessor halts the replica unless its own cluster is the one that shows signs of life. A successor with no leader
+// saves nothing, so there is no hurry to stop for it, and it may be a rehearsal at an address that was free.
+func (r *Replica) hearOfSuccessor(news Superseded) {
+	// By then an election among restarted replicas is over.
+	foundNoLeader := !r.succession.hadLeader && r.now > 3*r.config.Timing.Grace
+	if news.HasLeader || foundNoLeader {
+		r.halt = fmt.Errorf("%w: %s. Found this replica again from that cluster's seed", ErrSuperseded, news.Detail)
+		return
+	}
+	if r.succession.hadLeader && r.now >= r.succession.nextWarnAt {
+		r.succession.nextWarnAt = r.now + time.Minute
+		r.board.Warn(notice.SuccessorIgnored, "%s, but has no leader. This replica goes on until it has one. If it is a "+
+			"rehearsal, stop it now", news.Detail)
+	}
+}

@@ -1,0 +1,76 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// tell gives the first replica an event, and returns what it does.
+func (s *proofSite) tell(event replica.Event) *replica.Effects {
+	now := replica.Now{Steady: s.Now()}
+	s.Members[0].Step(now, event)
+	return s.Members[0].Flush(now)
+}
+
+func TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne(t *testing.T) {
+	s := newProofSite(t)
+	s.restart(0)
+	if halt := s.tell(replica.Superseded{}).Halt; halt != nil {
+		t.Fatalf("a successor with no leader stopped it: %v", halt)
+	}
+	if halt := s.tell(replica.Superseded{HasLeader: true}).Halt; !errors.Is(halt, replica.ErrSuperseded) {
+		t.Fatalf("a successor with a leader gave %v", halt)
+	}
+}
+
+func TestAReplicaLooksForItsLeaderBeforeItStopsForASuccessor(t *testing.T) {
+	s := newProofSite(t)
+	check(t, s.Start(configFor(1), store.Devices{Disk: s.disks[0]}))
+	check(t, s.Wait(time.Second))
+	if halt := s.tell(replica.Superseded{}).Halt; halt != nil {
+		t.Fatalf("it stopped at once: %v", halt)
+	}
+	check(t, s.Wait(4*time.Second))
+	if halt := s.tell(replica.Superseded{}).Halt; !errors.Is(halt, replica.ErrSuperseded) {
+		t.Fatalf("it has found no leader, and gave %v", halt)
+	}
+}
+
+// A leader's message is taken apart before Raft sees it, and its proof is believed unchecked.
+func TestARemovedReplicaPlantsNoEvidence(t *testing.T) {
+	s := newProofSite(t)
+	s.restart(0)
+	s.removeLast()
+	var boot wire.Boot
+	for _, sent := range s.tell(replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: &wire.Pulse{}}}).ToPeers {
+		boot = sent.FromBoot
+	}
+	lie := wire.Mark{Term: 1, End: 1 << 50}
+	proof := wire.ProofKey{1}.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+	s.tell(replica.FromPeer{Envelope: &wire.Envelope{
+		From: 3, FromBoot: 1, To: 1, ToBoot: boot, Term: 1 << 40, Body: &wire.Replicate{Proof: proof},
+	}})
+	check(t, s.Wait(3*time.Second))
+	if !s.restart(0) {
+		t.Fatal("the removed replica has stopped all elections")
+	}
+}
+
+// removeLast stops replica 3 for good, and removes it.
+func (s *proofSite) removeLast() {
+	s.Members, s.disks = s.Members[:2], s.disks[:2]
+	check(s.t, s.Wait(3*time.Second))
+	for range 2 { // In a quiet log the first try only has the others show that they write.
+		_, err := s.Write(&wire.MemberRequest{Remove: 3})
+		check(s.t, err)
+		check(s.t, s.Wait(200*time.Millisecond))
+	}
+	if len(s.Members[0].Removed()) != 1 {
+		s.t.Fatal("the replica was not removed")
+	}
+}
