@@ -10,7 +10,7 @@ import (
 
 // An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
 // history is then most unlikely to share that term's number, and the fork is seen for what it is. So an election that has
-// skipped none cannot be won unconfirmed. The spread leaves room for a quarter of a million leaps in the 31 bits of a Kafka epoch.
+// skipped none cannot be won unconfirmed. After a quarter of a million leaps, Kafka's epoch stops rising.
 const leastTermLeap, termLeapSpread = 64, 1 << 14
 
 // ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on

@@ -28,6 +28,7 @@ type platter struct {
 type fakeStorage struct {
 	asked, saved platter
 	stalled      bool
+	full         bool
 	unsaved      bool
 	durable      wire.Position
 }
@@ -36,7 +37,7 @@ func (s *fakeStorage) SaveState(hard HardState)   { s.asked.hard, s.unsaved = ha
 func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.asked.frames, frame) }
 func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
 func (s *fakeStorage) Durable() wire.Position     { return s.durable }
-func (s *fakeStorage) HasRoom(wire.Position) bool { return true }
+func (s *fakeStorage) HasRoom(wire.Position) bool { return !s.full }
 
 func (s *fakeStorage) SaveProof(wire.CommitProof)   {}
 func (s *fakeStorage) SetAside([]wire.Frame) string { return "a file" }
@@ -148,6 +149,7 @@ func (c *cluster) settle() {
 func (c *cluster) turn(m *machine) (busy bool) {
 	m.SetTime(c.now - m.startAt)
 	m.Conditions.HasGap = m.hasGap
+	m.Conditions.DiskFull = m.disk.full
 	for _, envelope := range m.inbox {
 		m.Receive(envelope)
 	}

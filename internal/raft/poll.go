@@ -35,6 +35,9 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 	if request.Trial {
 		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
 	}
+	if n.isUselessToBetOn() {
+		own.waitedAt = never
+	}
 	p := &poll{
 		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
 		startedAt: n.now, askedAt: n.now, votes: []vote{own},

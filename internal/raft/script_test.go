@@ -160,6 +160,8 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		m.paused = verb == "pause"
 	case "stall", "unstall": // The disk.
 		m.disk.stalled = verb == "stall"
+	case "cram", "uncram": // The disk has no room, until it restarts.
+		m.disk.full = verb == "cram"
 	case "gap", "fill":
 		m.hasGap = verb == "gap"
 	case "deafen": // It hears no pulses, so as a leader it does not learn that it is distrusted.

@@ -90,7 +90,7 @@ const never = time.Duration(math.MaxInt64 / 2)
 
 // waitEnd is when this replica gives up on hearing of a better log than the candidate's.
 func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
-	if n.config.StrictRecovery {
+	if n.config.StrictRecovery || n.isUselessToBetOn() {
 		return never
 	}
 	graceEnd := n.quorateSince + n.timers.Grace
@@ -98,6 +98,12 @@ func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
 		return graceEnd
 	}
 	return max(graceEnd, n.betterLogWaitEnd(candidate, log))
+}
+
+// isUselessToBetOn reports whether this replica has restarted with no room for a new leader's first frame. An unconfirmed election
+// that rested on it would commit nothing, and be held again every second or so, skipping thousands of terms each time.
+func (n *Node) isUselessToBetOn() bool {
+	return n.hard.Standing == wire.Unproven && n.Conditions.DiskFull && !n.storage.HasRoom(n.log.Last().End)
 }
 
 // betterLogWaitEnd is until when a replica with a better log, which has been heard lately, has its turn to stand. It is 0 if

@@ -144,7 +144,7 @@ func (b Batch) setMaxTime(maxTime int64) {
 // Place gives the batch its offset and the term that saves it.
 func (b Batch) Place(offset Offset, term Term) {
 	binary.BigEndian.PutUint64(b, uint64(offset))
-	binary.BigEndian.PutUint32(b[batchTermAt:], uint32(term))
+	binary.BigEndian.PutUint32(b[batchTermAt:], uint32(term.Epoch()))
 }
 
 // Digest identifies the whole batch cheaply: it covers the fields that the batch's own CRC leaves out, and that CRC.
