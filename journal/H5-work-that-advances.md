@@ -35,3 +35,18 @@ prefetch also ran out of its budget.
 ## A read on a slow disk
 
 This no longer showed. Turns on the disk now shrink with the queue, and twelve readers of scattered entries were all served in 36 s.
+
+## Fills over a slow link
+
+**How it showed.** At 40 Mbit/s, an emptied replica that lacked 105 MB was sent 301 MB in 60 s, and was still not whole.
+
+**Cause.** A peer had 0.8 s to answer a `Fetch`. Later answers were dropped, and each retry queued behind them.
+
+**Fix.** The limit doubles, up to 16 times its length, when frames arrive that had been given up, and falls again when answers are quick. Silence
+does not raise it. The same replica is now whole after 28 s and 138 MB. At 20 Mbit/s, where the link needs 42 s, it takes 81.
+
+**Test.** `TestFetchesGetLongerOnlyWhileFramesComeLate` pins the rule. The figures are from runs by hand, with a link shaped by the kernel.
+
+**Cost.** After a spell of lateness, a source that has just died is waited for longer, up to 12.8 s once.
+
+**Not fixed.** A relay shuns a source that gives it no whole frame for two of its patiences, so at 10 Mbit/s one took 59 s over an append of 8 MB. It does finish.

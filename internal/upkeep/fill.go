@@ -33,6 +33,7 @@ type filling struct {
 	grown       int64 // What the log has grown by since then.
 	hadGap      bool
 	serving     int
+	patience    fetchPatience
 }
 
 // filler works through one missing range of one segment. It stays with a source for as long as that yields frames, and
@@ -46,6 +47,7 @@ type filler struct {
 	failures int      // How many times they all have.
 	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
 	unfoundTo wire.Position
+	askedAt   time.Duration
 	resumeAt  time.Duration
 	archive   *store.ArchiveReader // Set while a job reads the archive.
 }
@@ -96,6 +98,7 @@ func (u *Upkeep) fill() {
 	u.hireFillers()
 	for _, w := range f.fillers {
 		if w.asked && u.now >= w.resumeAt {
+			f.patience.gaveUp(w.sources[0], w.rest.From)
 			u.nextSource(w)
 		}
 		if !w.busy && !w.asked && u.now >= w.resumeAt {
@@ -190,7 +193,8 @@ func (u *Upkeep) step(w *filler) {
 			return frames
 		})
 	default:
-		w.asked, w.resumeAt = true, u.now+4*u.config.Retry
+		w.asked, w.askedAt = true, u.now
+		w.resumeAt = u.now + u.filling.patience.limit(u.config.Retry)
 		u.Node.Send(from, &wire.Fetch{From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
 	}
 }
@@ -200,6 +204,7 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 		return w.asked && w.sources[0] == from && w.rest.From == fetched.From
 	})
 	if at < 0 {
+		u.filling.patience.answeredLate(from, fetched)
 		return
 	}
 	w, frames := u.filling.fillers[at], fetched.Frames
@@ -215,6 +220,7 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 		u.nextSource(w)
 		return
 	}
+	u.filling.patience.answered(u.now-w.askedAt, u.config.Retry)
 	w.asked, w.resumeAt = false, 0
 	u.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
 }
