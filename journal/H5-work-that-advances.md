@@ -16,7 +16,8 @@ progress for as long as they come (internal/caller/trickle.go). The same 50 read
 **Tests.** `trickle.txt` in internal/caller/testdata, and `TestALargeEntryCrossesASlowLink`, in which neither call ends without the fix.
 
 **Cost.** A new message in protocol 6. On a slow link the first try is still wasted, and a node that dies in the middle of a trickle is left up to 1.5 s later.
-A replica still allows one large request 30 s to arrive, since others may be waiting for its memory. So 8 MB needs 2.2 Mbit/s.
+A large request had 30 s to arrive, since others may be waiting for its memory. At the native door that now holds only while over half of that
+memory is in use (`TestASlowRequestHasTimeWhileMemoryIsAmple`). So a slow sender can keep up to half of its user's share for as long as it sends.
 
 ## Many streams from the archive
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A message over largeBytes, or beyond its user's allowance, must arrive within arrivalTimeout, because others may be
-	// waiting for its memory.
+	// waiting for its memory. While nobody is short of that, bytes that keep coming renew the time.
 	largeBytes     = 64 << 10
 	arrivalTimeout = 30 * time.Second
 	// batchMessages bounds how many requests are decoded before they are submitted, and so charged.
@@ -32,10 +32,24 @@ type intake struct {
 	cost  int            // Of the batch.
 	// deferred is a request that turned out, once decoded, to be one for the connection's own goroutine.
 	deferred wire.Message
+
+	timed    bool // The request that is arriving has a deadline.
+	watching bool // The client has pinged with Watch.
+}
+
+// trickled is called while a request is slow to arrive.
+func (in *intake) trickled() {
+	if in.watching {
+		in.client.TellArriving()
+	}
+	if in.timed && in.reader.HasAmpleMemory() {
+		in.client.UnlessEnded(func() { in.connection.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
+	}
 }
 
 // run returns nil if it was the session that ended first.
 func (in *intake) run() error {
+	in.reader.OnTrickle(in.trickled)
 	for {
 		var err error
 		poll.LendReads(in.connection, func() bool {
@@ -97,14 +111,15 @@ func (in *intake) takeAny() (open bool, err error) {
 	if err != nil || !in.client.Wait(cost) {
 		return false, err
 	}
-	timed := length > largeBytes || !in.reader.Reserve(length)
-	if timed {
+	in.timed = length > largeBytes || !in.reader.Reserve(length)
+	if in.timed {
 		in.connection.SetReadDeadline(time.Now().Add(arrivalTimeout))
 	}
 	if err := in.reader.Await(length); err != nil {
 		return false, err
 	}
-	if timed {
+	if in.timed {
+		in.timed = false
 		// This also lifts the deadline that the end of the session sets, but then Work reports that end.
 		in.connection.SetReadDeadline(time.Time{})
 	}
@@ -125,7 +140,7 @@ func (in *intake) decode(admitted int) error {
 		return err
 	}
 	if ping, ok := request.(*wire.Ping); ok && ping.Watch {
-		in.reader.OnTrickle(in.client.TellArriving)
+		in.watching = true
 	}
 	cost := session.Cost(request)
 	if isCompressed(request) || cost > admitted+largeBytes && !in.client.Admits(in.cost+cost) {

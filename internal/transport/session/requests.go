@@ -26,6 +26,15 @@ func (s *Session) TellArriving() {
 	}
 }
 
+// UnlessEnded does something that must not undo what the end of the session does. It must not block.
+func (s *Session) UnlessEnded(do func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.ended {
+		do()
+	}
+}
+
 // Admits reports whether the session has room for a request of this cost.
 func (s *Session) Admits(cost int) bool {
 	p := s.pressure(cost)

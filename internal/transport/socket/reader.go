@@ -63,6 +63,9 @@ func (r *Reader) ChargeTo(allowance *Allowance, evict func()) {
 // OnTrickle has report called every wire.TrickleTime, for as long as bytes of one message keep arriving. It must not block.
 func (r *Reader) OnTrickle(report func()) { r.watched.onTrickle = report }
 
+// HasAmpleMemory reports whether the reader's allowance is far from used up, so that nobody waits for what it holds.
+func (r *Reader) HasAmpleMemory() bool { return r.claim.allowance.isAmpleThroughout() }
+
 // Close undoes ChargeTo. It leaves the source open.
 func (r *Reader) Close() {
 	r.Release()
