@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -84,6 +86,11 @@ func TestAFrameThatIsGivenUpCostsOnlyItself(t *testing.T) {
 				t.Errorf("with frames %v lost, the archive is wrong about frame %d", lostFrames, i)
 			}
 		}
+		// Without the later states, a restore must start from the one that went up with the hole.
+		s.archive = s.copyArchive(1, func(name string) bool {
+			saved, err := state.Decode(s.archive.Stored(name, 0, math.MaxInt))
+			return err != nil || saved.Archived <= frames[slices.Max(lostFrames)].Start().Segment()
+		})
 		if salvage := s.fromArchive(); len(s.values)-int(salvage.State.Entries()) >= entriesPerSegment || salvage.Damage != nil {
 			t.Errorf("a restore keeps %d of %d entries: %q", salvage.State.Entries(), len(s.values), salvage.Damage)
 		}
