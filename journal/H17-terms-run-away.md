@@ -7,7 +7,7 @@ leader epoch turned negative, and running Java clients ignored all further metad
 cast to 32 bits.
 
 **Fix.** A restarted replica with no room for a first frame lends no vote to an unconfirmed election (`isUselessToBetOn`). Other stalls can
-still spend terms, so the epoch now stays at 2^31 - 1 once it gets there, in metadata, offsets and batches (`wire.Term.Epoch`). Clients
+still spend terms, so the epoch now [slows down](L19-two-elections-one-term.md) before 2^31 and never passes it, in metadata, offsets and batches (`wire.Term.Epoch`). Clients
 already take a new leader in the same epoch, since steering depends on that.
 
 **Tests.** `election_makes_no_bet_on_a_full_disk.txt` and `TestTheLeaderEpochNeverFalls`. No stock client has been run across 2^31 since the fix.

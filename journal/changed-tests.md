@@ -207,3 +207,7 @@ had ended, which is damage, and is now noticed.
 | `gap-beside-damage` | It waits for one append before it crashes 2. | It crashed a founder before the first election. Its faults and expectations are the same. |
 | Raft's scripts | Their logs show one more frame for each admission under a leader. No command changed. | That frame names the run (L10). |
 | the planted bugs `unproven-commits`, `admit-without-frame` and `admit-before-commit` | Reworded to follow the code. | They make the same mistakes. |
+
+
+[L19](L19-two-elections-one-term.md) changed the terms in the output of twelve scripts of package `raft`, and nothing else in them. In
+`TestEachCheckFires`, two leaders in a term now fail the check even after a rollback, which is stricter.

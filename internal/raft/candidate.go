@@ -10,8 +10,8 @@ import (
 
 // An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
 // history is then most unlikely to share that term's number, and the fork is seen for what it is. So an election that has
-// skipped none cannot be won unconfirmed. After a quarter of a million leaps, Kafka's epoch stops rising.
-const leastTermLeap, termLeapSpread = 64, 1 << 14
+// skipped none cannot be won unconfirmed. The chance of sharing one is that of a checksum missing damage.
+const leastTermLeap, termLeapSpread = 64, 1 << 32
 
 // ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
 // following a leader that it means to replace, or waits for the late ballots of its last election.
@@ -81,7 +81,7 @@ func (n *Node) advanceTrial() {
 	// Nobody could tell a sole voter that it has forgotten a term.
 	mayHaveForgotten := n.restartedAlone() && n.hard.Term > 0
 	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
-		term += leastTermLeap + wire.Term(n.random.IntN(termLeapSpread))
+		term += leastTermLeap + wire.Term(n.random.Int64N(termLeapSpread))
 	}
 	n.standForElection(term, false)
 }

@@ -65,6 +65,21 @@ func TestAnUnconfirmedElectionAlwaysSkipsTerms(t *testing.T) {
 	}
 }
 
+// Disks that are rolled back to the same images hold the same election again. Two histories with one term would share their
+// marks, and nothing would show the fork. Among this many, a spread of 16,384 terms is all but sure to repeat one.
+func TestUnconfirmedElectionsFromOneStateDrawDifferentTerms(t *testing.T) {
+	drawn := map[wire.Term]bool{}
+	for life := range wire.Boot(600) {
+		c := &cluster{t: t, boots: 10 * life}
+		c.run("cluster 5; elect 1; kill 4 5; start 1 2 3; wait 320ms; stand 2; wait 1200ms")
+		n2 := c.machine("2")
+		if n2.Role() != wire.Leader || drawn[n2.Term()] {
+			t.Fatalf("in life %d n2 is %v in term %d, and should lead a term of its own", life, n2.Role(), n2.Term())
+		}
+		drawn[n2.Term()] = true
+	}
+}
+
 // After an unconfirmed election has lost entries, their holder may be in touch for a moment before it is stopped. An empty
 // replica that took its snapshot would be stopped too, and would have to be emptied again.
 func TestNoSnapshotIsTakenFromAForkedReplica(t *testing.T) {

@@ -65,7 +65,7 @@ func TestAWideAppendIsDecidedInSlices(t *testing.T) {
 	c.Members[0].Step(replica.Now{Steady: c.Now()}, replica.FromClient{Connection: 1, Message: request})
 	check(t, c.Until(func() bool {
 		before := placed
-		for placed < streams && request.Batches[placed].Batch.Term() != 0 {
+		for placed < streams && request.Batches[placed].Batch.Epoch() != 0 {
 			placed++
 		}
 		mostInOneFlush = max(mostInOneFlush, placed-before)
@@ -113,7 +113,7 @@ func TestOneFlushDecidesOnlyAPartOfABacklog(t *testing.T) {
 	placed := 0
 	check(t, c.Until(func() bool {
 		before := placed
-		for placed < requests && backlog[placed].Batches[0].Batch.Term() != 0 {
+		for placed < requests && backlog[placed].Batches[0].Batch.Epoch() != 0 {
 			placed++
 		}
 		if placed-before > mostInOneFlush {

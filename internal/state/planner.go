@@ -167,7 +167,7 @@ func (p *Planner) isNewStream(name string) bool {
 
 func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
 	next := offsetAt(stream)
-	part.Batch.Place(next, p.term)
+	part.Batch.Place(next, p.term.Epoch())
 	p.countBatch(part.Stream)
 	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
 	p.notePointers(part.Stream, stream.row)

@@ -128,8 +128,8 @@ func (b Batch) Count() int { return int(binary.BigEndian.Uint32(b[batchCountAt:]
 // MaxTime is the latest of the records' times.
 func (b Batch) MaxTime() int64 { return int64(binary.BigEndian.Uint64(b[batchMaxTimeAt:])) }
 
-// Term is the term that saved the batch, which Kafka calls its leader epoch.
-func (b Batch) Term() Term { return Term(binary.BigEndian.Uint32(b[batchTermAt:])) }
+// Epoch is that of the term that saved the batch.
+func (b Batch) Epoch() LeaderEpoch { return LeaderEpoch(binary.BigEndian.Uint32(b[batchTermAt:])) }
 
 // Compressed reports whether a batch, which need not be intact, names a codec.
 func (b Batch) Compressed() bool {
@@ -141,10 +141,10 @@ func (b Batch) setMaxTime(maxTime int64) {
 	binary.BigEndian.PutUint32(b[batchChecksumAt:], Checksum(b[batchAttributesAt:]))
 }
 
-// Place gives the batch its offset and the term that saves it.
-func (b Batch) Place(offset Offset, term Term) {
+// Place gives the batch its offset and the epoch of the term that saves it.
+func (b Batch) Place(offset Offset, epoch LeaderEpoch) {
 	binary.BigEndian.PutUint64(b, uint64(offset))
-	binary.BigEndian.PutUint32(b[batchTermAt:], uint32(term.Epoch()))
+	binary.BigEndian.PutUint32(b[batchTermAt:], uint32(epoch))
 }
 
 // Digest identifies the whole batch cheaply: it covers the fields that the batch's own CRC leaves out, and that CRC.

@@ -91,3 +91,19 @@ func FuzzBatch(f *testing.F) {
 		}
 	})
 }
+
+// Kafka's clients ignore metadata whose epoch is lower than one that they have seen, in a batch of an older version too.
+func TestTheLeaderEpochOutlastsLeaps(t *testing.T) {
+	if epoch := Term(1_000_000_000).Epoch(); epoch != 1_000_000_000 {
+		t.Errorf("a term of an older version has the epoch %d", epoch)
+	}
+	var last LeaderEpoch
+	for bit := range 64 {
+		for _, term := range []Term{1<<bit - 1, 1 << bit, 1<<bit + 1<<bit/2} {
+			if term.Epoch() < last {
+				t.Errorf("at term %d the epoch falls from %d to %d", term, last, term.Epoch())
+			}
+			last = term.Epoch()
+		}
+	}
+}

@@ -136,9 +136,9 @@ func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
 	}
 	builder := wire.NewBatchBuilder(min(expected, room))
 	hasRoom := func() bool { return builder.Count() == 0 || builder.Size() < room }
-	term, header := deliveries[0].Batch.Term(), wire.Header{Name: StreamHeader}
+	epoch, header := deliveries[0].Batch.Epoch(), wire.Header{Name: StreamHeader}
 	for _, delivery := range deliveries {
-		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Term() != term {
+		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Epoch() != epoch {
 			break
 		}
 		header.Value = append(header.Value[:0], delivery.Stream...)
@@ -159,6 +159,6 @@ func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
 		}
 	}
 	batch := builder.Finish()
-	batch.Place(wire.Offset(from), term)
+	batch.Place(wire.Offset(from), epoch)
 	return batch
 }

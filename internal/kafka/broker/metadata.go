@@ -105,7 +105,7 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 	each := kmsg.MetadataResponseTopicPartition{
 		ErrorCode:   protocol.LeaderNotAvailable,
 		Leader:      -1,
-		LeaderEpoch: catalog.Term.Epoch(),
+		LeaderEpoch: int32(catalog.Term.Epoch()),
 	}
 	for _, member := range catalog.Members {
 		each.Replicas = append(each.Replicas, int32(member.ID))

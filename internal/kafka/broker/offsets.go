@@ -32,7 +32,7 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 				case asked.Timestamp < earliest:
 					part.ErrorCode = protocol.UnsupportedVersion
 				case asked.Timestamp == latest:
-					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), catalog.Term.Epoch()
+					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term.Epoch())
 				case asked.Timestamp == earliest && !catalog.Trimmed:
 					part.Offset = int64(view.Start(at.number))
 				case searched[at]: // Or a small request could have one batch read and expanded without end.
@@ -106,7 +106,7 @@ func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpoch
 				part.Partition, part.ErrorCode = asked.Partition, absent(&catalog.Topics[i])
 				if view := &catalog.Topics[i]; view.Has(int(asked.Partition)) {
 					part.ErrorCode, part.EndOffset = protocol.None, int64(view.Ends[asked.Partition])
-					part.LeaderEpoch = min(asked.LeaderEpoch, catalog.Term.Epoch())
+					part.LeaderEpoch = min(asked.LeaderEpoch, int32(catalog.Term.Epoch()))
 				}
 				answer.Partitions = append(answer.Partitions, part)
 			}

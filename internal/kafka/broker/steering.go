@@ -18,7 +18,7 @@ import (
 //     evidently can reach.
 //   - A connection to a node that has become slow is evicted: its requests are refused until the client has moved.
 //
-// The leader epoch is Raft's term (see wire.Term.Epoch). Clients ignore metadata with a lower epoch than they have seen, but accept a new
+// The leader epoch follows Raft's term (see wire.Term.Epoch). Clients ignore metadata with a lower epoch than they have seen, but accept a new
 // leader in the same epoch. That is not so for the hint that a refusal can carry (KIP-951), so none is sent.
 
 const (

@@ -15,8 +15,6 @@ type knowledge struct {
 	runs     [place.Limit]int     // How many times each has started.
 	votes    map[vote]ballot
 	granted  map[wire.Term]place.Set
-	// forgotTerm are those that voted in a term, were rolled back, and voted in it again.
-	forgotTerm map[wire.Term]place.Set
 
 	established map[wire.Term]bool // Its leader has committed.
 	resumed     bool               // A log that lacks a committed frame has been committed in its turn.
@@ -36,7 +34,7 @@ type ballot struct {
 
 func newKnowledge() knowledge {
 	return knowledge{
-		votes: map[vote]ballot{}, granted: map[wire.Term]place.Set{}, forgotTerm: map[wire.Term]place.Set{},
+		votes: map[vote]ballot{}, granted: map[wire.Term]place.Set{},
 		established: map[wire.Term]bool{},
 	}
 }
@@ -93,9 +91,6 @@ func (l *Ledger) AskedToVote(voter place.Place, term wire.Term) {
 	earlier, asked := l.votes[vote{term, voter}]
 	if asked && earlier.run == l.runs[voter] {
 		return
-	}
-	if asked && l.RolledBack.Has(voter) {
-		l.forgotTerm[term] |= place.SetOf(voter) & l.granted[term]
 	}
 	l.votes[vote{term, voter}] = ballot{run: l.runs[voter], heard: l.evidence[voter]}
 }

@@ -109,24 +109,6 @@ func (l *Ledger) wasKnownCommitted(frame *sealed, election tainted) bool {
 	return false
 }
 
-// excuseTerm allows a second leader only if one of its voters had voted in that term before it was rolled back.
-func (l *Ledger) excuseTerm(term wire.Term) bool {
-	return l.excuseIf(fmt.Sprintf("a second leader in term %d", term), func(election tainted) bool {
-		return election.opening.Term() == term && l.forgotTerm[term]&election.rolledBack != 0
-	})
-}
-
-// excuseTwin judges a frame that differs from a known one with its mark. It may be the very record of the bet, if two
-// unconfirmed elections drew one term.
-func (l *Ledger) excuseTwin(known *sealed, twin wire.Frame) bool {
-	l.visit(&sealed{stored: stored{Frame: twin}}, func(command wire.Command) {
-		if bet, ok := command.(*wire.Unconfirmed); ok && known == known.opening {
-			l.sawUnconfirmed(known, place.SetOf(bet.Voters...))
-		}
-	})
-	return l.excuseTerm(twin.Term())
-}
-
 func (l *Ledger) excuseIf(what string, explains func(election tainted) bool) bool {
 	if !l.forked && slices.ContainsFunc(l.tainted, explains) {
 		l.recorder.Say(trace.Broken, 0, what+" is excused: an unconfirmed quorum held a rolled-back disk")

@@ -110,7 +110,7 @@ func New(rules Rules, recorder *trace.Recorder) *Ledger {
 // Saw takes in a frame from the wire or a disk.
 func (l *Ledger) Saw(frame wire.Frame) {
 	if known := l.byMark[frame.Mark()]; known != nil {
-		if !known.is(frame) && !l.excuseTwin(known, frame) {
+		if !known.is(frame) && !l.forked {
 			l.fail(failure.OneFrame, "two frames end at %v", frame.Mark())
 		}
 		return
@@ -142,7 +142,7 @@ func (l *Ledger) Saw(frame wire.Frame) {
 
 // Leads notes that a process has become the leader of a term. The frames that it has sent must have been seen.
 func (l *Ledger) Leads(leader place.Place, term wire.Term) {
-	if earlier, taken := l.leaders[term]; taken && !l.excuseTerm(term) {
+	if earlier, taken := l.leaders[term]; taken && !l.forked {
 		l.fail(failure.OneLeader, "replicas %v and %v both led term %d", earlier, leader, term)
 	}
 	l.leaders[term] = leader

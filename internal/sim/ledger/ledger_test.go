@@ -188,7 +188,7 @@ func TestEachCheckFires(t *testing.T) {
 			want:  passes,
 		},
 		"the voter had the frame again": {story: (*cluster).dropAfterRepair, want: failure.OneFrame},
-		"a vote was forgotten":          {story: func(c *cluster) { c.leadTwice(2) }, want: passes},
+		"a vote was forgotten":          {story: func(c *cluster) { c.leadTwice(2) }, want: failure.OneLeader},
 		"no vote was forgotten":         {story: func(c *cluster) { c.leadTwice(3) }, want: failure.OneLeader},
 		"evidence after the vote":       {story: (*cluster).hearAfterVoting, want: failure.HeedsEvidence},
 		"no voter has a copy":           {story: (*cluster).resumeOverAGap, want: failure.QuorumHoldsLog},
