@@ -209,5 +209,7 @@ had ended, which is damage, and is now noticed.
 | the planted bugs `unproven-commits`, `admit-without-frame` and `admit-before-commit` | Reworded to follow the code. | They make the same mistakes. |
 
 
+## The wider leap
+
 [L19](L19-two-elections-one-term.md) changed the terms in the output of twelve scripts of package `raft`, and nothing else in them. In
 `TestEachCheckFires`, two leaders in a term now fail the check even after a rollback, which is stricter.

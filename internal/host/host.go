@@ -115,6 +115,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		Cluster:     settings.Cluster,
 		Node:        settings.ID,
 		Address:     settings.Peer,
+		Configured:  settings.WireMembers(),
 		Forebears:   owner.replica.Forebears(),
 		WindowBytes: settings.Replica().Limits.WindowBytes,
 		Network:     machine.network,

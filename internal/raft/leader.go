@@ -51,6 +51,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	case byProven:
 		n.board.Info(notice.ElectionWon, "leading term %d, elected by %v", n.hard.Term, votersOf(backers))
 	case byAll:
+		backers = slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.abstains() })
 		l.vouched = backers
 		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard",
 			n.hard.Term, votersOf(backers))
@@ -209,8 +210,9 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 
 // counts reports whether a member's word can be relied on in this term.
 func (l *leader) counts(p *progress) bool {
-	return l.isProven(p) || p.standing == wire.Unproven &&
-		slices.ContainsFunc(l.vouched, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
+	return l.isProven(p) || slices.ContainsFunc(l.vouched, func(v vote) bool {
+		return v.from == p.id && v.boot == p.boot && (p.standing == wire.Unproven || v.remembers)
+	})
 }
 
 // admissible reports whether a member that is not Proven holds the frame that names its run, and that has committed.

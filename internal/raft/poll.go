@@ -104,7 +104,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 	case p.log.Membership().IsVoter(from):
 		p.votes = append(p.votes, vote{
 			from: from, boot: envelope.FromBoot, standing: standing,
-			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
+			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
 		})
 		if ballot.Granted && standing != wire.Lost {
 			p.unheld = intersect(p.unheld, ballot.Lacks)
@@ -161,9 +161,10 @@ func (p *poll) awaitsAnswer() bool {
 }
 
 // needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
-// Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit.
+// Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit. Under strict
+// recovery only a mandate by all can make them count.
 func (p *poll) needsEveryone() bool {
-	return !p.config.StrictRecovery && p.now-p.stalledSince >= p.timers.Grace
+	return p.now-p.stalledSince >= p.timers.Grace
 }
 
 func (p *poll) hasUnprovenVote() bool {

@@ -24,7 +24,7 @@ func (n *Node) sightingOf(id wire.NodeID) wire.Mark {
 // recordSighting keeps the furthest sighting of each member, and holds any of this replica against its disk.
 // Sightings come only from what a Proven replica had synced, so an intact disk is never accused.
 func (n *Node) recordSighting(sighting wire.Sighting) {
-	if sighting.Node == n.config.ID && n.hard.Standing == wire.Unproven && sighting.Reached.Compare(n.hard.Reached) > 0 {
+	if sighting.Node == n.config.ID && n.isUnaccused() && sighting.Reached.Compare(n.hard.Reached) > 0 {
 		n.board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but a peer saw it reach %v; "+
 			"it will not vote or answer readers until it is rebuilt", n.hard.Reached, sighting.Reached)
 		n.becomeLost()
@@ -72,7 +72,18 @@ func (n *Node) admit() {
 
 func (n *Node) setStanding(standing wire.Standing) {
 	n.hard.Standing = standing
+	n.hard.Held = wire.Mark{}
 	n.storage.SaveState(n.hard)
+}
+
+// isUnaccused reports whether this run has yet to be admitted, and knows of nothing that shows its disk to be old.
+func (n *Node) isUnaccused() bool {
+	return n.hard.Standing == wire.Unproven || n.hard.Held != wire.Mark{}
+}
+
+// remembersNoMoreThan reports whether this replica's log is damaged, and a candidate's is as good as it ever was.
+func (n *Node) remembersNoMoreThan(last wire.Mark) bool {
+	return n.hard.Held != wire.Mark{} && last.Compare(n.hard.Held) >= 0 && last.Compare(n.log.Last()) >= 0
 }
 
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole
@@ -81,7 +92,7 @@ func (n *Node) mayVote() bool {
 	if len(n.unheardMembers()) > 0 {
 		return false
 	}
-	return n.hard.Standing != wire.Unproven || n.now >= n.timers.ElectionTimeout ||
+	return !n.isUnaccused() || n.now >= n.timers.ElectionTimeout ||
 		len(n.log.seats) > 1 && !slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.pulsed })
 }
 

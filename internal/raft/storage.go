@@ -34,6 +34,9 @@ type HardState struct {
 	// Reached is the term and the end of the log when the disk was last Proven. Peers' sightings are held against it.
 	// It stands still while the disk is Unproven, so an old disk cannot outgrow the evidence against it.
 	Reached wire.Mark
+	// Held is where the log ended, on a disk that is Lost only because some of it was damaged. Such a disk has forgotten no
+	// term and no vote, and can still tell whether another log has all that it acknowledged. Otherwise it is zero.
+	Held wire.Mark
 }
 
 // Restarted is the state to begin a new run with, given where the recovered log ends.
@@ -45,7 +48,7 @@ func (h HardState) Restarted(last wire.Mark) HardState {
 	return h
 }
 
-// Fields lists the state's fields for a codec.
+// Fields lists the state's fields for a codec, but for Held, which the manifest has among its later fields.
 func (h *HardState) Fields(c *wire.Codec) {
 	wire.Uint(c, &h.Term)
 	wire.Uint(c, &h.Vote)

@@ -32,6 +32,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	if request.Term == n.hard.Term && n.hard.Vote == 0 && n.accepts(request) {
 		ballot.Granted = true
 		ballot.Lacks = n.lackedOf(&request.Outline)
+		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
 		n.giveTurn(from.id)
@@ -51,6 +52,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 	ballot.Granted = request.Term > n.hard.Term && n.wouldSupport(candidate, request)
 	if ballot.Granted {
 		ballot.Lacks = n.lackedOf(&request.Outline)
+		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 	}
 
 	waitLeft := max(waitEnd-n.now, 0)
@@ -118,14 +120,18 @@ const (
 
 // vote is one voter's answer in one round.
 type vote struct {
-	from     wire.NodeID
-	boot     wire.Boot
-	standing wire.Standing
-	granted  bool
-	waited   bool
+	from      wire.NodeID
+	boot      wire.Boot
+	standing  wire.Standing
+	granted   bool
+	waited    bool
+	remembers bool // See wire.Ballot.
 	// waitedAt is when waited becomes true. In a pre-vote, it is from when a request for the real vote would find it so.
 	waitedAt time.Duration
 }
+
+// abstains reports whether a grant says nothing about the candidate's log.
+func (v vote) abstains() bool { return v.standing == wire.Lost && !v.remembers }
 
 func votersOf(votes []vote) (ids []wire.NodeID) {
 	for _, v := range votes {
@@ -147,6 +153,7 @@ func voteOf(seat wire.Seat, votes []vote) vote {
 	one, other := held[0], held[1]
 	return vote{
 		standing: min(one.standing, other.standing), granted: one.granted && other.granted, waited: one.waited && other.waited,
+		remembers: !one.abstains() && !other.abstains(),
 	}
 }
 
@@ -162,9 +169,10 @@ func tally(votes []vote, seats []wire.Seat, learnersAgree bool) mandate {
 		if v.standing == wire.Proven {
 			proven++
 		}
-		if v.standing == wire.Lost {
+		if v.abstains() {
 			lost++
-		} else if v.waited {
+		}
+		if v.standing != wire.Lost && v.waited {
 			waited++
 		}
 	}

@@ -60,6 +60,9 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
 	case m.Hard.Standing == wire.Lost:
+		if anchor.Reached.Compare(m.Hard.Reached) > 0 || m.AnchorID != anchor.ID {
+			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
+		}
 	case anchor.Accuses(m.Hard, m.Floor):
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
 			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Reached)

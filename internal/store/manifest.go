@@ -92,7 +92,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.List(c, (*[]Range)(&m.Missing))
 	// The first manifests of this version ended here.
 	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0 ||
-		m.GenerationFile != 0
+		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{}
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
 	}
@@ -105,6 +105,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		wire.Uint(c, &m.KeyGeneration)
 		wire.Uint(c, &m.AnchorID)
 		wire.Uint(c, &m.GenerationFile)
+		m.Hard.Held.Fields(c)
 	}
 }
 

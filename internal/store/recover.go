@@ -69,7 +69,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 	}
 	m.Generation++
 	m.Salt, m.Key = cmp.Or(m.Salt, salt), cmp.Or(m.Key, Key(salt)) // A directory is founded without them.
-	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, m.Hard.Restarted(survey.Last)
+	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, survey.hardState()
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
 	// A fresh verdict of Lost takes a new salt, which voids the stamps of generations that this manifest has yet to reach.
 	save := m.create
@@ -107,6 +107,27 @@ func adviceFor(owner Owner, found wire.ClusterID) string {
 	}
 	return "Do not empty it: it may hold the only copy of some entries. After a forced restart or a restore, run " +
 		"`tideline found --seed FILE` on it. Otherwise correct the config"
+}
+
+// hardState is the one to restart with, short of the verdict on the standing.
+func (s *Survey) hardState() raft.HardState {
+	m := &s.Manifest
+	if s.Damage == nil && !s.Copied {
+		return m.Hard.Restarted(s.Last)
+	}
+	// Only a generation file shows that the manifest is the latest, and that its floor is above all that was acknowledged.
+	isLatest := !s.Copied && s.generationFiles.own != 0 && !errors.Is(s.Damage, ErrUnreadable)
+	hadForgotten := m.Hard.Standing == wire.Lost && m.Hard.Held == wire.Mark{}
+	if !isLatest || hadForgotten || s.Last.End >= m.Floor.End {
+		hard := m.Hard.Restarted(s.Last)
+		hard.Held = wire.Mark{}
+		return hard
+	}
+	hard := m.Hard.Restarted(m.Floor)
+	if m.Floor.Compare(hard.Held) > 0 {
+		hard.Held = m.Floor
+	}
+	return hard
 }
 
 // checkStrayFrames keeps a directory that has lost its manifest from being overwritten by the wrong cluster.

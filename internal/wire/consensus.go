@@ -107,6 +107,9 @@ type Ballot struct {
 	// WaitLeft is how much of that period remains, if this is a pre-vote and the period is nearly over. Otherwise it is 0.
 	WaitLeft uint64
 	Lacks    []Span // If it is granted, the parts of the candidate's log that the voter does not hold.
+	// Remembers says that the voter is Lost only by damage to its log, and that the candidate's is as good as that log was.
+	// In an election by all, its grant is then a vote and not an abstention.
+	Remembers bool
 }
 
 // Span is the log from one position up to another.
@@ -232,6 +235,7 @@ func (b *Ballot) Fields(c *Codec) {
 	c.Bool(&b.Waited)
 	Uint(c, &b.WaitLeft)
 	List(c, &b.Lacks)
+	c.Bool(&b.Remembers)
 }
 
 func (s *Span) Fields(c *Codec) {

@@ -39,7 +39,8 @@ type link struct {
 	bell     queue.Bell
 	alsoWake queue.Bell // A link to dial once this one has a sound connection.
 
-	trouble string // What the log last said was wrong.
+	trouble  string // What the log last said was wrong.
+	failures int    // Dials that led to no sound connection.
 
 	sending sync.Mutex // Held from taking envelopes until they are written, which keeps them in order.
 	stream  *stream    // Nil unless a connection has been opened with a hello.
@@ -78,11 +79,14 @@ func (l *link) run(ctx context.Context) {
 		if err != nil {
 			l.waiting.Take(nil) // By the time that a dial succeeds these would be stale.
 			l.dialFailed(err)
+			l.failures++
 		} else {
 			began := time.Now()
 			l.carry(ctx, connection)
 			if time.Since(began) > soundAfter {
 				pause = 0
+			} else {
+				l.failures++
 			}
 			l.bell.Ring() // Dial again even with nothing to send: a refusal is the quickest news of a death.
 		}
@@ -102,7 +106,7 @@ func (l *link) dial(ctx context.Context) (*stream, error) {
 }
 
 func (l *link) open(ctx context.Context, settings *tls.Config) (*stream, error) {
-	address := l.mesh.addressOf(l.node)
+	address := l.mesh.addressOf(l.node, l.failures)
 	if address == "" {
 		return nil, errNoAddress
 	}

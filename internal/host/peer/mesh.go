@@ -27,6 +27,9 @@ type Options struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
 	Address string // Where peers find this replica.
+	// Configured is the members as the config lists them. It may be out of date, or know better than the log: a disk can
+	// move to another machine while there is no leader to record that.
+	Configured []wire.Member
 	// Forebears are the dead clusters that this one carries on from. Their replicas are told so, and stop.
 	Forebears []wire.ClusterID
 	// WindowBytes is the most that the replica sends to one follower before it hears back.
@@ -95,7 +98,12 @@ func (m *Mesh) meet(hello *wire.PeerHello) {
 	}
 }
 
-func (m *Mesh) addressOf(node wire.NodeID) string {
+// addressOf gives the log's address and the config's in turn, by how many tries have failed.
+func (m *Mesh) addressOf(node wire.NodeID, failures int) string {
+	at := slices.IndexFunc(m.Configured, func(member wire.Member) bool { return member.ID == node })
+	if at >= 0 && failures%2 == 1 {
+		return m.Configured[at].Peer
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.addresses[node]

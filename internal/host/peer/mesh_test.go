@@ -90,6 +90,18 @@ func TestEveryLaneCarriesAndStrangersAreAnswered(t *testing.T) {
 	}
 }
 
+func TestAReplicaIsFoundAtEitherTheLogsAddressOrTheConfigs(t *testing.T) {
+	two, stranger := startStation(t, 2, "127.0.0.1:0"), startStation(t, 3, "127.0.0.1:0")
+	const nobody = "127.0.0.1:1"
+	for term, addresses := range [][2]string{{nobody, two.Address}, {stranger.Address, two.Address}, {two.Address, nobody}} {
+		one := startStation(t, 1, "127.0.0.1:0")
+		one.Configured = []wire.Member{{ID: 2, Peer: addresses[1]}}
+		one.Learn([]wire.Member{{ID: 2, Peer: addresses[0]}})
+		reach(t, one, two, wire.Term(term), new(wire.Pulse))
+		one.stop()
+	}
+}
+
 func TestDeathIsNoticedWithNothingToSend(t *testing.T) {
 	one, two := startPair(t)
 	reach(t, one, two, 1, new(wire.Pulse))

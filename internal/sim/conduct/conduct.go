@@ -155,7 +155,7 @@ func (m *Monitor) checkSent(r *run, envelope *wire.Envelope, round Round) {
 			m.checkHeardWitnesses(r, round)
 		}
 		if body.Granted && !body.Trial {
-			m.ballot(r, envelope, body.Term)
+			m.ballot(r, envelope, body)
 		} else if body.Granted && body.Waited {
 			m.checkWaited(r, envelope, round)
 		}

@@ -12,9 +12,10 @@ import (
 
 // ballot is a vote that was granted in an election, or from a Lost replica, an abstention.
 type ballot struct {
-	from     *run
-	to       wire.NodeID
-	standing wire.Standing
+	from      *run
+	to        wire.NodeID
+	standing  wire.Standing
+	remembers bool // It is Lost, and says that the log is as good as its own was. That counts only in an election by all.
 }
 
 func (m *Monitor) vote(r *run, number wire.Term, candidate wire.NodeID) {
@@ -33,10 +34,11 @@ func (m *Monitor) stand(r *run, envelope *wire.Envelope, request *wire.VoteReque
 	}
 }
 
-func (m *Monitor) ballot(r *run, envelope *wire.Envelope, number wire.Term) {
+func (m *Monitor) ballot(r *run, envelope *wire.Envelope, granted *wire.Ballot) {
+	number := granted.Term
 	m.vote(r, number, envelope.To)
 	t := m.term(number)
-	t.ballots = append(t.ballots, ballot{r, envelope.To, envelope.Standing})
+	t.ballots = append(t.ballots, ballot{r, envelope.To, envelope.Standing, granted.Remembers})
 }
 
 // checkMandate judges an election once the leader's first frame shows who the voters are, and what it claims.
@@ -48,18 +50,23 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 	}
 	t.judged = true
 	voters := sides[0] | sides[1]
-	var heard, intact, proven place.Set
-	for _, b := range append(slices.Clip(t.ballots), ballot{leader, status.Node, status.Standing}) {
+	var heard, intact, proven, remembering place.Set
+	for _, b := range append(slices.Clip(t.ballots), ballot{leader, status.Node, status.Standing, false}) {
 		if from := place.SetOf(b.from.place) & voters; b.to == status.Node {
 			if heard |= from; b.standing != wire.Lost {
 				intact |= from
+			}
+			if b.remembers {
+				remembering |= from
 			}
 			if b.standing == wire.Proven {
 				proven |= from
 			}
 		}
 	}
-	t.byAll = heard == voters
+	if t.byAll = heard == voters; t.byAll {
+		intact |= remembering
+	}
 	if !sides.HaveMajorityIn(proven) && (!sides.HaveMajorityIn(intact) || heard != voters && !unconfirmed) {
 		failure.Raise(failure.Mandated, "replica %v leads term %d (unconfirmed: %t). Of the voters {%v}, {%v} granted; "+
 			"{%v} of those were not Lost, and {%v} Proven", leader.place, status.Term, unconfirmed, voters, heard, intact, proven)

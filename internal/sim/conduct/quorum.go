@@ -57,7 +57,9 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 	t, counted := m.term(after.Term), place.SetOf(leader.place)
 	vouched := t.byAll || m.ledger.UnconfirmedBy(after.Term, after.Commit)
 	for r, acked := range t.acked {
-		elected := func(b ballot) bool { return vouched && b.from == r && b.standing != wire.Lost }
+		elected := func(b ballot) bool {
+			return vouched && b.from == r && (b.standing != wire.Lost || t.byAll && b.remembers)
+		}
 		if acked >= after.Commit && (r.proven || slices.ContainsFunc(t.ballots, elected)) {
 			counted |= place.SetOf(r.place)
 		}

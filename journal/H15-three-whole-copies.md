@@ -1,0 +1,31 @@
+# H15: three whole copies were not enough
+
+## Three flipped bits
+
+**How it showed.** All five crashed, and three disks each had one flipped bit, in different entries. Every entry was whole on four disks,
+and nothing was saved until a forced restart.
+
+**Cause.** Any damage since the checkpoint made a disk Lost, and a Lost disk abstains, as if it had forgotten everything.
+
+**Fix.** Since [L5](L5-damage-to-the-last-write.md) the floor is above all that a replica has acknowledged. A disk that is only damaged
+keeps that mark as `Held`. If a candidate's log is at least as good, its ballot says so, and in an election *by all* it counts as an
+Unproven voter's would. Otherwise it abstains as before, so it blocks nobody. `Held` is given up if the directory is a copy, if a peer's sighting or
+the anchor shows that the disk is old, or if the anchor or the generation file is missing.
+
+**Tests.** The scenarios `three-damaged-logs`, which must resume, and `three-damaged-holders`, which must not.
+
+**What still stops.** A damaged replica does not stand, so some undamaged one must have a log as good as theirs were, and every voter must answer.
+Blocks that cannot be read at all count as before. Three bad disks are outside the promises, and a forced restart pieces such logs together.
+
+**Cost.** One flag in a ballot, and one mark in the manifest.
+
+## A disk at a new address
+
+**How it showed.** The third of three surviving disks was put in another machine, and every config corrected. Its peers went on dialling
+the address in the log, which only a leader can change.
+
+**Fix.** A link that fails tries the config's address and the log's in turn, and stays with the one that works. So a stale config does no harm either.
+
+**Test.** `TestAReplicaIsFoundAtEitherTheLogsAddressOrTheConfigs`.
+
+**Cost.** Where the two differ, a reconnection may spend up to a second on the wrong one.
