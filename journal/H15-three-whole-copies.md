@@ -12,7 +12,8 @@ keeps that mark as `Held`. If a candidate's log is at least as good, its ballot 
 Unproven voter's would. Otherwise it abstains as before, so it blocks nobody. `Held` is given up if the directory is a copy, if a peer's sighting or
 the anchor shows that the disk is old, or if the anchor or the generation file is missing.
 
-**Tests.** The scenarios `three-damaged-logs`, which must resume, and `three-damaged-holders`, which must not.
+**Tests.** The scenarios `three-damaged-logs`, which must resume, and `three-damaged-holders`, which must not. `TestDamagedLogsElectOnlyALogAsGoodAsTheyWere`, and
+`TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd`.
 
 **What still stops.** A damaged replica does not stand, so some undamaged one must have a log as good as theirs were, and every voter must answer.
 Blocks that cannot be read at all count as before. Three bad disks are outside the promises, and a forced restart pieces such logs together.

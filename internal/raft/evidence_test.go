@@ -139,3 +139,22 @@ func TestAForgottenKeyGenerationIsReported(t *testing.T) {
 		t.Errorf("%s\nn2 warned %d times", &c.output, count)
 	}
 }
+
+// Three logs have lost their last frame to damage. Nothing but their memory of where they ended says that there was one.
+func TestDamagedLogsElectOnlyALogAsGoodAsTheyWere(t *testing.T) {
+	for holders, wantsLeader := range map[string]bool{"1 2 3": false, "1 2 3 4": true} {
+		c := &cluster{t: t}
+		c.run("cluster 5; elect 1; wait 100ms; lose Pulse Heartbeat; partition " + holders + "; propose 1; kill 1 2 3; lose; heal")
+		for _, m := range c.machines[:3] {
+			disk := &m.disk.saved
+			last := len(disk.frames) - 1
+			disk.hard = disk.hard.Restarted(disk.frames[last].Mark())
+			disk.hard.Standing, disk.hard.Held = wire.Lost, disk.frames[last].Mark()
+			disk.frames, m.damaged = disk.frames[:last], true
+		}
+		c.run("start 1 2 3; wait 2s; stand 4; wait 2s")
+		if leads := c.machine("4").Role() == wire.Leader; leads != wantsLeader {
+			t.Errorf("%s\nwith the frame written to %s, n4 leads: %t", &c.output, holders, leads)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (n *Node) isUnaccused() bool {
 
 // remembersNoMoreThan reports whether this replica's log is damaged, and a candidate's is as good as it ever was.
 func (n *Node) remembersNoMoreThan(last wire.Mark) bool {
-	return n.hard.Held != wire.Mark{} && last.Compare(n.hard.Held) >= 0 && last.Compare(n.log.Last()) >= 0
+	return n.hard.Held != wire.Mark{} && n.hard.Held.Compare(last) <= 0 && n.log.Last().Compare(last) <= 0
 }
 
 // mayVote holds back an Unproven replica until the peers it can reach have had their chance to accuse it. A sole

@@ -60,7 +60,7 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
 	case m.Hard.Standing == wire.Lost:
-		if anchor.Reached.Compare(m.Hard.Reached) > 0 || m.AnchorID != anchor.ID {
+		if anchor.Accuses(m.Hard, m.Hard.Held) || m.AnchorID != anchor.ID {
 			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
 		}
 	case anchor.Accuses(m.Hard, m.Floor):

@@ -271,3 +271,38 @@ func TestADirectoryWithoutAGenerationFile(t *testing.T) {
 		t.Errorf("with later segments in it, the disk came back %v", m.Hard.Standing)
 	}
 }
+
+// A damaged disk may vote by where its log ended, unless anything suggests that it is old too.
+func TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd(t *testing.T) {
+	for name, row := range map[string]struct {
+		also      func(*rig)
+		anchor    store.Anchor
+		remembers bool
+	}{
+		"damaged":            {also: func(*rig) {}, remembers: true},
+		"and restarted":      {also: func(r *rig) { r.open() }, remembers: true},
+		"and copied":         {also: func(r *rig) { r.open(); r.disk.CopyFrom(r.disk.Image()) }},
+		"of an old version":  {also: removeGenerationFiles},
+		"behind its anchor":  {also: func(*rig) {}, anchor: store.Anchor{Reached: wire.Mark{Term: 9}}},
+		"without its anchor": {also: func(*rig) {}, anchor: store.Anchor{ID: 6}},
+	} {
+		r := newRig(t, 1)
+		recovered := r.open()
+		recovered.CheckAnchor(store.Anchor{}, 5, &r.board)
+		r.store = store.New(recovered, store.Limits{SegmentBytes: segmentBytes}, &r.jobs, &r.board)
+		r.enterTerm()
+		r.append(1, 1)
+		r.drain()
+		r.disk.FlipBit(store.SegmentName(0), wire.StampBytes, 0)
+		row.also(r)
+		recovered = r.open()
+		recovered.CheckAnchor(row.anchor, 5, &r.board)
+		var want wire.Mark
+		if row.remembers {
+			want = lastOf(r.log)
+		}
+		if hard := recovered.Manifest.Hard; hard.Standing != wire.Lost || hard.Held != want {
+			t.Errorf("%s: it is %v, and held %v", name, hard.Standing, hard.Held)
+		}
+	}
+}
