@@ -68,6 +68,7 @@ type withheld struct{ store.Archive }
 func (withheld) Get(string, int64, int) ([]byte, error) { return nil, errNeedsArchive }
 
 func (f *Feed) serveCold() {
+	f.watchRebuilds()
 	f.advanceConvoy()
 	f.serveLane(&f.disk)
 	f.serveLane(&f.archive)
@@ -156,6 +157,8 @@ func (f *Feed) startCold(r *read, l *lane) {
 	pull.leastCost = max(pull.leastCost, pull.budget/batches)
 	// A segment that is not yet archived may be dropped while the archive is being read, and the whole turn would be lost.
 	archivedEnd := f.state.Archived.Start()
+	pull.standIns = f.rebuilding.standIns
+	bySegment := r.bySegment
 	var parcels []parcel
 	var matched int
 	f.startJob(e, func(reader index.Source) (entries wire.Entries, err error) {
@@ -166,6 +169,9 @@ func (f *Feed) startCold(r *read, l *lane) {
 		whole, err := pull.look(source)
 		if inArchive {
 			whole = whole.endBefore(archivedEnd)
+		}
+		if bySegment && len(whole.matches) > 0 {
+			whole = whole.endBefore((whole.matches[0].At.Segment() + 1).Start())
 		}
 		matched = len(whole.matches)
 		if parcels = pull.split(whole, chunkBytes); err == nil && len(parcels) == 1 {
@@ -281,9 +287,14 @@ func (f *Feed) endErrand(e *errand, last *result) {
 	switch {
 	case r.closed:
 	case errors.Is(last.err, errNeedsArchive):
-		f.archive.add(r, f.now)
-		f.vigil.watched = append(f.vigil.watched, watchedRead{r, f.now, r.archiveTurns})
+		f.waitForArchive(r)
+	case last.err != nil && f.worksAround(r, last.err):
 	default:
 		f.deliver(r, last.entries, last.err)
 	}
+}
+
+func (f *Feed) waitForArchive(r *read) {
+	f.archive.add(r, f.now)
+	f.vigil.watched = append(f.vigil.watched, watchedRead{r, f.now, r.archiveTurns})
 }

@@ -91,6 +91,7 @@ type Feed struct {
 	disk, archive lane
 	convoy        convoy
 	vigil         vigil
+	rebuilding    rebuilding
 }
 
 // New makes a feed.

@@ -33,11 +33,12 @@ type cursor struct {
 // pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.
 type pull struct {
 	cursor
-	streams []string     // Those that may have entries for it. The empty name is the whole log.
-	trees   []index.Tree // One for each stream.
-	end     wire.Index
-	floor   wire.Position
-	budget  int
+	streams  []string     // Those that may have entries for it. The empty name is the whole log.
+	trees    []index.Tree // One for each stream.
+	end      wire.Index
+	floor    wire.Position
+	budget   int
+	standIns map[wire.Position]index.StandIn
 	// leastCost is what the smallest batch takes from the budget.
 	leastCost int
 	// work counts the pointers and batches that it has looked at.
@@ -183,7 +184,8 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	}
 	start, startPointer, deleted := p.end, index.Pointer{}, false
 	walk := index.Walk{
-		Source: source, Blocks: p.blocks, Floor: p.floor, Wanted: func(index.Place) bool { return true },
+		Source: source, Blocks: p.blocks, Floor: p.floor, StandIns: p.standIns,
+		Wanted: func(index.Place) bool { return true },
 		Gone: func() error {
 			deleted = true
 			return nil
@@ -204,6 +206,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		}
 	}
 	for i := range p.trees {
+		walk.Stream = p.streams[i]
 		if err := p.trees[i].Walk(walk); err != nil {
 			return 0, err
 		}
@@ -252,7 +255,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	for i := range p.trees {
 		size := 0
 		err := p.trees[i].Walk(index.Walk{
-			Source: source, Blocks: p.blocks, Floor: p.floor, Gone: refuseGone,
+			Source: source, Blocks: p.blocks, Floor: p.floor, Gone: refuseGone, Stream: p.streams[i], StandIns: p.standIns,
 			Wanted: func(end index.Place) bool { return end.Index > from },
 			Visit: func(pointer index.Pointer) bool {
 				if pointer.First() >= next {
@@ -267,7 +270,9 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 				return size < share
 			},
 		})
-		if err != nil {
+		if hole, isHole := err.(*index.Hole); isHole && hole.From > from {
+			next = min(next, hole.From) // What comes before the lost entries can still be read.
+		} else if err != nil {
 			return nil, 0, err
 		}
 		collected += size

@@ -93,8 +93,9 @@ type read struct {
 	waitingSince time.Duration // When it joined a lane.
 	usage        usage
 	trail        trail
-	stride       int // How often its turns in the archive have doubled.
-	archiveTurns int // How many of those have ended.
+	stride       int  // How often its turns in the archive have doubled.
+	archiveTurns int  // How many of those have ended.
+	bySegment    bool // It has met a lost segment, so each turn keeps to one, and gives all that comes before the loss.
 }
 
 // firstStream is the only stream of a read that starts from an offset or a time. The empty name is the whole log.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 	"sort"
@@ -87,54 +88,79 @@ type Walk struct {
 	Gone  func() error
 	// Visit returns whether to go on.
 	Visit func(Pointer) bool
+	// Stream names the tree, and StandIns has what takes the place of its lost blocks, by their positions. See rebuild.go.
+	Stream   string
+	StandIns map[wire.Position]StandIn
 }
 
 // Walk visits the stream's pointers from the first that is wanted.
 func (t *Tree) Walk(walk Walk) error {
-	_, err := walk.through(block{children: t.roots, pointers: t.loose})
+	_, err := walk.through(block{children: t.roots, pointers: t.loose}, Place{})
 	return err
 }
 
-func (w *Walk) through(b block) (more bool, err error) {
-	for _, child := range w.wantedOf(b.children) {
-		if more, err = w.step(child, w.descend); !more {
+// through walks a block whose first entry comes after a place.
+func (w *Walk) through(b block, after Place) (more bool, err error) {
+	for i := w.firstWanted(b.children); i < len(b.children); i++ {
+		if i > 0 {
+			after = b.children[i-1].End
+		}
+		if more, err = w.step(b.children[i], after); !more {
 			return false, err
 		}
 	}
-	for _, pointer := range w.wantedOf(b.pointers) {
-		if more, err = w.step(pointer, w.visit); !more {
+	for _, pointer := range b.pointers[w.firstWanted(b.pointers):] {
+		if more, err = w.step(pointer, after); !more {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-func (w *Walk) wantedOf(pointers []Pointer) []Pointer {
-	return pointers[sort.Search(len(pointers), func(i int) bool { return w.Wanted(pointers[i].End) }):]
+func (w *Walk) firstWanted(pointers []Pointer) int {
+	return sort.Search(len(pointers), func(i int) bool { return w.Wanted(pointers[i].End) })
 }
 
-func (w *Walk) step(p Pointer, follow func(Pointer) (bool, error)) (more bool, err error) {
+func (w *Walk) step(p Pointer, after Place) (more bool, err error) {
 	if p.At < w.Floor {
 		err = w.Gone()
 		return err == nil, err
 	}
-	return follow(p)
+	if p.LeadsToBlock() {
+		return w.descend(p, after)
+	}
+	return w.Visit(p), nil
 }
 
-func (w *Walk) visit(p Pointer) (bool, error) { return w.Visit(p), nil }
-
-func (w *Walk) descend(p Pointer) (more bool, err error) {
+func (w *Walk) descend(p Pointer, after Place) (more bool, err error) {
 	if cached, found := w.Blocks.get(p); found {
-		return w.through(cached)
+		return w.through(cached, after)
 	}
-	data, err := w.Source.Fetch([]Pointer{p}, isBlock)
-	if err != nil {
-		return false, err
-	}
-	var child block
-	if err := wire.Unmarshal(data[0], &child); err != nil {
+	child, err := fetchBlock(w.Source, p)
+	if errors.Is(err, ErrLost) {
+		if standIn, found := w.StandIns[p.At]; found {
+			return w.throughStandIn(standIn, after)
+		}
+		return false, &LostBlock{Stream: w.Stream, Block: p, After: after, Cause: err}
+	} else if err != nil {
 		return false, err
 	}
 	w.Blocks.add(p, child)
-	return w.through(child)
+	return w.through(child, after)
+}
+
+func (w *Walk) throughStandIn(standIn StandIn, after Place) (more bool, err error) {
+	for _, p := range standIn {
+		switch {
+		case !w.Wanted(p.End):
+		case p.hole != nil:
+			return false, p.hole
+		default:
+			if more, err = w.step(p.Pointer, after); !more {
+				return false, err
+			}
+		}
+		after = p.End
+	}
+	return true, nil
 }

@@ -22,12 +22,13 @@ var ErrTryArchive = errors.New("the read needs the archive")
 // Reader is an index.Source for one job. It tries the replica's own disk and then the archive, and notes any damage
 // that it meets.
 type Reader struct {
-	Devices  Devices
-	Archive  ArchiveReader
-	First    wire.Segment // The disk has dropped the segments before this.
-	Archived wire.Segment
-	Missing  Ranges
-	GivenUp  wire.Spans
+	Devices   Devices
+	Archive   ArchiveReader
+	First     wire.Segment // The disk has dropped the segments before this.
+	Archived  wire.Segment
+	Missing   Ranges
+	GivenUp   wire.Spans
+	ArchiveID wire.ArchiveID
 	// Unsynced is the committed frames that the disk may not have yet.
 	Unsynced []wire.Frame
 
@@ -162,9 +163,45 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 		return nil
 	}
 	if s.err == nil || errors.Is(s.err, ErrDamaged) {
-		r.ArchiveDamaged = append(r.ArchiveDamaged, segment)
+		return r.lose(segment, cmp.Or(s.err, ErrDamaged))
 	}
-	return fmt.Errorf("segment %d in the archive: %w", segment, cmp.Or(s.err, ErrDamaged))
+	return fmt.Errorf("segment %d in the archive: %w", segment, s.err)
+}
+
+// lose notes damage in the archive to a segment that this disk could not give either.
+func (r *Reader) lose(segment wire.Segment, cause error) error {
+	r.ArchiveDamaged = append(r.ArchiveDamaged, segment)
+	return fmt.Errorf("segment %d in the archive: %w, and %w", segment, cause, index.ErrLost)
+}
+
+// Scanner is an index.Log for the archived part of the log.
+type Scanner struct {
+	*Reader
+	ChunkBytes int
+}
+
+// Frames asks the archive a few times, since it may give wrong bytes now and then, and what is taken for lost is remembered.
+func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
+	const tries = 3
+	segment := from.Segment()
+	rest := Range{From: from, To: (segment + 1).Start()}
+	if segment >= s.First && !s.Missing.Overlaps(rest) {
+		if frames, _ = OnDisk(s.Devices.Disk).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
+			return frames, nil
+		}
+	}
+	for range tries {
+		if frames, err = s.Archive.Medium(s.Devices.Archive).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
+			return frames, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	// A place that is not the cluster's archive lacks everything, and that must not be remembered as lost.
+	if wrongPlace := CheckIdentity(s.Devices.Archive, s.ArchiveID); wrongPlace != nil && s.ArchiveID != 0 {
+		return nil, wrongPlace
+	}
+	return nil, s.lose(segment, err)
 }
 
 func (s *span) get(read Medium, check index.Check) {

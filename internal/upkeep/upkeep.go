@@ -183,7 +183,8 @@ func (u *Upkeep) evict() {
 func (u *Upkeep) NewReader() *store.Reader {
 	reader := &store.Reader{
 		Archive: u.archiveReader(), First: u.Store.Manifest().First, Archived: u.State.Archived, Missing: u.lacking(),
-		GivenUp: u.State.GivenUp,
+		GivenUp:   u.State.GivenUp,
+		ArchiveID: u.State.ArchiveID,
 	}
 	for at := max(u.Store.Durable(), u.Node.Log().CacheStart()); at < u.State.Mark.End; {
 		frame := u.Node.Log().FrameAt(at)

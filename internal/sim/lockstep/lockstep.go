@@ -134,11 +134,17 @@ func (c *Cluster) Write(requests ...wire.Write) (results []*wire.Result, err err
 }
 
 // Read returns every batch of some streams, or of the whole log, from one replica once it answers readers.
-func (c *Cluster) Read(m *Member, streams ...string) (batches []wire.Delivery, err error) {
+func (c *Cluster) Read(m *Member, streams ...string) ([]wire.Delivery, error) {
+	return c.ReadWith(m, wire.ReadRequest{Streams: streams, Linearizable: true, Credit: 1 << 30})
+}
+
+// ReadWith is Read for any request. With an error it returns what came before.
+func (c *Cluster) ReadWith(m *Member, request wire.ReadRequest) (batches []wire.Delivery, err error) {
 	if err := c.Until(func() bool { return m.Status().Standing == wire.Proven }); err != nil {
 		return nil, err
 	}
-	m.send(&wire.ReadRequest{ID: 1, Streams: streams, Linearizable: true, Credit: 1 << 30})
+	request.ID = 1
+	m.send(&request)
 	var done bool
 	var failure error
 	err = c.Until(func() bool {
