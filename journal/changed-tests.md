@@ -213,3 +213,7 @@ had ended, which is damage, and is now noticed.
 
 [L19](L19-two-elections-one-term.md) changed the terms in the output of twelve scripts of package `raft`, and nothing else in them. In
 `TestEachCheckFires`, two leaders in a term now fail the check even after a rollback, which is stricter.
+
+## Reads from a time that is deleted (W6)
+
+The simulator's reader allowed a read from a time to begin at the oldest entry left. It now requires the first entry of that time, or a refusal. That is stricter.

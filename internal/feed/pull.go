@@ -182,14 +182,11 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	if p.origin == wire.FromIndex {
 		return wire.Index(p.from), nil
 	}
-	start, startPointer, deleted := p.end, index.Pointer{}, false
+	start, startPointer := p.end, index.Pointer{}
 	walk := index.Walk{
 		Source: source, Blocks: p.blocks, Floor: p.floor, StandIns: p.standIns,
 		Wanted: func(index.Place) bool { return true },
-		Gone: func() error {
-			deleted = true
-			return nil
-		},
+		Gone:   func() error { return nil },
 		Visit: func(first index.Pointer) bool {
 			start, startPointer = min(start, first.First()), first
 			return false
@@ -197,7 +194,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 	}
 	switch p.origin {
 	case wire.FromTime:
-		walk.Wanted = func(end index.Place) bool { return end.Time >= int64(p.from) }
+		walk.Gone, walk.Wanted = refuseGone, func(end index.Place) bool { return end.Time >= int64(p.from) }
 	case wire.FromOffset:
 		walk.Gone, walk.Wanted = refuseGone, func(end index.Place) bool { return end.Offset > wire.Offset(p.from) }
 		walk.Visit = func(first index.Pointer) bool {
@@ -211,7 +208,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 			return 0, err
 		}
 	}
-	if p.origin == wire.FromTime && p.wholeLog && start < p.end && !deleted {
+	if p.origin == wire.FromTime && p.wholeLog && start < p.end {
 		return p.locateInFrame(source, startPointer)
 	}
 	return start, nil

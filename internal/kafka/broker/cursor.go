@@ -55,6 +55,9 @@ type cursor struct {
 	end      wire.Offset // Where what has arrived ends.
 	answered bool        // The replica has accepted or refused the read.
 	failure  protocol.Code
+	// overtaken says that retention has deleted what the read was at. It then looks only for start, the oldest offset left.
+	overtaken bool
+	start     wire.Offset
 
 	waiting      []wire.Delivery
 	waitingBytes int
@@ -70,6 +73,10 @@ func (r *cursor) receive(reply wire.Message) {
 	case *wire.Result:
 		r.failure = protocol.ReadCode(reply.Code)
 	case *wire.Entries:
+		if r.overtaken {
+			r.receiveStart(reply)
+			return
+		}
 		r.spent += reply.Size()
 		err := reply.Deliveries(func(delivery wire.Delivery) {
 			r.waiting, r.waitingBytes = append(r.waiting, delivery), r.waitingBytes+len(delivery.Batch)
@@ -79,6 +86,18 @@ func (r *cursor) receive(reply wire.Message) {
 		if err != nil {
 			r.failure = protocol.NotLeaderOrFollower
 		}
+	}
+}
+
+func (r *cursor) receiveStart(oldest *wire.Entries) {
+	r.failure = protocol.OffsetOutOfRange
+	err := oldest.Deliveries(func(delivery wire.Delivery) {
+		if r.start == 0 {
+			r.start, _ = r.span(delivery)
+		}
+	})
+	if err != nil {
+		r.failure = protocol.NotLeaderOrFollower
 	}
 }
 

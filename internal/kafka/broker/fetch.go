@@ -144,6 +144,9 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 			if view.Has(at.number) {
 				part.Start, part.End = int64(view.Start(at.number)), int64(view.Ends[at.number])
 			}
+			if f.catalog.Trimmed && asked.FetchOffset >= part.Start {
+				part.Start = -1 // Retention may have deleted more, and some clients reset to the start that they were told.
+			}
 			switch {
 			case !view.Has(at.number):
 				part.Code = absent(view)
@@ -151,7 +154,7 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 				part.Code = protocol.OffsetOutOfRange
 			case evicted, f.now-f.adriftAt > leaderlessLimit, f.catalog.Stalled:
 				part.Code = protocol.NotLeaderOrFollower
-			case readFrom >= 0 && asked.FetchOffset <= part.End:
+			case readFrom >= 0 && asked.FetchOffset <= part.End && f.isRetained(at, wire.Offset(asked.FetchOffset)):
 				part.ReadFrom = readFrom
 			case f.byPartition[at] != nil && f.byPartition[at].pollNumber == f.polls:
 				continue // A partition that is named twice is served once.
@@ -165,6 +168,22 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 			f.close(f.byPartition[at])
 		}
 	}
+}
+
+// isRetained reports whether an offset is known not to be deleted. A consumer at one that is must not be sent elsewhere,
+// since Java's believes that only from the partition's leader.
+func (f *fetcher) isRetained(at partition, offset wire.Offset) bool {
+	r := f.byPartition[at]
+	return !f.catalog.Trimmed || r != nil && r.next == offset && r.answered && r.failure == protocol.None
+}
+
+// findStart follows a read that retention has overtaken with one for the oldest batch that is left. A consumer that is told
+// it is out of range must be told where the range starts, or it may reset to a deleted offset, or not at all.
+func (f *fetcher) findStart(r *cursor) {
+	delete(f.byRead, r.read)
+	r.read, r.overtaken, r.answered = f.nextID(), true, false
+	f.byRead[r.read] = r
+	f.tell(&wire.ReadRequest{ID: r.read, Streams: r.streams(), Origin: wire.FromOldest, Credit: 1})
 }
 
 // steer chooses another node for a consumer to fetch from, or returns -1. It takes them in turn, so that a consumer that
@@ -214,7 +233,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 // matters: a read from the archive can take seconds to fill a large credit, and goes on after its consumer has left.
 func (f *fetcher) widen(r *cursor) {
 	room := max(shareBytes/max(1, len(f.cursors)), r.window+spareBytes-f.credit)
-	if wider := min(2*r.waitingBytes, r.allowed, room); wider > r.window && r.failure == protocol.None {
+	if wider := min(2*r.waitingBytes, r.allowed, room); wider > r.window && r.failure == protocol.None && !r.overtaken {
 		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(wider - r.window)})
 		f.credit, r.window = f.credit+wider-r.window, wider
 	}
@@ -239,6 +258,10 @@ func (f *fetcher) close(r *cursor) {
 func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
 	r := f.byRead[id]
 	if r == nil {
+		return
+	}
+	if result, refused := reply.(*wire.Result); refused && result.Code == wire.Gone && !r.overtaken {
+		f.findStart(r)
 		return
 	}
 	f.held -= r.waitingBytes
@@ -305,6 +328,13 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 	r := part.cursor
 	if r.failure != protocol.None {
 		part.Code = r.failure
+		if r.overtaken && r.failure == protocol.OffsetOutOfRange {
+			part.Start = int64(r.start)
+			if r.start == 0 { // Nothing is left.
+				part.Start = part.End
+			}
+			part.End = max(part.End, part.Start)
+		}
 		f.close(r)
 		return 0
 	}
@@ -320,7 +350,7 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 
 // returnCredit lets a read go on once all that it sent has been taken.
 func (f *fetcher) returnCredit(r *cursor) {
-	if len(r.waiting) == 0 && r.spent > r.window/2 && r.failure == protocol.None {
+	if len(r.waiting) == 0 && r.spent > r.window/2 && r.failure == protocol.None && !r.overtaken {
 		f.tell(&wire.Credit{ID: r.read, Bytes: uint32(r.spent)})
 		r.spent = 0
 	}

@@ -59,40 +59,6 @@ func asksEnds(x *exchange) bool {
 	return size <= 2*manyPartitions
 }
 
-// search reads one batch to find the first offset that is as late as a time, or that retention has not deleted.
-func (c *Conversation) search(
-	x *exchange, view *wire.TopicView, at partition, time int64, part *kmsg.ListOffsetsResponseTopicPartition,
-) {
-	read := &wire.ReadRequest{Streams: at.streams(), Origin: wire.FromTime, From: uint64(time), Credit: 1}
-	start, end := view.Start(at.number), view.Ends[at.number]
-	if time == earliest {
-		read.Origin, part.Offset = wire.FromOldest, int64(end)
-	}
-	c.ask(x, read, &read.ID, func(reply wire.Message) {
-		c.tell(&wire.Cancel{ID: read.ID})
-		if result, ok := reply.(*wire.Result); ok && result.Code == wire.Denied {
-			part.ErrorCode = protocol.TopicAuthorizationFailed
-			return
-		}
-		entries, ok := reply.(*wire.Entries)
-		found := false
-		if !ok || entries.Deliveries(func(delivery wire.Delivery) {
-			offset, _ := at.span(delivery)
-			delivery.Batch.Scan(func(record wire.RawRecord) {
-				if !found && (time == earliest || record.Time >= time) && start < end {
-					found, part.Offset = true, int64(max(offset, start))
-					if time != earliest {
-						part.Timestamp = record.Time
-					}
-				}
-				offset++
-			})
-		}) != nil {
-			part.ErrorCode = protocol.NotLeaderOrFollower
-		}
-	})
-}
-
 // epochEnds is how a consumer checks, after a change of leader, that what it has read is still in the log. Only
 // committed entries are ever served, so the present end is a safe answer for any epoch.
 func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {

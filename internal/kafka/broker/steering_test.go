@@ -93,6 +93,12 @@ func (c *fakeClient) serve(message wire.Message) {
 			catalog.Topics = append(catalog.Topics, wire.TopicView{Name: name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{0}})
 		}
 		c.conversation.FromReplica(c.now, &catalog)
+	case *wire.ReadRequest:
+		if c.catalog.Trimmed && request.Origin == wire.FromOldest {
+			c.conversation.FromReplica(c.now, &wire.Entries{ID: request.ID})
+		} else if c.catalog.Trimmed {
+			c.conversation.FromReplica(c.now, &wire.Result{ID: request.ID, Code: wire.Gone})
+		}
 	case *wire.ClientRequest:
 		c.opening = append(c.opening, request.ID)
 	case *wire.AppendRequest:
@@ -291,6 +297,22 @@ func TestRelaysThatTakeTheWritesPassMostConsumersOnToFollowers(t *testing.T) {
 	for follower := int32(2); follower <= 5; follower++ {
 		if count := sentTo[follower]; count < 35 || count > 45 || len(sentTo) != 4 {
 			t.Fatalf("of 240 consumers, these were sent away: %v", sentTo)
+		}
+	}
+}
+
+// Java's consumer believes that its offset is out of range only from the leader, and comes back to hear it.
+func TestAConsumerBehindRetentionIsNotSentToAFollower(t *testing.T) {
+	node := newFakeNode(t, 1, 0)
+	node.catalog.Trimmed, node.catalog.Readers = true, []wire.NodeID{2, 3}
+	client := node.connect()
+	for range 5 {
+		client.now += 2 * steerEvery
+		response := client.ask(&kmsg.FetchRequest{Version: 11, Topics: []kmsg.FetchRequestTopic{{
+			Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1 << 20}},
+		}}})
+		if part := response.(*protocol.Fetched).Topics[0].Partitions[0]; part.Code != protocol.OffsetOutOfRange || part.ReadFrom >= 0 {
+			t.Fatalf("the leader answered %+v", part)
 		}
 	}
 }

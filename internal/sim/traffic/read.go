@@ -92,7 +92,7 @@ func (r *read) start(first *wire.Entries) {
 		r.record.StartAt(wire.Offset(request.From))
 	case wire.FromTime:
 		onTime := r.firstBatch(0, int64(request.From))
-		if right = right && first.From <= r.firstBatch(max(onTime, r.Ledger.Oldest()), 0); first.From < onTime {
+		if right = right && first.From <= r.firstBatch(onTime, 0); first.From < onTime {
 			// No entry was that late yet, so this must be where the log ended, with all that had been acknowledged.
 			sight(first.From)
 			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)

@@ -1,0 +1,13 @@
+# H11: a Kafka consumer behind retention never read again
+
+**How it showed.** librdkafka reset to offset 0 twice a second, for ever. Java's consumer was sent from follower to follower.
+
+**Cause.** A fetch gave a start of the log that ignored retention. And the leader redirected a consumer without looking whether its offset
+was deleted, which Java believes only from the leader.
+
+**Fix.** `OFFSET_OUT_OF_RANGE` now comes with the true start, which the door reads first. Once anything is deleted, other fetches give -1.
+A partition is redirected only after a read at its offset has succeeded.
+
+**Tests.** `TestWhatRetentionHasDeletedMisleadsNoConsumer` and `TestAConsumerBehindRetentionIsNotSentToAFollower`.
+
+**Cost.** With `delete_old`, a new consumer stays at the leader for a second longer, and its fetches show no start of the log.
