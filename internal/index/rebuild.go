@@ -32,7 +32,7 @@ type Hole struct {
 }
 
 func (h *Hole) Error() string {
-	return fmt.Sprintf("entries between indexes %d and %d are damaged or missing in the archive", h.From, h.To)
+	return fmt.Sprintf("entries between indexes %d and %d are lost", h.From, h.To)
 }
 
 // StandIn takes the place of a lost block. It is never changed.
@@ -48,6 +48,7 @@ type piece struct {
 type Log interface {
 	Source
 	// Frames returns one or more frames from a frame boundary on, all of one segment, or else an error.
+	// They begin later than asked if the first ones are lost and it knows where the log goes on.
 	Frames(from wire.Position) ([]wire.Frame, error)
 }
 
@@ -68,6 +69,7 @@ type Rebuild struct {
 	// The segment that is being read.
 	next       wire.Position
 	found      []Pointer
+	damaged    bool
 	start, end wire.Index // Of the frames read so far.
 }
 
@@ -97,24 +99,33 @@ func (r *Rebuild) Step(log Log) error {
 	if trouble != nil && !errors.Is(trouble, ErrLost) {
 		return trouble
 	}
+	if trouble != nil || frames[0].Start() != r.next {
+		r.noteDamage()
+	}
 	for _, frame := range frames {
 		if err := r.note(frame); err != nil {
 			return err
 		}
 	}
-	switch {
-	case trouble != nil:
-		r.intact, r.damagedSince = r.end, true
-	case r.next < r.before && r.next.Segment() == segment:
+	if trouble == nil && r.next < r.before && r.next.Segment() == segment {
 		return nil
-	case r.intact == 0:
+	}
+	if r.intact == 0 && !r.damaged {
 		r.intact = r.end
 	}
 	return r.endSegment(log, segment)
 }
 
+func (r *Rebuild) noteDamage() {
+	if !r.damaged {
+		r.intact = r.end
+	}
+	r.damaged, r.damagedSince = true, true
+}
+
 func (r *Rebuild) goBackTo(before wire.Position) {
-	r.before, r.found, r.start, r.end = before, nil, 0, 0
+	r.before, r.found, r.damaged = before, nil, false
+	r.start, r.end = 0, 0
 	if before > 0 {
 		r.next = (before - 1).Segment().Start()
 	}
@@ -122,7 +133,7 @@ func (r *Rebuild) goBackTo(before wire.Position) {
 
 // note collects the stream's blocks and batches in a frame, or for the whole log, its blocks and the frame itself.
 func (r *Rebuild) note(frame wire.Frame) error {
-	if frame.Start().Within() == 0 {
+	if r.end == 0 {
 		r.start = frame.FirstIndex()
 	}
 	r.next, r.end = frame.End(), frame.EndIndex()
@@ -231,7 +242,7 @@ func (r *Rebuild) take(p, first Pointer) {
 	r.takeHole(p.End)
 	r.pieces = append(r.pieces, piece{Pointer: p})
 	r.need = Place{Index: first.First(), Offset: first.End.Offset - wire.Offset(first.Count)}
-	r.damagedSince = false
+	r.damagedSince = r.damaged
 }
 
 // takeHole accounts for any entries between a place and the oldest piece. Their times are not known, so they may be the latest.

@@ -121,3 +121,45 @@ func TestRotInTheArchiveCanBeGivenUpButAnOutageCannot(t *testing.T) {
 	s.giveUp(losses)
 	s.rebuilds()
 }
+
+// With no archive, a frame that is given up may have held the only way to the entries before it.
+func TestAnIndexBlockThatIsGivenUpHidesNoEntry(t *testing.T) {
+	s := newSite(t, nil, 100)
+	s.die(1, 2, 3, 4)
+	var intact []wire.Index
+	blocks := 0
+	var frames []wire.Frame
+	_, err := Inspect(s.disks[0], func(frame wire.Frame, _ bool) error {
+		frames = append(frames, frame)
+		return nil
+	})
+	must(t, err)
+	for _, frame := range frames[:45] {
+		hasBlock := false
+		must(t, frame.Commands(func(command wire.Command) {
+			_, isBlock := command.(*wire.IndexBlock)
+			hasBlock = hasBlock || isBlock
+		}))
+		if hasBlock {
+			s.harm(0, frame)
+			blocks++
+		} else if frame.Entries() > 0 {
+			intact = append(intact, frame.FirstIndex())
+		}
+	}
+	s.startDespiteDamage(s.fromSurvivor(0))
+	for losses := s.losses(); len(losses) > 0; losses = s.losses() {
+		s.giveUp(losses)
+	}
+	if blocks < 4 {
+		t.Fatalf("only %d frames had blocks", blocks)
+	}
+	for _, i := range intact {
+		for _, streams := range [][]string{nil, {"s"}} {
+			batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{Streams: streams, From: uint64(i), Until: i + 1, Credit: 1})
+			if got := valuesOf(batches); err != nil || len(got) != 1 || !bytes.Equal(got[0], s.values[i]) {
+				t.Fatalf("a read of entry %d in %q gave %q and %v", i, streams, got, err)
+			}
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (r *Reader) explain(failed *span, err error) error {
 	for _, p := range slices.Backward(failed.pointers) {
 		if errors.Is(err, ErrDamaged) && r.GivenUp.Overlaps(p.At, p.At+1) {
 			r.ArchiveDamaged = nil
-			return fmt.Errorf("%w: some entries before index %d were given up as lost", ErrDamaged, p.End.Index)
+			return fmt.Errorf("%w: some entries before index %d were given up as lost, and %w", ErrDamaged, p.End.Index, index.ErrLost)
 		}
 	}
 	return err
@@ -174,7 +174,7 @@ func (r *Reader) lose(segment wire.Segment, cause error) error {
 	return fmt.Errorf("segment %d in the archive: %w, and %w", segment, cause, index.ErrLost)
 }
 
-// Scanner is an index.Log for the archived part of the log.
+// Scanner is an index.Log. It passes over what was given up.
 type Scanner struct {
 	*Reader
 	ChunkBytes int
@@ -184,11 +184,17 @@ type Scanner struct {
 func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 	const tries = 3
 	segment := from.Segment()
-	rest := Range{From: from, To: (segment + 1).Start()}
-	if segment >= s.First && !s.Missing.Overlaps(rest) {
+	rest := Range{From: s.GivenUp.Skip(from), To: (segment + 1).Start()}
+	if rest.From >= rest.To {
+		return nil, fmt.Errorf("the rest of segment %d was given up, and %w", segment, index.ErrLost)
+	}
+	if segment >= s.First && !s.Missing.Overlaps(Range{From: rest.From, To: rest.From + 1}) {
 		if frames, _ = OnDisk(s.Devices.Disk).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
 			return frames, nil
 		}
+	}
+	if segment >= s.Archived || s.Devices.Archive == nil {
+		return nil, fmt.Errorf("segment %d on this replica: %w", segment, ErrDamaged)
 	}
 	for range tries {
 		if frames, err = s.Archive.Medium(s.Devices.Archive).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
