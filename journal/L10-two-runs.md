@@ -12,8 +12,13 @@ by any replica that hears it, or finds it in the log, and exits.
 To name a run at first sight was ruled out: a late envelope from a run that has ended would retire the living one. A run is named only
 after it has voted in the election, or has acknowledged a frame that was sealed after the leader first saw it.
 
-**Tests.** `raft/testdata/runs_*.txt`, and `TestRandomSchedulesWithTwoRunsOfOneReplica`, which draws a rebuild beside a running machine, and
+That left one fork, which a script then showed. The old machine restarts, and helps to win an election by all while the new one is cut off. It
+counts at once, so the frame that names it commits without the other voters, and those can still make a Proven majority with the new machine.
+So a voter remembers the restarted runs that it voted beside, and says so in later ballots. A candidate that has no frame of that term
+does not take any other run of those replicas for Proven.
+
+**Tests.** `raft/testdata/runs_*.txt`, and `TestRandomSchedulesWithTwoRunsOfOneReplica`, which draws a rebuild beside a running machine, restarts of both, and
 partitions that put either run on either side. The whole-system simulator has one machine for each ID, and does not draw this.
 
 **Cost.** To admit a replica under a sitting leader takes two frames, where it took one: one more commit's time. Admission at an election
-takes no longer. A new command and frame flag, a new field in the state, and new fields in `Pulse` and `Expel`.
+takes no longer. A new command and frame flag, a new field in the state, and new fields in `Pulse`, `VoteRequest`, `Ballot` and `Expel`.

@@ -76,7 +76,8 @@ type Node struct {
 	stillLost bool
 	// acknowledged is for the anchor. See Acknowledged.
 	acknowledged wire.Mark
-	admittedAt   wire.Mark // A committed log that names this run, once it is Proven. See runs.go.
+	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
+	backers      []wire.Backer // See noteBackers.
 
 	roster
 	turns

@@ -10,18 +10,19 @@ import (
 // poll is one round of asking for votes, in a trial or in an election.
 type poll struct {
 	*Node
-	term        wire.Term
-	isTrial     bool
-	leapt       bool // The election has skipped terms, as an unconfirmed one must.
-	votes       []vote
-	learners    []wire.NodeID // Those that a mandate by all still waits for.
-	unheld      []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
-	startedAt   time.Duration
-	isWon       bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
-	heldAt      time.Duration // When it began to wait for sound voters, or 0.
-	wonAt       time.Duration // When only the rivals were left to wait for, or 0.
-	rivalsAhead int           // How many replicas were then to stand first.
-	askedAt     time.Duration // When the requests could leave, which in an election is after the disk has the term.
+	term           wire.Term
+	isTrial        bool
+	leapt          bool // The election has skipped terms, as an unconfirmed one must.
+	votes          []vote
+	earlierBackers []wire.Backer // As the voters tell of them. See runs.go.
+	learners       []wire.NodeID // Those that a mandate by all still waits for.
+	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
+	startedAt      time.Duration
+	isWon          bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
+	heldAt         time.Duration // When it began to wait for sound voters, or 0.
+	wonAt          time.Duration // When only the rivals were left to wait for, or 0.
+	rivalsAhead    int           // How many replicas were then to stand first.
+	askedAt        time.Duration // When the requests could leave, which in an election is after the disk has the term.
 }
 
 // canvass addresses every request at one instant, to the runs known at that instant, and an election never repeats one. A mandate
@@ -42,6 +43,10 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
 		startedAt: n.now, askedAt: n.now, votes: []vote{own},
 	}
+	p.earlierBackers = slices.Clone(n.backers)
+	if !request.Trial {
+		n.noteBackers(request)
+	}
 	p.countWaitsEndedBy(n.now)
 	return p
 }
@@ -49,6 +54,9 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
 	request.Outline = n.log.outline()
 	request.Founders = n.founders()
+	if !request.Trial {
+		request.Restarted = n.restartedVoters()
+	}
 	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
 		if id != n.config.ID {
 			send(n.enrol(id), request)
@@ -106,6 +114,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 			from: from, boot: envelope.FromBoot, standing: standing,
 			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
 		})
+		p.addBackers(ballot.Backers)
 		if ballot.Granted && standing != wire.Lost {
 			p.unheld = intersect(p.unheld, ballot.Lacks)
 		}
@@ -119,7 +128,7 @@ func (p *poll) answered(id wire.NodeID) bool {
 }
 
 func (p *poll) tally(votes []vote) mandate {
-	won := tally(votes, p.log.seats, len(p.learners) == 0)
+	won := tally(p.doubtDisplaced(votes), p.log.seats, len(p.learners) == 0)
 	if won != byAll && isBlank(p.log.history) {
 		return noMandate // See founding.go.
 	}

@@ -130,6 +130,8 @@ func (s *storm) disturb() {
 		s.do("rebuild %d", m.id)
 	case dice < 10 && s.forgets && (m.damaged || s.count(func(other *machine) bool { return other.damaged }) < 2):
 		s.do("%s %d", []string{"rollback", "rollback", "wipe"}[s.random.IntN(3)], m.id)
+	case dice == 8 && len(s.ghosts) > 0:
+		s.do("start old%d", s.ghosts[0].id)
 	case m.Node == nil:
 		s.do("start %d", m.id)
 	default:

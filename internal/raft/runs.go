@@ -63,6 +63,57 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 	}
 }
 
+// An election by all counts its restarted voters at once, before a majority without them has the frame that names them. If one
+// is the old machine, the new one may be Proven still, and make a majority with voters that lack that frame. So each voter
+// remembers the restarted runs that it voted beside, and tells later candidates. It need not save them: it is itself Proven only
+// until it restarts.
+
+// restartedVoters lists the runs that a request for votes is addressed to, and this one, if they are Unproven.
+func (n *Node) restartedVoters() (runs wire.Runs) {
+	for _, id := range n.log.Membership().Voters() {
+		run, standing := wire.Run{Node: id, Boot: n.config.Boot}, n.hard.Standing
+		if id != n.config.ID {
+			known := n.enrol(id)
+			run.Boot, standing = known.boot, known.standing
+		}
+		if standing == wire.Unproven {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// noteBackers remembers the restarted runs of an election that this replica votes in. It forgets those of terms that its log has
+// reached, since that log names them. It makes a new list, because ballots share the old one.
+func (n *Node) noteBackers(request *wire.VoteRequest) {
+	n.backers = slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
+		return b.Term <= n.log.Last().Term || request.Restarted.Has(b.Node, b.Boot)
+	})
+	for _, run := range request.Restarted {
+		n.backers = append(n.backers, wire.Backer{Run: run, Term: request.Term})
+	}
+}
+
+func (p *poll) addBackers(backers []wire.Backer) {
+	for _, backer := range backers {
+		if !slices.Contains(p.earlierBackers, backer) {
+			p.earlierBackers = append(p.earlierBackers, backer)
+		}
+	}
+}
+
+// doubtDisplaced treats a Proven voter as Unproven if another run may have counted in its place, in a term that this log lacks.
+func (p *poll) doubtDisplaced(votes []vote) []vote {
+	votes = slices.Clone(votes)
+	for i, v := range votes {
+		displaces := func(b wire.Backer) bool { return b.Node == v.from && b.Boot != v.boot && b.Term > p.log.Last().Term }
+		if slices.ContainsFunc(p.earlierBackers, displaces) {
+			votes[i].standing = min(v.standing, wire.Unproven)
+		}
+	}
+	return votes
+}
+
 // checkOwnRun stops this run once the committed log names a later one in its place.
 func (n *Node) checkOwnRun() {
 	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Boot)

@@ -33,6 +33,8 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Granted = true
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
+		ballot.Backers = n.backers
+		n.noteBackers(request)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
 		n.giveTurn(from.id)
@@ -53,6 +55,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 	if ballot.Granted {
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
+		ballot.Backers = n.backers
 	}
 
 	waitLeft := max(waitEnd-n.now, 0)

@@ -96,6 +96,8 @@ type VoteRequest struct {
 	Again    bool // The candidate stood in the term before, and has not won.
 
 	Founders []NodeID // In a cluster's first election, the voters that the candidate was founded with, in order.
+	// Restarted are the runs that the candidate is asking, its own included, which are not Proven.
+	Restarted Runs
 }
 
 // Ballot answers a VoteRequest. A granted ballot from a Lost replica is an abstention.
@@ -110,6 +112,13 @@ type Ballot struct {
 	// Remembers says that the voter is Lost only by damage to its log, and that the candidate's is as good as that log was.
 	// In an election by all, its grant is then a vote and not an abstention.
 	Remembers bool
+	Backers   []Backer // Of the elections that the voter has taken part in, and has no frame from.
+}
+
+// Backer is a run that was not Proven, and may count in a term because it helped to elect the leader.
+type Backer struct {
+	Run
+	Term Term
 }
 
 // Span is the log from one position up to another.
@@ -226,6 +235,7 @@ func (r *VoteRequest) Fields(c *Codec) {
 	c.Bool(&r.Transfer)
 	c.Bool(&r.Again)
 	Each(c, &r.Founders, Uint)
+	r.Restarted.Fields(c)
 }
 
 func (b *Ballot) Fields(c *Codec) {
@@ -236,6 +246,12 @@ func (b *Ballot) Fields(c *Codec) {
 	Uint(c, &b.WaitLeft)
 	List(c, &b.Lacks)
 	c.Bool(&b.Remembers)
+	List(c, &b.Backers)
+}
+
+func (b *Backer) Fields(c *Codec) {
+	b.Run.Fields(c)
+	Uint(c, &b.Term)
 }
 
 func (s *Span) Fields(c *Codec) {
