@@ -21,4 +21,5 @@ Only a shared archive tells them that their ID is taken.
 
 The rules were first applied to `found --seed` too. That broke the forced restart, which is promised to resume once a majority is up, and
 three tests of it failed. To a majority that is founded from the same seed a second time, while the rest are down, everything looks
-as it did the first time. So that mistake, which takes three lost disks and a seed that was kept, still loses what was saved since.
+as it did the first time. Only the anchor gives that mistake away (`TestADirectoryThatIsFoundedAgainFromASeedIsLost`). If the
+anchors are gone too, it is a rollback of three whole machines, and falls under the exception.

@@ -13,3 +13,4 @@ The peer port passes on only which run called, so that it is told to stop, and h
 
 **Not covered.** A node with an empty or old disk does not know of the removal until it has caught up. Word from its peers would not close
 that, since the thief can speak first. Only a new authority does, and docs/security.md says to make one after a theft.
+`TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk` shows it, and is expected to fail.

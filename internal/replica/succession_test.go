@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -46,16 +48,7 @@ func TestARemovedReplicaPlantsNoEvidence(t *testing.T) {
 	s := newProofSite(t)
 	s.restart(0)
 	s.removeLast()
-	var boot wire.Boot
-	for _, sent := range s.tell(replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: &wire.Pulse{}}}).ToPeers {
-		boot = sent.FromBoot
-	}
-	lie := wire.Mark{Term: 1, End: 1 << 50}
-	proof := wire.ProofKey{1}.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
-	s.tell(replica.FromPeer{Envelope: &wire.Envelope{
-		From: 3, FromBoot: 1, To: 1, ToBoot: boot, Term: 1 << 40, Body: &wire.Replicate{Proof: proof},
-	}})
-	check(t, s.Wait(3*time.Second))
+	s.lieAsRemoved()
 	if !s.restart(0) {
 		t.Fatal("the removed replica has stopped all elections")
 	}
@@ -73,4 +66,35 @@ func (s *proofSite) removeLast() {
 	if len(s.Members[0].Removed()) != 1 {
 		s.t.Fatal("the replica was not removed")
 	}
+}
+
+// Replica 1 has lost its disk, and so does not know of the removal. It believes the lie, and passes it on.
+func TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk(t *testing.T) {
+	bug := knownbug.Expect(t, "S5")
+	s := newProofSite(t)
+	s.restart(0)
+	s.removeLast()
+	s.disks[0] = disk.New(4)
+	s.restart(0)
+	s.lieAsRemoved()
+	intact, err := store.TakeSurvey(s.disks[1])
+	check(t, err)
+	if intact.Manifest.Evidence.Commit == falseCommit {
+		bug.Errorf("an intact replica has saved the false evidence")
+	}
+}
+
+var falseCommit = wire.Mark{Term: 1, End: 1 << 50}
+
+// lieAsRemoved tells replica 1, in the name of replica 3, of a commit that never happened.
+func (s *proofSite) lieAsRemoved() {
+	var boot wire.Boot
+	for _, sent := range s.tell(replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: &wire.Pulse{}}}).ToPeers {
+		boot = sent.FromBoot
+	}
+	proof := wire.ProofKey{1}.Prove(forkedCluster, &wire.Outline{Last: falseCommit, Commit: falseCommit})
+	s.tell(replica.FromPeer{Envelope: &wire.Envelope{
+		From: 3, FromBoot: 1, To: 1, ToBoot: boot, Term: 1 << 40, Body: &wire.Replicate{Proof: proof},
+	}})
+	check(s.t, s.Wait(3*time.Second))
 }
