@@ -25,6 +25,9 @@ func forking(c *cluster) {
 	c.kill(append([]*node{c.relay()}, behind...)...)
 	thaw()
 	c.clients.burst(func() { time.Sleep(550 * time.Millisecond) })
+	if c.plan.archive { // The copy of the mark there is about a second old.
+		c.sleep(2, 2)
+	}
 	c.kill(leader, victim, holder)
 	restore()
 	back := append([]*node{victim}, behind...)

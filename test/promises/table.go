@@ -46,6 +46,7 @@ var rounds = []*round{
 	{name: "access", about: "TLS, strangers, rights and limits, through failovers", play: access, settings: small, secure: true},
 	{name: "mark", about: "a data disk is rolled back with no witness or holder in reach; its mark of progress is on another device", play: forking, settings: small, fork: "mark", markApart: true, noWitness: true},
 	{name: "machine", about: "a whole machine is rolled back with no witness or holder in reach", play: forking, settings: small, fork: "unwinnable", noWitness: true},
+	{name: "archived", about: "the same by over two seconds, with an archive that has a copy of the mark", play: forking, settings: small, fork: "mark", noWitness: true, archive: true},
 	{name: "lone-holder", about: "a whole machine is rolled back with no witness, and the intact holder is on a slow link", play: forking, settings: small, fork: "holder", noWitness: true},
 	{name: "far-holder", about: "the same, but the holder has a slow disk, and the sites are 150 ms apart", play: forking, settings: small + "\nround_trip_ms = 150", fork: "holder", noWitness: true, far: true},
 	{name: "lone-strict", about: "a whole machine is rolled back with no witness or holder, under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict", noWitness: true},
