@@ -74,6 +74,8 @@ func (c *cluster) finish(call *Call, receipt client.Receipt, err error) *Call {
 		if e := new(client.Error); errors.As(err, &e) {
 			call.Failed = Condition{e.Stream, int64(e.NextOffset)}
 		}
+	case errors.Is(err, client.ErrUnchecked):
+		call.Reason, call.Detail = "unchecked", err.Error()
 	}
 	return c.ended(call)
 }
@@ -198,6 +200,8 @@ func (w *web) append(n *node, a *Append, timeout Time) *Call {
 		call.Failed = Condition{answer.Stream, answer.NextOffset}
 	case answer.Outcome != "unknown" || code != 504:
 		call.Outcome, call.Detail = Muddled, fmt.Sprintf("status %d with outcome %q", code, answer.Outcome)
+	case answer.Reason == "unchecked":
+		call.Reason, call.Detail = answer.Reason, answer.Detail
 	}
 	return w.c.ended(call)
 }

@@ -244,6 +244,8 @@ func (j *judge) appends() {
 			if c.Outcome == Saved {
 				j.receipt(a, c, saved, k)
 				saved = true
+			} else if c.Reason == "unchecked" {
+				j.hold("P14", a.Forbid != "" || !isLatest(a, saved), "%v was its client's latest, and the log could not check it: %v", a, c)
 			} else if c.Reason == "condition_failed" {
 				j.failedCondition(a, c)
 			} else if a.Seq != 0 && a.Forbid == "" && a.Twin == "" && c.Outcome == Refused {
@@ -277,6 +279,11 @@ func (j *judge) appends() {
 	}
 }
 
+// isLatest says whether the log has to remember an append: its client has not gone on beyond what it may still ask.
+func isLatest(a *Append, repeat bool) bool {
+	return a.Twin == "" && (a.Seq == 0 || !repeat && !strings.HasPrefix(a.Writer, "restarting"))
+}
+
 func (j *judge) receipt(a *Append, c *Call, repeat bool, tries int) {
 	at, promise := j.place[a.ID], map[string]string{"": "P1", "numbered": "P15/N6", "unnumbered": "P15"}[a.Twin]
 	if a.Forbid != "" || !j.hold(promise, at >= 0, "%v was confirmed, and is not in the log: %v", a, c) {
@@ -287,7 +294,7 @@ func (j *judge) receipt(a *Append, c *Call, repeat bool, tries int) {
 	}
 	j.hold(promise, (c.Index < 0 || c.Index == int64(at)) && (c.Offset < 0 || c.Offset == int64(j.log[at].Offset)),
 		"%v is at index %d and offset %d, but its receipt was %v", a, at, j.log[at].Offset, c)
-	if c.Door != "kafka" && a.Twin == "" && (a.Seq == 0 || !repeat && !strings.HasPrefix(a.Writer, "restarting")) {
+	if c.Door != "kafka" && isLatest(a, repeat) {
 		j.hold("P14", c.Index >= 0, "%v was its client's latest, and was confirmed with no index after %d tries: %v", a, tries, c)
 	}
 }
