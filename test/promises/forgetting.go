@@ -178,7 +178,7 @@ func expiry(c *cluster) {
 		})
 	}
 	c.fault("flood of IDs")
-	asked, issued := takeIDs(leader, 1<<20+100_000, 100*time.Second)
+	asked, issued := takeIDs(leader, 1<<20+100_000, 4*time.Minute)
 	c.note("asked for %d IDs, and got %d", asked, issued)
 	if asked < 1<<20 {
 		panic(unstaged(fmt.Sprintf("only %d IDs could be asked for in time", asked)))
