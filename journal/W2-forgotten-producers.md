@@ -16,6 +16,12 @@ any other number was refused in a way that makes some clients renumber and other
 The count was first kept by the leader. The simulator then saved a batch twice, when late requests from dead connections made up the
 five. So the door counts, on one connection (`kafka/broker/streaks.go`).
 
+When one partition of a send fails, kafkajs takes back the numbers of all. Its next batches then conflict with saved ones, and did so for
+ever. So a client that the door has seen reuse a number may do so (`TestAProducerThatReusesANumberIsNeitherDoubledNorStuck`).
+
+With the idle time cut to 3 s, Java and librdkafka went on with no failure, kafkajs and kafka-python with one, and aiokafka with five.
+No record was doubled, and each that was acknowledged was saved.
+
 **Still open.** kafkajs dates each try anew, so its retry of a forgotten number 0 is byte for byte a new producer's first batch. To
 refuse it is to refuse the first batch of every long-lived producer to each new partition, or to keep something of every producer for
 ever. `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` shows it.
@@ -24,6 +30,7 @@ ever. `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` shows it.
 `TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate
 after an expiry, nor the expiry of a row that is in use.
 
-**Cost.** After an idle day kafkajs fails one send to each partition, and aiokafka five. A producer that is over a day old and dates its
-records in the past can fail five when it first writes to a partition. Under a flood new producers are refused for up to six minutes.
+**Cost.** After an idle day kafkajs fails a send or two to each partition, and aiokafka five. A producer that is over a day old and dates its
+records in the past can fail five when it first writes to a partition. Under a flood new producers are refused for up to six minutes
+of the log's clock, which stands still while nothing at all is saved.
 Every append under an issued ID that has ended is unknown, if its user chose the number.

@@ -103,6 +103,19 @@ func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 	}
 }
 
+// When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
+func TestAProducerThatReusesANumberIsNeitherDoubledNorStuck(t *testing.T) {
+	l, reuses := producing(t, 2), wire.Persistence{ReusesNumbers: true}
+	l.expect(wire.SequenceConflict, batchOf(0, 1, "new", 100))
+	l.expect(wire.Duplicate, persisting(batchOf(0, 1, "old 1", 100), reuses))
+	l.expect(wire.OK, persisting(batchOf(0, 1, "new", 101), reuses))
+	l = l.succeeded()
+	l.expect(wire.SequenceConflict, persisting(batchOf(0, 1, "old 1", 100), reuses))
+	l.expect(wire.Duplicate, persisting(batchOf(0, 1, "new", 102), reuses))
+	l.expect(wire.Duplicate, batchOf(0, 0, "old 0", 0))
+	l.expect(wire.OK, batchOf(0, 2, "next", 103))
+}
+
 func TestABatchFromTheFuturePutsNoLaterProducerInDoubt(t *testing.T) {
 	l := producing(t, 0)
 	l.expect(wire.OK, batchOf(0, 0, "in microseconds", 1<<50))

@@ -89,13 +89,20 @@ func (p *producer) expects(mark wire.Producer) bool {
 	return mark.Epoch == p.epoch && mark.Sequence == p.next
 }
 
+// isLatest reports whether the mark is that of the last batch saved.
+func (p *producer) isLatest(mark wire.Producer) bool {
+	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
+}
+
 func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
 	if mark.Epoch != p.epoch {
 		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
 	}
-	copy(p.counts[1:], p.counts[:])
-	copy(p.offsets[1:], p.offsets[:])
-	copy(p.digests[1:], p.digests[:])
+	if !p.isLatest(mark) { // A batch that reuses a number takes the other's place in the window.
+		copy(p.counts[1:], p.counts[:])
+		copy(p.offsets[1:], p.offsets[:])
+		copy(p.digests[1:], p.digests[:])
+	}
 	p.digests[0] = digest
 	if digest != 0 {
 		p.newest = max(p.newest, batch.MaxTime())
@@ -173,7 +180,9 @@ func (s *State) rememberProducer(part *ownedBatch) {
 		p.account = s.accounts.open(part.owner)
 		s.accounts.charge(p.account, producerCharge(key))
 	}
-	assert.That(p.expects(mark) || created && mark.ID <= s.Forgotten, "a producer's batches enter the log once each, in order")
+	mayBeForgotten := created && mark.ID <= s.Forgotten
+	assert.That(p.expects(mark) || mayBeForgotten || p.isLatest(mark) && part.Batch.MaxTime() > p.newest,
+		"a producer's batches enter the log once each, in order")
 	p.add(mark, part.Batch, part.digest)
 	p.usedAt = s.clock.age
 }
@@ -223,7 +232,10 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	if mayBeForgotten || sender.expects(mark) {
+	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
+	reuses := request.Persistence.ReusesNumbers && sender.isLatest(mark) &&
+		request.Digest != sender.digests[0] && part.Batch.MaxTime() > sender.newest
+	if mayBeForgotten || reuses || sender.expects(mark) {
 		return p.saveBatch(request, key, sender, hasRoom)
 	}
 	result := sender.judge(mark, part, request.Digest, topic.Start(partition))

@@ -52,4 +52,7 @@ type Persistence struct {
 	PastDoubts bool
 	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
 	KeepsNumbers bool
+	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch
+	// was saved and only another partition's failed.
+	ReusesNumbers bool
 }

@@ -200,6 +200,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	if r.ToTopic {
 		c.Bool(&r.Persistence.PastDoubts)
 		c.Bool(&r.Persistence.KeepsNumbers)
+		c.Bool(&r.Persistence.ReusesNumbers)
 	} else if c.decoding {
 		r.Persistence = Persistence{}
 	}

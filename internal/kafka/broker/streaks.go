@@ -11,7 +11,17 @@ import (
 //
 // It counts on one connection, and not at the leader, since only that proves that the client has heard the answers. Old
 // requests can come late from many dead connections, but no more than wire.ProducerWindow from each.
-type streaks struct{ byStream map[string]*streak }
+type streaks struct {
+	byStream map[string]*streak
+	failed   failedBatch // The latest that failed for good.
+	reuser   uint64      // The producer that then sent another batch under that number, or 0.
+}
+
+type failedBatch struct {
+	stream   string
+	mark     wire.Producer
+	checksum uint32
+}
 
 type streak struct {
 	unchecked int           // How many were told that they may be in the log.
@@ -22,6 +32,12 @@ type streak struct {
 func (s *streaks) note(code protocol.Code, sent *submission) {
 	if code == protocol.None {
 		delete(s.byStream, sent.stream)
+	}
+	final := []protocol.Code{
+		protocol.UnknownServerError, protocol.UnknownProducerID, protocol.InvalidRecord, protocol.OutOfOrderSequenceNumber,
+	}
+	if sent.idempotent && slices.Contains(final, code) {
+		s.failed = failedBatch{sent.stream, sent.mark, sent.checksum}
 	}
 	if !sent.idempotent || code != protocol.UnknownServerError && code != protocol.UnknownProducerID {
 		return
@@ -48,7 +64,12 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 	}
 }
 
+// persistence takes in a batch that has just arrived.
 func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
+	if next.stream == s.failed.stream && next.mark == s.failed.mark && next.checksum != s.failed.checksum {
+		s.reuser = next.mark.ID
+	}
+	shown.ReusesNumbers = s.reuser != 0 && s.reuser == next.mark.ID
 	run := s.byStream[next.stream]
 	if run == nil || run.first.ID != next.mark.ID {
 		return shown

@@ -30,9 +30,11 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 
 	s.note(protocol.UnknownProducerID, batch(0, 20, 6))
 	expect("the next number", batch(0, 21, 7), wire.Persistence{})
-	expect("kafkajs's second", batch(0, 20, 7), wire.Persistence{KeepsNumbers: true})
+	expect("kafkajs's second", batch(0, 20, 7), wire.Persistence{KeepsNumbers: true, ReusesNumbers: true})
 	s.note(protocol.None, batch(0, 20, 7))
+	expect("kafkajs's third", batch(0, 20, 8), wire.Persistence{ReusesNumbers: true})
 
+	s = streaks{}
 	for epoch := range uint16(wire.ProducerWindow) {
 		expect("a batch that may be a retry", batch(epoch, 0, uint32(epoch)), wire.Persistence{})
 		s.note(protocol.UnknownServerError, batch(epoch, 0, uint32(epoch)))
