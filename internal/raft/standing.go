@@ -151,6 +151,15 @@ func (n *Node) betterLogWaitEnd(candidate wire.NodeID, log *wire.Outline) time.D
 	return end
 }
 
+// keepTurnOf begins a candidate's wait again when it is turned down for the sake of a leader that has been the only holder of
+// committed frames. Such a leader is trusted for long without committing. A second holder that came meanwhile would otherwise
+// have used up its wait without any chance to win, and a log that lacks its last entries could be elected at once.
+func (n *Node) keepTurnOf(candidate *peer) {
+	if leader := n.find(n.Leader()); leader != nil && leader.neededAt > n.stalledSince {
+		candidate.awaitedAt = n.now
+	}
+}
+
 // NoteDelivery records that a leader has just delivered frames, or part of a snapshot.
 func (n *Node) NoteDelivery(leader wire.NodeID) {
 	if p := n.find(leader); p != nil {

@@ -8,6 +8,9 @@ import (
 
 func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	ballot := &wire.Ballot{Term: request.Term, Trial: request.Trial}
+	if n.defendsLeader(request) {
+		n.keepTurnOf(from)
+	}
 	if n.defendsLeader(request) || !n.mayVote() || n.Conditions.DiskHung || n.refusesToFound(request) {
 		if request.Trial {
 			n.send(from, ballot)
