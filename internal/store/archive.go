@@ -80,23 +80,41 @@ func (u Upload) Run(devices Devices) (wire.ArchivedSegment, error) {
 	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
 		return wire.ArchivedSegment{Segment: u.Segment}, err
 	}
-	record, err := u.RunUnidentified(devices)
+	record, objects, err := u.put(devices)
 	if err != nil {
 		return record, err
 	}
-	return record, CheckIdentity(devices.Archive, u.ID) // It may have been unmounted meanwhile.
+	// The archive may have been unmounted meanwhile, and even be back, so the objects are looked for again behind the marker.
+	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
+		return record, err
+	}
+	for _, o := range objects {
+		last, err := readObject(devices.Archive, o.name, int64(o.content.Bytes())-1, 1)
+		if err == nil && len(last) == 0 {
+			err = fmt.Errorf("%s was written, and is no longer there: was the archive mounted all the while?", o.name)
+		}
+		if err != nil {
+			return record, err
+		}
+	}
+	return record, nil
 }
 
 // RunUnidentified is Run for a rescue, which takes the archive that it is given. The new cluster adopts one for itself.
 func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
+	record, _, err := u.put(devices)
+	return record, err
+}
+
+func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	record := wire.ArchivedSegment{Segment: u.Segment}
 	frames, err := u.readFrames(devices.Disk)
 	if err != nil {
-		return record, err
+		return record, nil, err
 	}
 	if !u.Mending {
 		if err := u.checkSameLog(devices.Archive, frames); err != nil {
-			return record, err
+			return record, nil, err
 		}
 	}
 	segment := objectOf(frames)
@@ -104,7 +122,7 @@ func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
 	record.Hash = wire.HashOf(list)
 	if u.Mending && u.leavesOut() {
 		if err := u.checkIsRecorded(devices.Archive, record.Hash); err != nil {
-			return record, err
+			return record, nil, err
 		}
 	}
 
@@ -125,10 +143,10 @@ func (u Upload) RunUnidentified(devices Devices) (wire.ArchivedSegment, error) {
 	objects = append(objects, object{ArchiveName(u.History, u.Segment), segment})
 	for _, o := range objects {
 		if err := PutVerified(devices.Archive, o.name, u.ChunkBytes, o.content...); err != nil {
-			return record, err
+			return record, nil, err
 		}
 	}
-	return record, nil
+	return record, objects, nil
 }
 
 type object struct {

@@ -36,16 +36,12 @@ func CheckIdentity(archive Archive, id wire.ArchiveID) error {
 
 // FindMarker returns the archive's lowest marker, durably. If there is none it makes the fresh one, provided that the
 // archive has one of the expected objects or none is expected. Replicas that do so at once agree on their next call.
+//
+// No marker is ever written twice. The archive may be unmounted between two calls, and another place would then have it too.
 func FindMarker(archive Archive, fresh wire.ArchiveID, expected []string) (wire.ArchiveID, error) {
-	names, err := archive.List(MarkerFolder + "/")
-	if err != nil {
-		return 0, err
-	}
-	for _, name := range names {
-		number, _ := strconv.ParseUint(strings.TrimPrefix(name, MarkerFolder+"/"), 16, 64)
-		if id := wire.ArchiveID(number); id != 0 && name == MarkerName(id) {
-			return id, putMarker(archive, id)
-		}
+	id, err := lowestMarker(archive)
+	if id != 0 || err != nil {
+		return id, err
 	}
 	for _, name := range expected {
 		if _, err = archive.Get(name, 0, 0); !errors.Is(err, ErrNotFound) {
@@ -58,11 +54,30 @@ func FindMarker(archive Archive, fresh wire.ArchiveID, expected []string) (wire.
 	} else if err != nil {
 		return 0, err
 	}
-	return fresh, putMarker(archive, fresh)
+	if err := archive.Put(MarkerName(fresh), []byte(markerText)); err != nil {
+		return 0, err
+	}
+	if id, err = lowestMarker(archive); id == 0 && err == nil {
+		err = fmt.Errorf("%s was written, and is not there", MarkerName(fresh))
+	}
+	return id, err
 }
 
-func putMarker(archive Archive, id wire.ArchiveID) error {
-	return PutVerified(archive, MarkerName(id), len(markerText), []byte(markerText))
+// lowestMarker is 0 if there is none. It passes over any that may not be durable.
+func lowestMarker(archive Archive) (wire.ArchiveID, error) {
+	names, err := archive.List(MarkerFolder + "/")
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range names {
+		number, _ := strconv.ParseUint(strings.TrimPrefix(name, MarkerFolder+"/"), 16, 64)
+		if id := wire.ArchiveID(number); id != 0 && name == MarkerName(id) {
+			if err := archive.Sync(name); !errors.Is(err, ErrDamaged) {
+				return id, err
+			}
+		}
+	}
+	return 0, nil
 }
 
 // Check is the job of making sure that the cluster's archive has a segment, just before a replica drops its own copy.

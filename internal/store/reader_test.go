@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline/internal/index"
@@ -44,5 +45,33 @@ func TestAFrameThatChangedInMemoryIsNotArchived(t *testing.T) {
 	_, err = upload.Run(store.Devices{Disk: r.disk, Archive: archive})
 	if err == nil || !slices.Equal(archive.Names(), []string{store.MarkerName(id)}) {
 		t.Errorf("the archive has %q, and the upload gave %v", archive.Names(), err)
+	}
+}
+
+// blinking is an archive that is unmounted from the first write until the marker is next looked for.
+type blinking struct {
+	store.Archive
+	mounted, beneath store.Archive
+}
+
+func (b *blinking) Put(name string, parts ...[]byte) error {
+	b.Archive = b.beneath
+	return b.Archive.Put(name, parts...)
+}
+
+func (b *blinking) Get(name string, offset int64, length int) ([]byte, error) {
+	if strings.HasPrefix(name, store.MarkerFolder) {
+		b.Archive = b.mounted
+	}
+	return b.Archive.Get(name, offset, length)
+}
+
+func TestAnUploadWithinAShortUnmountIsNotVerified(t *testing.T) {
+	r, mounted := writeSlowly(t), disk.NewArchive(1)
+	id, err := store.FindMarker(mounted, 1, nil)
+	r.must(err)
+	devices := store.Devices{Disk: r.disk, Archive: &blinking{mounted, mounted, disk.NewArchive(2)}}
+	if _, err := (store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}).Run(devices); err == nil {
+		t.Errorf("the upload is verified, and the archive has %q", mounted.Names())
 	}
 }
