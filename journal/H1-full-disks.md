@@ -16,6 +16,12 @@ The cure was also run on real ext4 and XFS.
 **Cost.** A segment that ends early leaves up to one append's size of its file unused. The leader waits if allocation is slower
 than the log. Groups still stop once their share of the segment is used, which by default is some 12,000 changes. No format changed.
 
+## A bug that the fix brought
+
+The independent check's round `full` then paused for 5 to 8 s when the leader's disk was full and three others had room. The leader kept committing groups' offsets,
+so on slow disks it looked loaded, and its refusals counted as answers. Load now excuses no leader whose disk is full. The row "full, and still saving groups' offsets"
+of `TestHowLongALeaderIsTrusted` shows it.
+
 ## Still open
 
 An append that is larger than a whole segment still overruns its file. Such appends exist only with `segment_mb` under 12.

@@ -66,6 +66,8 @@ type Observation struct {
 	Replaceable bool
 	// Starting says that the leader has yet to commit in its term. It takes no writes until then, so it has no load.
 	Starting bool
+	// Full says that the leader's disk is full. It may still be busy with groups' offsets and with refusals, but that is no load.
+	Full bool
 	// UsualRoundTrip is that of the pulses to the leader, and Lossy says that some have lately been late or lost.
 	UsualRoundTrip time.Duration
 	Lossy          bool
@@ -142,7 +144,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	patience := timers.Patience + 2*o.Baseline.Sync
 	m.throughput.observe(now, o.ReplicatedBytes)
 	diskBound := o.Baseline.Sync >= slowSync && now-m.throughput.movedAt < patience
-	loaded := diskBound || !o.Starting && m.throughput.nearPeak(m.loadBytes, o.Lossy)
+	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(m.loadBytes, o.Lossy))
 
 	// A probe's delay is expected to reach this just before the next answer comes.
 	expected := timers.Pulse + o.Baseline.Limit()

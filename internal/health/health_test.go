@@ -25,6 +25,7 @@ type leader struct {
 	baseline                    Baseline
 	irreplaceable               bool
 	starting                    bool
+	full                        bool // It refuses writes at once, for want of room.
 }
 
 // follower drives a Monitor.
@@ -49,12 +50,15 @@ func (f *follower) follow(l leader) time.Duration {
 			f.Answered(f.now, f.probes[0])
 			f.probes = f.probes[1:]
 		}
+		if l.full {
+			f.Replied(f.now)
+		}
 		f.replicated += l.bytesPerSecond / uint64(time.Second/tick)
 		backlog := l.bytesPerSecond * uint64(l.latency) / uint64(time.Second)
 		f.Observe(f.now, &timers, Observation{
 			Baseline: l.baseline, Replaceable: !l.irreplaceable, UsualRoundTrip: l.roundTrip, Lossy: l.lossy, DiskLag: l.diskLag,
 			ReplicatedBytes: f.replicated, Settled: f.replicated, LogEnd: f.replicated + backlog, Starting: l.starting,
-			LossRate: l.lossRate, QuorumRoundTrip: l.quorumRoundTrip, QuorumSync: l.quorumSync,
+			LossRate: l.lossRate, QuorumRoundTrip: l.quorumRoundTrip, QuorumSync: l.quorumSync, Full: l.full,
 		})
 		if !f.Trusted() {
 			break
@@ -90,6 +94,9 @@ func TestHowLongALeaderIsTrusted(t *testing.T) {
 		"committing with a slow disk":       {leader{quorumSync: 200 * ms, bytesPerSecond: full}, time.Second, 1100 * ms},
 		"on a slow disk":                    {leader{diskLag: 200 * ms, bytesPerSecond: full}, time.Second, 1100 * ms},
 		"as far away as its peers":          {leader{latency: 450 * ms, roundTrip: 150 * ms, baseline: far}, never, never},
+		"full, and still saving groups' offsets on slow disks": {
+			leader{ignores: true, full: true, bytesPerSecond: 10_000, baseline: Baseline{Sync: 30 * ms}}, 500 * ms, 750 * ms,
+		},
 		"waiting for slow disks": {
 			leader{latency: 3 * time.Second, bytesPerSecond: 10_000, baseline: Baseline{Sync: 200 * ms}}, never, never,
 		},

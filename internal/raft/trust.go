@@ -101,6 +101,7 @@ func (f *follower) judgeLeader() {
 		Baseline:        f.baseline,
 		Replaceable:     f.replaceable && !indispensable,
 		Starting:        !established,
+		Full:            leader.pulse.DiskFull,
 		UsualRoundTrip:  leader.link.UsualRoundTrip(),
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),
 		LossRate:        leader.link.RecentLossRate(),
