@@ -64,3 +64,7 @@ The four doubts about safety that were listed here were all real, and are [close
 
 - `--rescues` seeds 309 and 808 missed promise 5 at `33a7741`. In 309 a relay caught up slowly after two elections. In 808 the vote
   split twice at a round trip of 80 ms. Later changes reshuffled both, and neither cause was fixed.
+
+Two of those doubts were checked again later, by taking their fixes out. Without the rule that an unconfirmed election must leap,
+`TestAnUnconfirmedElectionAlwaysSkipsTerms` fails with a reused term. Without `isDisputed`, `TestNoSnapshotIsTakenFromAForkedReplica` never ends.
+Both pass with the fixes in.
