@@ -14,3 +14,5 @@ waits a second for it, and a second for the last error.
 **Test.** `TestAStalledStandardErrorStopsNothing` in test/security.
 
 **Cost.** Lines are lost while standard error is stalled, and a kill can lose the last few.
+
+**Review.** An independent review read the change and reran the first case, and found nothing.

@@ -13,3 +13,6 @@ further back. The batch is stored as it came.
 **Test.** `TestWhatStockProducersSendIsTaken` in internal/wire.
 
 **Cost.** One copy of such a batch when it is expanded.
+
+**Review.** An independent review saw Java at level 22 taken, for values of up to 900 KB. Of 4,000 mutated frames that the door took, the
+decoders of Java and aiokafka read every one alike.

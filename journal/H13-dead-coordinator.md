@@ -13,3 +13,5 @@ and a new coordinator loads the groups.
 **Test.** `TestTheCoordinatorStartsAgainWhenItsSessionEnds` in internal/kafka.
 
 **Cost.** None.
+
+**Review.** An independent review raised the quotas, so that one user could make 34,000 groups again, and reran the case. Offsets could be committed.

@@ -14,3 +14,5 @@ when it changed.
 internal/security.
 
 **Cost.** None.
+
+**Review.** An independent review read the change and reran the first case, and found nothing.

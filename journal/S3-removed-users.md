@@ -15,3 +15,6 @@ leader's, and the steps name relays.
 **Test.** `TestRemovingAUserEndsIdleConnectionsAtEveryDoor` and `TestStatusShowsANodeWhoseUsersDiffer` in test/security.
 
 **Cost.** One more field in a status, in protocol 6.
+
+**Review.** An independent review raised `quotas.connections`, so that one user could fill the door again, and reran the case. None of the 50
+connections outlived the removal.

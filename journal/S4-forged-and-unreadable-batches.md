@@ -18,3 +18,9 @@ are known to take. Batches that a log already holds are read as before.
 
 **Cost.** A Go client can no longer save a header whose name is not UTF-8. Each header's name is validated when a batch is
 scanned.
+
+**Review.** An independent review found three survivors, by crafting batches and by giving 13,000 mutated ones to the decoders of Java
+and aiokafka. librdkafka ends a header's name at a NUL, so `tideline-stream\0` showed in Python as the first `tideline-stream`. An lz4
+block that ends in a match was saved, and both decoders refuse it. And aiokafka reads only version 1 of snappy's framing. All three are
+fixed, and are cases of the tests above. The cost is one pass over a new lz4 block's tokens. No stock producer was refused: Java, librdkafka,
+aiokafka, sarama and franz-go with every codec, and kafkajs with gzip and snappy, for values from empty to 900 KB.

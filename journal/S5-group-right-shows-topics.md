@@ -15,3 +15,6 @@ the names in every member's subscription.
 **Test.** `TestAGroupsRightShowsNothingOfOtherTopics` in test/security.
 
 **Cost.** One flag more for each group in a catalog, in protocol 6.
+
+**Review.** An independent review read each group request's path, and found no other that shows a hidden topic. Deleting a whole group still
+deletes its offsets in such topics, as in Kafka.

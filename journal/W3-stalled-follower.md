@@ -15,3 +15,8 @@ NOT_LEADER_OR_FOLLOWER, and the Go client prefers even the leader. One that is a
 
 **Cost.** A flag in two messages of protocol 6. Under an overload that leaves every follower 10 s behind, readers move to the
 leader.
+
+**Review.** An independent review saw it hold with a hung disk too, at `/readyz`, `/v1/follow` and Kafka's door. It found that the bug survived
+one step further on. A relay whose `follow` named the stalled follower stayed level with it, and so took itself to be current for as long as
+the test waited, which was two minutes. A stalled follower's beacon now names no leader, so the relay takes another source.
+`TestARelayLeavesThePreferredSourceOnceThatHasStoppedCopying` shows it.

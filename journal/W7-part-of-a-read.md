@@ -13,3 +13,5 @@ and text has no closing bracket.
 **Test.** `TestTextIsRefusedWhereAPartWouldLookLikeTheWhole` in internal/web.
 
 **Cost.** A proxy that speaks 1.0 must be set to 1.1 before `text` works through it.
+
+**Review.** An independent review read the change and reran the first case, and found nothing.

@@ -12,3 +12,5 @@ compares them.
 **Test.** `TestABodyThatCanBeReadInTwoWaysIsRefused` in internal/web.
 
 **Cost.** One more pass over each JSON body.
+
+**Review.** An independent review read the change and reran the first case, and found nothing.

@@ -16,3 +16,5 @@ one term handed out the same IDs again. The cap is gone.
 **Test.** `TestAStaticMemberIsFencedOnlyByALaterOne` and `TestARebalanceWaitsAsLongAsALiveMemberAskedFor` in internal/kafka/group.
 
 **Cost.** Member IDs are a few bytes longer. A live member can hold up its own group for as long as it asked, as in Kafka.
+
+**Review.** An independent review read the change and reran the first case, and found nothing.

@@ -141,3 +141,28 @@ func TestARelaysHTTPDoorReadsAndPassesOnAppends(t *testing.T) {
 	}
 	c.command("", "verify").done()
 }
+
+func TestARelayLeavesThePreferredSourceOnceThatHasStoppedCopying(t *testing.T) {
+	const preferred = 3
+	c := cluster{localtest.Start(t, local.Options{Replicas: 3, Configure: func(settings *config.Config) {
+		settings.SegmentMB = 1
+		if settings.ID.IsRelay() {
+			settings.Follow = preferred
+		}
+	}}), t}
+	relay := c.addRelays(1)[0]
+	eventually(t, "the relay follows the replica that it prefers", func() bool {
+		if c.leader().ID() == preferred {
+			c.command("", "handover", "--to", "1")
+		}
+		return c.status(relay).Source == preferred
+	})
+
+	// The follower goes on until it needs a file that it has not made yet.
+	must(t, c.Node(preferred).FillDisk(true))
+	log := c.client(client.Config{})
+	for range 40 {
+		localtest.Get(log.Append(patient(t), client.Record{Stream: "s", Value: make([]byte, 500_000)}))(t)
+	}
+	until(t, relay, "has every entry", func(s *wire.Status) bool { return s.Entries >= 40 })
+}

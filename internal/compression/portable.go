@@ -13,7 +13,7 @@ func ExpandPortable(codec Codec, data []byte) ([]byte, error) {
 	case codec == Gzip:
 		return expandGzip(data, false) // librdkafka reads only the first member.
 	case codec == LZ4 && !isOneIndependentFrame(data):
-		return nil, errors.New("lz4 must be one frame of independent blocks, with no dictionary")
+		return nil, errors.New("lz4 must be one frame of independent blocks that end in literals, with no dictionary")
 	case codec == Snappy && hasUnknownSnappyVersion(data):
 		return nil, errors.New("snappy's framing has an unknown version")
 	}
@@ -50,15 +50,46 @@ func isOneIndependentFrame(data []byte) bool {
 			return at+bytesIf(contentChecked, 4) == len(data)
 		}
 		size := int(word &^ uncompressed)
-		if size == 0 || size > len(data) {
+		if size == 0 || size > len(data)-at {
 			return false // Java takes an empty block for the end of the frame.
+		}
+		if word&uncompressed == 0 && !endsInLiterals(data[at:at+size]) {
+			return false
 		}
 		at += size + bytesIf(blockChecksums, 4)
 	}
 	return false
 }
 
+// endsInLiterals checks the rules for the end of an lz4 block, on which the reference decoder relies and ours does not. The
+// last five bytes are literals, and the last match starts at least twelve bytes before the end.
+func endsInLiterals(block []byte) bool {
+	const lastLiterals, lastMatchDistance, shortestMatch, offsetBytes = 5, 12, 4, 2
+	at := 0
+	readLength := func(nibble byte) int {
+		length := int(nibble)
+		for more := nibble == 15; more && at < len(block); at++ {
+			length += int(block[at])
+			more = block[at] == 255
+		}
+		return length
+	}
+	for match := 0; at < len(block); {
+		token := block[at]
+		at++
+		literals := readLength(token >> 4)
+		if at += literals; at == len(block) {
+			return match == 0 || literals >= lastLiterals && match+literals >= lastMatchDistance
+		}
+		at += offsetBytes
+		match = shortestMatch + readLength(token&15)
+	}
+	return false
+}
+
+// hasUnknownSnappyVersion allows only the versions that producers write, since Python's consumers know no others.
 func hasUnknownSnappyVersion(data []byte) bool {
+	const versions = "\x00\x00\x00\x01\x00\x00\x00\x01"
 	framed := len(data) >= framedSnappyHeaderBytes && bytes.HasPrefix(data, []byte(framedSnappyMark))
-	return framed && int32(binary.BigEndian.Uint32(data[len(framedSnappyMark):])) < 1
+	return framed && string(data[len(framedSnappyMark):framedSnappyHeaderBytes]) != versions
 }

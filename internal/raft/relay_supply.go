@@ -87,6 +87,9 @@ func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 
 func (n *Node) sendBeacon(v *visitor, withRelays bool) {
 	beacon := &wire.Beacon{Commit: n.log.commitTip(), Leader: n.Leader(), LeaderBoot: n.leaderBoot(), Share: n.Share()}
+	if n.Stalled() {
+		beacon.Leader, beacon.LeaderBoot = 0, 0 // Or a relay that is level with this log would take itself to be current.
+	}
 	beacon.WriteTime = n.WriteTime()
 	beacon.FalseProof = v.showedFalseProof
 	if v.Follows {

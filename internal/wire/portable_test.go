@@ -60,6 +60,8 @@ func zstdWithWindow(log byte) []byte {
 
 func TestABatchThatStockConsumersCannotReadIsRefused(t *testing.T) {
 	linked := slices.Concat([]byte{4, 0x22, 0x4d, 0x18, 0x40, 0x40, 0xc0, 7, 0, 0, 0x80}, emptyRecord, make([]byte, 4))
+	// A record whose value is nine zeros. Its last nine bytes are a match.
+	endsInMatch := []byte{4, 0x22, 0x4d, 0x18, 0x60, 0x40, 0x82, 10, 0, 0, 0, 0x75, 30, 0, 0, 0, 1, 18, 0, 1, 0, 0, 0, 0, 0}
 	for name, batch := range map[string]Batch{
 		"a length of six bytes":        batchOf(compression.None, append([]byte{0x8c, 0x80, 0x80, 0x80, 0x80, 0}, emptyRecord[1:]...)),
 		"a key's length of six bytes":  batchOf(compression.None, []byte{22, 0, 0, 0, 0x81, 0x80, 0x80, 0x80, 0x80, 0, 1, 0}),
@@ -68,6 +70,8 @@ func TestABatchThatStockConsumersCannotReadIsRefused(t *testing.T) {
 		"two lz4 frames":               batchOf(compression.LZ4, packed(lz4With(), emptyRecord[:3], emptyRecord[3:])),
 		"lz4's legacy frame":           batchOf(compression.LZ4, packed(lz4With(lz4.LegacyOption(true)), emptyRecord)),
 		"linked lz4 blocks":            batchOf(compression.LZ4, linked),
+		"lz4 that ends in a match":     batchOf(compression.LZ4, endsInMatch),
+		"snappy's version 2":           batchOf(compression.Snappy, framedSnappy(2)),
 		"snappy's version 0":           batchOf(compression.Snappy, framedSnappy(0)),
 	} {
 		if refusal := check(batch); refusal == nil || refusal.Code != Invalid {
@@ -102,8 +106,9 @@ func TestWhatStockProducersSendIsTaken(t *testing.T) {
 func TestABuildersHeaderReplacesThoseOfItsName(t *testing.T) {
 	label, other := Header{Name: "stream", Value: []byte("true")}, Header{Name: "other", Value: []byte("kept")}
 	forged := Header{Name: "stream", Value: []byte("forged")}
+	forgedForC := Header{Name: "stream\x00x", Value: []byte("forged")}
 	builder := NewBatchBuilder(0)
-	NewBatch(Record{Headers: []Header{forged, other, forged}}).Scan(func(record RawRecord) { builder.Add(&record, label) })
+	NewBatch(Record{Headers: []Header{forged, other, forgedForC, forged}}).Scan(func(record RawRecord) { builder.Add(&record, label) })
 	if got, want := builder.Finish(), NewBatch(Record{Headers: []Header{other, label}}); !bytes.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}

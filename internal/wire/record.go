@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -149,18 +150,22 @@ func (r *RawRecord) readNumber(c *Codec) (number int) {
 	return number
 }
 
-// without is the record less every header of that name.
+// without is the record less every header that a consumer could see under that name. librdkafka ends a name at a NUL.
 func (r *RawRecord) without(unwanted string) RawRecord {
+	passesFor := func(name []byte) bool {
+		seen, _, _ := bytes.Cut(name, []byte{0})
+		return string(seen) == unwanted
+	}
 	found := false
 	for name := range r.Headers() {
-		found = found || string(name) == unwanted
+		found = found || passesFor(name)
 	}
 	if !found {
 		return *r
 	}
 	rest := RawRecord{Time: r.Time, Key: r.Key, Value: r.Value}
 	for name, value := range r.Headers() {
-		if string(name) != unwanted {
+		if !passesFor(name) {
 			rest.headers = appendNullable(appendNullable(rest.headers, name), value)
 			rest.headerBytes += len(name) + len(value)
 			rest.HeaderCount++

@@ -99,7 +99,9 @@ func (g *gate) Accept() (net.Conn, error) {
 		c.timer = time.AfterFunc(LoginTime, c.check)
 		g.mutex.Unlock()
 		if g.TLS != nil {
-			return tls.Server(c, g.TLS), nil
+			secured := tls.Server(c, g.TLS)
+			c.secured = watchTLS(secured)
+			return secured, nil
 		}
 		return c, nil
 	}
@@ -114,6 +116,7 @@ type connection struct {
 	used    atomic.Bool
 	known   atomic.Bool // It has been admitted.
 	spoke   atomic.Bool // It has sent a byte.
+	secured *tlsWatch   // Nil without TLS.
 	meter   func(bytes int) error
 	heard   int // How much it sent before that. Only its reader touches this.
 
@@ -130,6 +133,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	stranger := !c.known.Load()
 	if stranger && c.heard >= strangerBytes {
 		return 0, errTalkative
+	}
+	if !stranger && c.secured.hoards() {
+		c.Close()
+		return 0, errLateHandshake
 	}
 	if stranger {
 		buffer = buffer[:min(len(buffer), strangerBytes-c.heard)]
@@ -150,6 +157,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(data []byte) (int, error) {
+	if c.known.Load() && c.secured.churnsKeys(c.arrived) {
+		c.Close()
+		return 0, errKeyUpdates
+	}
 	count, err := c.Conn.Write(data)
 	c.used.Store(true)
 	return count, err

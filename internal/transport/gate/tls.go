@@ -1,0 +1,68 @@
+package gate
+
+import (
+	"crypto/tls"
+	"errors"
+	"reflect"
+	"time"
+)
+
+// After the handshake, crypto/tls does two things for a client that no door sees, and so none can charge for. It gathers
+// a further handshake message of up to 256 KiB before it refuses that, and it answers every request for new keys, even
+// when nobody reads the answers. The package has no setting for either, so the gate looks at its unexported fields. The
+// tests fail if a release of Go renames them.
+const (
+	// lateHandshakeBytes is far more than the only such message that a client may send, which asks for new keys.
+	lateHandshakeBytes = 256
+	// A client may ask for new keys freeKeyUpdates times, and once more for each keyUpdateEvery that it has been connected.
+	// Stock clients do so after many gigabytes, if ever.
+	freeKeyUpdates = 16
+	keyUpdateEvery = time.Minute
+)
+
+var (
+	errLateHandshake = errors.New("it sent a TLS handshake message after the handshake")
+	errKeyUpdates    = errors.New("it asked for new TLS keys too often")
+)
+
+// tlsWatch is used only from within the TLS connection's own reads and writes, which hold the locks of these fields.
+type tlsWatch struct {
+	gathered, consumed reflect.Value // The buffer of handshake messages, and how much of it has been read.
+	secret             reflect.Value // From which the keys for writing are made.
+
+	lastSecret uintptr
+	keyUpdates int
+}
+
+func watchTLS(secured *tls.Conn) *tlsWatch {
+	field := func(of reflect.Value, name string) reflect.Value {
+		if of.Kind() != reflect.Struct {
+			return reflect.Value{}
+		}
+		return of.FieldByName(name)
+	}
+	fields := reflect.ValueOf(secured).Elem()
+	w := &tlsWatch{
+		gathered: field(field(fields, "hand"), "buf"), consumed: field(field(fields, "hand"), "off"),
+		secret: field(field(fields, "out"), "trafficSecret"),
+	}
+	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() || w.secret.Kind() != reflect.Slice {
+		return nil
+	}
+	return w
+}
+
+// hoards reports whether TLS, which is asking for more bytes, holds a part of a large handshake message.
+func (w *tlsWatch) hoards() bool {
+	return w != nil && w.gathered.Len()-int(w.consumed.Int()) > lateHandshakeBytes
+}
+
+// churnsKeys is called before each write. The answer to a request for new keys is a write, so it sees every change.
+func (w *tlsWatch) churnsKeys(connectedAt time.Time) bool {
+	if w == nil || w.secret.Pointer() == w.lastSecret {
+		return false
+	}
+	w.lastSecret = w.secret.Pointer()
+	w.keyUpdates++
+	return w.keyUpdates > freeKeyUpdates+int(time.Since(connectedAt)/keyUpdateEvery)
+}

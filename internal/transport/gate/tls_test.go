@@ -1,0 +1,102 @@
+package gate
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/hex"
+	"io"
+	"math/big"
+	"net"
+	"strings"
+	"testing"
+)
+
+const handshakeRecord, dataRecord = 22, 23
+
+// forger writes the records that crypto/tls would never send, as a client that has been admitted.
+type forger struct {
+	net.Conn
+	secret   []byte
+	sequence uint64
+}
+
+// startForger also returns how many bytes of data the server has read by the time that the connection ends.
+func startForger(t *testing.T) (*forger, <-chan int64) {
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	settings := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}}
+	server, client := start(Options{Connections: 1, TLS: settings})()
+	t.Cleanup(func() { client.Close() })
+	read := make(chan int64, 1)
+	go func() {
+		server.(*tls.Conn).Handshake()
+		Admit(server)
+		count, _ := io.Copy(io.Discard, server)
+		Close(server)
+		read <- count
+	}()
+
+	var keys bytes.Buffer
+	secured := tls.Client(client, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keys})
+	expect(t, secured.Handshake() == nil, "the handshake succeeds")
+	if secured.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+		t.Skip("NOT RUN: this processor has no AES, so TLS chose another cipher")
+	}
+	go io.Copy(io.Discard, client)
+	_, line, _ := strings.Cut(keys.String(), "CLIENT_TRAFFIC_SECRET_0")
+	secret, _ := hex.DecodeString(strings.Fields(line)[1])
+	return &forger{Conn: client, secret: secret}, read
+}
+
+// derive is RFC 8446's HKDF-Expand-Label.
+func (f *forger) derive(label string, length int) []byte {
+	label = "tls13 " + label
+	derived, _ := hkdf.Expand(sha256.New, f.secret, string([]byte{0, byte(length), byte(len(label))})+label+"\x00", length)
+	return derived
+}
+
+func (f *forger) send(kind byte, content []byte) error {
+	block, _ := aes.NewCipher(f.derive("key", 16))
+	sealer, _ := cipher.NewGCM(block)
+	nonce := f.derive("iv", 12)
+	binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(nonce[4:])^f.sequence)
+	f.sequence++
+	header := binary.BigEndian.AppendUint16([]byte{dataRecord, 3, 3}, uint16(len(content)+1+sealer.Overhead()))
+	_, err := f.Write(sealer.Seal(bytes.Clone(header), nonce, append(content, kind), header))
+	return err
+}
+
+func TestAUserCannotMakeTLSHoldAHandshakeMessage(t *testing.T) {
+	f, _ := startForger(t)
+	const certificate, piece = 11, 16 << 10
+	sent, err := 0, f.send(handshakeRecord, []byte{certificate, 4, 0, 0}) // It announces 256 KiB.
+	for ; err == nil && sent < 15*piece; sent += piece {
+		err = f.send(handshakeRecord, make([]byte, piece))
+	}
+	if sent > 2*piece {
+		t.Errorf("the server took in %d bytes of it", sent)
+	}
+}
+
+func TestAUserMayAskForNewKeysOnlyNowAndThen(t *testing.T) {
+	f, read := startForger(t)
+	for range 1000 {
+		const keyUpdate, requested = 24, 1
+		f.send(handshakeRecord, []byte{keyUpdate, 0, 0, 1, requested})
+		f.secret, f.sequence = f.derive("traffic upd", sha256.Size), 0
+		f.send(dataRecord, []byte{0})
+	}
+	f.Close()
+	if updates := <-read; updates < freeKeyUpdates || updates > 2*freeKeyUpdates {
+		t.Errorf("the server went on through %d changes of keys", updates)
+	}
+}
