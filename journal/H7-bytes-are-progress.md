@@ -20,3 +20,6 @@ Then the leader is one of the three that the promise is about, and an election c
 
 **Cost.** One flag in a heartbeat, in protocol 6. A throttled leader that is given appends of over 1 MiB is replaced up to 2.2 s
 later. An append that needs over 2.8 s to reach a majority still deposes a leader that has four followers.
+
+**Review.** An independent review saw both scenarios fail without the fix, and found by reading no way for it to keep a leader that a
+majority could replace. What is left is now shown by `TestAnAppendThatTakesSecondsToSendDeposesNobody`, which is expected to fail.

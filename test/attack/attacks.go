@@ -45,6 +45,7 @@ var attacks = map[string]func(*target){
 	"kafka-padding":   kafkaPadding,
 	"half-sent":       halfSent,
 	"group-pages":     groupPages,
+	"all-at-once":     allAtOnce,
 }
 
 var tiny = wire.NewBatch(wire.Record{})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -178,5 +179,26 @@ func manyCommits(t *target) {
 				t.ask(connection, request)
 			}
 		}()
+	}
+}
+
+// allAtOnce draws on every quota together. Each of a crowd of connections first makes TLS grow its buffers.
+func allAtOnce(t *target) {
+	*leaderOnly = true
+	refused := kafkaBytes(produceOf("x", wire.NewBatch(wire.Record{Value: make([]byte, 60<<10)})))
+	var crowd sync.WaitGroup
+	for range 8 {
+		crowd.Go(func() {
+			for range 1100 {
+				if connection := t.dialKafka(t.leader); connection != nil {
+					connection.Write(refused)
+					connection.Read(make([]byte, 500))
+				}
+			}
+		})
+	}
+	crowd.Wait()
+	for _, attack := range []func(*target){httpLines, large, manyCommits, fillState, manyReads} {
+		go attack(t)
 	}
 }
