@@ -19,3 +19,7 @@ Nothing is given up by itself, nor by `--despite-damage`: a copy that is out of 
 
 **Cost.** A new command in the log (48), a new request, a list in state format 3 and a field in `Status`. A segment that was
 archived whole and then lost a part cannot be mended from the replicas, only from a backup.
+
+**Review.** This fix reworded a hole in the index as "entries are lost". An archive that lies for a while leaves the same hole, so a reader was told
+of a loss that had not happened, and `TestBadArchiveCostsOnlyTime/lying` failed whenever a rebuild ended within its 2 s. The message names the archive again
+(`TestAHoleNamesTheArchiveAndClaimsNoLoss`).

@@ -31,8 +31,9 @@ type Hole struct {
 	From, To wire.Index // They lie within these.
 }
 
+// Error does not say outright that they are lost: an archive that gives wrong bytes for a while leaves a hole too.
 func (h *Hole) Error() string {
-	return fmt.Sprintf("entries between indexes %d and %d are lost", h.From, h.To)
+	return fmt.Sprintf("entries between indexes %d and %d are damaged or missing in the archive, or were given up", h.From, h.To)
 }
 
 // StandIn takes the place of a lost block. It is never changed.
