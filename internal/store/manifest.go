@@ -22,7 +22,14 @@ import (
 //	+------------+-----+---------+--------+--------+-------
 //
 // The CRC covers the version, the length and the fields.
-const Version = 2
+const Version = 3
+
+// oldestVersion is the oldest that is still read. The first manifest that a start writes makes the directory a Version.
+const oldestVersion = 2
+
+// errForeignManifest is no damage, since the checksum is right. To pass over it would start an empty log over the directory.
+var errForeignManifest = errors.New("the manifest is whole, but its fields are not those that this program knows: " +
+	"use the release of tideline that wrote it")
 
 const (
 	manifestName        = "manifest"
@@ -90,7 +97,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	m.Checkpoint.Fields(c)
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
-	// The first manifests of this version ended here.
+	// Version 2 ends here.
 	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0 ||
 		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{}
 	if c.Decoding() {
@@ -176,9 +183,12 @@ func parseManifest(block []byte) (*Manifest, error) {
 		binary.LittleEndian.Uint32(block[8:]) != wire.Checksum(block[12:length]) {
 		return nil, wire.ErrMalformed
 	}
-	if version := binary.LittleEndian.Uint32(block[12:]); version != Version {
+	if version := binary.LittleEndian.Uint32(block[12:]); version < oldestVersion || version > Version {
 		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: Version}
 	}
 	m := new(Manifest)
-	return m, wire.Unmarshal(block[manifestHeaderBytes:length], m)
+	if wire.Unmarshal(block[manifestHeaderBytes:length], m) != nil {
+		return nil, errForeignManifest
+	}
+	return m, nil
 }
