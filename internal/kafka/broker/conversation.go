@@ -194,6 +194,7 @@ func (c *Conversation) begin(x *exchange) {
 		c.fetcher.begin(x, request)
 	case *kmsg.ApiVersionsRequest:
 		x.response = protocol.Versions(request)
+		c.steering.asksAtRandom = request.ClientSoftwareName == "sarama"
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)
 	case *kmsg.DescribeClusterRequest:

@@ -16,6 +16,8 @@ import (
 //   - Any other is referred to the next node in turn, and keeps getting that answer.
 //   - If it soon asks the same again, it has probably failed to reach that node. It is then pinned to this one, which it
 //     evidently can reach.
+//   - A client that asks a broker drawn at random, each time that it is in trouble, is told this node. It spreads itself, and
+//     it seldom asks one twice, so referrals could send it back to a node that it cannot reach any number of times.
 //   - A connection to a node that has become slow is evicted: its requests are refused until the client has moved.
 //
 // The leader epoch follows Raft's term (see wire.Term.Epoch). Clients ignore metadata with a lower epoch than they have seen, but accept a new
@@ -36,6 +38,8 @@ type steering struct {
 	toldAt time.Duration // When it was first given that answer for these topics.
 	topics uint32        // A checksum of their names.
 	pinned bool
+	// asksAtRandom is so of sarama, once it has its first list of all topics.
+	asksAtRandom bool
 
 	// An evicted client is refused until this time. It is Never until the first refusal has told the client.
 	refusedUntil time.Duration
@@ -63,6 +67,8 @@ func (c *Conversation) partitionLeader(catalog *wire.Catalog, topics []string) w
 		s.leader = c.config.Node
 		s.pinned = true
 		s.refusedUntil = 0
+	case s.asksAtRandom && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
+		s.leader = c.config.Node
 	case !stillServes:
 		s.leader = c.nextInTurn(candidates)
 		s.toldAt = c.now

@@ -316,3 +316,18 @@ func TestAConsumerBehindRetentionIsNotSentToAFollower(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientThatAsksAtRandomIsNeverSentBackToANodeThatItCannotReach(t *testing.T) {
+	node, first := newFakeNode(t, 2, 0), map[wire.NodeID]bool{}
+	for range 20 {
+		client := node.connect()
+		client.ask(&kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: "sarama"})
+		first[client.leaderOf()] = true
+		if leader := client.leaderOf("orders"); leader != 2 {
+			t.Fatalf("it was referred to %d", leader)
+		}
+	}
+	if len(first) < 2 {
+		t.Errorf("new clients were all sent to %v", first)
+	}
+}
