@@ -92,7 +92,7 @@ It no longer shows how a slow node and long syncs combine. `candidateCount` asks
 | `test/attack`, and the limits in `write_test.go` | Narrower appends, since an append is now limited to 1,024 streams and 16,384 batches. | Fair: they send the widest that are allowed, and `too-wide` sends the old ones. |
 | `TestConnectedSpans...` | Moved to package `audit`. | As strict. |
 
-## The second round
+## The second review
 
 An independent review read every existing test and check that changed after 0e37848. Its findings are in [the fourth review](fourth-review.md).
 Unless a row gives figures, the verdict comes from reading the change.
@@ -127,7 +127,7 @@ Unless a row gives figures, the verdict comes from reading the change.
 | `TestASlowFollowerSlowsNoProducer` | It runs with and without proxies. | Stricter. |
 | about a dozen planted bugs | Reworded to follow the code. `block-unchecked` is no longer masked. | As strict. None was dropped. |
 
-## After the second round
+## After the second review
 
 The fifth audit read the tests and checks that changed after that review, up to aad825c. Its verdicts come from reading.
 

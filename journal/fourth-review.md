@@ -4,7 +4,7 @@
 
 An independent review attacked what was built after 0e37848: witnesses, guarded growth, elections between distant sites, wide appends,
 the leader's queue, the watchdog, gateways, the host's turns and the choice between leader and proxy. It read the code, and wrote a plan or a
-test for each suspicion where it could. It ran nothing on more than one machine. [changed-tests.md](changed-tests.md#the-second-round) has its
+test for each suspicion where it could. It ran nothing on more than one machine. [changed-tests.md](changed-tests.md#the-second-review) has its
 verdicts on the tests that changed.
 
 ## What did not hold

@@ -8,7 +8,7 @@ One seed in a million, 394999 at `5afb62d`, lost acknowledged entries. Replicas 
 leapt to term 1968. Its first frame reached one disk. Then 4 was rolled back, and with 3 and 5 held another, which leapt only
 to 1916 and saved entries. When all five met, Raft's rule preferred the log that ended in 1968.
 
-The brief's exception would cover this, since the second quorum held a rolled-back disk. But every holder of those entries was
+The README's exception would cover this, since the second quorum held a rolled-back disk. But every holder of those entries was
 connected and intact, so the loss could be avoided, and we did not want the checker to excuse it.
 
 ## Options
