@@ -91,10 +91,10 @@ func (l *leader) hasServed(p probe) bool {
 	return l.log.Commit().End >= p.logEnd && l.open() && l.confirmedRound() >= p.round
 }
 
-// open reports whether a write could be taken on now. A leader whose own disk has fallen too far behind seals nothing,
-// and since the others have committed all that it did seal, it would otherwise look merely idle.
+// open reports whether a write could be taken on now. A leader seals nothing while its own disk is too far behind, or has
+// yet to allocate the next segment. Since the others have committed all that it did seal, it would otherwise look merely idle.
 func (l *leader) open() bool {
-	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End)
+	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve
 }
 
 func (n *Node) probeAnswered(sentAt uint64) {

@@ -215,7 +215,8 @@ func (r *Replica) reportConditions(wall int64) {
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
-		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
+		NoReserve: !r.store.HasReserve(),
+		HasGap:    r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }
 
