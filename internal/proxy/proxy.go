@@ -45,6 +45,9 @@ type Proxy[Ticket any] struct {
 		id     wire.RequestID
 		sentAt time.Duration
 	}
+	// leaderTime is how long the latest decided write spent at the leader. Unlike the latency it is the same by any route,
+	// so it outlasts a change of upstream.
+	leaderTime, leaderTimeAt time.Duration
 
 	open      []wire.BundledWrite // The bundle that is being filled.
 	openBytes int
@@ -94,6 +97,9 @@ func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) boo
 	p.window = p.config.newWindow()
 	return true
 }
+
+// LeaderChanged forgets what is known of the leader's queue.
+func (p *Proxy[Ticket]) LeaderChanged() { p.leaderTime = 0 }
 
 // SetPathTime is flow.Window's.
 func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) { p.window.SetPathTime(pathTime) }

@@ -118,6 +118,33 @@ func TestALateResultLengthensTheTimeoutUpToALimit(t *testing.T) {
 	b.expect(t, "[[unknown] [ok] [unknown]]")
 }
 
+// A relay leaves an upstream at the first timeout, and so gets the late result only when it has another.
+func TestTheLeadersQueueIsAllowedForByEveryRoute(t *testing.T) {
+	const queue = 2 * timeout
+	follower := Run{Node: 3, Boot: 30}
+	for name, test := range map[string]struct {
+		meanwhile func(*bench)
+		want      string
+	}{
+		"at once":            {func(*bench) {}, "[[unknown] [ok]]"},
+		"with a new leader":  {(*bench).LeaderChanged, "[[unknown] [unknown]]"},
+		"after a long while": {func(b *bench) { b.wait(timeout + longestAllowance) }, "[[unknown] [unknown]]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench()
+			b.send(10)
+			b.wait(queue)
+			b.Redirect(b.now, follower, true)
+			b.Receive(b.now, leader, []wire.Result{{ID: 1, Code: wire.OK, LeaderTime: queue}})
+			test.meanwhile(b)
+			b.send(10)
+			b.wait(queue)
+			b.answer(follower, wire.OK, 1)
+			b.expect(t, test.want)
+		})
+	}
+}
+
 func TestTheTimeoutLengthensThoughFurtherWritesTimeOutMeanwhile(t *testing.T) {
 	b := newBench()
 	b.send(10)

@@ -12,6 +12,7 @@ const longestAllowance = 1800 * time.Millisecond
 
 // Receive passes on the results that a node has sent.
 func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Result) {
+	p.noteLeaderTime(now, results)
 	if from != p.upstream {
 		return // Whatever was sent there has been answered as unknown.
 	}
@@ -42,8 +43,21 @@ func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Resu
 	}
 }
 
+// noteLeaderTime learns of the leader's queue even from results that come too late, or by a route that has been left. A relay
+// leaves an upstream at the first timeout, so it would otherwise give up every write for as long as that queue was long.
+func (p *Proxy[Ticket]) noteLeaderTime(now time.Duration, results []wire.Result) {
+	for i := range results {
+		if !results[i].Code.Retriable() {
+			p.leaderTime, p.leaderTimeAt = results[i].LeaderTime, now
+		}
+	}
+}
+
 // Expire answers the writes whose results are overdue.
 func (p *Proxy[Ticket]) Expire(now time.Duration) {
+	if now-p.leaderTimeAt > p.config.Timeout+longestAllowance {
+		p.leaderTime = 0
+	}
 	for !p.Idle() {
 		oldest := p.inFlight[0].flight
 		if now-oldest.SentAt < p.timeout(oldest.Ahead+oldest.Bytes) {
@@ -69,7 +83,7 @@ func (p *Proxy[Ticket]) watchForLateResult(now, sentAt time.Duration) {
 // during a fault must not keep appends from resuming after it.
 func (p *Proxy[Ticket]) timeout(bytes int) time.Duration {
 	const timePerByte = 150 * time.Nanosecond
-	allowance := min(max(2*p.window.Latency(), p.window.PathTime()), longestAllowance)
+	allowance := min(max(2*p.window.Latency(), p.window.PathTime(), p.leaderTime), longestAllowance)
 	return p.config.Timeout + allowance + time.Duration(bytes)*timePerByte
 }
 

@@ -51,8 +51,12 @@ func (r *Replica) advanceProxy() {
 func (r *Replica) chooseUpstream() proxy.Run {
 	p := &r.proxying
 	leader := r.node.KnownLeader()
+	changed := leader != p.leader && leader != 0
+	if changed {
+		p.LeaderChanged()
+	}
 	switch {
-	case leader != p.leader && leader != 0, r.now-p.attemptAt > detourLife:
+	case changed, r.now-p.attemptAt > detourLife:
 		p.attempt = 0
 		p.attemptAt = r.now
 		p.leader = leader
