@@ -24,6 +24,21 @@ type platter struct {
 	frames []wire.Frame
 }
 
+// damage spoils the last frame, and gives the verdict that recovery would.
+func (p *platter) damage() {
+	if len(p.frames) == 0 {
+		return
+	}
+	last := p.frames[len(p.frames)-1].Mark()
+	hadForgotten := p.hard.Standing == wire.Lost && p.hard.Held == wire.Mark{}
+	p.hard = p.hard.Restarted(last)
+	if !hadForgotten && last.Compare(p.hard.Held) > 0 {
+		p.hard.Held = last
+	}
+	p.hard.Standing = wire.Lost
+	p.frames = p.frames[:len(p.frames)-1]
+}
+
 // fakeStorage makes everything durable at once, unless it is stalled.
 type fakeStorage struct {
 	asked, saved platter

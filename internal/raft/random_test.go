@@ -69,6 +69,34 @@ func TestRandomSchedulesWithTwoRunsOfOneReplica(t *testing.T) {
 	}
 }
 
+// The second run may begin on a copy of the first one's disk, and any number of logs may be damaged, those two among them.
+func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
+	for seed := range uint64(*schedules) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 2))}
+			s.intercept = s.launch
+			s.do("cluster %d strict", 3+seed%2*2)
+			for range 150 {
+				s.disturb()
+				s.cloneOrDamage()
+				s.pass(time.Duration(1+s.random.IntN(1<<s.random.IntN(11))) * time.Millisecond)
+			}
+		})
+	}
+}
+
+func (s *storm) cloneOrDamage() {
+	switch m, dice := s.pick(), s.random.IntN(40); {
+	case dice == 0:
+		s.do("damage %d", m.id)
+	case dice == 1 && len(s.ghosts) > 0:
+		s.do("damage old%d", s.ghosts[0].id)
+	case dice < 4 && len(s.ghosts) == 0:
+		s.do("%s %d", []string{"clone", "rebuild"}[s.random.IntN(2)], m.id)
+	}
+}
+
 func (s *storm) do(format string, args ...any) {
 	words := strings.Fields(fmt.Sprintf(format, args...))
 	fmt.Fprintln(&s.output, s.now, words)

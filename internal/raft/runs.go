@@ -68,7 +68,8 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 // remembers the restarted runs that it voted beside, and tells later candidates. It need not save them: it is itself Proven only
 // until it restarts.
 
-// restartedVoters lists the runs that a request for votes is addressed to, and this one, if they are Unproven.
+// restartedVoters lists the runs that a request for votes is addressed to, and this one, unless they are Proven. One that is
+// Lost may count too, if it remembers where its log ended, and only its ballot will say so.
 func (n *Node) restartedVoters() (runs wire.Runs) {
 	for _, id := range n.log.Membership().Voters() {
 		run, standing := wire.Run{Node: id, Boot: n.config.Boot}, n.hard.Standing
@@ -76,7 +77,7 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 			known := n.enrol(id)
 			run.Boot, standing = known.boot, known.standing
 		}
-		if standing == wire.Unproven {
+		if standing != wire.Proven && run.Boot != 0 {
 			runs = append(runs, run)
 		}
 	}

@@ -177,18 +177,25 @@ func (c *cluster) commandNode(verb string, m *machine) {
 	case "rollback": // Restarts from the image.
 		m.disk.saved, m.damaged = m.image, true
 		c.start(m)
+	case "damage": // Restarts without its last frame, and knows where its log had ended.
+		m.disk.saved.damage()
+		m.damaged = true
+		c.start(m)
 	case "wipe": // Restarts empty.
 		m.disk.saved, m.damaged = platter{}, true
 		m.key = wire.ProofKey{}
 		c.start(m)
-	case "rebuild": // An empty machine takes its address, while the old one runs on under a name such as old3.
+	case "rebuild", "clone": // An empty machine or a copy takes its address, while the old one runs on under a name such as old3.
 		ghost := *m
 		c.ghosts = append(c.ghosts, &ghost)
 		if ghost.Node != nil {
 			ghost.board = &ghost.notices
 		}
 		*m = machine{id: m.id, disk: new(fakeStorage), strict: m.strict, side: m.side}
-		c.commandNode("wipe", m)
+		if verb == "clone" {
+			m.image, m.key = ghost.disk.saved, ghost.key
+		}
+		c.commandNode("rollback", m)
 	case "found": // Restarts empty, as a founder.
 		m.disk.saved, m.damaged = platter{hard: HardState{Standing: wire.Unproven}}, true
 		m.key = wire.ProofKey{}

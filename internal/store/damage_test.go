@@ -253,19 +253,39 @@ func removeGenerationFiles(r *rig) {
 	r.must(r.disk.SyncDirectory())
 }
 
+// A backup of a running replica is likely to miss the generation file, which is renamed between the listing and the copying.
+func TestABackupThatMissedTheGenerationFileIsNoticed(t *testing.T) {
+	r := writeSlowly(t)
+	live := r.disk.Image()
+	removeGenerationFiles(r)
+	backup := r.disk.Image()
+	r.disk.RollBack(live)
+	r.append(1)
+	r.drain()
+	r.disk.CopyOver(backup, true)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+		t.Errorf("the disk came back %v", m.Hard.Standing)
+	}
+}
+
+// makeOld leaves the directory as an older version would: with no generation file, and a manifest that names none.
+func makeOld(r *rig) {
+	r.must(store.ForgetGenerationFile(r.disk))
+	removeGenerationFiles(r)
+}
+
 // An older version kept no generation file, so its absence proves nothing. Later segments still do.
 func TestADirectoryWithoutAGenerationFile(t *testing.T) {
 	r := writeSlowly(t)
-	removeGenerationFiles(r)
-	r.append(1)
-	r.drain()
+	makeOld(r)
 	r.checkIntact(r.open())
 
 	r.drain()
-	removeGenerationFiles(r)
+	makeOld(r)
 	backup := r.disk.Image()
 	r.append(4, 4, 4, 4, 4)
 	r.drain()
+	removeGenerationFiles(r)
 	r.disk.CopyOver(backup, false)
 	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
 		t.Errorf("with later segments in it, the disk came back %v", m.Hard.Standing)
@@ -282,7 +302,7 @@ func TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd(t *testing.T) {
 		"damaged":            {also: func(*rig) {}, remembers: true},
 		"and restarted":      {also: func(r *rig) { r.open() }, remembers: true},
 		"and copied":         {also: func(r *rig) { r.open(); r.disk.CopyFrom(r.disk.Image()) }},
-		"of an old version":  {also: removeGenerationFiles},
+		"of an old version":  {also: makeOld},
 		"behind its anchor":  {also: func(*rig) {}, anchor: store.Anchor{Reached: wire.Mark{Term: 9}}},
 		"without its anchor": {also: func(*rig) {}, anchor: store.Anchor{ID: 6}},
 	} {

@@ -13,7 +13,7 @@ import (
 // A backup that is copied over a directory's files puts old bytes in them and leaves their identities as they were. But a
 // copy cannot take back a name. So one file, whose content does not matter, is named for the manifest's generation, and is
 // renamed before anything is acknowledged. After such a copy either it is still there, ahead of the manifest, or it has been
-// deleted, and the backup's file stands in its place with another identity.
+// deleted, and the file that the manifest names is gone. The backup's own file, if it has one, has another identity.
 //
 // No append waits for the name to be synced. A power loss may take it back by a second or so, which accuses nobody.
 const (
@@ -27,7 +27,7 @@ type generationFile uint64
 func (g generationFile) name() string { return generationPrefix + strconv.FormatUint(uint64(g), 10) }
 
 // advance returns the name that the file has afterwards. Without room to rename it, or if somebody has deleted it, the
-// log goes on: the file is only evidence.
+// log goes on: the file is only evidence, for the next start.
 func (g generationFile) advance(disk Disk, generation uint64) (generationFile, error) {
 	next := generationFile(generation)
 	if next == g {
@@ -44,6 +44,7 @@ func (g generationFile) advance(disk Disk, generation uint64) (generationFile, e
 type generationFiles struct {
 	own    generationFile // The one with the identity that the manifest names, or 0.
 	others []generationFile
+	isGone bool // The manifest names a file, and none has that identity.
 }
 
 func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err error) {
@@ -51,19 +52,23 @@ func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err
 	if err != nil {
 		return found, err
 	}
+	found.isGone = identity != 0
 	for _, name := range names {
 		number, _ := strconv.ParseUint(strings.TrimPrefix(name, generationPrefix), 10, 64)
 		file := generationFile(number)
-		if file == 0 || file.name() != name {
+		if file.name() != name {
 			continue
 		}
 		its, err := disk.Identity(name)
 		if err != nil {
 			return found, err
 		}
-		if its == identity && found.own == 0 {
+		found.isGone = found.isGone && its != identity
+		switch {
+		case file == 0:
+		case its == identity && found.own == 0:
 			found.own = file
-		} else {
+		default:
 			found.others = append(found.others, file)
 		}
 	}
@@ -74,7 +79,7 @@ func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err
 func (f generationFiles) showCopy(generation uint64) bool {
 	isAhead := func(file generationFile) bool { return uint64(file) > generation }
 	isReplaced := f.own == 0 && len(f.others) > 0
-	return isReplaced || isAhead(f.own) || slices.ContainsFunc(f.others, isAhead)
+	return f.isGone || isReplaced || isAhead(f.own) || slices.ContainsFunc(f.others, isAhead)
 }
 
 // saveWithGenerationFile saves a run's first manifest, and leaves just one generation file, named for it. The evidence of a
@@ -96,6 +101,7 @@ func (m *Manifest) saveWithGenerationFile(disk Disk, files generationFiles, save
 		return 0, err
 	}
 	if uint64(own) > m.Generation { // There was no room to rename it, and it would accuse the next run too.
+		m.GenerationFile = 0
 		return 0, removeGenerationFiles(disk, []generationFile{own})
 	}
 	return own, disk.SyncDirectory()
