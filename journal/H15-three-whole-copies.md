@@ -30,3 +30,6 @@ the address in the log, which only a leader can change.
 **Test.** `TestAReplicaIsFoundAtEitherTheLogsAddressOrTheConfigs`.
 
 **Cost.** Where the two differ, a reconnection may spend up to a second on the wrong one.
+
+**Review.** An independent review found that a damaged run which counts could [fork the log](L10-two-runs.md) beside a second run of its replica. That is fixed.
+What still stops is shown by `TestThreeDamagedLogsResumeWithAVoterDown`, which is expected to fail.

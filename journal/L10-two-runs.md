@@ -22,3 +22,8 @@ partitions that put either run on either side. The whole-system simulator has on
 
 **Cost.** To admit a replica under a sitting leader takes two frames, where it took one: one more commit's time. Admission at an election
 takes no longer. A new command and frame flag, a new field in the state, and new fields in `Pulse`, `VoteRequest`, `Ballot` and `Expel`.
+
+**Review.** An independent review found a fork that [H15](H15-three-whole-copies.md) had opened again. If the old machine came back with a damaged log,
+it counted in an election by all, but voters remembered only Unproven runs. Both sides then committed, under strict recovery too. Now they remember every run
+that is not Proven, at no cost. `runs_the_old_machine_is_damaged.txt` forked before. `TestRandomSchedulesWithClonesAndDamage` also draws a cloned disk, and
+damage to either twin. Its first form let a majority of three disks be old or damaged, and lost a frame in 1 of 6,000 schedules: the spare twin is an old disk, and counts as one.

@@ -23,3 +23,6 @@ The rules were first applied to `found --seed` too. That broke the forced restar
 three tests of it failed. To a majority that is founded from the same seed a second time, while the rest are down, everything looks
 as it did the first time. Only the anchor gives that mistake away (`TestADirectoryThatIsFoundedAgainFromASeedIsLost`). If the
 anchors are gone too, it is a rollback of three whole machines, and falls under the exception.
+
+**Review.** An independent review found no way to a first term for a disk that is founded too late. Founders that list no real member exchange no message with the
+real cluster, so no rule of the protocol can stop them. `TestFoundersThatListNoRealMemberStartNoSecondLog` shows it, and is expected to fail.

@@ -18,3 +18,7 @@ back to just before them, no witness is in reach, and the holder cannot deliver 
 README's exception. To close it, a majority would have to sync the news of each commit before the client is answered. That has not been tried.
 
 **Cost.** Appends wait for as long as the holder takes to deliver what is known to be committed.
+
+**Review.** An independent review switched evidence off. `evidence-outlives-a-restart` and `evidence-outlives-its-bearer` passed too, since a snapshot also holds the
+others back. `known-committed-by-word-alone` and `evidence-alone-outlives-a-restart` let none through: each fails without evidence, and passes 40 seeds with it. So do five of Raft's scripts fail.
+What is left is real: `TestAHolderThatMissedTheCommitIsWaitedFor` shows it, and is expected to fail.

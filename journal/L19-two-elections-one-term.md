@@ -15,3 +15,6 @@ So it never falls, not across an upgrade either, and it lasts for 500 million le
 
 **Cost.** After an unconfirmed election terms have ten digits, and ordinary elections no longer raise Kafka's epoch. Clients accept a new
 leader in the same epoch, as steering has always needed them to.
+
+**Review.** An independent review found no place that still cuts a term to 32 bits. It pinned the epoch to that of a ten-digit term, so that every change of leader kept it.
+The trials of the Java, Python, kafkajs, kcat, franz-go and Sarama clients all passed. The jump itself, under a running client, was not run.

@@ -19,3 +19,9 @@ running replica in the last second before that machine lost power. That is a rol
 
 **Cost.** A rename in each flush, and a sync of the directory each second while the log grows. The directory has one more
 file, and the manifest one more field.
+
+**Review.** An independent review found that a backup of a running replica is likely to miss the generation file, which is renamed between the listing and the
+copying. Restored with `--delete`, it left none, and passed for an older version's directory. Now a manifest that records such a file needs it
+(`TestABackupThatMissedTheGenerationFileIsNoticed`, which failed before). The cost is that a disk whose file is deleted by hand is Lost at its next start.
+
+The last second before a power cut is shown by `TestABackupFromJustBeforeAPowerCutIsNoticed`, which is expected to fail.

@@ -15,3 +15,5 @@ that has itself found no leader in the 3.6 s or more since it started (`replica/
 **Cost.** A replica of a dead cluster runs on until the new one has a leader. A rehearsal that elects a leader at a live member's address
 cannot be told from a real restore, and still stops the live cluster. Nothing proves descent: a stolen replica key of another
 seeded cluster under the same authority would be believed, if its thief also held a member's address.
+
+**Review.** A rehearsal with a leader and a stolen key say the same on the wire. `TestAnotherSeededClusterDoesNotStopThisOne` shows both, and is expected to fail.

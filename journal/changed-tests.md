@@ -167,7 +167,8 @@ An independent review checked the first two rows, which it did not write.
 
 ## The second sync
 
-These follow from [L5](L5-damage-to-the-last-write.md). They have yet to be checked by someone who did not write them.
+These follow from [L5](L5-damage-to-the-last-write.md). An independent review accepts them. The lone client's windows moved by exactly one sync, and are no wider.
+The bounds on p99 are **looser, because the system is**: two flushes, each 2 ms longer. No bound on a rate, or during a fault, moved.
 
 | test | what changed | why |
 | --- | --- | --- |
@@ -198,6 +199,10 @@ The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is
 [L6](L6-backup-copied-over-the-files.md) changed two more. `TestAnIdleStoreFormatsAsMuchAsItWillKeep` counts one more file.
 `TestATornManifestLeavesThePreviousOne` now dies before the manifest's sync, as a power loss that tears it must. It used to spoil both copies after the flush
 had ended, which is damage, and is now noticed.
+
+`TestADirectoryWithoutAGenerationFile`, and the row "of an old version" beside it, staged an old directory by deleting the file alone. They now clear the manifest's
+record of it too, as an old version has none. The first no longer requires that a file deleted under a running replica be forgiven: that was the hole.
+
 ## Founding
 
 | test | what changed | why |
@@ -207,6 +212,9 @@ had ended, which is damage, and is now noticed.
 | `gap-beside-damage` | It waits for one append before it crashes 2. | It crashed a founder before the first election. Its faults and expectations are the same. |
 | Raft's scripts | Their logs show one more frame for each admission under a leader. No command changed. | That frame names the run (L10). |
 | the planted bugs `unproven-commits`, `admit-without-frame` and `admit-before-commit` | Reworded to follow the code. | They make the same mistakes. |
+
+An independent review accepts these. The simulator's first row is **looser, because the system is**: promise 5 is not owed before the first commit. It asks the
+ledger, not a replica, whether there has been one, and a cluster that never commits still fails once it is rescued.
 
 
 ## The wider leap

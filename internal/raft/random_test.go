@@ -69,7 +69,8 @@ func TestRandomSchedulesWithTwoRunsOfOneReplica(t *testing.T) {
 	}
 }
 
-// The second run may begin on a copy of the first one's disk, and any number of logs may be damaged, those two among them.
+// The second run may begin on a copy of the first one's disk, and either log may be damaged. One of the two disks is old, so with
+// the other damaged ones it must make a minority.
 func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
 	for seed := range uint64(*schedules) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -87,12 +88,14 @@ func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
 }
 
 func (s *storm) cloneOrDamage() {
-	switch m, dice := s.pick(), s.random.IntN(40); {
-	case dice == 0:
+	m, dice := s.pick(), s.random.IntN(20)
+	damaged := s.count(func(other *machine) bool { return other.damaged && !s.hasGhost(other.id) })
+	switch {
+	case dice == 0 && (s.hasGhost(m.id) || damaged+1 < len(s.founders.Members)/2):
 		s.do("damage %d", m.id)
 	case dice == 1 && len(s.ghosts) > 0:
 		s.do("damage old%d", s.ghosts[0].id)
-	case dice < 4 && len(s.ghosts) == 0:
+	case dice == 2 && len(s.ghosts) == 0:
 		s.do("%s %d", []string{"clone", "rebuild"}[s.random.IntN(2)], m.id)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/notice"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -265,6 +267,29 @@ func TestABackupThatMissedTheGenerationFileIsNoticed(t *testing.T) {
 	r.disk.CopyOver(backup, true)
 	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
 		t.Errorf("the disk came back %v", m.Hard.Standing)
+	}
+}
+
+// The power fails before the generation file's last names are synced, or the anchor is.
+func TestABackupFromJustBeforeAPowerCutIsNoticed(t *testing.T) {
+	bug := knownbug.Expect(t, "L6")
+	r := newRig(t, 1)
+	appendInNoTime := func() {
+		r.append(1)
+		for busy := true; busy; {
+			r.now -= time.Second // Undoes the rig's step.
+			busy = r.begin()()
+		}
+	}
+	r.enterTerm()
+	r.drain()
+	appendInNoTime()
+	backup := r.disk.Image()
+	appendInNoTime()
+	r.disk.LoseUnsynced()
+	r.disk.CopyOver(backup, false)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost && m.Floor != lastOf(r.promised) {
+		bug.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
 	}
 }
 

@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tideline/client"
 	"tideline/internal/config"
+	"tideline/internal/knownbug"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -166,6 +168,40 @@ func TestOnlyASuccessorsReplicaStopsTheCluster(t *testing.T) {
 		claim(keyring.ForDoors())
 	}
 	localtest.Get(c.as("alice", "").Append(c.ctx, client.Record{Stream: "a.x"}))(t)
+}
+
+// Replica 3 is dead, and a replica of some seeded cluster has its address and a leader. It may be a rehearsal, or a thief with the key
+// of a cluster that has nothing to do with this one. Both say the same as a real successor.
+func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
+	bug := knownbug.Expect(t, "S2")
+	c := startCluster(t)
+	c.leader()
+	c.Node(3).Kill()
+	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
+	defer listener.Close()
+	seeded := c.files()
+	seeded.ID = config.NewSeededID()
+	settings := seeded.Keyring(3).ForDoors()
+	var answers atomic.Int32
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			connection := tls.Server(accepted, settings)
+			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
+				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
+				answers.Add(1)
+			}
+			connection.Close()
+		}
+	}()
+	hasStopped := func() bool { return !c.Node(1).Running() || !c.Node(2).Running() }
+	c.eventually("the claim is acted on or ignored", func() bool { return hasStopped() || answers.Load() > 200 })
+	if hasStopped() {
+		bug.Errorf("a replica of the live cluster exited")
+	}
 }
 
 func TestARemovedReplicasKeyOpensNothing(t *testing.T) {

@@ -1,0 +1,46 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/wire"
+)
+
+// 1, 2 and 3 save a frame, and crash before 2 hears that it is committed. 3 is rolled back with no witness, and 2 is too slow to stand.
+func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
+	bug := knownbug.Expect(t, "L12")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 5; elect 1; wait 100ms; image 3; partition 1 2 3; lose Pulse Heartbeat; propose 1; kill 1 2 3; lose; heal")
+	saved := c.committed[1]
+	c.run("start 2; rollback 3; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
+	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
+		bug.Errorf("the others resumed without a committed frame while its holder was in touch")
+	}
+}
+
+// Three machines are founded under the ID of a cluster that is running, and list only each other.
+func TestFoundersThatListNoRealMemberStartNoSecondLog(t *testing.T) {
+	bug := knownbug.Expect(t, "L11")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3; elect 1; newcomers 4 5 6; wait 2s; stand 4; wait 200ms")
+	n1, n4 := c.machine("1"), c.machine("4")
+	if n1.Accepting() && n4.Accepting() && !slices.Equal(n1.disk.saved.frames[0], n4.disk.saved.frames[0]) {
+		bug.Errorf("two logs accept appends under one cluster ID")
+	}
+}
+
+// 4 has every frame, and the three damaged replicas remember that they had no more. 5 is down.
+func TestThreeDamagedLogsResumeWithAVoterDown(t *testing.T) {
+	bug := knownbug.Expect(t, "H15")
+	c := &cluster{t: t}
+	c.run("cluster 5; elect 1; propose 1; wait 100ms; kill 5; damage 1 2 3; wait 5s; stand 4; wait 2s")
+	if c.machine("4").Role() != wire.Leader {
+		bug.Errorf("nobody is elected")
+	}
+	c.run("start 5; wait 2s; stand 4; wait 2s")
+	if !c.machine("4").Accepting() {
+		t.Errorf("%s\nnobody is elected with every voter up", &c.output)
+	}
+}
