@@ -17,3 +17,5 @@ ledger, whose idea of contents now includes the stream.
 **Cost.** A second CRC over each numbered record, and 4 more bytes in each append and each remembered result; speed was not measured.
 A client ID is still charged 64 bytes, and can take about 80. To run an import of over 1,024 lines again completes it, but exits 4.
 Appends from before the upgrade have no usable digest, so their retries are unchecked too.
+
+**Review.** The `twins`, `recreate` and `expiry` rounds of `make promises` held, and `make clients` passed.

@@ -31,6 +31,11 @@ ever. `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` shows it.
 after an expiry, nor the expiry of a row that is in use.
 
 **Cost.** After an idle day kafkajs fails a send or two to each partition, and aiokafka five. A producer that is over a day old and dates its
-records in the past can fail five when it first writes to a partition. Under a flood new producers are refused for up to six minutes
-of the log's clock, which stands still while nothing at all is saved.
+records in the past can fail five when it first writes to a partition. Under a flood new producers are refused for up to six minutes.
 Every append under an issued ID that has ended is unknown, if its user chose the number.
+
+**Review.** An independent review found two ways to be stuck. Only frames age the log, so a user at its quota of IDs was refused for ever
+if nobody else wrote. After such a refusal an idle leader now writes an empty frame every two heartbeats, until the rows in the way may expire
+(`TestDeadIDsMakeWayInALogThatNobodyElseWritesTo`). That is about 17 MB of log. And 1,024 streams that had failed once and were never tried
+again kept all others on the connection from being counted. The newest run now makes way (`TestStreamsThatAreNeverTriedAgainHoldUpNoOther`),
+so a stream gets through once it has failed five times with no other newcomer between.

@@ -12,3 +12,6 @@ stopped too, and a retry from the callback is not.
 **Tests.** `TestARefusedConditionStopsTheAppendsBehindIt`, `caller/chain_test.go`, and the planted bug `conditions-do-not-stop`.
 
 **Cost.** An allocation for each conditional append. One that is behind an unknown outcome is refused, though its condition might have held.
+
+**Review.** An independent review read the chain against timeouts, tries in doubt and renumbering, and found no way past it for
+numbered appends.

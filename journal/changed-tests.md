@@ -188,6 +188,8 @@ The bounds on p99 are **looser, because the system is**: two flushes, each 2 ms 
 | the simulator | The excuses for an heir's duplicate (0a70ecb), for Kafka duplicates after an expiry, and for expiring a row in use are gone. A Kafka batch may now fail as unknown, but only after a purge, an expiry, or five later batches. A numbered writer moves on after `Unchecked`. | Stricter, except for the new failure, which replaces a success without proof. |
 | `assay`, `bench`, `test/load_test.go` | `Receipt.Forgotten` is never set, and such a repeat is recorded as unknown. | W1. |
 
+An independent review agrees with these reasons: each old expectation was a success without proof, or the expiry of a row in use.
+
 ## Uploads need the archive's marker (L2)
 
 `TestAReadFindsASegmentThatWasDroppedAfterItBegan` and `TestAFrameThatChangedInMemoryIsNotArchived` in internal/store now give their

@@ -101,6 +101,7 @@ func (r *Replica) sealRound() bool {
 	chores, entries, size := r.chores(hasRoom), 0, 0
 	admission := leaderGate{r}
 	if w.queue.next(admission) == nil && len(chores) == 0 {
+		r.ageLog(hasRoom)
 		return false
 	}
 	next := w.newRound()
@@ -141,6 +142,18 @@ func (r *Replica) sealRound() bool {
 	}
 	r.propose(next, entries)
 	return true
+}
+
+// ageLog writes an empty frame now and then, while a refused user waits for rows to expire in a log that is otherwise silent.
+func (r *Replica) ageLog(hasRoom bool) {
+	w := &r.writes
+	if !w.planner.NeedsTime() || r.now < w.ageAt || !hasRoom || !r.store.HasRoom(r.node.Log().Last().End) {
+		return
+	}
+	if frames, _ := r.node.Log().Uncommitted(); frames == 0 {
+		w.ageAt = r.now + 2*r.config.Timing.Heartbeat
+		r.node.Propose(nil, 0)
+	}
 }
 
 // propose sends a round on its way.

@@ -35,6 +35,7 @@ type writes struct {
 
 	expireAt  time.Duration
 	choresAt  time.Duration
+	ageAt     time.Duration
 	readsSeen raft.ReadTicket
 }
 

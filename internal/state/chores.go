@@ -31,6 +31,7 @@ type chores struct {
 	streamCursor   int
 	clientCursor   int
 	producerCursor int
+	awaitedAge     int64 // When the rows that are in a refused user's way may expire.
 }
 
 func surplusPointers(tree *index.Tree) int { return max(tree.Loose()-rowPointers, 0) }

@@ -45,7 +45,7 @@ func (f forgottenBatches) mayInclude(id uint64, batch wire.Batch) bool {
 func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
 	batch, user := request.Batches[0].Batch, request.Owner
 	mark, _ := batch.Producer()
-	mayBeSaved := batch.MaxTime() <= sender.newest
+	mayBeSaved := batch.MaxTime() <= sender.newest || sender.hasUndatedBatch()
 	if !sender.known() {
 		mayBeSaved = p.doubts.planned[user].mayInclude(mark.ID, batch)
 		if id, exists := p.state.accounts.byUser[user]; exists {

@@ -61,6 +61,18 @@ func TestTheSameContentsInATopicThatWasCreatedAgainAreNotARepeat(t *testing.T) {
 	l.expect(wire.ClientRetired, batchOf(0, 0, "old 0", 100))
 }
 
+func TestTheSameContentsAtAnotherTimeAreARepeatOnlyFromAClientThatRedates(t *testing.T) {
+	l, keepsTimes := producing(t, 1), wire.Persistence{KeepsTimes: true}
+	l.expect(wire.Duplicate, batchOf(0, 0, "old 0", 100))
+	l.expect(wire.Duplicate, persisting(batchOf(0, 0, "old 0", 0), keepsTimes))
+	again := persisting(batchOf(0, 0, "old 0", 100), keepsTimes)
+	l.expect(wire.Unchecked, again)
+	if _, held := l.state.Holds(again); held {
+		t.Error("a follower would call it saved")
+	}
+	l.expect(wire.OK, persisting(batchOf(1, 0, "old 0", 101), keepsTimes))
+}
+
 func TestNoOtherBatchPassesForARetry(t *testing.T) {
 	l := producing(t, 1)
 	for i := range 1 << 18 { // A digest of 16 bits would let about four through.

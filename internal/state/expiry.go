@@ -54,6 +54,10 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 	return commands
 }
 
+// NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so
+// the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
+func (p *Planner) NeedsTime() bool { return p.state.clock.age < p.awaitedAge }
+
 // expiryRule says which rows of a table may expire now. Its times are ages of the log.
 type expiryRule struct {
 	idleBefore    int64 // Any row that was last used before this.

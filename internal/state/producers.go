@@ -94,6 +94,16 @@ func (p *producer) isLatest(mark wire.Producer) bool {
 	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
 }
 
+// hasUndatedBatch reports whether the window holds a batch from a version that kept no times, so that newest is no bound.
+func (p *producer) hasUndatedBatch() bool {
+	for i, count := range p.counts {
+		if count > 0 && p.digests[i] == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
 	if mark.Epoch != p.epoch {
 		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
@@ -119,7 +129,8 @@ func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest)
 // the window with the same digest is a success.
 //
 // start is the partition's first offset. What lies before it has been deleted.
-func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest wire.Digest, start wire.Offset) wire.Result {
+func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start wire.Offset) wire.Result {
+	part, digest := request.Batches[0], request.Digest
 	behind, count := (p.next-mark.Sequence)&sequenceMask, uint32(part.Batch.Count())
 	switch {
 	case mark.Epoch < p.epoch:
@@ -135,6 +146,7 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest wire.
 	case behind < count || behind > sequenceMask/2:
 		return refusal(wire.SequenceGap, "producer %d sent number %d, but its next is %d", mark.ID, mark.Sequence, p.next)
 	}
+	startsAgain := mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch, digest)
 	var distance uint32
 	for i := range producerWindow {
 		distance += p.counts[i]
@@ -145,9 +157,14 @@ func (p *producer) judge(mark wire.Producer, part wire.StreamBatch, digest wire.
 			return refusal(wire.SequenceConflict, "number %d of producer %d was saved at offset %d with other contents",
 				mark.Sequence, mark.ID, p.offsets[i])
 		}
+		if startsAgain && request.Persistence.KeepsTimes {
+			// Most likely new records with the same contents. But to have them renumbered would double a redated retry.
+			return refusal(wire.Unchecked, "number 0 of producer %d was saved at offset %d with the same contents and other times: "+
+				"this batch may be that one or not, and nothing was added", mark.ID, p.offsets[i])
+		}
 		return wire.Result{Code: wire.Duplicate, Repeat: true, Stream: part.Stream, Offset: p.offsets[i]}
 	}
-	if mark.Sequence == 0 && p.opening != 0 && p.opening != fingerprint(part.Batch, digest) {
+	if startsAgain {
 		// This makes the client raise its epoch and send the batch again.
 		return refusal(wire.ClientRetired, "producer %d has started epoch %d again, and needs a new one", mark.ID, mark.Epoch)
 	}
@@ -164,7 +181,7 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 		return result, false
 	}
 	if sender := s.producers.get(producerKey(mark.ID, request.Owner, part.Stream)); sender != nil && !sender.expects(mark) {
-		result = sender.judge(mark, part, request.Digest, s.storedTopic(name).Start(partition))
+		result = sender.judge(mark, request, s.storedTopic(name).Start(partition))
 	}
 	return result, result.Code == wire.Duplicate
 }
@@ -238,7 +255,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	if mayBeForgotten || reuses || sender.expects(mark) {
 		return p.saveBatch(request, key, sender, hasRoom)
 	}
-	result := sender.judge(mark, part, request.Digest, topic.Start(partition))
+	result := sender.judge(mark, request, topic.Start(partition))
 	switch {
 	case result.Code == wire.SequenceGap && !hasRoom:
 		return RefuseFull() // The batch before it was most likely refused for that reason.

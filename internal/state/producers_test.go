@@ -44,7 +44,8 @@ func TestAProducersNumbersWrap(t *testing.T) {
 		"an old epoch":             {wire.Producer{Epoch: 2, Sequence: 7}, 1, wire.StaleEpoch, 0},
 		"a new epoch, from midway": {wire.Producer{Epoch: 4, Sequence: 7}, 1, wire.SequenceGap, 0},
 	} {
-		got := sender.judge(example.mark, part(example.count, 0), 7, 0)
+		sent := wire.Append{Batches: []wire.StreamBatch{part(example.count, 0)}, Digest: 7}
+		got := sender.judge(example.mark, &wire.AppendRequest{Append: sent}, 0)
 		if sender.expects(example.mark) || got.Code != example.code || got.Offset != example.offset {
 			t.Errorf("%s: got %+v", name, got)
 		}

@@ -181,6 +181,8 @@ func (p *Planner) admit(next reservation) (refusal *wire.Result) {
 	refusal = p.checkQuota(next.user, next.charge)
 	if refusal == nil {
 		p.reserved.add(next)
+	} else if p.underPressure(next.user) {
+		p.awaitedAge = p.state.clock.age + p.limits.ClientIdleMillis/PressedIdleDivisor + 1
 	}
 	return refusal
 }

@@ -52,3 +52,21 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 		l.commit()
 	}
 }
+
+// Java renumbers the batches behind one that is unchecked. The older version may have saved them, and kept no times.
+func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
+	old, err := Decode(readFixture(t, "v2-end.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := func(epoch uint16) *wire.AppendRequest {
+		return produceTo("t", "ann", wire.Producer{ID: 1, Epoch: epoch}, wire.Record{Time: 1})
+	}
+	l := newLeader(t, old, roomyLimits())
+	l.expect(wire.Unchecked, batch(0))
+	l.expect(wire.Unchecked, batch(1))
+	l = l.succeeded()
+	l.expect(wire.Unchecked, batch(2))
+	l.expect(wire.OK, persisting(batch(5), wire.Persistence{PastDoubts: true}))
+	l.expect(wire.OK, batch(6))
+}

@@ -55,4 +55,6 @@ type Persistence struct {
 	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch
 	// was saved and only another partition's failed.
 	ReusesNumbers bool
+	// KeepsTimes says that it is not kafkajs, the one client known to date each try anew. So a batch with other times may be new.
+	KeepsTimes bool
 }

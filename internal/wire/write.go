@@ -201,6 +201,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.Bool(&r.Persistence.PastDoubts)
 		c.Bool(&r.Persistence.KeepsNumbers)
 		c.Bool(&r.Persistence.ReusesNumbers)
+		c.Bool(&r.Persistence.KeepsTimes)
 	} else if c.decoding {
 		r.Persistence = Persistence{}
 	}

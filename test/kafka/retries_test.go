@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
+	"tideline/internal/knownbug"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
@@ -177,5 +178,43 @@ func TestAProducerThatPurgesATopicLosesNothing(t *testing.T) {
 	}
 	if !slices.Equal(saved, sent) {
 		t.Errorf("%v were acknowledged, and the log has %v", sent, saved)
+	}
+}
+
+// purging sends each letter as a record, and purges the topic between the runs. It returns the acknowledged and the saved.
+func (c *cluster) purging(topic string, spacing time.Duration, runs ...string) (acknowledged, saved string) {
+	c.createTopic(topic, 1)
+	producer, date := c.franz(kgo.MetadataMinAge(10*time.Millisecond)), time.Now()
+	for _, run := range runs {
+		for _, letter := range []byte(run) {
+			date = date.Add(spacing)
+			if producer.ProduceSync(c.ctx, &kgo.Record{Topic: topic, Value: []byte{letter}, Timestamp: date}).FirstErr() == nil {
+				acknowledged += string(letter)
+			}
+		}
+		producer.PurgeTopicsFromClient(topic)
+	}
+	for _, entry := range c.entries(topic) {
+		saved += string(entry.Value)
+	}
+	return acknowledged, saved
+}
+
+// The log still remembers the batches that the new ones share their numbers with, and may share their contents with.
+func TestAProducerThatPurgesEarlyLosesNothingInSilence(t *testing.T) {
+	c := startCluster(t)
+	for before, after := range map[string]string{"abc": "defghij", "aaa": "aaaaaaa", "a": "aaa"} {
+		acknowledged, saved := c.purging(before, time.Millisecond, before, after)
+		if saved != acknowledged || len(saved) < len(before+after)-1 {
+			t.Errorf("of %q and %q, %q was acknowledged and the log has %q", before, after, acknowledged, saved)
+		}
+	}
+}
+
+// With the same times too, the first batch after the purge is byte for byte a retry.
+func TestAPurgedProducersExactCopyIsNotTakenForARetry(t *testing.T) {
+	bug := knownbug.Expect(t, "L1")
+	if acknowledged, saved := startCluster(t).purging("t", 0, "a", "a"); saved != acknowledged {
+		bug.Errorf("%q was acknowledged and the log has %q", acknowledged, saved)
 	}
 }

@@ -17,6 +17,9 @@ const (
 	maxTries    = 8
 )
 
+// lastKafkaJSProduce is the newest version of Produce that kafkajs speaks.
+const lastKafkaJSProduce = 7
+
 // submission is one batch on its way to the log.
 type submission struct {
 	sentBatch
@@ -42,6 +45,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.mark, s.idempotent = batch.Producer()
 		s.checksum = batch.Digest()
 		s.persistence = c.streaks.persistence(s)
+		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce
 	}
 	c.submit(s)
 }

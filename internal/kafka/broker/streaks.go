@@ -13,6 +13,7 @@ import (
 // requests can come late from many dead connections, but no more than wire.ProducerWindow from each.
 type streaks struct {
 	byStream map[string]*streak
+	newest   string      // The stream whose run began last.
 	failed   failedBatch // The latest that failed for good.
 	reuser   uint64      // The producer that then sent another batch under that number, or 0.
 }
@@ -44,14 +45,15 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 	}
 	run := s.byStream[sent.stream]
 	if run == nil || run.first.ID != sent.mark.ID {
-		if len(s.byStream) >= maxDoubts {
-			return // This stream's turn comes when the others' runs have ended.
+		if run == nil && len(s.byStream) >= maxDoubts {
+			// To drop the oldest would let no run finish for a producer that goes round more streams than this.
+			delete(s.byStream, s.newest)
 		}
 		if s.byStream == nil {
 			s.byStream = make(map[string]*streak)
 		}
 		run = &streak{first: sent.mark}
-		s.byStream[sent.stream] = run
+		s.byStream[sent.stream], s.newest = run, sent.stream
 	}
 	if run.first.Epoch != sent.mark.Epoch {
 		run.first, run.checksums = sent.mark, nil

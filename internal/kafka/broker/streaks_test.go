@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"strconv"
 	"testing"
 
 	"tideline/internal/kafka/protocol"
@@ -40,4 +41,22 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 		s.note(protocol.UnknownServerError, batch(epoch, 0, uint32(epoch)))
 	}
 	expect("Java's sixth", batch(5, 0, 5), wire.Persistence{PastDoubts: true})
+}
+
+func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
+	var s streaks
+	batch := func(stream int) *submission {
+		return &submission{sentBatch: sentBatch{stream: strconv.Itoa(stream), mark: wire.Producer{ID: 1}}, idempotent: true}
+	}
+	for stream := range 2 * maxDoubts {
+		s.note(protocol.UnknownServerError, batch(stream))
+	}
+	for _, stream := range []int{0, 3 * maxDoubts} {
+		for range wire.ProducerWindow {
+			s.note(protocol.UnknownServerError, batch(stream))
+		}
+		if !s.persistence(batch(stream)).PastDoubts || len(s.byStream) > maxDoubts {
+			t.Errorf("stream %d is stuck, or there are too many runs: %d", stream, len(s.byStream))
+		}
+	}
 }
