@@ -7,11 +7,16 @@ timeout of 5 s, moved to a replica that was behind and had no majority, still wa
 replica, however useless the one that it had.
 
 **Fixes.** A replica whose cluster carries on from the client's says `Superseded`. The client believes one such replica, but not a relay, once it has
-tried every address and found no leader. Before that it might be the rehearsal of a restore. The user still sees "wrong cluster".
+tried every address and found no leader, nor a majority that could elect one. Before that it might be the rehearsal of a restore. The user still sees "wrong cluster".
 A read with an end times out if its replica has no leader and sends nothing, though it has credit. The error names that replica.
 
 **Test.** `waiting_in_vain.txt` in internal/caller/testdata. Without the fixes its first and third stories never end.
 
 **Cost.** A plain read no longer outlasts an outage that is longer than its timeout, which is what its documents say. `Hello` has a new refusal.
 
-**Not examined.** A relay was once seen orphaned, when a sole voter was replaced 0.7 s after its restart. There is no reproducer.
+**Review.** An independent review found that any election of the live cluster made a client believe a rehearsed restore, and end all its calls with "wrong
+cluster". It now also requires that most replicas do not answer as the old cluster. The last story of `waiting_in_vain.txt` shows it. Both reproducers still hold.
+
+**Still open: the orphaned relay.** No replica calls on a relay, and the log does not list them. So one that is away while all the replicas that it knew are
+replaced has nobody to ask. `TestARelayOutlivesEveryReplicaThatItKnew` shows it every time, and the same relay recovers if its config names the new replica.
+A cure needs relays' addresses in the replicated state, and was not attempted.

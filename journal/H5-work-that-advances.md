@@ -19,6 +19,12 @@ progress for as long as they come (internal/caller/trickle.go). The same 50 read
 A large request had 30 s to arrive, since others may be waiting for its memory. At the native door that now holds only while over half of that
 memory is in use (`TestASlowRequestHasTimeWhileMemoryIsAmple`). So a slow sender can keep up to half of its user's share for as long as it sends.
 
+**Review.** An independent review found that the patience itself broke promise 5 in two ways. With two replicas behind a slow link and a sound majority beside
+them, an append waited at the second for as long as it trickled. And with only the leader behind one, the client came back to it within a second or two, still
+patient, and stayed. Writes now leave two trickling routes before they wait, and a node that trickled is avoided for at least 8 s. The last two stories of
+`trickle.txt` show both, and two earlier ones have one more move. That costs a writer on a slow link of its own one more wasted try.
+The Kafka door now renews its 30 s as the native one does (`TestASlowProduceHasTimeWhileMemoryIsAmple`). The HTTP door does not, which the README says.
+
 ## Many streams from the archive
 
 **How it showed.** A read of 100 streams from an archive that takes 30 ms a request had no entry after 120 s and 15,000 requests.

@@ -94,6 +94,7 @@ type Caller struct {
 	searchedAt       time.Duration
 	relaysSearchedAt time.Duration
 	patientUntil     time.Duration // See trickle.go.
+	wastedRoutes     int           // How many were given up while they trickled, in this spell of patience.
 
 	writer  bool // It has had something to write, so it cares who leads.
 	route   route

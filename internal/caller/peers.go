@@ -303,11 +303,23 @@ func (c *Caller) turnedAway(p *peer, result *wire.Result) {
 	}
 }
 
-// clusterSeemsDead reports whether every replica has been tried, and none has a leader. Only then is one believed that says
-// that it carries on from this cluster, since it may be the rehearsal of a restore, on a machine that was once a member.
+// clusterSeemsDead reports whether every replica has been tried, none has a leader, and too few answer to elect one. Only then
+// is one believed that says that it carries on from this cluster, since it may be the rehearsal of a restore, on a machine
+// that was once a member.
 func (c *Caller) clusterSeemsDead() bool {
-	untried := func(p *peer) bool { return !c.aside(p) && p.view == nil && p.failure == "" }
-	return c.latestTerm() == 0 && !slices.ContainsFunc(c.peers, untried)
+	answering, lost := 0, 0
+	for _, p := range c.peers {
+		switch {
+		case !c.aside(p) && p.view == nil && p.failure == "":
+			return false
+		case p.node.IsRelay():
+		case p.view != nil:
+			answering++
+		default:
+			lost++
+		}
+	}
+	return c.latestTerm() == 0 && answering < lost
 }
 
 // lose gives up a link that has failed.
@@ -325,10 +337,10 @@ func (c *Caller) hangUp(p *peer) {
 	}
 	p.link, p.welcome, p.view, p.asking = 0, nil, nil, false
 	c.noteWaste(p)
-	p.trickleUntil = longAgo
 	if c.route.peer == p {
 		c.loseRoute()
 	}
+	p.trickleUntil = longAgo
 	if c.source.peer == p {
 		c.source.peer = nil
 	}

@@ -99,7 +99,7 @@ func (c *Caller) loseRoute() {
 // giveUpTries puts every try in flight in doubt.
 func (c *Caller) giveUpTries() {
 	r := &c.route
-	c.noteWaste(r.peer)
+	c.noteWastedRoute()
 	r.givenUp = slices.DeleteFunc(r.givenUp, func(old try) bool { return old.call.ended() || c.now-old.sentAt > hangUpAfter })
 	for _, lost := range r.tries.items() {
 		if lost.call != nil {

@@ -63,7 +63,7 @@ func (c *Caller) routeCondition() condition {
 	if c.takesWrites(r.peer) {
 		since = max(since, r.takenAt) // A node that was only just chosen gets time to answer, unless it has lost the leader.
 	}
-	since = max(since, c.excusedUntil(r.peer))
+	since = max(since, c.routeExcusedUntil())
 	overdue := c.due(since + r.stallAfter() + sending)
 	if overdue && r.peer != nil && !c.hasFreshView(r.peer) {
 		c.visit(r.peer)
@@ -342,6 +342,9 @@ func (c *Caller) avoid(p *peer) {
 		}
 		p.avoidLeaderFor = min(max(4*p.avoidLeaderFor, rethinkEvery/2), avoidSlowFor)
 		span = p.avoidLeaderFor
+	}
+	if c.now < p.trickleUntil {
+		span = max(span, 2*patientFor) // Its tries are yet to be given up, and the patience counts from then.
 	}
 	p.leftAt = c.now
 	p.avoidUntil = c.now + span + time.Duration(c.random.Int64N(int64(span)))

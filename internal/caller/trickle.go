@@ -10,14 +10,17 @@ import (
 // Or it may be the client's own, and then each move throws away work and none would ever finish.
 //
 // The client cannot tell which without trying. So it leaves the first such node as it would any other. If the next trickles
-// too, it becomes patient: it counts bytes as progress, for as long as they keep coming.
+// too, it becomes patient: it counts bytes as progress, for as long as they keep coming. Promise 5 allows two
+// replicas to be broken, so writes leave the second too, and are patient only at the third.
 
 const (
 	// trickleGap is how long a trickle may pause. TCP's own retries leave long gaps on a crowded link.
 	trickleGap = 1500 * time.Millisecond
-	// patientFor is how soon a second trickle must follow. It is less than any time for which a node is avoided, so that a
-	// client which returns to one slow node leaves it again.
+	// patientFor is how soon the next trickle must follow. It is less than any time for which a node that trickled is
+	// avoided, so that a client which returns to one slow node leaves it again.
 	patientFor = 4 * time.Second
+	// slowMinority is how many trickling routes a client leaves before it blames its own link.
+	slowMinority = 2
 )
 
 // Trickling is Receiving for a message that has been arriving for wire.TrickleTime, or for that long again.
@@ -37,9 +40,30 @@ func (c *Caller) noteTrickle(p *peer) {
 
 // noteWaste is called when work on a link is given up.
 func (c *Caller) noteWaste(p *peer) {
-	if p != nil && c.now < p.trickleUntil {
-		c.patientUntil = c.now + patientFor
+	if p == nil || c.now >= p.trickleUntil {
+		return
 	}
+	if c.now >= c.patientUntil {
+		c.wastedRoutes = 0
+	}
+	c.patientUntil = c.now + patientFor
+}
+
+// noteWastedRoute is called when the tries on the route are given up.
+func (c *Caller) noteWastedRoute() {
+	r := &c.route
+	c.noteWaste(r.peer)
+	if r.tries.len() > 0 && r.peer != nil && c.now < r.peer.trickleUntil {
+		c.wastedRoutes++
+	}
+}
+
+// routeExcusedUntil is excusedUntil for writes.
+func (c *Caller) routeExcusedUntil() time.Duration {
+	if c.wastedRoutes < slowMinority {
+		return longAgo
+	}
+	return c.excusedUntil(c.route.peer)
 }
 
 // excusedUntil is how long a trickle excuses the lateness of a node's answers.

@@ -14,7 +14,8 @@ import (
 
 const (
 	// A request that may cost more than largeBytes to decode sets its connection apart. It must arrive within
-	// arrivalTimeout, because others may be waiting for its memory.
+	// arrivalTimeout, because others may be waiting for its memory. While nobody is short of that, bytes that keep
+	// coming renew the time.
 	largeBytes     = 64 << 10
 	arrivalTimeout = 30 * time.Second
 )
@@ -25,9 +26,18 @@ type intake struct {
 	reader *socket.Reader
 	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
 	deferred *protocol.Request
+	timed    bool // The request that is arriving has a deadline.
+}
+
+// trickled is called while a request is slow to arrive.
+func (in *intake) trickled() {
+	if in.timed && in.reader.HasAmpleMemory() {
+		in.session.UnlessEnded(func() { in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
+	}
 }
 
 func (in *intake) run() error {
+	in.reader.OnTrickle(in.trickled)
 	for {
 		var err error
 		if !in.apart.Load() {
@@ -103,11 +113,14 @@ func (in *intake) takeAny() error {
 	if cost > largeBytes {
 		in.setApart()
 	}
-	if cost > largeBytes || !in.reader.Reserve(length) {
+	in.timed = cost > largeBytes || !in.reader.Reserve(length)
+	if in.timed {
 		in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout))
 		defer in.liftDeadline()
 	}
-	if err := in.reader.Await(length); err != nil {
+	err = in.reader.Await(length)
+	in.timed = false
+	if err != nil {
 		return err
 	}
 	batchesCost, err := in.batchesCost(length)
