@@ -15,3 +15,5 @@ that append times out.
 
 **Cost.** A process with thousands of clients wakes a goroutine for each message, and so uses more processor time. That was not
 measured. No published figure changes, since the generator never used the client's own pollers.
+
+**Review.** An independent review read the test for races, and repeated it on crowded cores, with and without the race detector. It found nothing.

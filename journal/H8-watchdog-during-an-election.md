@@ -28,3 +28,13 @@ back-off, on a node that is cut off and cannot know it, so none is sent.
 **Test.** `TestANewConnectionIsHeldThroughAnElection`, which gets a reset without the fix, and `TestANewConnectionIsNotHeldForEver`.
 
 **Cost.** A client of a frozen replica whose watchdog can reach only a minority is turned away 2 s later.
+
+**Review.** Two remainders now have tests that are expected to fail.
+
+- H8a: a connection that is accepted and not yet shared when the process freezes. The watchdog would have to accept every connection itself, or take
+  descriptors from its parent, which needs the right to trace it. Neither was attempted, for a window of microseconds.
+- H8b: default franz-go, after a death just after a refresh, or with a silent host and no balancer. Both waits are the client's own, and no process is left
+  to end them. With the advised settings the first resumes within a second (`TestFranzGoWithTheAdvisedSettingsOutlastsADeathJustAfterARefresh`).
+  The wait after a long election has no test: in seven staged outages it resumed at most 1.4 s after the majority.
+
+The tests of holding a connection depended on an answer within 0.7 s, while every other package's tests run. They now set that limit themselves.

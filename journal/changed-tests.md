@@ -227,3 +227,32 @@ ledger, not a replica, whether there has been one, and a cluster that never comm
 ## Reads from a time that is deleted (W6)
 
 The simulator's reader allowed a read from a time to begin at the oldest entry left. It now requires the first entry of that time, or a refusal. That is stricter.
+
+## Tests that were eased before a6f969f
+
+An independent review judged each of these, from the change and from today's code.
+
+| change | what it eased | verdict |
+| --- | --- | --- |
+| b788a72 | The simulator never rolled back a sole voter. | **Put back:** the exception is gone from `replaceDirectory`. Its other half remains, and is fair: only after an excused fork may a replica that the operator dismissed exit as removed. |
+| 0a70ecb | A duplicate under an inherited ID was not held to the ledger. | **Put back:** every answer that says saved is held to it, with no excuse. |
+| 629c9e3 | `assay`'s steady HTTP writer leaves out relays. | The test was wrong. It gives each node a second, so two broken replicas and three relays use up 5 s whatever the cluster does. Towards replicas it is as it was before relays existed, with the same limit. |
+| c91fbfe, 3124947, bb9e36a, 1a02c9f, aebda1f | Kafka clients got dialers and shorter timeouts. | **Looser than promise 5, and an open bug: H8b.** The trials check the advised settings. Defaults are tested through a freeze and behind a balancer, and the cases that they miss now have tests that are expected to fail. |
+| 4008ed9, 2bd92f4, 9098605 | After the last heal, the model's consumers keep to one broker, ask for 64 KiB, and call only on members. | The test was wrong: it timed the model's own fetches of a few bytes, and its calls on machines that no metadata lists. Nothing promises a speed for those. Under faults they behave as before, the group has a limit of 60 s in all, and the hopper (f721460) must never stall. The old model passes 150 seeds today, but is not put back: its own slowness failed 1 seed in 8,000. |
+| ddc7d19 | A group's commits count as progress. | As strict now: the limit in all, added later, ends a group that only commits. |
+| e9ea870 | The largest HTTP append was numbered. | **Restored.** It is also sent without an ID, and must be saved unless the term changed. |
+| 9801187 | A call of 2 s is repeated, and one waits longer. | The test was wrong, and is as strict. Only a call that no replica answered is repeated, and any answer must name the archive, which caught a false message in this release. The longer call must now be refused without timing out, which the old one need not. |
+| 0c7383c | A node's own sessions are the least of several counts. | The test was wrong: a closing connection can only raise that count. The true, lower baseline makes two of the three bounds tighter, and no bound's number changed. |
+| 8a257c4, 21c3240 | Up to 2.5 s more after a strict wait. | Stricter. The old check excused a strict wait for ever. Runs without such a wait keep their 5 s. |
+| 34635a7 | `readers-in-convoy` needs one read for a convoy, not four. | Staging only. With four, 41 seeds broke no promise, and one of them formed no convoy. With one, the code under test always runs. Drawn plans use 1, 2 and 16. |
+| 3c67405, e96d005 | `handover` has larger flights, and clients on the leader. | Staging only: they make the 20,000 entries arise, and no expectation changed. docs/simulator.md claimed the production limits, and is corrected. |
+
+## A review of the retries after elections
+
+An independent review checked the last three rows of "Tests that failed now and then". They are as strict. `InOneReign` repeats a step only if it failed and a
+leader of another term has settled. A wrong offset ends the test at once, and a bad batch that was saved in any try is still found in the log. Two limits remain.
+An election that the step itself caused is excused up to five times, and no longer fails a test by chance. And `direct` waits for a loading coordinator for as
+long as the test lasts, where the first such answer used to fail it. No promise bounds that. `Unlisten` and `freeAddress` change no assertion.
+
+That review made three changes of its own. The watchdog's tests of holding a connection set their own time limits, with the same assertions.
+`TestAnchorGivesAwayAnUnwitnessedRollback` asks for the status again if a replica took over a second to answer. And two stories of `trickle.txt` have one more move ([H5](H5-work-that-advances.md)).

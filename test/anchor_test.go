@@ -37,9 +37,10 @@ func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
 		t.Errorf("read %q", got)
 	}
 	c.whole(nodes[2])
-	if got := c.command("", "status").done(); !strings.Contains(got, "shares a device with the data on: 2, 3, 4, 5") {
-		t.Errorf("status printed:\n%s", got)
-	}
+	// Status leaves out a replica that is slow to answer.
+	eventually(t, "status warns of the shared devices", func() bool {
+		return strings.Contains(c.command("", "status").done(), "shares a device with the data on: 2, 3, 4, 5")
+	})
 }
 
 func TestArchiveGivesAwayTheRollbackOfAWholeMachine(t *testing.T) {

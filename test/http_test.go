@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"tideline/client"
 	"tideline/internal/local"
+	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
 
@@ -120,10 +122,24 @@ func TestHTTPRefusesBadRequestsBeforeTheLog(t *testing.T) {
 	a.call(node, "POST /v1/append/s?lines=true", strings.Repeat("\n", 1<<20)).is(413)
 	a.call(node, "POST /v1/append", `{"entries":[`+strings.Repeat("{},", 1<<20)+"{}]}").is(413)
 	largest := strings.Repeat(entry+"\n", 8)
-	// Without an ID the answer may rightly be unknown, since a busy machine can cause an election at any time.
 	a.call(node, "POST /v1/append/s?lines=true&client=c&sequence=1&"+slowly, largest).is(200, `"index":0`)
 	if a.call(node, "GET /v1/read?text=true&linearizable=true&"+slowly, "").is(200).body != largest {
 		t.Error("the largest append came back changed")
+	}
+
+	// Without an ID the answer may rightly be unknown, but only if there was an election.
+	tries, stream := 0, ""
+	localtest.InOneReign(t, c.Cluster, func(localtest.Reign) error {
+		tries++
+		stream = fmt.Sprint("unnumbered-", tries)
+		got := a.call(node, "POST /v1/append/"+stream+"?lines=true&"+slowly, largest)
+		if got.status != http.StatusOK {
+			return fmt.Errorf("the largest append, without an ID, got %d and %s", got.status, got.body)
+		}
+		return nil
+	})
+	if a.call(node, "GET /v1/read?text=true&linearizable=true&stream="+stream+"&"+slowly, "").is(200).body != largest {
+		t.Error("the largest append without an ID came back changed")
 	}
 }
 

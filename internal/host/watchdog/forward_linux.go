@@ -55,6 +55,8 @@ type forwarder struct {
 	keyring *security.Keyring  // Nil without security.
 	others  []*fallback
 	places  chan struct{} // Holds a token for each connection.
+
+	readyTimeout, holdLimit time.Duration // The constants, except in tests.
 }
 
 func newForwarder(encodedList []byte) (*forwarder, error) {
@@ -70,6 +72,7 @@ func newForwarder(encodedList []byte) (*forwarder, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	f := &forwarder{ctx: ctx, stop: stop, keyring: keyring, places: make(chan struct{}, maxForwarded)}
+	f.readyTimeout, f.holdLimit = readyTimeout, holdLimit
 	for _, member := range list.Members {
 		f.others = append(f.others, &fallback{Member: member})
 	}
@@ -118,7 +121,7 @@ func (f *forwarder) forward(accepted net.Conn) {
 
 // awaitReadyReplica returns a connection to another replica, or nil. It waits only while one may soon be ready.
 func (f *forwarder) awaitReadyReplica() net.Conn {
-	deadline := time.Now().Add(holdLimit)
+	deadline := time.Now().Add(f.holdLimit)
 	for {
 		connection, anyUnready := f.dialReadyReplica()
 		if connection != nil || !anyUnready || f.ctx.Err() != nil || time.Now().After(deadline) {
@@ -136,7 +139,7 @@ func (f *forwarder) dialReadyReplica() (_ net.Conn, anyUnready bool) {
 			anyUnready = anyUnready || answer == unready
 			continue
 		}
-		ctx, cancel := context.WithTimeout(f.ctx, readyTimeout)
+		ctx, cancel := context.WithTimeout(f.ctx, f.readyTimeout)
 		connection, err := socket.DialTCP(ctx, other.Kafka)
 		cancel()
 		if err != nil {
@@ -169,7 +172,7 @@ func (f *forwarder) ask(member wire.Member) readiness {
 		transport.TLSClientConfig = f.keyring.ToPeer(member.ID)
 		scheme = "https://"
 	}
-	client := http.Client{Transport: transport, Timeout: readyTimeout}
+	client := http.Client{Transport: transport, Timeout: f.readyTimeout}
 	response, err := client.Get(scheme + member.HTTP + "/readyz")
 	if err != nil {
 		return silent

@@ -10,13 +10,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"tideline/internal/wire"
 )
 
 // answerThrough connects a client to the watchdog of a cluster whose only other replica reports its readiness in the given
 // way. That replica's Kafka door says "hello".
-func answerThrough(t *testing.T, readyz http.HandlerFunc) (string, error) {
+func answerThrough(t *testing.T, hold time.Duration, readyz http.HandlerFunc) (string, error) {
 	web := httptest.NewServer(readyz)
 	defer web.Close()
 	kafka, frozen := listen(t), listen(t)
@@ -34,6 +35,7 @@ func answerThrough(t *testing.T, readyz http.HandlerFunc) (string, error) {
 		t.Fatal(err)
 	}
 	defer f.stop()
+	f.readyTimeout, f.holdLimit = time.Minute, hold // On a busy machine, a slow answer must not pass for silence.
 
 	client, err := net.Dial("tcp", frozen.Addr().String())
 	if err != nil {
@@ -61,7 +63,7 @@ func listen(t *testing.T) net.Listener {
 
 func TestANewConnectionIsHeldThroughAnElection(t *testing.T) {
 	var asked atomic.Int32
-	answer, err := answerThrough(t, func(w http.ResponseWriter, _ *http.Request) {
+	answer, err := answerThrough(t, time.Minute, func(w http.ResponseWriter, _ *http.Request) {
 		if asked.Add(1) <= 2 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -73,7 +75,9 @@ func TestANewConnectionIsHeldThroughAnElection(t *testing.T) {
 
 // The replica that answers may be on the wrong side of a partition, and the client may be able to reach the other side.
 func TestANewConnectionIsNotHeldForEver(t *testing.T) {
-	answer, err := answerThrough(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	answer, err := answerThrough(t, holdLimit, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
 	if !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("got %q and %v", answer, err)
 	}

@@ -1,0 +1,67 @@
+package kafka
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/assay/record"
+	"tideline/internal/audit"
+	"tideline/internal/knownbug"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
+)
+
+// resumesAfter reports whether a new producer, whose metadata is therefore fresh, goes on in time once its broker has failed.
+func (c *cluster) resumesAfter(fail func(*local.Node), options ...kgo.Opt) bool {
+	c.createTopic(trialTopic, 1)
+	used := new(lastBroker)
+	producer := localtest.Get(kgo.NewClient(append(options, kgo.SeedBrokers(c.brokers...), kgo.WithHooks(used))...))(c.t)
+	defer producer.Close()
+	localtest.Must(c.t, producer.ProduceSync(c.ctx, &kgo.Record{Topic: trialTopic}).FirstErr())
+	c.eventually("the hook has run", func() bool { return used.Load() != 0 })
+
+	limit, cancel := context.WithTimeout(c.ctx, audit.ResumeWithin)
+	defer cancel()
+	fail(c.Node(wire.NodeID(used.Load())))
+	outcome := make(chan error, 1)
+	producer.Produce(c.ctx, &kgo.Record{Topic: trialTopic}, func(_ *kgo.Record, err error) { outcome <- err })
+	select {
+	case err := <-outcome:
+		localtest.Must(c.t, err)
+		return true
+	case <-limit.Done():
+		return false
+	}
+}
+
+// killBesideSlowDisks makes the next commit take a tenth of a second, which a client that waits for 5 s cannot spare.
+func (c *cluster) killBesideSlowDisks(victim *local.Node) {
+	for _, node := range c.Nodes() {
+		localtest.Must(c.t, node.SlowDisk(50*time.Millisecond))
+	}
+	victim.Kill()
+}
+
+func TestDefaultFranzGoOutlastsADeathJustAfterARefresh(t *testing.T) {
+	bug := knownbug.Sometimes(t, "H8b")
+	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks) {
+		bug.Errorf("the producer did not resume within %v", audit.ResumeWithin)
+	}
+}
+
+func TestDefaultFranzGoLeavesASilentHostWithoutABalancer(t *testing.T) {
+	bug := knownbug.Sometimes(t, "H8b")
+	if !startCluster(t).resumesAfter(func(node *local.Node) { localtest.Must(t, node.Isolate()) }) {
+		bug.Errorf("the producer did not resume within %v", audit.ResumeWithin)
+	}
+}
+
+func TestFranzGoWithTheAdvisedSettingsOutlastsADeathJustAfterARefresh(t *testing.T) {
+	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks, record.KafkaTiming(nil)...) {
+		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
+	}
+}
