@@ -219,3 +219,20 @@ func TestDeletionNeedsTheSettingsOfEveryVoter(t *testing.T) {
 		expect("after it has withdrawn", 10)
 	}
 }
+
+// A copied directory lists all of its log as missing until it is verified. It may still have the only good copy.
+func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
+	shared := disk.NewArchive(1)
+	c := newTrio(t, shared)
+	c.restart(0, 1, 2)
+	c.grow(8)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	shared.Remove(objectOf(2))
+	for _, d := range c.disks {
+		d.CopyFrom(d.Image())
+	}
+	c.retain(2, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	check(t, c.Wait(time.Minute))
+	c.expectDroppedAreIn(shared, 5)
+}

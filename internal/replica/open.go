@@ -84,7 +84,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
 		Leapt: func() { r.feed.Leapt() },
-	})
+	}, recovered.Segments)
 	r.feed = feed.New(feed.Config{
 		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,

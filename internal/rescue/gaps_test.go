@@ -201,3 +201,22 @@ func TestAnArchiveThatWasAddedAfterADeletionCanBeRestored(t *testing.T) {
 		t.Errorf("%d entries are kept: %q", salvage.State.Entries(), salvage.Damage)
 	}
 }
+
+// A survivor starts with all of its log listed as missing. What is beyond retention must not be dropped unseen for that.
+func TestASurvivorMendsTheArchiveBeforeItDropsItsCopy(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.die()
+	s.adjust = func(config *replica.Config) { config.RetainBytes, config.Timing.ScrubPause = 0, time.Hour }
+	s.start(0, 1, 2, 3, 4)
+	s.append(100)
+	s.die(1, 2, 3, 4)
+	s.archive.FlipBit(s.objectOf(2), wire.BlockBytes+50, 0)
+	s.adjust = func(config *replica.Config) { config.Timing.ScrubPause = time.Hour }
+	s.startDespiteDamage(s.fromSurvivor(0))
+	must(t, s.Wait(time.Minute))
+	batches, err := s.Read(s.Members[1])
+	if got := len(valuesOf(batches)); err != nil || got != len(s.values) || s.Members[0].Status().FirstLocal <= 2 {
+		t.Errorf("%d of %d entries are read, and the survivor keeps the segments from %d: %v",
+			got, len(s.values), s.Members[0].Status().FirstLocal, err)
+	}
+}

@@ -52,6 +52,10 @@ func findGenerationFiles(disk Disk, identity uint64) (found generationFiles, err
 	if err != nil {
 		return found, err
 	}
+	return generationFilesAmong(names, disk, identity)
+}
+
+func generationFilesAmong(names []string, disk Disk, identity uint64) (found generationFiles, err error) {
 	found.isGone = identity != 0
 	for _, name := range names {
 		number, _ := strconv.ParseUint(strings.TrimPrefix(name, generationPrefix), 10, 64)

@@ -21,6 +21,8 @@ type Recovered struct {
 	Manifest Manifest
 	State    []byte
 	Frames   []wire.Frame
+	// Segments lists those that have a file, in order. One that is listed as missing may yet be whole there.
+	Segments []wire.Segment
 	// Unreadable is the block for which the disk is Lost, if one is. Then Manifest is not yet durable, and the one that is
 	// still points to Former.
 	Unreadable error
@@ -85,7 +87,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		m.Hard.Standing, m.Salt = wire.Lost, salt
 		return &Recovered{
 			Manifest: m, State: survey.State, Frames: survey.Frames, Unreadable: survey.Damage, Former: survey.checkpoint,
-			generationFile: survey.generationFiles.own,
+			Segments: survey.segments, generationFile: survey.generationFiles.own,
 		}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
@@ -97,7 +99,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		save = m.write
 	}
 	file, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
-	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, generationFile: file}, err
+	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, generationFile: file}, err
 }
 
 // adviceFor is what to do about a directory that is not the owner's. After a disaster it may have the only copy of the log.

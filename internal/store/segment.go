@@ -36,13 +36,16 @@ func ParseSegmentName(name string) (segment wire.Segment, valid bool) {
 // ListSegments lists the segments that have a file, in order.
 func ListSegments(disk Disk) ([]wire.Segment, error) {
 	names, err := disk.List()
-	var segments []wire.Segment
+	return segmentsAmong(names), err
+}
+
+func segmentsAmong(names []string) (segments []wire.Segment) {
 	for _, name := range names {
 		if segment, valid := ParseSegmentName(name); valid {
 			segments = append(segments, segment)
 		}
 	}
-	return segments, err
+	return segments
 }
 
 // stamp is what a replica writes before each frame of the live log. It only matters beyond the manifest's floor, where

@@ -24,6 +24,7 @@ type Survey struct {
 	// Copied says that the directory is a file-level copy, or that one was written over its files.
 	Copied bool
 
+	segments        []wire.Segment // Those that have a file.
 	generationFiles generationFiles
 	checkpoint      Checkpoint // The manifest's, even if it is damaged.
 }
@@ -51,7 +52,12 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.generationFiles, err = findGenerationFiles(disk, m.GenerationFile)
+	names, err := disk.List()
+	if err != nil {
+		return nil, err
+	}
+	s.segments = segmentsAmong(names)
+	s.generationFiles, err = generationFilesAmong(names, disk, m.GenerationFile)
 	s.Copied = identity != m.Identity || s.generationFiles.showCopy(generation)
 	return s, err
 }

@@ -29,6 +29,9 @@ type dropping struct {
 	vouched []vouch // The latest that other replicas have read back.
 	// unsaved is from the latest snapshot that the disk had no room for.
 	unsaved state.Summary
+	// unexamined is the segments that had a file at the start, in order, until the fill has found that it holds no more.
+	// After a copy, a rescue or a lost checkpoint they are listed as missing, and may still be the only good copies.
+	unexamined []wire.Segment
 }
 
 type pendingDrop struct {
@@ -79,6 +82,7 @@ func (u *Upkeep) dropOld() {
 	d.pending = slices.DeleteFunc(d.pending, func(p *pendingDrop) bool { return p.segment < before })
 	if before > m.First {
 		u.Store.Drop(before)
+		d.unexamined = d.unexaminedFrom(before)
 	}
 	for next := before + wire.Segment(len(d.pending)); next < wanted && len(d.pending) < checkWindow; next++ {
 		d.pending = append(d.pending, &pendingDrop{segment: next, since: u.now})
@@ -96,7 +100,7 @@ func (u *Upkeep) mayDrop(segment wire.Segment) bool {
 		return true
 	}
 	p := u.pendingDrop(segment)
-	if p != nil && (p.busy || u.now < p.retryAt) {
+	if p != nil && (p.busy || u.now < p.retryAt) || u.mayHoldMore(segment) {
 		return false
 	}
 	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0
@@ -111,14 +115,36 @@ func (u *Upkeep) pendingDrop(segment wire.Segment) *pendingDrop {
 	return nil
 }
 
-// nextWorthFilling passes over the segments that only wait to be dropped, but for one that may be needed to mend the archive.
+func (d *dropping) unexaminedFrom(segment wire.Segment) []wire.Segment {
+	at, _ := slices.BinarySearch(d.unexamined, segment)
+	return d.unexamined[at:]
+}
+
+// examined notes that the disk has no more of a segment than the fill has confirmed.
+func (d *dropping) examined(segment wire.Segment) {
+	if at, found := slices.BinarySearch(d.unexamined, segment); found {
+		d.unexamined = slices.Delete(d.unexamined, at, at+1)
+	}
+}
+
+// mayHoldMore reports whether the fill has yet to look on this disk for a part of a segment that is listed as missing.
+func (u *Upkeep) mayHoldMore(segment wire.Segment) bool {
+	_, found := slices.BinarySearch(u.dropping.unexamined, segment)
+	return found && u.missing().Overlaps(store.WholeSegment(segment))
+}
+
+// nextWorthFilling passes over the segments that only wait to be dropped, but for those that may be needed to mend the archive.
 func (u *Upkeep) nextWorthFilling(from wire.Segment) wire.Segment {
+	next := max(from, u.droppable())
+	if onDisk := u.dropping.unexaminedFrom(from); len(onDisk) > 0 {
+		next = min(next, onDisk[0])
+	}
 	for _, p := range u.dropping.pending {
 		if p.failed && p.segment >= from {
-			return p.segment
+			return min(next, p.segment)
 		}
 	}
-	return max(from, u.droppable())
+	return next
 }
 
 // held is the parts of a segment that are not missing here.
@@ -141,7 +167,7 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
 		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
-	case u.furthestKnown().ArchiveID == 0 || len(u.held(p.segment)) == 0:
+	case u.furthestKnown().ArchiveID == 0 || len(u.held(p.segment)) == 0 || u.mayHoldMore(p.segment):
 	case vouched && !p.failed:
 		u.check(p, nil)
 	case backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment):

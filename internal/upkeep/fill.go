@@ -164,6 +164,9 @@ func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
 }
 
 func (u *Upkeep) nextSource(w *filler) {
+	if w.sources[0] == u.config.Node {
+		u.dropping.examined(w.rest.From.Segment())
+	}
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
 	if len(w.sources) == 0 {
 		w.stuck, w.resumeAt = true, u.now+u.config.Retry

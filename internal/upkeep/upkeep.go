@@ -78,8 +78,10 @@ type Upkeep struct {
 	toldInTerm  wire.Term // Of adoption and deletion.
 }
 
-// New makes the upkeep of a replica.
-func New(config Config, parts Parts) *Upkeep { return &Upkeep{config: config, Parts: parts} }
+// New makes the upkeep of a replica, which has found files for these segments.
+func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
+	return &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
+}
 
 // SetTime tells upkeep the time.
 func (u *Upkeep) SetTime(now time.Duration) { u.now = now }
