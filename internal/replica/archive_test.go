@@ -236,3 +236,4 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	c.expectDroppedAreIn(shared, 5)
 }
+

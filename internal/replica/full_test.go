@@ -157,3 +157,23 @@ func TestAFullFollowerDropsWhatASnapshotSaysIsArchived(t *testing.T) {
 		t.Errorf("the follower has %d of %d entries, and keeps the segments from %d", status.Entries, c.leader().Entries, status.FirstLocal)
 	}
 }
+
+// The leader has room, so its own reserve does not hold the burst back, and it hears of the followers' disks only by their pulses.
+func TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCramped(t)
+	leader := int(c.leader().Node) - 1
+	c.fill((leader+1)%3, (leader+2)%3)
+	now := replica.Now{Steady: c.Now(), Wall: c.Now().Milliseconds()}
+	for i := range 40 { // Without waiting for answers, which may never come.
+		request := lockstep.Append("", 0, "s", make([]byte, crampedSegment/8))
+		request.ID = wire.RequestID(i + 1)
+		c.Members[leader].Step(now, replica.FromClient{Connection: 1, Message: request})
+	}
+	check(t, c.Wait(5*time.Second))
+	c.archive.Before = nil
+	check(t, c.Wait(time.Minute))
+	if follower := c.Members[(leader+1)%3].Status(); follower.DiskFull {
+		bug.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+	}
+}

@@ -220,3 +220,23 @@ func TestASurvivorMendsTheArchiveBeforeItDropsItsCopy(t *testing.T) {
 			got, len(s.values), s.Members[0].Status().FirstLocal, err)
 	}
 }
+
+// Verifying a directory stops at a damaged frame. Those behind it may be the very ones that the archive has lost.
+func TestWhatLiesBehindDamageIsNotDroppedUnseen(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.die()
+	s.adjust = func(config *replica.Config) { config.RetainBytes, config.Timing.ScrubPause = 0, time.Hour }
+	s.start(0, 1, 2, 3, 4)
+	s.append(100)
+	s.die(1, 2, 3, 4)
+	s.disks[0].FlipBit(store.SegmentName(0), 50, 0)
+	s.archive.FlipBit(s.objectOf(0), 3*wire.BlockBytes+50, 0)
+	s.adjust = func(config *replica.Config) { config.Timing.ScrubPause = time.Hour }
+	s.startDespiteDamage(s.fromSurvivor(0))
+	must(t, s.Wait(time.Minute))
+	batches, err := s.Read(s.Members[1])
+	if got := len(valuesOf(batches)); err != nil || got != len(s.values) || s.Members[0].Status().FirstLocal == 0 {
+		t.Errorf("%d of %d entries are read, and the survivor keeps the segments from %d: %v",
+			got, len(s.values), s.Members[0].Status().FirstLocal, err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/state"
@@ -161,5 +162,29 @@ func TestAnIndexBlockThatIsGivenUpHidesNoEntry(t *testing.T) {
 				t.Fatalf("a read of entry %d in %q gave %q and %v", i, streams, got, err)
 			}
 		}
+	}
+}
+
+// The log records the hash of the whole segment, so what is left of it cannot take the place of its object.
+func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
+	bug := knownbug.Expect(t, "H3")
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.die()
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.start(0, 1, 2, 3, 4)
+	s.append(100)
+	s.die(1, 2, 3, 4)
+	frames := s.framesOf(0)
+	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
+	s.archive.Remove(s.objectOf(2))
+	s.adjust = nil
+	s.startDespiteDamage(s.fromSurvivor(0))
+	must(t, s.Wait(20*time.Second))
+	s.giveUp(s.Members[0].Status().Unfound) // The others have dropped it.
+	must(t, s.Wait(20*time.Second))
+	if status := s.Members[0].Status(); status.MissingBytes > 0 {
+		t.Errorf("the survivor still lacks %d bytes", status.MissingBytes)
+	} else if status.FirstLocal <= 2 {
+		bug.Errorf("the survivor keeps the segments from %d", status.FirstLocal)
 	}
 }

@@ -120,11 +120,23 @@ func (d *dropping) unexaminedFrom(segment wire.Segment) []wire.Segment {
 	return d.unexamined[at:]
 }
 
-// examined notes that the disk has no more of a segment than the fill has confirmed.
-func (d *dropping) examined(segment wire.Segment) {
-	if at, found := slices.BinarySearch(d.unexamined, segment); found {
-		d.unexamined = slices.Delete(d.unexamined, at, at+1)
+// examineRest is for a filler that has found no frame on its own disk. If none lies further on in the file either, the
+// segment need not be filled before it is dropped.
+func (u *Upkeep) examineRest(w *filler) {
+	d, segment := &u.dropping, w.rest.From.Segment()
+	if segment >= u.droppable() || !u.mayHoldMore(segment) {
+		return
 	}
+	holdings, rest := u.holdings(), store.Range{From: w.rest.From, To: (segment + 1).Start()}
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
+		return holdings.NextFrame(devices.Disk, rest)
+	}, func(next wire.Position, err error) {
+		w.busy = false
+		if at, found := slices.BinarySearch(d.unexamined, segment); found && err == nil && next == rest.To {
+			d.unexamined = slices.Delete(d.unexamined, at, at+1)
+		}
+	})
 }
 
 // mayHoldMore reports whether the fill has yet to look on this disk for a part of a segment that is listed as missing.

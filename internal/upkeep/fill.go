@@ -164,8 +164,8 @@ func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
 }
 
 func (u *Upkeep) nextSource(w *filler) {
-	if w.sources[0] == u.config.Node {
-		u.dropping.examined(w.rest.From.Segment())
+	if w.sources[0] == u.config.Node && len(w.sources) > 1 {
+		u.examineRest(w)
 	}
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
 	if len(w.sources) == 0 {
