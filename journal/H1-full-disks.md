@@ -22,6 +22,12 @@ The independent check's round `full` then paused for 5 to 8 s when the leader's 
 so on slow disks it looked loaded, and its refusals counted as answers. Load now excuses no leader whose disk is full. The row "full, and still saving groups' offsets"
 of `TestHowLongALeaderIsTrusted` shows it.
 
+## A test that failed now and then
+
+`TestFullDisksRefuseAppendsAndGoOn` once found no leader after it killed the old one, on a tree from before these fixes. It had met the second row. Its probe of 500 KB,
+in one frame with other writes, can overrun the file's spare 512 KiB, and a busy machine makes larger frames. With a probe of 1 MB, that tree
+failed in the same way and with the same logs in OLD runs. The present one passed NEW.
+
 ## Still open
 
 An append that is larger than a whole segment still overruns its file. Such appends exist only with `segment_mb` under 12.
@@ -29,4 +35,5 @@ An append that is larger than a whole segment still overruns its file. Such appe
 built. To allocate 12 MB for every file would multiply the room that a small log takes. A ballast file, deleted at need, covers
 one such frame and not several. The full cure is for followers to report the room that they have reserved, and for the leader to
 propose within it. That would also cover followers whose disks fill well before the leader's, within one pulse, which the
-leader's own reserve does not.
+leader's own reserve does not. An independent review showed that case (`TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst`, expected to
+fail). An earlier pulse would not cure it, since the burst is sealed before any follower has seen a frame of it.

@@ -11,3 +11,6 @@ A partition is redirected only after a read at its offset has succeeded.
 **Tests.** `TestWhatRetentionHasDeletedMisleadsNoConsumer` and `TestAConsumerBehindRetentionIsNotSentToAFollower`.
 
 **Cost.** With `delete_old`, a new consumer stays at the leader for a second longer, and its fetches show no start of the log.
+
+**Review.** An independent review found that the start could be too high. If nothing was left of a partition, it was the end as of the fetch that carried the error, which may
+come after new appends. A client that reset to it skipped them. It is now the end from before the search (`TestTheStartOfAnEmptiedPartitionPassesNoLaterRecord`).

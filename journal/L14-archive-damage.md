@@ -20,3 +20,14 @@ backlog of over 16 segments to drop may each read the same ones. While the archi
 
 **Not changed.** Once every replica has dropped a segment, the scrub of the archive is still 1 MiB/s for each replica. It could only
 report what it found, and the runbook says to rely on the storage for that.
+
+**Review.** An independent review found a way round the read-back, which lost entries. A replica dropped a segment unchecked if all of it was listed as
+missing. But a copied directory, a survivor of a forced restart and a disk with a damaged checkpoint list everything as missing, and still
+have it. So moving to larger volumes, or a rescue, threw away the only good copy of what the archive had lost. Now a segment that had a file at the
+start is dropped only once the fill has verified all that the file holds, behind damage too, and then the usual check applies (`unexamined` in
+`upkeep/drop.go`). `TestCopiedDirectoriesDropNothingThatTheArchiveLacks`, `TestASurvivorMendsTheArchiveBeforeItDropsItsCopy` and
+`TestWhatLiesBehindDamageIsNotDroppedUnseen` each failed before. The cost: such files are read once before they go, and a copy that is too old to
+be filled from its peers stays out of the vote for as long as the archive is down.
+
+Two windows remain, by reading. Damage that comes after the read-back is damage to the only copy, as it is at any later time. And if one replica is
+configured with a sound copy of the archive, its read-back vouches for a damaged object in the real one; the good bytes are then in that copy.

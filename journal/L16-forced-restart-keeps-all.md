@@ -11,3 +11,5 @@
 
 **Cost.** One more request for each upload. `force-restart` may now add objects to the archive. After a refused upload nothing
 is archived until the operator moves the other object away. The seed's format is 4.
+
+**Review.** An independent review found that a survivor dropped its old segments unseen, though the archive's copy was damaged. That is fixed: see [L14](L14-archive-damage.md).

@@ -18,3 +18,6 @@ success. All five dropped those segments, and 19 of 32 sampled entries could not
 **Cost.** A replica that cannot reach the archive drops nothing, even what was archived before, so its disk fills. Four or five small requests more
 for each upload. A new command and a field in state format 3. Segments that an earlier release already misplaced are not found again:
 copy them from beneath that mount point.
+
+**Review.** An independent review traced a stale copy of the archive, and several unmounts within one upload. Either can have an upload recorded
+wrongly, and the check before each drop then has it made again. It found that a copied or rescued directory skipped that check: see [L14](L14-archive-damage.md).

@@ -236,4 +236,3 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	c.expectDroppedAreIn(shared, 5)
 }
-

@@ -58,6 +58,8 @@ type cursor struct {
 	// overtaken says that retention has deleted what the read was at. It then looks only for start, the oldest offset left.
 	overtaken bool
 	start     wire.Offset
+	// endBefore is the partition's end from before that search. It is the start if nothing is left: a later end could pass new records.
+	endBefore wire.Offset
 
 	waiting      []wire.Delivery
 	waitingBytes int
@@ -99,6 +101,10 @@ func (r *cursor) receiveStart(oldest *wire.Entries) {
 	if err != nil {
 		r.failure = protocol.NotLeaderOrFollower
 	}
+	if r.start == 0 && oldest.Done() {
+		r.start = r.endBefore
+	}
+	r.start = max(r.start, r.next+1)
 }
 
 // take removes whole batches that fit in room, and returns their size. If it must, it takes one that does not fit.

@@ -161,6 +161,9 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 			default:
 				maxBytes := int(asked.PartitionMaxBytes)
 				r := f.seek(at, wire.Offset(asked.FetchOffset), maxBytes)
+				if !r.overtaken {
+					r.endBefore = wire.Offset(part.End)
+				}
 				f.poll.parts = append(f.poll.parts, polled{part, r, maxBytes})
 				continue
 			}
@@ -330,9 +333,6 @@ func (f *fetcher) fill(part polled, room int, must bool) (size int) {
 		part.Code = r.failure
 		if r.overtaken && r.failure == protocol.OffsetOutOfRange {
 			part.Start = int64(r.start)
-			if r.start == 0 { // Nothing is left.
-				part.Start = part.End
-			}
 			part.End = max(part.End, part.Start)
 		}
 		f.close(r)

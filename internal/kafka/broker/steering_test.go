@@ -19,6 +19,9 @@ type fakeNode struct {
 	turns       int
 	connections int
 	catalog     wire.Catalog
+	end         wire.Offset // Of every partition.
+	// oldest, if not nil, collects the reads from the oldest entry, which are then not answered.
+	oldest *[]wire.RequestID
 }
 
 func newFakeNode(t *testing.T, id wire.NodeID, relays int) *fakeNode {
@@ -90,11 +93,13 @@ func (c *fakeClient) serve(message wire.Message) {
 			names = []string{"t"}
 		}
 		for _, name := range names {
-			catalog.Topics = append(catalog.Topics, wire.TopicView{Name: name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{0}})
+			catalog.Topics = append(catalog.Topics, wire.TopicView{Name: name, Topic: wire.Topic{Partitions: 1}, Ends: []wire.Offset{c.end}})
 		}
 		c.conversation.FromReplica(c.now, &catalog)
 	case *wire.ReadRequest:
-		if c.catalog.Trimmed && request.Origin == wire.FromOldest {
+		if c.oldest != nil && request.Origin == wire.FromOldest {
+			*c.oldest = append(*c.oldest, request.ID)
+		} else if c.catalog.Trimmed && request.Origin == wire.FromOldest {
 			c.conversation.FromReplica(c.now, &wire.Entries{ID: request.ID})
 		} else if c.catalog.Trimmed {
 			c.conversation.FromReplica(c.now, &wire.Result{ID: request.ID, Code: wire.Gone})
@@ -329,5 +334,25 @@ func TestAClientThatAsksAtRandomIsNeverSentBackToANodeThatItCannotReach(t *testi
 	}
 	if len(first) < 2 {
 		t.Errorf("new clients were all sent to %v", first)
+	}
+}
+
+// The door finds that nothing is left, and tells the consumer only in its next fetch. A client may reset to the start that it is told.
+func TestTheStartOfAnEmptiedPartitionPassesNoLaterRecord(t *testing.T) {
+	node := newFakeNode(t, 1, 0)
+	node.catalog.Trimmed, node.end, node.oldest = true, 5, new([]wire.RequestID)
+	client := node.connect()
+	request := &kmsg.FetchRequest{Version: 11, Topics: []kmsg.FetchRequestTopic{{
+		Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1 << 20}},
+	}}}
+	client.ask(request)
+	client.now += catalogLife + openingWait
+	if client.settle() == nil || len(*node.oldest) != 1 {
+		t.Fatal("the first fetch should end while the door still looks for the start")
+	}
+	client.conversation.FromReplica(client.now, &wire.Entries{ID: (*node.oldest)[0]})
+	node.end = 8
+	if part := client.ask(request).(*protocol.Fetched).Topics[0].Partitions[0]; part.Code != protocol.OffsetOutOfRange || part.Start != 5 {
+		t.Errorf("offsets 5 to 7 are retained, and the answer is %+v", part)
 	}
 }
