@@ -26,7 +26,7 @@ of `TestHowLongALeaderIsTrusted` shows it.
 
 `TestFullDisksRefuseAppendsAndGoOn` once found no leader after it killed the old one, on a tree from before these fixes. It had met the second row. Its probe of 500 KB,
 in one frame with other writes, can overrun the file's spare 512 KiB, and a busy machine makes larger frames. With a probe of 1 MB, that tree
-failed in the same way and with the same logs in OLD runs. The present one passed NEW.
+failed in the same way and with the same logs in 2 runs of 14. The present one passed 80 of 80.
 
 ## Still open
 

@@ -14,3 +14,5 @@ A partition is redirected only after a read at its offset has succeeded.
 
 **Review.** An independent review found that the start could be too high. If nothing was left of a partition, it was the end as of the fetch that carried the error, which may
 come after new appends. A client that reset to it skipped them. It is now the end from before the search (`TestTheStartOfAnEmptiedPartitionPassesNoLaterRecord`).
+librdkafka, kafkajs and Java's consumer then read all that was retained, from a deleted offset and from the earliest. With a start of -1, only librdkafka's cached
+low watermark is unknown, and a query gives it.

@@ -145,6 +145,8 @@ The fifth audit read the tests and checks that changed after that review, up to 
 | --- | --- | --- |
 | `TestInspectTellsDamageFromWhatIsOrdinary`, row "listed gap" | The empty directory is founded as replica 2, where it was replica 1. | To found the only survivor on an empty directory is now refused (L15). The assertion is the same. |
 
+An independent review finds it as strict: the row needs only a directory that lists a gap.
+
 ## Tests that failed now and then
 
 An independent review checked the first two rows, which it did not write.
@@ -195,6 +197,7 @@ An independent review agrees with these reasons: each old expectation was a succ
 `TestAReadFindsASegmentThatWasDroppedAfterItBegan` and `TestAFrameThatChangedInMemoryIsNotArchived` in internal/store now give their
 archive a marker first. The second requires that the marker is all that the archive has, where it required that it had nothing.
 The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is where deletion is decided, and `no-scrub` follows a renamed call.
+An independent review finds all four as strict. Without a marker the second test would fail its upload for the wrong reason, and so show nothing.
 
 ## The generation file
 
@@ -227,6 +230,7 @@ ledger, not a replica, whether there has been one, and a cluster that never comm
 ## Reads from a time that is deleted (W6)
 
 The simulator's reader allowed a read from a time to begin at the oldest entry left. It now requires the first entry of that time, or a refusal. That is stricter.
+An independent review agrees.
 
 ## Tests that were eased before a6f969f
 
