@@ -24,7 +24,7 @@ archived whole and then lost a part cannot be mended from the replicas, only fro
 of a loss that had not happened, and `TestBadArchiveCostsOnlyTime/lying` failed whenever a rebuild ended within its 2 s. The message names the archive again
 (`TestAHoleNamesTheArchiveAndClaimsNoLoss`).
 
-**Review.** An independent review traced a holder that is slow or down. One that answers keeps its range off the list, and one that does not is named.
+An independent review also traced a holder that is slow or down. One that answers keeps its range off the list, and one that does not is named.
 
 **Still open.** If the object of a segment is lost and a part of the segment is given up, the replica that has the rest never drops it, nor any later one
 (`TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped`, expected to fail). The log's hash is of the whole segment, and a block of that hash can span the hole. The cure
