@@ -75,8 +75,9 @@ type Node struct {
 	// stillLost holds back the news of an admission until it is durable. Others come to rely on a Proven replica, and a
 	// power cut must not turn it back into a Lost one.
 	stillLost bool
-	// acknowledged is for the anchor. See Acknowledged.
+	// These two are for the anchor. See Acknowledged and Counted.
 	acknowledged wire.Mark
+	counted      wire.Mark
 	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
 	backers      []wire.Backer // See noteBackers.
 

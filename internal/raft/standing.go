@@ -44,11 +44,20 @@ func (n *Node) recordSighting(sighting wire.Sighting) {
 // frame's own term. An intact disk has reached that at every later start. It is zero until this run has made one.
 func (n *Node) Acknowledged() wire.Mark { return n.acknowledged }
 
+// Counted is the same, but also from before this run was admitted, unless it is known to have forgotten something. The leader
+// that it elected counts it at once.
+func (n *Node) Counted() wire.Mark { return n.counted }
+
 // noteAcknowledged must be called only while the hard state is durable.
 func (n *Node) noteAcknowledged(match wire.Position) {
 	mark := wire.Mark{Term: n.hard.Term, End: match}
-	if n.hard.Standing == wire.Proven && match != 0 && mark != n.acknowledged && n.log.Passes(mark) {
-		n.acknowledged = mark
+	if match == 0 || mark == n.acknowledged || !n.log.Passes(mark) {
+		return
+	}
+	if n.hard.Standing == wire.Proven {
+		n.acknowledged, n.counted = mark, mark
+	} else if n.isUnaccused() {
+		n.counted = mark
 	}
 }
 

@@ -12,7 +12,10 @@ func (r *Replica) Anchor() store.Anchor { return r.anchor }
 // advanceAnchor follows the node even backwards. That happens only once a disk from a lost history has been rebuilt.
 func (r *Replica) advanceAnchor() {
 	if reached := r.node.Acknowledged(); reached != (wire.Mark{}) {
-		r.anchor.Reached = reached
+		r.anchor.Reached, r.anchor.Held = reached, reached
+	}
+	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
+		r.anchor.Held = counted
 	}
 	if expelled := r.node.Expelled(); expelled != nil && expelled.Removed {
 		r.anchor.Removed = true

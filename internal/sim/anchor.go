@@ -13,12 +13,16 @@ import (
 func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
 		ack, isAck := envelope.Body.(*wire.Ack)
-		if !isAck || envelope.Standing != wire.Proven {
+		if !isAck || envelope.Standing == wire.Lost {
 			continue
 		}
+		anchored := effects.Anchor.Reached
+		if envelope.Standing == wire.Unproven { // It counts if it elected the leader.
+			anchored = effects.Anchor.Held
+		}
 		acked := w.ledger.MarkAt(envelope.Term, ack.Match)
-		if acked.Term == envelope.Term && acked.Compare(effects.Anchor.Reached) > 0 {
-			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, effects.Anchor.Reached)
+		if acked.Term == envelope.Term && acked.Compare(anchored) > 0 {
+			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, anchored)
 		}
 	}
 }
@@ -29,8 +33,9 @@ func (n *node) isBehindAnchor() bool {
 	if err != nil || survey == nil {
 		return false
 	}
-	anchored, hard := n.Anchor().Reached, survey.Manifest.Hard.Restarted(survey.Last)
-	return anchored.Compare(hard.Reached) > 0 || hard.Term == anchored.Term && survey.Last.Term < anchored.Term
+	anchor, hard := n.Anchor(), survey.Manifest.Hard.Restarted(survey.Last)
+	lacksFrame := hard.Term <= anchor.Held.Term && anchor.Held.Compare(survey.Last) > 0
+	return lacksFrame || anchor.Reached.Compare(hard.Reached) > 0
 }
 
 // loseAnchor leaves the disk as it is, but nobody can know that.

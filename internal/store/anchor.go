@@ -20,6 +20,9 @@ type Anchor struct {
 	ID uint64
 	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
 	Reached wire.Mark
+	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
+	// the leader, and it may never hear of its admission.
+	Held wire.Mark
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
 }
@@ -28,6 +31,7 @@ type Anchor struct {
 func (a *Anchor) Fields(c *wire.Codec) {
 	wire.Uint(c, &a.ID)
 	a.Reached.Fields(c)
+	a.Held.Fields(c)
 	c.Bool(&a.Removed)
 }
 
@@ -35,8 +39,15 @@ func (a *Anchor) Fields(c *wire.Codec) {
 // later term can have taken the anchor's frame out of the log. Positions alone would not tell: an old disk may have a longer
 // tail, which the anchor's leader then cut off.
 func (a Anchor) Accuses(hard raft.HardState, last wire.Mark) bool {
-	lacksFrame := hard.Term <= a.Reached.Term && a.Reached.Compare(last) > 0
-	return lacksFrame || a.Reached.Compare(hard.Reached) > 0
+	lacks := func(frame wire.Mark) bool { return hard.Term <= frame.Term && frame.Compare(last) > 0 }
+	return lacks(a.Reached) || lacks(a.Held) || a.Reached.Compare(hard.Reached) > 0
+}
+
+func (a Anchor) furthest() wire.Mark {
+	if a.Held.Compare(a.Reached) > 0 {
+		return a.Held
+	}
+	return a.Reached
 }
 
 // AnchorsFolder is where the archive has copies of anchors. It is apart from the clusters' folders, which hold only their logs.
@@ -60,12 +71,12 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
 	case m.Hard.Standing == wire.Lost:
-		if anchor.Accuses(m.Hard, m.Hard.Held) || m.AnchorID != anchor.ID {
+		if anchor.Accuses(m.Hard, m.lastHeld()) || m.AnchorID != anchor.ID {
 			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
 		}
 	case anchor.Accuses(m.Hard, m.Floor):
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
-			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Reached)
+			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.furthest())
 		m.Hard.Standing = wire.Lost
 	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
@@ -75,6 +86,14 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	}
 	m.AnchorID = anchor.ID
 	return anchor
+}
+
+// lastHeld is the furthest that a damaged log is known to have reached. It may have grown again since the damage.
+func (m *Manifest) lastHeld() wire.Mark {
+	if m.Floor.Compare(m.Hard.Held) > 0 {
+		return m.Floor
+	}
+	return m.Hard.Held
 }
 
 // Standing is the one that the replica starts with.

@@ -54,7 +54,7 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 }
 
 // Mirror copies the anchor to the archive as it changes, and once more when the context ends. It leaves the copy alone until
-// the anchor first changes, since Recall may have missed a better one.
+// this run is admitted, since Recall may have missed a better one.
 func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logger) {
 	mirrored := f.current().anchor
 	for failing := false; ctx.Err() == nil; {
@@ -63,7 +63,7 @@ func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logg
 		case <-time.After(timing.AnchorArchivePause):
 		}
 		latest := f.current()
-		if latest.anchor == mirrored {
+		if latest.anchor.Reached == mirrored.Reached && latest.anchor.Removed == mirrored.Removed {
 			continue
 		}
 		err := putUntil(ctx, archive, latest)
