@@ -20,3 +20,6 @@ only if its anchor had not yet passed the image, and requires the anchor to cove
 
 **The cost.** That of the anchor. With an archive, one small object for each replica is replaced every second while the log grows, and a start or a stop
 waits up to a second for an archive that hangs.
+
+**Review.** An independent review lost entries to the rollback of a disk alone, which the checker excused, and found that the archive's copy was
+ignored for any image from before the present anchor. Both are fixed: see [anchor-review.md](anchor-review.md).

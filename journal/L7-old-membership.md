@@ -16,7 +16,7 @@ has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` onl
 - The verdict "missing" is not saved, but reached anew at each start. So putting the file back undoes it, and so does `tideline vouch`.
 - The default place is on another device if one can be found. The usual data directory is a folder on a volume, so a file beside it would be in the same snapshot.
 - `found` does not reset an anchor of the same cluster. A replica that is founded again is then behind it, and is rebuilt.
-- A replica that cannot save its anchor stops, as it does when its disk fails. Lack of room is waited out with a warning.
+- A replica that cannot save its anchor stops, as it does when its disk fails. A hung or full device holds back its log.
 
 **The tests.** The scenarios `old-machines-boot-first`, `old-machines-of-a-smaller-cluster`, `removed-replica-boots-again` and
 `anchor-goes-missing`; drawn seeds open with such stories too. `test/anchor_test.go` has real processes. The planted bugs `anchor-ignored`,
@@ -26,5 +26,7 @@ has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` onl
 take some of its time. One more field in the manifest and in `Status`. A lost anchor now counts as a lost disk, so three of them stop the cluster until the operator
 vouches. A directory from an earlier release is taken on trust once.
 
-**What is left.** Machines that are rolled back with their anchors: see the README. A replica that counts only because it elected the leader moves its
-anchor once it is admitted, which is a heartbeat after the first commit. The refusal of risky growth stays for their sake.
+**What is left.** Machines that are rolled back with their anchors: see the README. The refusal of risky growth stays for their sake.
+
+**Review.** An independent review found three rollbacks that passed unnoticed outside the README's exception, and two ways to stop a cluster by
+ordinary work. All are fixed: see [anchor-review.md](anchor-review.md).

@@ -13,3 +13,6 @@ the older one stops, and one of the later ignores that run from then on, terms a
 
 **The cost.** A field in `Pulse` and in `Expel`. One holder of later voters stops a whole quorum that has resumed without them, even if its own
 majority never returns. The operator must then choose a history, which is better than more appends to the wrong one.
+
+**Review.** An independent review read the rule against expulsions, late envelopes and outlines that are cut short, and found no fault. Forks
+between memberships of equal age still follow the rule of evidence.

@@ -13,3 +13,5 @@ that a fork which it still causes is seen. The simulator draws the fault again.
 **The tests.** The scenario `sole-voter-restored`, a third of the seeds with one replica, and the planted bug `sole-voter-hears-nobody`.
 
 **The cost.** A sole voter whose config lists a member that is down waits, and says why. Each restart of a cluster of one uses about 8,000 terms.
+
+**Review.** An independent review found no fault. A machine whose config is rolled back with it knows of nobody, which is the README's exception.

@@ -67,6 +67,39 @@ func TestArchiveGivesAwayTheRollbackOfAWholeMachine(t *testing.T) {
 	})
 }
 
+// The image knows nothing of the anchor that signs the archive's copy. Nor would one from a release without anchors.
+func TestArchiveGivesAwayAnImageFromBeforeTheLatestAnchor(t *testing.T) {
+	c := startCluster(t)
+	victim := c.Node(3)
+	c.whole(victim)
+	image := c.image(victim)
+	victim.Kill()
+	must(t, os.Remove(anchorOf(victim)))
+	must(t, os.RemoveAll(archivedAnchorOf(victim)))
+	c.start(victim)
+	c.whole(victim)
+	eventually(t, "the archive has the new anchor", func() bool {
+		_, err := os.Stat(archivedAnchorOf(victim))
+		return err == nil
+	})
+	c.Kill()
+
+	eventually(t, "the old machine starts with an answer from the archive", func() bool {
+		victim.Kill()
+		c.rollBackDisk(victim, image)
+		c.overwrite(anchorOf(victim), image+".anchor")
+		return victim.Start() == nil && c.status(victim).Standing == wire.Lost
+	})
+	victim.Kill()
+
+	// The copy may have been forged, so the verdict lasts no longer than it does.
+	must(t, os.Remove(archivedAnchorOf(victim)))
+	c.start(victim)
+	if standing := c.status(victim).Standing; standing != wire.Unproven {
+		t.Errorf("without the copy the disk is %v", standing)
+	}
+}
+
 func TestDisksWithoutAnchorsCountOnlyOnTheOperatorsWord(t *testing.T) {
 	c := startCluster(t)
 	nodes := c.Nodes()
@@ -76,6 +109,7 @@ func TestDisksWithoutAnchorsCountOnlyOnTheOperatorsWord(t *testing.T) {
 	for _, node := range nodes {
 		must(t, os.Remove(anchorOf(node)))
 	}
+	run(t, "", "vouch", "--config", nodes[0].ConfigPath, risk).fails(1, "start it once")
 	for range 2 { // The anchor that the first start makes must not speak for the disk.
 		c.start(nodes...)
 		for _, node := range nodes {

@@ -21,7 +21,7 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		if archive := m.devices.prompt.Archive; archive != nil {
 			m.anchor.Recall(archive, log)
 		}
-		config.Anchor = &m.anchor.Found
+		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
 	}
 	core, err := replica.Open(config, m.devices.prompt.Disk, freshSeed())
@@ -89,6 +89,13 @@ func Vouch(settings config.Config) (string, error) {
 		return "", err
 	}
 	defer directory.Close()
+	// A file made here could be in a place, or belong to a user, that the replica cannot use. It would then not start at all.
+	if path, err := anchor.Path(settings); err != nil {
+		return "", err
+	} else if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("%w. The replica makes that file as it starts, so start it once. If it logs another path "+
+			"as 'anchored', set anchor_file to that", err)
+	}
 	file, err := anchor.Open(settings)
 	if err != nil {
 		return "", err

@@ -23,6 +23,8 @@ type Config struct {
 	// Anchor is the latest that the driver has kept of earlier runs, and is zero if that is missing. It is nil only for
 	// a relay, on which nothing rests, and for a driver whose disks are never rolled back.
 	Anchor *store.Anchor
+	// OtherAnchor is what the archive says of a different anchor of this replica, if anything.
+	OtherAnchor store.Anchor
 	// AnchorSharesDevice is only passed on to the operator.
 	AnchorSharesDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.

@@ -47,6 +47,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}
 	if config.Anchor != nil {
 		r.anchor = recovered.CheckAnchor(*config.Anchor, freshAnchorID(seed), &r.board)
+		recovered.CheckOtherAnchor(config.OtherAnchor, &r.board)
 	}
 	hard := recovered.Manifest.Hard
 	hard.Standing = recovered.Standing()

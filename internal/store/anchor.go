@@ -88,6 +88,24 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	return anchor
 }
 
+// CheckOtherAnchor follows CheckAnchor. It holds the directory against what the archive says of a different anchor of this
+// replica. A machine's image may be from before the replica had any, or the replica may since have been rebuilt elsewhere.
+// Nothing proves who wrote that, so the verdict is as for a missing anchor: it is reached anew at each start.
+func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
+	m := &r.Manifest
+	if !other.Removed && !other.Accuses(m.Hard, m.lastHeld()) {
+		return
+	}
+	m.Hard.Held = wire.Mark{}
+	if r.Standing() == wire.Lost {
+		return
+	}
+	board.Warn(notice.DiskRolledBack, "this machine is old: it holds the log to %v, but the archive's %s shows that the replica "+
+		"went on without it, to %v; it will not vote or answer readers until the others have a leader that admits it",
+		m.Floor, AnchorName(Owner{Cluster: m.Cluster, Node: m.Node}), other.furthest())
+	r.newAnchorID = m.AnchorID
+}
+
 // lastHeld is the furthest that a damaged log is known to have reached. It may have grown again since the damage.
 func (m *Manifest) lastHeld() wire.Mark {
 	if m.Floor.Compare(m.Hard.Held) > 0 {

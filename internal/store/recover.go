@@ -28,7 +28,7 @@ type Recovered struct {
 	Unreadable error
 	Former     Checkpoint
 
-	newAnchorID    uint64 // Not 0 if the anchor that the manifest names is missing.
+	newAnchorID    uint64 // Not 0 if the anchor that the manifest names is missing, or another accuses the disk.
 	generationFile generationFile
 }
 

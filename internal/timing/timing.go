@@ -117,6 +117,8 @@ const (
 	AnchorWritePause   = 5 * time.Millisecond
 	AnchorSyncPause    = 50 * time.Millisecond
 	AnchorArchivePause = time.Second
+	// AnchorLagLimit is how long a change may go unsynced before the log waits for it.
+	AnchorLagLimit = time.Second
 	// AnchorArchiveWait is how long a start or a stop waits for the archive's copy.
 	AnchorArchiveWait = time.Second
 )

@@ -5,13 +5,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tideline/internal/config"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -131,6 +136,69 @@ func TestTheArchivesCopyCountsOnlyIfThisMachineSignedIt(t *testing.T) {
 		if f.Found != want {
 			t.Errorf("a copy signed with %d gave %+v", signer, f.Found)
 		}
+		if isOthers := signer != at(1).ID; isOthers != (f.Other.Reached == at(2).Reached) {
+			t.Errorf("a copy signed with %d gave %+v as another anchor", signer, f.Other)
+		}
 		f.Close()
+	}
+}
+
+func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
+	for _, fault := range []string{"hung", "full"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := open(t, settingsIn(t))
+			var broken atomic.Bool
+			f.syncData = func(*os.File) error {
+				for broken.Load() && fault == "hung" {
+					time.Sleep(time.Millisecond)
+				}
+				if broken.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			ctx, stop := context.WithCancelCause(t.Context())
+			go f.Keep(ctx, stop, quiet)
+			const flushTime = 10 * time.Millisecond
+			var flushes atomic.Int64
+			go func() {
+				for ctx.Err() == nil {
+					time.Sleep(flushTime)
+					f.AwaitDevice()
+					f.Set(at(wire.Position(flushes.Add(1))))
+				}
+			}()
+			flowsFor := func() time.Duration {
+				before := flushes.Load()
+				time.Sleep(5 * time.Second)
+				synctest.Wait()
+				return time.Duration(flushes.Load()-before) * flushTime
+			}
+
+			if flowed := flowsFor(); flowed != 5*time.Second {
+				t.Errorf("with a sound device the log flowed for only %v", flowed)
+			}
+			broken.Store(true)
+			if flowed := flowsFor(); flowed > timing.AnchorLagLimit+2*flushTime {
+				t.Errorf("with a %s device the log flowed for %v", fault, flowed)
+			}
+			broken.Store(false)
+			if flowed := flowsFor(); flowed < 4*time.Second {
+				t.Errorf("once a %s device had recovered the log flowed for only %v", fault, flowed)
+			}
+			stop(nil)
+			time.Sleep(time.Second) // For the goroutines to end.
+		})
+	}
+}
+
+func TestAnAnchorGoesNowhereShorterLivedThanItsData(t *testing.T) {
+	inContainer := func(path string) bool { return !strings.HasPrefix(path, "/volume") }
+	places := []string{"/volume.d/7-1.anchor", "/root/7-1.anchor"}
+	if got := lastingPlaces(slices.Clone(places), "/volume", inContainer); !slices.Equal(got, places[:1]) {
+		t.Errorf("for data on a volume it may go to %v", got)
+	}
+	if got := lastingPlaces(slices.Clone(places), "/tmp/data", inContainer); !slices.Equal(got, places) {
+		t.Errorf("for data in the container it may go only to %v", got)
 	}
 }

@@ -17,8 +17,9 @@ import (
 // A copy of the anchor in the archive outlives the rollback of a whole machine. It is only a help: the archive may be down,
 // and promise 5 cannot wait for it.
 //
-// Whoever can write to the archive must not be able to make every disk count as lost. So the copy is signed with the anchor's
-// ID, which it leaves out, and which only the machine knows.
+// Whoever can write to the archive must not be able to make every disk count as lost for good. So the copy is signed with the
+// anchor's ID, which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be forged. But it
+// may also be from a later anchor than this machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor).
 
 // seal is the record without its ID, followed by its signature.
 func seal(r record) []byte {
@@ -29,11 +30,9 @@ func seal(r record) []byte {
 	return signer.Sum(data)
 }
 
-// Recall brings Found up to the archive's copy, if that is further along and comes in time.
+// Recall brings Found up to the archive's copy, if that is further along and comes in time. A copy that another anchor signed
+// goes to Other instead.
 func (f *File) Recall(archive store.Archive, log *slog.Logger) {
-	if f.Found.ID == 0 {
-		return
-	}
 	owner := f.current().owner
 	data, err := briefly(func() ([]byte, error) { return archive.Get(store.AnchorName(owner), 0, wire.BlockBytes) })
 	if errors.Is(err, store.ErrNotFound) {
@@ -43,8 +42,13 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 		return
 	}
 	copied, whole := decode(data, owner)
-	copied.anchor.ID = f.Found.ID
-	if !whole || !hmac.Equal(data, seal(copied)) {
+	if !whole {
+		return
+	}
+	signed := copied
+	signed.anchor.ID = f.Found.ID
+	if f.Found.ID == 0 || !hmac.Equal(data, seal(signed)) {
+		f.Other = copied.anchor
 		return
 	}
 	if copied.anchor.Reached.Compare(f.Found.Reached) > 0 {

@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"tideline/internal/config"
 	"tideline/internal/host/disk"
 	"tideline/internal/store"
+	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -73,13 +75,19 @@ func decode(data []byte, owner store.Owner) (r record, whole bool) {
 type File struct {
 	// Found is what the file held when it was opened. It is zero if that was nothing whole, or another replica's.
 	Found store.Anchor
+	// Other is the archive's copy of some other anchor of this replica, or zero. See Recall.
+	Other store.Anchor
 
 	file      *os.File
+	syncData  func(*os.File) error
 	nextBlock int64 // Of the two that are synced, the one that holds the older record.
 
 	mutex  sync.Mutex
 	latest record
 	bells  []chan struct{} // Of the goroutines that write it.
+	// unsyncedSince is no later than the oldest change that is not yet durable. It is zero if there is none.
+	unsyncedSince time.Time
+	caughtUp      sync.Cond
 }
 
 // Open reads the configured replica's anchor file. If there is none it makes a blank one, so that later writes need no room.
@@ -88,7 +96,8 @@ func Open(settings config.Config) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}}
+	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}, syncData: disk.SyncData}
+	f.caughtUp.L = &f.mutex
 	if err := f.open(path); err != nil {
 		f.file.Close()
 		return nil, fmt.Errorf("the anchor %s cannot be used: %w. Set anchor_file to a file that is this replica's alone, "+
@@ -151,6 +160,9 @@ func (f *File) Set(anchor store.Anchor) {
 	if anchor == f.latest.anchor {
 		return
 	}
+	if f.unsyncedSince.IsZero() {
+		f.unsyncedSince = time.Now()
+	}
 	f.latest.serial++
 	f.latest.anchor = anchor
 	for _, bell := range f.bells {
@@ -171,9 +183,34 @@ func (f *File) Save(anchor store.Anchor) error {
 }
 
 // Sync is Save of the latest anchor that was set.
-func (f *File) Sync() error { return f.writeSynced(f.current()) }
+func (f *File) Sync() error {
+	began := time.Now()
+	r := f.current()
+	if err := f.writeSynced(r); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.unsyncedSince = began
+	if r.serial == f.latest.serial {
+		f.unsyncedSince = time.Time{}
+	}
+	f.caughtUp.Broadcast()
+	return nil
+}
 
-func (f *File) writeQuickly(r record) error {
+// AwaitDevice blocks while the anchor's device is hung or full. What the replica acknowledged meanwhile could be rolled back
+// unnoticed, so its log must stand still too, as if the data disk had hung.
+func (f *File) AwaitDevice() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for !f.unsyncedSince.IsZero() && time.Since(f.unsyncedSince) > timing.AnchorLagLimit {
+		f.caughtUp.Wait()
+	}
+}
+
+func (f *File) writeQuickly() error {
+	r := f.current()
 	_, err := f.file.WriteAt(r.encode(), quickBlock*wire.BlockBytes)
 	return err
 }
@@ -182,7 +219,7 @@ func (f *File) writeSynced(r record) error {
 	if _, err := f.file.WriteAt(r.encode(), f.nextBlock*wire.BlockBytes); err != nil {
 		return err
 	}
-	if err := disk.SyncData(f.file); err != nil {
+	if err := f.syncData(f.file); err != nil {
 		return err
 	}
 	f.nextBlock = 1 - f.nextBlock

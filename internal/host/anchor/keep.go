@@ -14,9 +14,10 @@ import (
 
 // Keep writes what Set is given, until the context ends. It stops the replica if that fails, since an anchor that stands
 // still would let a rollback pass. Lack of room is waited out, as it is on the data disk, which may be the same one.
+// AwaitDevice holds the log back meanwhile.
 func (f *File) Keep(ctx context.Context, stop context.CancelCauseFunc, log *slog.Logger) {
 	warnOnce := sync.OnceFunc(func() {
-		log.Warn("no room to save the anchor, so a rollback of this disk may go unnoticed", "anchor", f.Name())
+		log.Warn("no room to save the anchor, so this replica takes no entries until there is", "anchor", f.Name())
 	})
 	failed := func(err error) {
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
@@ -25,12 +26,12 @@ func (f *File) Keep(ctx context.Context, stop context.CancelCauseFunc, log *slog
 		}
 		stop(fmt.Errorf("the anchor %s could not be saved, so a rollback of this disk would go unnoticed: %w", f.Name(), err))
 	}
-	watched := func(r record) error {
+	watched := func() error {
 		const patience = 10 * time.Second
 		defer time.AfterFunc(patience, func() {
-			log.Warn("the anchor's device has hung, so a rollback of this disk may go unnoticed", "anchor", f.Name())
+			log.Warn("the anchor's device has hung, so this replica takes no entries until it answers", "anchor", f.Name())
 		}).Stop()
-		return f.writeSynced(r)
+		return f.Sync()
 	}
 	var writers sync.WaitGroup
 	writers.Go(func() { f.repeat(ctx, timing.AnchorWritePause, f.writeQuickly, failed) })
@@ -39,7 +40,7 @@ func (f *File) Keep(ctx context.Context, stop context.CancelCauseFunc, log *slog
 }
 
 // repeat writes the anchor whenever it has changed, and rests after each time.
-func (f *File) repeat(ctx context.Context, pause time.Duration, write func(record) error, failed func(error)) {
+func (f *File) repeat(ctx context.Context, pause time.Duration, write func() error, failed func(error)) {
 	changed := f.subscribe()
 	for {
 		select {
@@ -47,7 +48,7 @@ func (f *File) repeat(ctx context.Context, pause time.Duration, write func(recor
 			return
 		case <-changed:
 		}
-		if err := write(f.current()); err != nil {
+		if err := write(); err != nil {
 			failed(err)
 			ring(changed)
 		}

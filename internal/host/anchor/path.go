@@ -17,6 +17,7 @@ import (
 // Path is where a replica keeps its anchor. Unless its config says, that is one of three places: beside the data directory,
 // beside the config, or in the user's directory for state. An anchor that exists stays where it is. A new one goes to the first
 // place that is on another lasting device than the data, or failing that, to the first that can be written.
+// It never goes to a place that is shorter-lived than the data.
 func Path(settings config.Config) (string, error) {
 	data, err := filepath.Abs(settings.DataDir)
 	if err != nil {
@@ -29,7 +30,21 @@ func Path(settings config.Config) (string, error) {
 		}
 		return path, err
 	}
-	return choose(defaultPlaces(settings, data), func(path string) bool { return isApart(path, data) }), nil
+	places := lastingPlaces(defaultPlaces(settings, data), data, func(path string) bool { return isFleeting(nearest(path)) })
+	if len(places) == 0 {
+		return "", errors.New("every default place for the anchor is in memory or in a container's own layer, where it would go " +
+			"missing while the data lasts. Set anchor_file to a file on a volume, outside data_dir and if possible on another device")
+	}
+	return choose(places, func(path string) bool { return isApart(path, data) }), nil
+}
+
+// lastingPlaces leaves out those where an anchor would go missing whenever the container or the machine is started afresh.
+// Nobody would notice while the replicas restart one at a time, and the first power cut would stop the cluster.
+func lastingPlaces(places []string, data string, isFleeting func(string) bool) []string {
+	if isFleeting(data) {
+		return places
+	}
+	return slices.DeleteFunc(places, isFleeting)
 }
 
 func defaultPlaces(settings config.Config, data string) []string {
@@ -96,8 +111,8 @@ func SharesDevice(one, other string) bool {
 	return unix.Stat(nearest(one), &first) == nil && unix.Stat(nearest(other), &second) == nil && first.Dev == second.Dev
 }
 
-// isApart reports whether an anchor at the path would outlive a rollback of the data, and last just as long as the data. One in
-// memory or in a container's own layer would go missing at each restart, and one for data that is there would be left behind.
+// isApart reports whether an anchor at a lasting path would outlive a rollback of the data. One for data that is in memory or in
+// a container's own layer would be left behind.
 func isApart(path, data string) bool {
-	return !SharesDevice(path, data) && !isFleeting(nearest(path)) && !isFleeting(nearest(data))
+	return !SharesDevice(path, data) && !isFleeting(nearest(data))
 }
