@@ -4,7 +4,8 @@
 when they heard of their admission. If that news was lost, a disk that was then rolled back by itself passed for intact, and acknowledged entries
 were lost. The checker excused it. The anchor now has a second mark, for every acknowledgement that may count, and the checker demands it. One mark would
 not do: `Reached` stands still on a disk that is not admitted, so an intact one would be accused. The scenario `rollback-before-admission` lost
-entries on 18 of 20 seeds. It costs a field in the anchor's record.
+entries on 18 of 20 seeds. Seeds 378 and 384 then showed that a snapshot of the true history can replace what was acknowledged in a doomed term, so a replica
+now leaves that term first (`snapshot-ends-a-doomed-term`). It costs a field in the anchor's record.
 
 **A hung or full anchor device only warned.** The replica went on acknowledging, so a rollback of any length could pass. Now a write of the log is not
 reported done while the anchor is over a second late, and the replica is treated as one whose disk has hung. With the anchors of three real replicas on a frozen file

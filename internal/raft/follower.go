@@ -270,6 +270,7 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 			})
 			n.setAside(dropped, base.Mark.Term, base.NewlyUnconfirmed)
 		}
+		n.leaveContradictedTerm(base.Mark)
 		*n.log, replaced = *NewLog(base, nil, 0), true
 		n.joinedAt = base.Mark.End
 		if _, standing := n.role.(*candidate); standing {
@@ -280,6 +281,15 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 		f.joined(base.Mark, replaced)
 	}
 	return replaced
+}
+
+// leaveContradictedTerm is for a snapshot of an earlier term that replaces frames of this one, whose leader must have been elected
+// after a rollback. What a replica acknowledges in a term stays in its log for that term, or its anchor would accuse an intact disk.
+func (n *Node) leaveContradictedTerm(base wire.Mark) {
+	if n.log.Last().Term == n.hard.Term && base.Term < n.hard.Term && !n.config.ID.IsRelay() {
+		n.enterTerm(n.hard.Term+1, 0)
+		n.becomeFollowerKeepingDeadline()
+	}
 }
 
 // joined acknowledges a snapshot if it is known to lie on the leader's log. Otherwise the leader's next empty Replicate
