@@ -62,12 +62,15 @@ unit:
 	go test -timeout 30m $(PURE)
 	go test -timeout 30m -p 1 $(REAL)
 
+# Neither these nor their tests start a goroutine, so the race detector would only make them ten times as slow. `unit` runs them.
+ONE_GOROUTINE = tideline/internal/sim/explore tideline/internal/rescue
+
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
 # for each large buffer, and the page faults that follow took a third of a VM's working time.
 race: export GORACE += clear_shadow_mmap_threshold=134217728
 race:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 30m $(PURE)
+	go test -race -short -timeout 30m $(filter-out $(ONE_GOROUTINE),$(PURE))
 	go test -race -short -timeout 30m -p 1 $(REAL)
 else
 	@echo "NOT RUN: the race detector needs a C compiler"

@@ -261,3 +261,8 @@ long as the test lasts, where the first such answer used to fail it. No promise 
 
 That review made three changes of its own. The watchdog's tests of holding a connection set their own time limits, with the same assertions.
 `TestAnchorGivesAwayAnUnwitnessedRollback` asks for the status again if a replica took over a second to answer. And two stories of `trickle.txt` have one more move ([H5](H5-work-that-advances.md)).
+
+## The race detector and two packages of one goroutine
+
+`make race` leaves out `internal/sim/explore` and `internal/rescue`, which took 12 and 6 minutes under it. Neither they nor their tests have a `go`
+statement, and `make unit` still runs all of their tests unchanged. The explorer has about three times as many states as it had at 8a85178.
