@@ -199,6 +199,8 @@ An independent review agrees with these reasons: each old expectation was a succ
 archive a marker first. The second requires that the marker is all that the archive has, where it required that it had nothing.
 The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is where deletion is decided, and `no-scrub` follows a renamed call.
 An independent review finds all four as strict. Without a marker the second test would fail its upload for the wrong reason, and so show nothing.
+That review found that `TestUploadsToACopyOfTheArchiveAreMadeAgain` passed without the check before a drop: the replica with the copy led each time, and so
+uploaded nothing. Two replicas now have copies at once. The assertion is the same, and it fails without the check.
 
 ## The generation file
 

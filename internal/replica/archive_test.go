@@ -127,15 +127,14 @@ func TestUploadsToACopyOfTheArchiveAreMadeAgain(t *testing.T) {
 	c.retain(2, false, 0, 1, 2)
 	c.restart(0, 1, 2)
 	c.grow(4)
-	for _, odd := range []int{1, 2} { // One of them does not lead, and so gets orders.
-		c.archives = [3]*disk.Archive{shared, shared, shared}
+	for _, odd := range []int{1, 2} { // At least one of them does not lead, and so gets orders.
 		c.archives[odd] = disk.NewArchive(2)
 		for _, name := range shared.Names() {
 			check(t, c.archives[odd].Put(name, shared.Stored(name, 0, math.MaxInt)))
 		}
-		c.restart(0, 1, 2)
-		c.grow(wire.Segment(4 + 6*odd))
 	}
+	c.restart(0, 1, 2)
+	c.grow(16)
 	c.expectDroppedAreIn(shared, 14)
 }
 
