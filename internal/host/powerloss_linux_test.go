@@ -57,6 +57,7 @@ func serveAlone(t *testing.T, root string, direct bool) config.Config {
 	}
 	settings.Members = []config.Member{settings.Member}
 	settings.DataDir = filepath.Join(root, "data")
+	settings.AnchorFile = filepath.Join(t.TempDir(), "anchor") // By default it could go to the home directory.
 	settings.DirectIO = direct
 	settings.SegmentMB = 1
 	settings.RetainMB = 1

@@ -107,13 +107,13 @@ func TestInitAndAddHostMakeAClusterThatWorks(t *testing.T) {
 		text := fmt.Appendf(nil, "pid_file = 'node-%d.pid'\n%s", id, localtest.Get(os.ReadFile(path(id)))(t))
 		localtest.Must(t, os.WriteFile(path(id), text, 0o600))
 	}
-	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--relays", host(5), "--dir", dir, "--data-dir", ".")
+	advice := succeed(t, nil, "init", host(1), host(2), host(3), "--relays", host(5), "--dir", dir, "--data-dir", ".", "--anchor-dir", ".")
 	succeed(t, nil, "add-host", host(6), "--relay", "--dir", dir, "--data-dir", ".")
 	addPIDFile(1001)
 	addPIDFile(1002)
 	succeed(t, nil, "add-host", host(7), "--gateway", "--dir", dir, "--data-dir", ".")
 	addPIDFile(9001)
-	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".")
+	succeed(t, nil, "add-host", host(4), "--dir", dir, "--data-dir", ".", "--anchor-dir", ".")
 	if code, _, _ := run(t, nil, "", "init", host(1), "--dir", dir); code != 2 {
 		t.Errorf("a second init in the same directory exits with %d", code)
 	}
