@@ -29,6 +29,7 @@ func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
 	if standing := c.status(nodes[2]).Standing; standing != wire.Lost {
 		t.Fatalf("the disk is behind its anchor, and is %v", standing)
 	}
+	c.notices(nodes[2], notice.DiskRolledBack)
 	must(t, nodes[2].Stop())
 	run(t, "", "vouch", "--config", nodes[2].ConfigPath, risk).fails(1, "nobody can vouch")
 
@@ -65,6 +66,7 @@ func TestArchiveGivesAwayTheRollbackOfAWholeMachine(t *testing.T) {
 		c.overwrite(anchorOf(victim), image+".anchor")
 		return victim.Start() == nil && c.status(victim).Standing == wire.Lost
 	})
+	c.notices(victim, notice.DiskRolledBack)
 }
 
 // The image knows nothing of the anchor that signs the archive's copy. Nor would one from a release without anchors.

@@ -107,6 +107,8 @@ func (c cluster) rollBack(node *local.Node, image string) {
 // volume's snapshot is restored.
 func (c cluster) rollBackDisk(node *local.Node, image string) {
 	c.t.Helper()
+	// A snapshot takes names back too. Without that, this would be a copy over the files, which gives itself away.
+	must(c.t, os.Rename(c.generationFile(node.Config.DataDir), filepath.Join(node.Config.DataDir, filepath.Base(c.generationFile(image)))))
 	files, err := os.ReadDir(node.Config.DataDir)
 	must(c.t, err)
 	for _, file := range files {
@@ -117,6 +119,15 @@ func (c cluster) rollBackDisk(node *local.Node, image string) {
 			must(c.t, os.Remove(path))
 		}
 	}
+}
+
+func (c cluster) generationFile(directory string) string {
+	c.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "generation-*"))
+	if err != nil || len(paths) != 1 {
+		c.t.Fatalf("%s has the generation files %v (%v)", directory, paths, err)
+	}
+	return paths[0]
 }
 
 func (c cluster) inspect(node *local.Node) *rescue.Report {
