@@ -41,8 +41,20 @@ func (c *Caller) steer() bool {
 		c.search(slowStep)
 	case !c.takesWrites(r.peer):
 		c.visit(r.peer) // It will say when it finds a leader, but that may have crossed with its refusal.
+	case condition == queued:
+		c.revisitFailed()
 	}
 	return r.next == nil && c.takesWrites(r.peer)
+}
+
+// revisitFailed looks for nodes that have come back. A node whose connection failed is left out of comparisons for seconds.
+// Just after an outage that may be every sound one, while those that are left only claim to be saving writes.
+func (c *Caller) revisitFailed() {
+	for _, p := range c.peers {
+		if p.failure != "" && !c.aside(p) && c.due(p.askedAt+rethinkEvery) && c.mayDial() {
+			c.visit(p)
+		}
+	}
 }
 
 // condition is how well the writes on a route are going.
