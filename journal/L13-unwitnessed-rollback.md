@@ -18,6 +18,8 @@ use, `TestArchiveGivesAwayTheRollbackOfAWholeMachine`. For witnesses, the scenar
 `witness-behind-a-relay` and `false-witness`, and `TestClientsKeepARolledBackQuorumFromResuming`. The checker excuses the rollback of a disk alone
 only if its anchor had not yet passed the image, and requires the anchor to cover every acknowledgement that counts.
 
+What is left is shown by `TestAWholeMachineRolledBackWithNoWitnessLosesNothing`, which is expected to fail.
+
 **The cost.** That of the anchor. With an archive, one small object for each replica is replaced every second while the log grows, and a start or a stop
 waits up to a second for an archive that hangs.
 

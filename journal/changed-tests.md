@@ -113,12 +113,12 @@ Unless a row gives figures, the verdict comes from reading the change.
 | `largestManifest`, `ledger_test.go`, `crash_test.go`, the fake storages, `mesh_test.go`, `queue_test.go` | New fields and signatures. | As strict. |
 | `TestAUserWithManyConnectionsGetsOneUsersShare` | 11 turns, where it allowed 1,035. | Stricter. |
 | `TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser` | The huge write must get its share, and need not be the very next. | Fair. Keeping the turn for it was what starved other users. |
-| `TestAnAppendTouchesABoundedNumberOfStreams`, and `test/attack` | The limit is gone, and the attacks are over a hundred times as wide. | Fair. The tests in `wide_test.go` bound the work of one Flush, though only on a lone leader. |
+| The test of the limit on an append's streams, now `TestOnlyItsSizeLimitsTheStreamsOfAnAppend`, and `test/attack` | The limit is gone, and the attacks are over a hundred times as wide. | Fair. The tests in `wide_test.go` bound the work of one Flush, though only on a lone leader. |
 | `silenceEach` | It no longer waits for franz-go's gap between refreshes. | Stricter. |
 | the watchdog's test of new connections | They are forwarded, where they were reset. | Fair. `TestWatchdogsDoNotForwardToEachOther` keeps the reset. |
 | `TestWatchdogsDoNotForwardToEachOther` | It freezes only connections that have been answered. | Fair for what it names. A connection that is frozen between its accept and its hand-over is still not reset, and nothing tests that. |
 | `TestReplicasSendNothingToAnImpostor` | One listener serves all three cases. | As strict. |
-| `TestAReadsWindowGrowsWithTheRoundTrip` | A third case, and a heavy read's window is 200 ms of entries. | Fair. Its lower bound had slipped from 75% to 70%, and was put back. |
+| `TestAReadsWindowGrowsWithItsRateAndTheRoundTrip` | A third case, and a heavy read's window is 200 ms of entries. | Fair. Its lower bound had slipped from 75% to 70%, and was put back. |
 | `newCrowd`, in package `feed` | Its cache is a third as large. | As strict: the cache may now stretch to three times its size. |
 | both simulators' archives | A job's parallel requests overlap in time. | Fair: so do the host's. |
 | convergence | A gateway is not asked for a copy. | Fair. It must still answer every write. |
