@@ -14,4 +14,5 @@ replicas without the entries. Up to 9,532 were lost. In the simulator, voters re
 
 **Cost.** Appends wait until the holder has delivered, which on a slow link misses promise 5. The manifest gained fields.
 
-**Review.** The first plan passed 10 of 10 seeds with no loss. HOLDER
+**Review.** The first plan passed 10 of 10 seeds with no loss. On real processes the audit's `holder` and `lone-holder` lost nothing, once each at 0.3
+of their load.

@@ -18,4 +18,6 @@ for others.
 
 **Cost.** New limits. Their cost in speed was not measured.
 
-**Review.** EXPENSIVE
+**Review.** The first reproducers were refused or harmless: a bystander waited at most 104 ms, and no replica passed 790 MB. The large group had
+30,000 offsets, since 200,000 are refused. In test/attack the bystander shares the attacker's process: under `many-commits` on three cores it waited 1
+to 3 s, while one in another process waited 61 ms. **Several floods at once still pass 1.5 GiB** ([S6](S6-quotas-add-up.md)).

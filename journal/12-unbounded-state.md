@@ -12,4 +12,5 @@ Found at a6f969f, and fixed in 351f09f.
 
 **Cost.** State format 3, and commands that name their user.
 
-**Review.** STATE
+**Review.** In the first reproducers the growth was refused. With 25 large groups and two replicas killed, appends resumed in 1.3 s. No quota bounds
+the bytes that a user appends.

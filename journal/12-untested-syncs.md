@@ -14,4 +14,5 @@ test passed.
 
 **Cost.** Those tests need Linux and `ptrace`.
 
-**Review.** Three syncs were weakened again, one at a time: a file's, the data directory's and the archive's folder's. Each made a test fail.
+**Review.** Three syncs were weakened again, one at a time: a file's, the data directory's and the archive's folder's. Each made a test fail. So did
+replies that overtake, and a broken read that ends cleanly.
