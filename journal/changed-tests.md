@@ -166,6 +166,7 @@ An independent review checked the first two rows, which it did not write.
 | `rollBack` in `test/harm_test.go`, and `roll back` in the simulator | They restore the anchor with the disk. | As strict. Otherwise the anchor would give every rollback away, and the tests of sightings, evidence and witnesses could not fail. The rollback of a disk alone has tests of its own. |
 | the same, and the two below | | An independent review agrees with these verdicts. It made the checker stricter: the anchor must also cover a voter that is not yet admitted. It only added checks to the anchor's own tests. |
 | `rollBackDisk` in `test/harm_test.go` | It renames the generation file back, as a snapshot does. It used to delete it. | A directory without that file now counts as a copy, so the tests of rollbacks either failed or passed for the wrong reason. |
+| `image` in `test/harm_test.go` | It copies again if the files changed meanwhile. | SIGSTOP does not act at once, so now and then the image was of no single instant, and lacked the generation file. |
 | the simulator's rollback of a sole voter | It is no longer skipped. | Stricter. |
 | the simulator's `[[members]]` | An intact voter's config lists the present voters, and no longer machines that do not exist yet. | Fair. A sole voter now waits for those in its config. |
 

@@ -74,12 +74,26 @@ func (c cluster) notices(node *local.Node, name notice.Name) {
 // image copies a running replica's files, and its anchor, as they are at one instant.
 func (c cluster) image(node *local.Node) (path string) {
 	c.t.Helper()
-	path = c.t.TempDir()
 	must(c.t, node.Pause())
-	must(c.t, node.CopyData(path))
-	c.overwrite(path+".anchor", anchorOf(node))
+	// A signal takes a moment to stop every thread, and the disk may yet finish what they began.
+	eventually(c.t, "the files stand still while they are copied", func() bool {
+		path = c.t.TempDir()
+		before := c.namesAndManifest(node.Config.DataDir)
+		must(c.t, node.CopyData(path))
+		c.overwrite(path+".anchor", anchorOf(node))
+		return c.namesAndManifest(path) == before && c.namesAndManifest(node.Config.DataDir) == before
+	})
 	must(c.t, node.Resume())
 	return path
+}
+
+func (c cluster) namesAndManifest(directory string) string {
+	c.t.Helper()
+	files, err := os.ReadDir(directory)
+	must(c.t, err)
+	manifest, err := os.ReadFile(filepath.Join(directory, "manifest"))
+	must(c.t, err)
+	return fmt.Sprint(files, string(manifest))
 }
 
 func anchorOf(node *local.Node) string { return node.Config.AnchorFile }
