@@ -13,3 +13,5 @@ already take a new leader in the same epoch, since steering depends on that.
 **Tests.** `election_makes_no_bet_on_a_full_disk.txt` and `TestTheLeaderEpochNeverFalls`. No stock client has been run across 2^31 since the fix.
 
 **Cost.** None.
+
+**Review.** An independent review ran the first reproducer again, and it held.

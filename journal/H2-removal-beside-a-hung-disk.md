@@ -12,3 +12,5 @@ the last 1.2 s. In a quiet log the leader seals an empty frame, and the client's
 
 **Cost.** In a quiet log a change takes one more commit and one retry. A disk that hangs within 1.2 s before the change, or after it,
 still stops the smaller cluster until it answers, as any lost majority does.
+
+**Review.** An independent review saw the tests fail with `writes` switched off, and the first reproducer hold.

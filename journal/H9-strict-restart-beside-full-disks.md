@@ -10,3 +10,5 @@ looks for a wider mandate, but strict recovery switched that search off, the saf
 **Test.** The scenario `strict-restart-beside-full-disks`. On real processes appends resume after 1.3 s.
 
 **Cost.** None. Beside hung disks, which cannot vote, strict recovery still waits, as it is meant to.
+
+**Review.** An independent review saw the tests fail with the search switched off again, and the first reproducer hold.

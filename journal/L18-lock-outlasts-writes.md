@@ -11,3 +11,5 @@ the last call to end releases the lock. If the process exits first, the kernel k
 **Test.** `TestTheDirectoryStaysLockedUntilItsLastWriteHasEnded`.
 
 **Cost.** A replica cannot be started again on a hung disk until the old write has ended, as was already so after `kill -9`.
+
+**Review.** An independent review ran the first reproducer again, and it held.

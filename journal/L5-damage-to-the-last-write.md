@@ -21,3 +21,5 @@ rollback, and rehearsals flip bits in the last write too.
 under 3 ms to 4.65 ms, and Harrowgate's p99 from under 8 ms to 10.6 ms at the same rate. A client that keeps few appends in flight gets
 up to half the throughput. The figures of real machines in docs/performance.md were taken before this. No format changed. The last write
 of an older version has no floor above it until this version has started on it once.
+
+**Review.** An independent review ran the first reproducer again, and it held.

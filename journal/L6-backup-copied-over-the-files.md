@@ -25,3 +25,7 @@ copying. Restored with `--delete`, it left none, and passed for an older version
 (`TestABackupThatMissedTheGenerationFileIsNoticed`, which failed before). The cost is that a disk whose file is deleted by hand is Lost at its next start.
 
 The last second before a power cut is shown by `TestABackupFromJustBeforeAPowerCutIsNoticed`, which is expected to fail.
+A sync of the directory in every flush was tried, and cures that test. It is a third sync: a lone client's simulated median rose from 4.65 to 6.77 ms. It was not kept,
+since a volume's snapshot from the same moment would still pass, and the anchor is the defence against both.
+
+Three replicas that `a6f969f` had founded, on ext4, XFS and btrfs, were upgraded and had their power cut six times under appends, three times with full disks. None was accused, and all 2,012 entries were there.

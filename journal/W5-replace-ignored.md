@@ -8,3 +8,5 @@
 that has since gone. Anything else is refused, with what to do.
 
 **Test.** `membership_repeats_only_what_was_asked.txt`. **Cost.** None.
+
+**Review.** An independent review saw the tests fail with `checkRepeated` switched off, and the first reproducer hold.
