@@ -184,13 +184,23 @@ func (l *leader) countReplicated(held wire.Position) {
 	if held <= l.quorumHeld {
 		return
 	}
-	if l.quorumHeld != 0 {
+	if l.quorumHeld != 0 && !l.levelsInVain() {
 		l.replicatedBytes += uint64(l.log.BytesBetween(l.quorumHeld, held))
 		if !l.established() && l.mayCatchUp(0) {
 			l.monitor.CatchingUp(l.now)
 		}
 	}
 	l.quorumHeld = held
+}
+
+// levelsInVain reports whether a new leader has used up its time on a laggard, while restarted voters that do not count would
+// complete a majority for its first frame. An election would count them, so its followers must not take that for progress.
+func (l *leader) levelsInVain() bool {
+	if l.established() || l.mayCatchUp(0) {
+		return false
+	}
+	isLevel := func(p *progress) bool { return p.standing != wire.Lost && p.match > l.termStart }
+	return l.countSeats(l.log.seats, isLevel) >= majority(len(l.log.seats))
 }
 
 // quorumValue is the greatest value that a majority of the seats have reached, among those that count.
