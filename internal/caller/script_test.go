@@ -184,6 +184,8 @@ func (s *script) change(verb string, node wire.NodeID) {
 		view.Behind = s.number("behind", 0) == 1
 		view.WriteLatency = cmp.Or(s.span("latency"), view.WriteLatency)
 		view.Reading = s.number("reading", 1) == 1
+		view.Saving = s.number("saving", 0) == 1
+		view.Lossy = s.number("lossy", 0) == 1
 		if value, given := s.options["use-proxy"]; given {
 			view.UseProxy = value == "1"
 		}

@@ -140,6 +140,9 @@ func (c *Caller) fasterNode(condition condition) *peer {
 			allJudged = false
 			return false
 		}
+		if r.losesWrites() && p.view.Saving && !p.view.Lossy {
+			return true // However slow it is. What the present node takes is only its timeout.
+		}
 		best = min(best, p.expectedLatency())
 		// The time at the leader cannot be gained, though it may have fallen since this client measured it.
 		gain := min(own-p.expectedLatency(), overhead-p.roundTrip)
@@ -294,6 +297,11 @@ func (c *Caller) stuck() bool {
 // client's, and once one has been lost there is no point in waiting for it.
 func (r *route) mayBeQueued() bool {
 	return r.peer != nil && r.peer.view.Saving && !r.lostWrite
+}
+
+// losesWrites reports whether the node has lost one of this client's writes, saves nobody's, and blames its own link.
+func (r *route) losesWrites() bool {
+	return r.lostWrite && r.peer.view.Lossy && !r.peer.view.Saving
 }
 
 // tier groups the nodes by their roles. Enough relays take the followers' place. But a client that is stuck puts
