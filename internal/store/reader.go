@@ -16,6 +16,10 @@ const spanGapBytes, spanBytes = 32 << 10, 2 << 20
 // A request to the archive takes as long as a great many bytes, so wider gaps are bridged, and several go at once.
 const archiveGapBytes, spansTogether = 128 << 10, 16
 
+// archiveTries is how often the archive is asked, since it may give wrong bytes now and then. A job that gave up at the first
+// would throw away all its other requests, and have a sound segment taken for lost.
+const archiveTries = 3
+
 // ErrTryArchive asks for the read to be repeated with a new Reader that may use the archive.
 var ErrTryArchive = errors.New("the read needs the archive")
 
@@ -76,6 +80,10 @@ type span struct {
 	tried    bool
 	pieces   [][]byte
 	err      error
+}
+
+func (s *span) gotWrongBytes() bool {
+	return s.pieces == nil && (s.err == nil || errors.Is(s.err, ErrDamaged))
 }
 
 // nextSpans gives several only if the archive alone has them, and they can be asked for together.
@@ -159,10 +167,13 @@ func (r *Reader) fetchSpan(s *span, check index.Check) error {
 	if !s.tried {
 		s.get(r.Archive.Medium(r.Devices.Archive), check)
 	}
+	for try := 1; try < archiveTries && s.gotWrongBytes(); try++ {
+		s.get(r.Archive.Medium(r.Devices.Archive), check)
+	}
 	if s.pieces != nil {
 		return nil
 	}
-	if s.err == nil || errors.Is(s.err, ErrDamaged) {
+	if s.gotWrongBytes() {
 		return r.lose(segment, cmp.Or(s.err, ErrDamaged))
 	}
 	return fmt.Errorf("segment %d in the archive: %w", segment, s.err)
@@ -182,7 +193,6 @@ type Scanner struct {
 
 // Frames asks the archive a few times, since it may give wrong bytes now and then, and what is taken for lost is remembered.
 func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
-	const tries = 3
 	segment := from.Segment()
 	rest := Range{From: s.GivenUp.Skip(from), To: (segment + 1).Start()}
 	if rest.From >= rest.To {
@@ -196,7 +206,7 @@ func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 	if segment >= s.Archived || s.Devices.Archive == nil {
 		return nil, fmt.Errorf("segment %d on this replica: %w", segment, ErrDamaged)
 	}
-	for range tries {
+	for range archiveTries {
 		if frames, err = s.Archive.Medium(s.Devices.Archive).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
 			return frames, nil
 		} else if !errors.Is(err, ErrDamaged) {

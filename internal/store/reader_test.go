@@ -75,3 +75,37 @@ func TestAnUploadWithinAShortUnmountIsNotVerified(t *testing.T) {
 		t.Errorf("the upload is verified, and the archive has %q", mounted.Names())
 	}
 }
+
+// fibbing is an archive that gets its next few reads wrong.
+type fibbing struct {
+	store.Archive
+	fibs int
+}
+
+func (f *fibbing) Get(name string, offset int64, length int) ([]byte, error) {
+	data, err := f.Archive.Get(name, offset, length)
+	if f.fibs > 0 && err == nil {
+		f.fibs--
+		data = bytes.Clone(data)
+		data[0] ^= 1
+	}
+	return data, err
+}
+
+func TestAReadAsksAgainWhenTheArchiveGivesWrongBytes(t *testing.T) {
+	r, archive := writeSlowly(t), &fibbing{Archive: disk.NewArchive(1)}
+	devices, frame := store.Devices{Disk: r.disk, Archive: archive}, r.log[0]
+	id, err := store.FindMarker(archive, 1, nil)
+	r.must(err)
+	record, err := store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
+	r.must(err)
+	reader := &store.Reader{Devices: devices, Archive: store.ArchiveReader{History: historyOf(r.log)}, First: 1, Archived: 1}
+	reader.Archive.Hashes.Add(0, record.Hash)
+
+	archive.fibs = 2
+	pointer := index.Pointer{At: frame.Address(), Length: uint32(len(frame)), Digest: frame.Digest()}
+	pieces, err := reader.Fetch([]index.Pointer{pointer}, index.IsFrame)
+	if err != nil || !bytes.Equal(pieces[0], frame) || len(reader.ArchiveDamaged) > 0 {
+		t.Errorf("got %d pieces and %v, and took %v for damaged", len(pieces), err, reader.ArchiveDamaged)
+	}
+}
