@@ -270,3 +270,10 @@ That review made three changes of its own. The watchdog's tests of holding a con
 
 `make race` leaves out `internal/sim/explore` and `internal/rescue`, which took 12 and 6 minutes under it. Neither they nor their tests have a `go`
 statement, and `make unit` still runs all of their tests unchanged. The explorer has about three times as many states as it had at 8a85178.
+
+## A planted bug that gained a second defence
+
+`upload-not-read-back` is now declared masked. Since [L2](L2-archive-identity.md), an upload ends by looking for the last byte of each of its objects. The
+simulated archive's false successes store nothing or only the start, so that look finds them all, and the upload is tried again. The check of the
+archive is unchanged. With the look taken away too, seed 5 catches the bug as it did before: "the archive holds what the log says it does". No drawn
+fault stores an object of the right length with wrong bytes, which only the read-back would find at the upload.

@@ -80,3 +80,18 @@ func TestAnIDThatIsYetToBeIssuedIsNotCalledRetired(t *testing.T) {
 	l.expect(wire.NotIssued, appendTo("s", "~1", 1, wire.Record{}))
 	l.expect(wire.OK, appendTo("s", l.openID(""), 1, wire.Record{}))
 }
+
+// An append is applied while the retirement behind it is still only planned.
+func TestARetirementOutlastsTheAppendAheadOfIt(t *testing.T) {
+	for _, id := range []string{"billing", "~1"} {
+		l := newLeader(t, New(wire.Membership{}), roomyLimits())
+		l.openID("")
+		l.expect(wire.OK, appendTo("s", id, 1, wire.Record{}))
+		retirement := l.planner.Client(&wire.ClientRequest{Action: wire.RetireID, Client: id}, true).Command
+		l.commit()
+		l.expect(wire.ClientRetired, appendTo("s", id, 2, wire.Record{}))
+		l.commands = append(l.commands, retirement)
+		l.commit()
+		l.expect(wire.ClientRetired, appendTo("s", id, 2, wire.Record{}))
+	}
+}
