@@ -277,3 +277,7 @@ statement, and `make unit` still runs all of their tests unchanged. The explorer
 simulated archive's false successes store nothing or only the start, so that look finds them all, and the upload is tried again. The check of the
 archive is unchanged. With the look taken away too, seed 5 catches the bug as it did before: "the archive holds what the log says it does". No drawn
 fault stores an object of the right length with wrong bytes, which only the read-back would find at the upload.
+
+**Three planted bugs are now masked.** `stamps-unread` and `tail-stops-at-segment` miss damage beyond the floor, where nothing
+acknowledged lies since L5, so they are hunted without the second sync. `damaged-checkpoint-unnoticed` leaves an empty log, which
+the anchor accuses, so it is hunted without that check. Each seed that catches one passes with only the second defence off.
