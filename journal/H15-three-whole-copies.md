@@ -15,6 +15,10 @@ the anchor shows that the disk is old, or if the anchor or the generation file i
 **Tests.** The scenarios `three-damaged-logs`, which must resume, and `three-damaged-holders`, which must not. `TestDamagedLogsElectOnlyALogAsGoodAsTheyWere`, and
 `TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd`.
 
+**A loss that the fix brought.** With three voters, a damaged old machine of one replica agreed with a candidate, while a damaged holder of later commits abstained.
+The candidate won by all, under strict recovery too. Schedule 2340 of `TestRandomSchedulesWithClonesAndDamage` found it. That test was first narrowed to a minority
+of bad disks, and an independent review rejected that. Its workload is back, and now no damaged voter's ballot counts if any voter abstains.
+
 **What still stops.** A damaged replica does not stand, so some undamaged one must have a log as good as theirs were, and every voter must answer.
 Blocks that cannot be read at all count as before. Three bad disks are outside the promises, and a forced restart pieces such logs together.
 

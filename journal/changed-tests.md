@@ -281,3 +281,5 @@ fault stores an object of the right length with wrong bytes, which only the read
 **Three planted bugs are now masked.** `stamps-unread` and `tail-stops-at-segment` miss damage beyond the floor, where nothing
 acknowledged lies since L5, so they are hunted without the second sync. `damaged-checkpoint-unnoticed` leaves an empty log, which
 the anchor accuses, so it is hunted without that check. Each seed that catches one passes with only the second defence off.
+
+`TestRandomSchedulesWithClonesAndDamage` has its first workload again, and always runs the schedule that failed. The system was fixed instead: see H15.

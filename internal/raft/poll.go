@@ -128,7 +128,7 @@ func (p *poll) answered(id wire.NodeID) bool {
 }
 
 func (p *poll) tally(votes []vote) mandate {
-	won := tally(p.doubtDisplaced(votes), p.log.seats, len(p.learners) == 0)
+	won := tally(doubtMemories(p.doubtDisplaced(votes)), p.log.seats, len(p.learners) == 0)
 	if won != byAll && isBlank(p.log.history) {
 		return noMandate // See founding.go.
 	}
@@ -138,6 +138,19 @@ func (p *poll) tally(votes []vote) mandate {
 		return noMandate
 	}
 	return won
+}
+
+// doubtMemories makes every damaged voter abstain if any voter does. That one may have held more than the candidate has, and
+// a damaged voter that agrees with the candidate may be an old machine.
+func doubtMemories(votes []vote) []vote {
+	if !slices.ContainsFunc(votes, vote.abstains) {
+		return votes
+	}
+	votes = slices.Clone(votes)
+	for i := range votes {
+		votes[i].remembers = false
+	}
+	return votes
 }
 
 // diskTime guesses how long the voters' disks take from how long this one did. The guess is bounded, since this one may

@@ -69,10 +69,13 @@ func TestRandomSchedulesWithTwoRunsOfOneReplica(t *testing.T) {
 	}
 }
 
-// The second run may begin on a copy of the first one's disk, and either log may be damaged. One of the two disks is old, so with
-// the other damaged ones it must make a minority.
+// The second run may begin on a copy of the first one's disk, and any number of logs may be damaged, those two among them.
 func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
+	seeds := []uint64{2340} // There a damaged old machine outvoted a damaged holder.
 	for seed := range uint64(*schedules) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 2))}
@@ -88,14 +91,12 @@ func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
 }
 
 func (s *storm) cloneOrDamage() {
-	m, dice := s.pick(), s.random.IntN(20)
-	damaged := s.count(func(other *machine) bool { return other.damaged && !s.hasGhost(other.id) })
-	switch {
-	case dice == 0 && (s.hasGhost(m.id) || damaged+1 < len(s.founders.Members)/2):
+	switch m, dice := s.pick(), s.random.IntN(40); {
+	case dice == 0:
 		s.do("damage %d", m.id)
 	case dice == 1 && len(s.ghosts) > 0:
 		s.do("damage old%d", s.ghosts[0].id)
-	case dice == 2 && len(s.ghosts) == 0:
+	case dice < 4 && len(s.ghosts) == 0:
 		s.do("%s %d", []string{"clone", "rebuild"}[s.random.IntN(2)], m.id)
 	}
 }
