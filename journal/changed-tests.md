@@ -283,3 +283,15 @@ acknowledged lies since L5, so they are hunted without the second sync. `damaged
 the anchor accuses, so it is hunted without that check. Each seed that catches one passes with only the second defence off.
 
 `TestRandomSchedulesWithClonesAndDamage` has its first workload again, and always runs the schedule that failed. The system was fixed instead: see H15.
+
+## Two planted bugs that the fixes masked
+
+Both stay in the catalogue, and are now hunted with a second defence off. A unit test fails with each as it is.
+
+| Bug | Why it is masked | Caught | Unit test |
+| --- | --- | --- | --- |
+| `merge-shrinks-range` | Since [W10](W10-false-damage.md), a gap that is filled during a read is not reported as damage, so ranges seldom meet. As it is, it survived about 1,600 seeds. | Seed 86, with that fix off. | `TestRangesNeverForget` |
+| `reuse-name-unsynced` | The directory is also synced for the generation file, up to once a second. As it is, it survived 700 seeds. | Seed 554, with that sync off. It was 62, so this sync may not be the only reason. | `TestAFileIsRecycledOnlyOnceItsPresentNameIsDurable` |
+
+`retry-after-later-writes` is only rarer: seed 438 catches it as it is. No test of the store failed with it, and now
+`TestWritesThatFoundNoRoomAreRetriedBeforeLaterOnes` does.

@@ -80,3 +80,21 @@ func TestAFileFarLargerThanASegmentIsNotRecycled(t *testing.T) {
 		t.Errorf("the large file is still there: %v", r.disk.Names())
 	}
 }
+
+// Otherwise an older manifest would be written over a newer one, and take back a term that was reported as saved.
+func TestWritesThatFoundNoRoomAreRetriedBeforeLaterOnes(t *testing.T) {
+	r := fillDisk(t)
+	r.append(4, 4, 4) // More than the spare segments hold.
+	finish := r.begin()
+	r.enterTerm()
+	finish()
+	if r.store.Durable() == lastOf(r.log).End || r.store.StateSaved() {
+		t.Fatal("the flush should have found no room")
+	}
+	r.disk.Capacity = 0
+	r.drain()
+	if saved := r.store.Saved(); saved.Hard.Term != r.term || saved.Floor != lastOf(r.log) {
+		t.Fatalf("term %d and the log to %v were written, but the manifest has %d and %v", r.term, lastOf(r.log), saved.Hard.Term, saved.Floor)
+	}
+	r.checkIntact(r.open())
+}
