@@ -295,3 +295,24 @@ Both stay in the catalogue, and are now hunted with a second defence off. A unit
 
 `retry-after-later-writes` is only rarer: seed 438 catches it as it is. No test of the store failed with it, and now
 `TestWritesThatFoundNoRoomAreRetriedBeforeLaterOnes` does.
+
+
+## The last review
+
+An independent review checked the changes that nobody but their authors had seen.
+
+| change | verdict |
+| --- | --- |
+| `rollBackDisk` | Stricter. With the file deleted the disk would be Lost as a copy, whatever the anchor said. Two tests now also require the notice of a rollback. |
+| `image` | As strict. It repeats only the copying, while the replica is paused, and no assertion. |
+| `TestADirectoryWithoutAGenerationFile` | Fair. It fails if an old directory is accused. The case that it used to forgive is now required to be noticed, by a test that fails without the fix. |
+| `TestUploadsToACopyOfTheArchiveAreMadeAgain` | Stricter. It fails with the check before a drop removed. |
+| `make race` without two packages | Fair. Neither they nor anything of the project's that they import has a `go` statement. The explorer's one parallel test shares only a list that it reads. `make unit` runs both. |
+| test/promises: `unchecked`, where the anchors are, and `generation-*` | Stricter. The last had let every directory pass for one with entries set aside. |
+| test/promises: `e2fsck`, and 4 minutes for the flood of IDs | Staging only. The first runs only with `--lying-disks`, which must fail. The second bounds no promise. |
+| `TestRandomSchedulesWithClonesAndDamage` | **Looser, and it hid a loss.** See below. |
+
+That test was narrowed to a minority of bad disks after one schedule in 6,000 failed. With `cloneOrDamage` as it was at 57d7d1b, schedule 2340 still fails at 86014b4.
+Under strict recovery, a laggard is elected by all with the ballot of a damaged old machine. The one holder in reach is damaged too, and abstains, although it knows that it held more.
+Committed frames are cut off, and a read is stale. A majority of the disks are bad, so promise 1 does not apply. But the cluster should have stopped.
+The test's replicas save no sightings. A real holder would accuse the old machine, if it had saved one that was late enough.
