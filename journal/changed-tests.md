@@ -310,9 +310,14 @@ An independent review checked the changes that nobody but their authors had seen
 | `make race` without two packages | Fair. Neither they nor anything of the project's that they import has a `go` statement. The explorer's one parallel test shares only a list that it reads. `make unit` runs both. |
 | test/promises: `unchecked`, where the anchors are, and `generation-*` | Stricter. The last had let every directory pass for one with entries set aside. |
 | test/promises: `e2fsck`, and 4 minutes for the flood of IDs | Staging only. The first runs only with `--lying-disks`, which must fail. The second bounds no promise. |
-| `TestRandomSchedulesWithClonesAndDamage` | **Looser, and it hid a loss.** See below. |
+| `TestRandomSchedulesWithClonesAndDamage` | **Looser, and it hid a loss.** Its workload has been put back. See below. |
 
-That test was narrowed to a minority of bad disks after one schedule in 6,000 failed. With `cloneOrDamage` as it was at 57d7d1b, schedule 2340 still fails at 86014b4.
+That test was narrowed to a minority of bad disks after one schedule in 6,000 failed. With `cloneOrDamage` as it was at 57d7d1b, schedule 2340 still failed at 86014b4.
 Under strict recovery, a laggard is elected by all with the ballot of a damaged old machine. The one holder in reach is damaged too, and abstains, although it knows that it held more.
 Committed frames are cut off, and a read is stale. A majority of the disks are bad, so promise 1 does not apply. But the cluster should have stopped.
 The test's replicas save no sightings. A real holder would accuse the old machine, if it had saved one that was late enough.
+
+a1186cc fixed that schedule. **The same loss remains if the old machine is undamaged:** with `start old` in place of `damage old`, schedule 2340 fails at c1dd8f0.
+
+The other changes to tests up to c1dd8f0 only add cases, or mask a planted bug. Six more are masked, each with its second defence named. Their reasons
+are sound by reading, and their seeds were not replayed.
