@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,6 +21,9 @@ import (
 // sendTimeout bounds how long a watchdog that has itself stalled can hold up the replica's connections.
 const sendTimeout = 2 * time.Second
 
+// portPatience is how long a replica that is starting waits for its Kafka port.
+const portPatience = 3 * time.Second
+
 // Network starts a watchdog for each listener. The watchdog ends when the listener is closed or this process ends.
 type Network struct {
 	socket.TCP
@@ -29,7 +33,7 @@ type Network struct {
 
 // Listen goes on without a watchdog if none can be started, since only clients' patience depends on it.
 func (n Network) Listen(address string) (net.Listener, error) {
-	plain, err := socket.TCP{}.Listen(address)
+	plain, err := listenOnceFree(address, portPatience)
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +45,17 @@ func (n Network) Listen(address string) (net.Listener, error) {
 	l.share(listenerID, l.TCPListener)
 	go l.sendHeartbeats()
 	return l, nil
+}
+
+// listenOnceFree waits for a port that is in use. A killed replica's watchdog has a copy of its listener until it has
+// noticed the death, and a supervisor may be quicker than that.
+func listenOnceFree(address string, patience time.Duration) (net.Listener, error) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := socket.TCP{}.Listen(address)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return listener, err
+		}
+	}
 }
 
 // listener is the replica's side.

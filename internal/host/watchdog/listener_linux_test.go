@@ -55,3 +55,16 @@ func TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset(t *testing.T) {
 		bug.Errorf("the watchdog left it open")
 	}
 }
+
+func TestListenWaitsForTheWatchdogOfAKilledReplica(t *testing.T) {
+	old, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(50*time.Millisecond, func() { old.Close() })
+	listener, err := listenOnceFree(old.Addr().String(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener.Close()
+}
