@@ -44,3 +44,15 @@ func TestThreeDamagedLogsResumeWithAVoterDown(t *testing.T) {
 		t.Errorf("%s\nnobody is elected with every voter up", &c.output)
 	}
 }
+
+// 1 and 2 commit a frame. Then 1 is rolled back with no witness, and 2 is damaged, though it remembers where its log ended.
+func TestStrictRecoveryHeedsADamagedHolder(t *testing.T) {
+	bug := knownbug.Expect(t, "L21")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3 strict; elect 1; wait 100ms; image 1; partition 1 2; propose 1; wait 100ms; kill 1 2 3; heal")
+	saved := c.committed[1]
+	c.run("damage 2; rollback 1; start 3; wait 2s; stand 3; wait 2s; stand 3; wait 200ms")
+	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
+		bug.Errorf("a log without a committed frame won an election by all")
+	}
+}
