@@ -1,12 +1,12 @@
 # `make test` is the whole check, and its parts can be run alone. It installs the programs that it needs besides Go, or
 # says what to install. `go test ./...` needs only Go.
 #
-# The parts run one after another, even under -j. Most can use every core, and the tests on real processes, which have
-# the promised 5 seconds to keep, should not have to share the machine with a sweep.
+# The parts run one after another, even under -j, since a test that has the promised 5 seconds to keep should not have to
+# share the machine with a sweep. Those that have no real time to keep are the exception: see side-by-side.
 .NOTPARALLEL:
 
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -22,7 +22,7 @@ build:
 
 # The tests of open bugs are expected to fail, and what they saw is printed last. See internal/knownbug.
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
-test: forget-known-bugs tools lint deploy unit race sweep mutant-replay clients browser
+test: forget-known-bugs tools lint deploy unit-timed race-timed side-by-side unit-real race-real clients browser
 	@sort -u "$$KNOWN_BUGS_SEEN"
 
 forget-known-bugs:
@@ -51,30 +51,49 @@ lint:
 	GOOS=darwin go vet ./...
 	go tool staticcheck ./...
 
-# go test runs a package on each core, and each package a test on each core. So the packages that start real replicas
-# come after the rest, and one at a time.
+# Every package is in exactly one of four groups, by how much of the machine it can share:
+#   virtual  The long tests in virtual time, which a busy machine cannot change.
+#   bench    Real replicas, one small cluster at a time, of which no speed is asked.
+#   real     The other packages that start real replicas. Each runs a test on each core, so they run one at a time.
+#   timed    The rest, and so any new package. They are short, and some wait on real sockets, disks and clocks.
 PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
 PURE = $(shell $(PACKAGES) | grep -v ' .*/localtest' | cut -d ' ' -f 1)
 REAL = $(shell $(PACKAGES) | grep ' .*/localtest' | cut -d ' ' -f 1)
+IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% caller feed kafka/broker raft replica rescue store)
+
+packages-virtual = $(filter $(IN_VIRTUAL_TIME),$(PURE))
+packages-timed = $(filter-out $(IN_VIRTUAL_TIME),$(PURE))
+packages-bench = tideline/internal/bench
+packages-real = $(filter-out $(packages-bench),$(REAL))
+flags-real = -p 1
+
+UNIT = unit-timed unit-virtual unit-bench unit-real
+RACE = race-timed race-virtual race-bench race-real
+.PHONY: $(UNIT) $(RACE)
 
 # This includes the tests on real processes in test/, and the repository's own rules in internal/lint.
-unit:
-	go test -timeout 30m $(PURE)
-	go test -timeout 30m -p 1 $(REAL)
+unit: $(UNIT)
+$(UNIT): unit-%:
+	go test -timeout 30m $(flags-$*) $(packages-$*)
 
 # Neither these nor their tests start a goroutine, so the race detector would only make them ten times as slow. `unit` runs them.
 ONE_GOROUTINE = tideline/internal/sim/explore tideline/internal/rescue
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
 # for each large buffer, and the page faults that follow took a third of a VM's working time.
-race: export GORACE += clear_shadow_mmap_threshold=134217728
-race:
+race: $(RACE)
+$(RACE): export GORACE += clear_shadow_mmap_threshold=134217728
+$(RACE): race-%:
 ifeq ($(shell go env CGO_ENABLED),1)
-	go test -race -short -timeout 30m $(filter-out $(ONE_GOROUTINE),$(PURE))
-	go test -race -short -timeout 30m -p 1 $(REAL)
+	go test -race -short -timeout 30m $(flags-$*) $(filter-out $(ONE_GOROUTINE),$(packages-$*))
 else
 	@echo "NOT RUN: the race detector needs a C compiler"
 endif
+
+# Each of these alone leaves most cores idle for much of its time. The benchmark's replicas get cores of their own.
+# The seeds are passed on, since a job that sees fewer cores would choose fewer.
+side-by-side:
+	@test/side-by-side 'unit-bench race-bench' unit-virtual race-virtual 'sweep mutant-replay SEEDS=$(SEEDS)'
 
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)

@@ -271,6 +271,20 @@ That review made three changes of its own. The watchdog's tests of holding a con
 `make race` leaves out `internal/sim/explore` and `internal/rescue`, which took 12 and 6 minutes under it. Neither they nor their tests have a `go`
 statement, and `make unit` still runs all of their tests unchanged. The explorer has about three times as many states as it had at 8a85178.
 
+## Parts of `make test` side by side
+
+`make test` took 31 minutes on 32 cores. No test was changed or dropped: `make -n unit` still names each package of `go list ./...` once, and
+the flags, the seeds and the race detector's two exceptions are the same. What changed is what runs beside what.
+
+| part | now runs | why that is as strict |
+| --- | --- | --- |
+| the long packages in virtual time, the sweep and the planted bugs | together, on 24 cores | Load cannot change their results. Their only real limits are for endless loops: 10 minutes for a seed, and 40 s of processor time for a planted bug's. |
+| `internal/bench`, plain and then under the race detector | meanwhile, on 8 cores that nothing else uses | It runs one small cluster at a time, and asks for no speed. It shares the disk, and has fewer cores than before. |
+| the other packages without replicas | first, and alone | Some have real timeouts. They used to run beside the simulator's tests. |
+| the other packages with replicas | last, alone and one at a time | As before. |
+
+With under 24 cores, or without `taskset`, everything runs in turn. `test/side-by-side` fails if any job fails.
+
 ## A planted bug that gained a second defence
 
 `upload-not-read-back` is now declared masked. Since [L2](L2-archive-identity.md), an upload ends by looking for the last byte of each of its objects. The

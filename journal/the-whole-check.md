@@ -30,3 +30,6 @@ large buffer. With `clear_shadow_mmap_threshold` raised, and no test changed, th
 writer in `assay` once paused for 5.9 s, from before its first append. `TestReadersMoveToRelaysAndBack` once never saw its
 readers spread evenly. It counted a node's own sessions while a closing connection could be among them, and now takes the
 least of six counts, but that this was the cause has not been shown.
+
+**Later,** the check had grown to 31 minutes, and a few long packages left most cores idle. The parts that have no real time to keep now run
+[side by side](changed-tests.md#parts-of-make-test-side-by-side). The tests that have 5 seconds to keep still get the machine to themselves.
