@@ -11,21 +11,31 @@ renamed in each flush before anything is acknowledged. After `cp` it is still th
 `rsync --inplace --delete` it is gone, and the backup's file has another identity than the manifest records. Either makes the disk
 Lost. Recovery also reads the first stamp of every later segment, which covers an older version's directory.
 
-**What is left.** The name is synced about once a second, and no append waits for that. So a backup can pass unnoticed if it was taken of a
-running replica in the last second before that machine lost power. That is a rollback like any other: nothing of the later life is on the disk.
-
 **Tests.** `TestABackupCopiedOverTheFilesIsNoticed`, which also crashes the recovery at every step;
 `TestADirectoryWithoutAGenerationFile`; the scenario `copy-over-the-files`. The simulator draws the fault, and excuses no loss by it.
 
-**Cost.** A rename in each flush, and a sync of the directory each second while the log grows. The directory has one more
+**Cost.** A rename and a sync of the directory in each flush (see below). The directory has one more
 file, and the manifest one more field.
 
 **Review.** An independent review found that a backup of a running replica is likely to miss the generation file, which is renamed between the listing and the
 copying. Restored with `--delete`, it left none, and passed for an older version's directory. Now a manifest that records such a file needs it
 (`TestABackupThatMissedTheGenerationFileIsNoticed`, which failed before). The cost is that a disk whose file is deleted by hand is Lost at its next start.
 
-The last second before a power cut is shown by `TestABackupFromJustBeforeAPowerCutIsNoticed`, which is expected to fail.
-A sync of the directory in every flush was tried, and cures that test. It is a third sync: a lone client's simulated median rose from 4.65 to 6.77 ms. It was not kept,
-since a volume's snapshot from the same moment would still pass, and the anchor is the defence against both.
+## The last second before a power cut
+
+At first the name was synced only once a second. A power cut could take it back to what a recent backup had, and that backup then passed.
+Now the flush syncs the directory before anything is acknowledged (`TestABackupFromJustBeforeAPowerCutIsNoticed`). It does so too when it saves a
+vote and then runs out of room (`TestABackupFromBeforeAVoteOnAFullDiskIsNoticed`). Both fail without the sync.
+
+It is a third sync, and cannot run beside the second. A name that became durable before its manifest would look, after a crash, exactly like a backup of the manifest before.
+
+| simulated, on one rack | before | after |
+| --- | --- | --- |
+| a lone client's median | 4.65 ms | 6.77 ms |
+| Harrowgate's append p99 | under 12 ms | 15.3 ms |
+| Harrowgate's delivery p99 | under 29 ms | 31.9 ms |
+
+A volume's snapshot takes the name back too, and so is a rollback, which the anchor catches. The anchor is also the only defence while a file system is so full that it refuses a
+rename but still takes writes. To wait for the rename there would block the record that frees the room.
 
 Three replicas that `a6f969f` had founded, on ext4, XFS and btrfs, were upgraded and had their power cut six times under appends, three times with full disks. None was accused, and all 2,012 entries were there.

@@ -335,3 +335,18 @@ a1186cc fixed that schedule. **The same loss remains if the old machine is undam
 
 The other changes to tests up to c1dd8f0 only add cases, or mask a planted bug. Six more are masked, each with its second defence named. Their reasons
 are sound by reading, and their seeds were not replayed.
+
+## The third sync
+
+[L6](L6-backup-copied-over-the-files.md) adds a sync to each flush. The bounds in internal/sim/perf are speed figures, and were derived again. No fault, workload or seed changed.
+
+| test | before | after | the figure now |
+| --- | --- | --- | --- |
+| `TestALoneClientWaitsForTheNetworkAndTheDisk`, syncs of 2 ms | 4.2 to 5 ms | 6.2 to 7 ms: one sync more | 6.77 ms |
+| the same, syncs of 20 ms | 40.2 to 41 ms | 60.2 to 61 ms | 60.8 ms |
+| `TestSlowMachinesAreSlow`, the p99 *before* the fault | 4 to 10 ms | 6 to 15 ms: two flushes of three syncs | 13.7 ms |
+| `TestHarrowgateOnOneRack`, the append p99 | 4 to 12 ms | 6 to 17 ms: two syncs more, and a margin | 15.3 ms |
+| the same, the delivery p99 | 4 to 29 ms | 6 to 34 ms | 31.9 ms |
+
+`TestInspectTellsDamageFromWhatIsOrdinary` stages a torn tail by putting the earlier manifest back. It relied on the power cut to take the generation file's name back too,
+and now does that itself. Its assertions are the same.

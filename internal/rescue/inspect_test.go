@@ -1,6 +1,8 @@
 package rescue
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"tideline/internal/sim/disk"
@@ -49,6 +51,11 @@ func TestInspectFindsDamageToAnyFrameAndReadsPastIt(t *testing.T) {
 func TestInspectTellsDamageFromWhatIsOrdinary(t *testing.T) {
 	s := newSite(t, nil, 41)
 	earlierManifest := s.disks[0].Durable("manifest", 0, 4*wire.BlockBytes)
+	generationFile := func() string {
+		names := s.disks[0].Names()
+		return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "generation-") })]
+	}
+	earlierName := generationFile()
 	s.write(lockstep.Append("", 0, "s", make([]byte, 100)))
 	s.die()
 	d, image := s.disks[0], s.disks[0].Image()
@@ -65,6 +72,7 @@ func TestInspectTellsDamageFromWhatIsOrdinary(t *testing.T) {
 		"torn tail": {torn: true, do: func() { // The power failed before the floor had passed the write.
 			flipLast()
 			must(t, d.Write("manifest", 0, earlierManifest))
+			must(t, d.Rename(generationFile(), earlierName))
 		}},
 		"no manifest":   {do: func() { d.Remove("manifest") }, damaged: true},
 		"no segment":    {do: func() { d.Remove(store.SegmentName(2)) }, damaged: true},

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/notice"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -270,9 +269,8 @@ func TestABackupThatMissedTheGenerationFileIsNoticed(t *testing.T) {
 	}
 }
 
-// The power fails before the generation file's last names are synced, or the anchor is.
+// The power fails just after an acknowledgement, before the anchor is synced.
 func TestABackupFromJustBeforeAPowerCutIsNoticed(t *testing.T) {
-	bug := knownbug.Expect(t, "L6")
 	r := newRig(t, 1)
 	appendInNoTime := func() {
 		r.append(1)
@@ -289,7 +287,7 @@ func TestABackupFromJustBeforeAPowerCutIsNoticed(t *testing.T) {
 	r.disk.LoseUnsynced()
 	r.disk.CopyOver(backup, false)
 	if m := r.open().Manifest; m.Hard.Standing != wire.Lost && m.Floor != lastOf(r.promised) {
-		bug.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
+		t.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
 	}
 }
 

@@ -1,6 +1,10 @@
 package store
 
-import "tideline/internal/wire"
+import (
+	"errors"
+
+	"tideline/internal/wire"
+)
 
 // flush is the job that makes queued operations durable, in order.
 type flush struct {
@@ -15,6 +19,28 @@ type flush struct {
 
 // run returns how many operations are durable.
 func (f *flush) run(devices Devices) (done int, err error) {
+	done, err = f.writeAll(devices)
+	if err != nil && !errors.Is(err, ErrNoSpace) {
+		return done, err
+	}
+	// A flush that ran out of room may have saved a vote, which is sent all the same.
+	if failure := f.saveName(devices.Disk); failure != nil {
+		return 0, failure
+	}
+	return done, err
+}
+
+// saveName gives the generation file the name of the manifest on disk, durably.
+func (f *flush) saveName(disk Disk) error {
+	named, err := f.named.advance(disk, f.generation)
+	if err != nil || named == f.named {
+		return err
+	}
+	f.named = named
+	return disk.SyncDirectory()
+}
+
+func (f *flush) writeAll(devices Devices) (done int, err error) {
 	for done < len(f.operations) {
 		if m := f.operations[done].manifest; m != nil {
 			if err := m.write(devices.Disk); err != nil {
@@ -37,8 +63,7 @@ func (f *flush) run(devices Devices) (done int, err error) {
 		}
 		done += len(frames)
 	}
-	f.named, err = f.named.advance(devices.Disk, f.generation)
-	return done, err
+	return done, nil
 }
 
 // leadingRun is the first frames that can share one write and one sync.

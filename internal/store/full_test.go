@@ -98,3 +98,21 @@ func TestWritesThatFoundNoRoomAreRetriedBeforeLaterOnes(t *testing.T) {
 	}
 	r.checkIntact(r.open())
 }
+
+// The vote is durable, and so is sent, although the frame behind it found no room.
+func TestABackupFromBeforeAVoteOnAFullDiskIsNoticed(t *testing.T) {
+	r := fillDisk(t)
+	backup := r.disk.Image()
+	r.enterTerm()
+	r.append(4, 4, 4, 4)
+	r.advance()
+	if r.store.Idle() || !r.store.StateSaved() {
+		t.Fatal("the vote should be saved, and a frame should wait for room")
+	}
+	r.disk.LoseUnsynced()
+	r.disk.Capacity = 0
+	r.disk.CopyOver(backup, false)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost {
+		t.Errorf("the disk came back %v without its vote", m.Hard.Standing)
+	}
+}

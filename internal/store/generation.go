@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"tideline/internal/wire"
 )
@@ -15,11 +14,9 @@ import (
 // renamed before anything is acknowledged. After such a copy either it is still there, ahead of the manifest, or it has been
 // deleted, and the file that the manifest names is gone. The backup's own file, if it has one, has another identity.
 //
-// No append waits for the name to be synced. A power loss may take it back by a second or so, which accuses nobody.
-const (
-	generationPrefix = "generation-"
-	nameSyncInterval = time.Second
-)
+// The name is synced before the acknowledgement too, or a power loss could take it back to what a recent backup has.
+// That sync cannot run beside the manifest's: a name that became durable first would accuse an intact disk.
+const generationPrefix = "generation-"
 
 // generationFile is the generation that such a file is named for. 0 is the name that it is made under, and says nothing.
 type generationFile uint64
@@ -147,27 +144,4 @@ func (m *Manifest) createFirst(disk Disk) error {
 		return err
 	}
 	return m.create(disk)
-}
-
-// naming is the store's care of the generation file.
-type naming struct {
-	named, synced generationFile
-	syncing       bool
-	syncAt        time.Duration
-}
-
-func (s *Store) syncName(now time.Duration) {
-	n := &s.naming
-	if n.named == n.synced || n.syncing || now < n.syncAt {
-		return
-	}
-	n.syncing, n.syncAt = true, now+nameSyncInterval
-	named := n.named
-	Start(s.jobs, JobPrepare, func(devices Devices) (generationFile, error) {
-		return named, devices.Disk.SyncDirectory()
-	}, func(synced generationFile, err error) {
-		if n.syncing = false; s.Check(err) {
-			n.synced = synced
-		}
-	})
 }

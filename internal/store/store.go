@@ -60,8 +60,8 @@ type Store struct {
 
 	space
 	provisional
-	reuse  reuse
-	naming naming
+	reuse reuse
+	named generationFile
 }
 
 // operation is a frame to append, a manifest to write, or frames to set aside.
@@ -76,7 +76,7 @@ func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *
 	m := recovered.Manifest
 	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m, end: m.Floor, durable: m.Floor.End}
 	s.newAnchorID = recovered.newAnchorID
-	s.naming = naming{named: recovered.generationFile, synced: recovered.generationFile}
+	s.named = recovered.generationFile
 	if s.doubt = recovered.Unreadable; s.Provisional() {
 		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
 	}
@@ -289,7 +289,6 @@ func (s *Store) Advance(now time.Duration) {
 	}
 	s.prepareAhead(now)
 	s.advanceReuse(now)
-	s.syncName(now)
 }
 
 func (s *Store) startFlush(now time.Duration) {
@@ -300,7 +299,7 @@ func (s *Store) startFlush(now time.Duration) {
 	}
 	f := &flush{
 		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
-		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes, named: s.naming.named,
+		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes, named: s.named,
 	}
 	if s.retryAt == 0 {
 		s.flushingSince = now
@@ -309,7 +308,7 @@ func (s *Store) startFlush(now time.Duration) {
 	s.timing = true
 	s.nextFlushAt = now + s.limits.FlushSpacing
 	Start(s.jobs, JobFlush, f.run, func(done int, err error) {
-		s.flushing, s.naming.named = false, f.named
+		s.flushing, s.named = false, f.named
 		for _, operation := range f.operations[:done] {
 			if operation.manifest != nil {
 				s.saved = *operation.manifest
