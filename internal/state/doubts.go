@@ -5,8 +5,8 @@ import "tideline/internal/wire"
 // doubts decides the batches that may be in the log although their numbers cannot show it. There are two kinds: those of
 // a producer that may have been forgotten, and those that a client has renumbered after it was answered Unchecked.
 //
-// To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But a retry keeps
-// its records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
+// To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But most retries keep
+// their records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
 // batches in doubt, so once that many have failed, its next one is new too. The door counts those: see wire.Persistence.
 type doubts struct {
 	highestID uint64                      // Summary.Forgotten, with what is planned.
@@ -20,7 +20,7 @@ func newDoubts(highestID uint64) doubts {
 // forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
 // the producers' own, so no two clocks need agree.
 type forgottenBatches struct {
-	until int64
+	until int64 // 0 if there are none.
 	// misdatedID is the highest producer that had a batch from the future. To count that time would put all of the user's
 	// later producers in doubt as well.
 	misdatedID uint64
@@ -31,7 +31,7 @@ func (f *forgottenBatches) add(id uint64, row *producer, now int64) {
 		f.misdatedID = max(f.misdatedID, id)
 		return
 	}
-	f.until = max(f.until, row.newest)
+	f.until = max(f.until, row.newest, 1)
 	if row.digests[0] == 0 {
 		f.until = max(f.until, now) // The row is from a version that kept no times.
 	}
@@ -41,16 +41,47 @@ func (f forgottenBatches) mayInclude(id uint64, batch wire.Batch) bool {
 	return batch.MaxTime() <= f.until || id <= f.misdatedID
 }
 
+func (f *forgottenBatches) merge(other forgottenBatches) {
+	f.until = max(f.until, other.until)
+	f.misdatedID = max(f.misdatedID, other.misdatedID)
+}
+
+// inheritedDoubts bounds the batches that version 2 of the state had forgotten, of which it kept neither times nor users.
+// They were sent before now. The first append of a later version moves this bound to the anonymous account, so that it is
+// the same at every replica, wherever in the log that was upgraded.
+func (s *State) inheritedDoubts() forgottenBatches {
+	if s.Forgotten == 0 || !s.clock.isUnborn() {
+		return forgottenBatches{}
+	}
+	return forgottenBatches{until: s.clock.date}
+}
+
+// forgottenOf bounds all the forgotten batches that may be a user's.
+func (p *Planner) forgottenOf(user string) forgottenBatches {
+	accounts := &p.state.accounts
+	forgotten := p.doubts.planned[user]
+	forgotten.merge(p.state.inheritedDoubts())
+	forgotten.merge(accounts.list[anonymous].forgotten)
+	if id, exists := accounts.byUser[user]; exists {
+		forgotten.merge(accounts.list[id].forgotten)
+	}
+	return forgotten
+}
+
+// mayBeRedated reports whether a batch may be kafkajs's retry of its very first, whose date then proves nothing. That client
+// never raises its epoch, and has one batch in doubt. So once that has failed, another under its number is new.
+func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
+	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
+}
+
 // screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
 func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
 	batch, user := request.Batches[0].Batch, request.Owner
 	mark, _ := batch.Producer()
 	mayBeSaved := batch.MaxTime() <= sender.newest || sender.hasUndatedBatch()
 	if !sender.known() {
-		mayBeSaved = p.doubts.planned[user].mayInclude(mark.ID, batch)
-		if id, exists := p.state.accounts.byUser[user]; exists {
-			mayBeSaved = mayBeSaved || p.state.accounts.list[id].forgotten.mayInclude(mark.ID, batch)
-		}
+		forgotten := p.forgottenOf(user)
+		mayBeSaved = forgotten.mayInclude(mark.ID, batch) || forgotten != forgottenBatches{} && mayBeRedated(mark, request.Persistence)
 	}
 	switch stream := request.Batches[0].Stream; {
 	case mayBeSaved && !request.Persistence.PastDoubts:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -140,10 +139,55 @@ func TestABatchFromTheFuturePutsNoLaterProducerInDoubt(t *testing.T) {
 
 // kafkajs dates each try anew. With the row gone, such a retry of number 0 is byte for byte a producer's first batch.
 func TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice(t *testing.T) {
-	bug := knownbug.Expect(t, "W2")
 	l := producing(t, 1)
 	l.pass(2 * testIdle)
 	if l.decide(batchOf(0, 0, "old 0", 100)).Code == wire.OK {
-		bug.Errorf("the batch was saved again")
+		t.Errorf("the batch was saved again")
+	}
+}
+
+func TestAnOldProducerStillOpensAPartition(t *testing.T) {
+	for name, shown := range map[string]wire.Persistence{
+		"at once if it keeps its times":     {KeepsTimes: true},
+		"with its second batch":             {KeepsNumbers: true},
+		"with its sixth, if they are alike": {PastDoubts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := producing(t, 1)
+			l.pass(2 * testIdle)
+			l.expect(wire.Unchecked, batchOf(0, 0, "new", 100))
+			l.expect(wire.OK, persisting(batchOf(0, 0, "new", 100), shown))
+		})
+	}
+}
+
+func TestOneUsersForgottenProducersPutNoOthersInDoubt(t *testing.T) {
+	l := producing(t, 0)
+	l.openID("")
+	l.expect(wire.OK, produceTo("t", "ann", wire.Producer{ID: 2}, wire.Record{Time: 100}))
+	l.pass(2 * testIdle)
+	l.expect(wire.OK, produceTo("t", "bob", wire.Producer{ID: 1}, wire.Record{Time: 1}))
+}
+
+func TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer(t *testing.T) {
+	opensAlone := wire.Persistence{KeepsTimes: true, OpensAlone: true}
+	heard := wire.Persistence{KeepsTimes: true, OpensAlone: true, HeardOpening: true}
+	for _, c := range []struct {
+		saved, sequence int
+		shown           wire.Persistence
+		want            wire.Code
+	}{
+		{1, 0, opensAlone, wire.Duplicate},
+		{1, 0, heard, wire.Unchecked},
+		{2, 0, opensAlone, wire.Unchecked},
+		{3, 1, opensAlone, wire.Duplicate},
+		{2, 0, wire.Persistence{KeepsTimes: true}, wire.Duplicate}, // Java does not wait for the first answer.
+	} {
+		l := producing(t, c.saved).succeeded()
+		again := persisting(batchOf(0, c.sequence, fmt.Sprint("old ", c.sequence), c.sequence), c.shown)
+		l.expect(c.want, again)
+		if _, held := l.state.Holds(again); held != c.want.Saved() {
+			t.Errorf("%+v: a follower says that it is held: %v", c, held)
+		}
 	}
 }

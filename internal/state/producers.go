@@ -162,6 +162,11 @@ func (p *producer) judge(mark wire.Producer, request *wire.AppendRequest, start 
 			return refusal(wire.Unchecked, "number 0 of producer %d was saved at offset %d with the same contents and other times: "+
 				"this batch may be that one or not, and nothing was added", mark.ID, p.offsets[i])
 		}
+		if shown := request.Persistence; mark.Sequence == 0 && (shown.HeardOpening || shown.OpensAlone && i > 0) {
+			// Unless it comes late from a dead connection, it is new. Only the client can know, so it must not renumber.
+			return refusal(wire.Unchecked, "producer %d was told already that number 0 is saved at offset %d: "+
+				"this copy may be a new batch, and nothing was added", mark.ID, p.offsets[i])
+		}
 		return wire.Result{Code: wire.Duplicate, Repeat: true, Stream: part.Stream, Offset: p.offsets[i]}
 	}
 	if startsAgain {

@@ -70,3 +70,27 @@ func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
 	l.expect(wire.OK, persisting(batch(5), wire.Persistence{PastDoubts: true}))
 	l.expect(wire.OK, batch(6))
 }
+
+// The older version kept nothing of a forgotten producer but the highest such ID.
+func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
+	old, err := Decode(readFixture(t, "v2-end.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	old.Forgotten = 1
+	old.clock.date += 1 << 40 // The fixture's clock began at 0.
+	upgradedAt := old.clock.date
+	batch := func(mark wire.Producer, time int64) *wire.AppendRequest {
+		return persisting(produceTo("t#1", "bob", mark, wire.Record{Time: time}), wire.Persistence{KeepsTimes: true})
+	}
+	l := newLeader(t, old, roomyLimits())
+	for range 3 { // Before the first new append, after it, and later.
+		l.expect(wire.Unchecked, batch(wire.Producer{ID: 1}, upgradedAt-1))
+		l.expect(wire.Unchecked, batch(wire.Producer{ID: 1, Sequence: 7}, upgradedAt-1))
+		l.expect(wire.Unchecked, produceTo("t#1", "bob", wire.Producer{ID: 1}, wire.Record{Time: l.date + 1})) // Redated.
+		l.date += 1000
+		l.expect(wire.OK, appendTo("s", "", 0, wire.Record{}))
+		l = l.succeeded()
+	}
+	l.expect(wire.OK, batch(wire.Producer{ID: 1}, l.date-1))
+}

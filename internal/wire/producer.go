@@ -46,7 +46,7 @@ func (d *DoubtProducer) Fields(c *Codec) { (*ForgetProducer)(d).Fields(c) }
 // ProducerWindow is how many batches a Kafka producer may have in flight to one partition.
 const ProducerWindow = 5
 
-// Persistence lets a producer go on whose earlier batches the log can no longer check.
+// Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
 type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
 	PastDoubts bool
@@ -57,4 +57,9 @@ type Persistence struct {
 	ReusesNumbers bool
 	// KeepsTimes says that it is not kafkajs, the one client known to date each try anew. So a batch with other times may be new.
 	KeepsTimes bool
+	// OpensAlone says that it is franz-go, which sends nothing behind number 0 until that is answered. So if a later batch is
+	// saved, it has had that answer, and another number 0 is no retry.
+	OpensAlone bool
+	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
+	HeardOpening bool
 }

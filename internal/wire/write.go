@@ -31,7 +31,7 @@ type AppendRequest struct {
 	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
 	// carry a Producer, which then does the work of a client ID.
 	ToTopic bool
-	// Persistence is what the Kafka door has seen of a producer that the log keeps turning away.
+	// Persistence is what the Kafka door has seen of a producer.
 	Persistence Persistence
 
 	checked       bool
@@ -202,6 +202,8 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.Bool(&r.Persistence.KeepsNumbers)
 		c.Bool(&r.Persistence.ReusesNumbers)
 		c.Bool(&r.Persistence.KeepsTimes)
+		c.Bool(&r.Persistence.OpensAlone)
+		c.Bool(&r.Persistence.HeardOpening)
 	} else if c.decoding {
 		r.Persistence = Persistence{}
 	}

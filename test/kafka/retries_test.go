@@ -211,6 +211,13 @@ func TestAProducerThatPurgesEarlyLosesNothingInSilence(t *testing.T) {
 	}
 }
 
+// Its second batch shows that it had the answer to its first, whichever node it goes to after the purge.
+func TestExactCopiesOfSeveralBatchesAreNotTakenForRetries(t *testing.T) {
+	if acknowledged, saved := startCluster(t).purging("t", 0, "aa", "aaaaaaaa"); saved != acknowledged || len(saved) < 3 {
+		t.Errorf("%q was acknowledged and the log has %q", acknowledged, saved)
+	}
+}
+
 // With the same times too, the first batch after the purge is byte for byte a retry.
 func TestAPurgedProducersExactCopyIsNotTakenForARetry(t *testing.T) {
 	bug := knownbug.Expect(t, "L1")

@@ -73,6 +73,8 @@ type Conversation struct {
 	resubmitted int // How many times one has been sent again.
 	gaps        gaps
 	streaks     streaks
+	openings    openings
+	library     library
 	producerIDs producerIDs
 	steering    steering
 
@@ -128,7 +130,9 @@ func New(config Config) *Conversation {
 func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
-func (c *Conversation) Held() int { return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes }
+func (c *Conversation) Held() int {
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes()
+}
 
 func (c *Conversation) grow(x *exchange, bytes int) {
 	x.bytes += bytes
@@ -194,7 +198,8 @@ func (c *Conversation) begin(x *exchange) {
 		c.fetcher.begin(x, request)
 	case *kmsg.ApiVersionsRequest:
 		x.response = protocol.Versions(request)
-		c.steering.asksAtRandom = request.ClientSoftwareName == "sarama"
+		c.library = libraryOf(request.ClientSoftwareName)
+		c.steering.asksAtRandom = c.library == sarama
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)
 	case *kmsg.DescribeClusterRequest:

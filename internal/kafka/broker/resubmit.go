@@ -45,7 +45,9 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.mark, s.idempotent = batch.Producer()
 		s.checksum = batch.Digest()
 		s.persistence = c.streaks.persistence(s)
-		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce
+		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
+		s.persistence.OpensAlone = c.library == franzGo
+		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
 	}
 	c.submit(s)
 }
@@ -75,6 +77,9 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 		result.Repeat = false // The client sent it once.
 	}
 	c.streaks.note(code, s)
+	if s.persistence.OpensAlone && s.idempotent {
+		c.openings.note(code, s.sentBatch)
+	}
 	s.then(c.gaps.revise(code, s.sentBatch), result)
 }
 
