@@ -29,10 +29,9 @@ back-off, on a node that is cut off and cannot know it, so none is sent.
 
 **Cost.** A client of a frozen replica whose watchdog can reach only a minority is turned away 2 s later.
 
-**Review.** Two remainders now have tests that are expected to fail.
+**Review.** It found two remainders.
 
-- H8a: a connection that is accepted and not yet shared when the process freezes. The watchdog would have to accept every connection itself, or take
-  descriptors from its parent, which needs the right to trace it. Neither was attempted, for a window of microseconds.
+- H8a: a connection that is accepted and not yet shared when the process freezes. That is [fixed](H8a-accepted-at-a-freeze.md).
 - H8b: default franz-go, after a death just after a refresh, or with a silent host and no balancer. Both waits are the client's own, and no process is left
   to end them. With the advised settings the first resumes within a second (`TestFranzGoWithTheAdvisedSettingsOutlastsADeathJustAfterARefresh`).
   The wait after a long election has no test: in seven staged outages it resumed at most 1.4 s after the majority.

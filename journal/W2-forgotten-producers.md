@@ -22,9 +22,15 @@ ever. So a client that the door has seen reuse a number may do so (`TestAProduce
 With the idle time cut to 3 s, Java and librdkafka went on with no failure, kafkajs and kafka-python with one, and aiokafka with five.
 No record was doubled, and each that was acknowledged was saved.
 
-**Still open.** kafkajs dates each try anew, so its retry of a forgotten number 0 is byte for byte a new producer's first batch. To
-refuse it is to refuse the first batch of every long-lived producer to each new partition, or to keep something of every producer for
-ever. `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` shows it.
+**Redated retries.** kafkajs dates each try anew, so its retry of a forgotten number 0 was taken for a first batch, and saved twice. The two are
+the same bytes, so both now fail as unknown (`mayBeRedated`). That is only for number 0 of epoch 0, from a client that may redate, whose ID is no higher than
+a forgotten one, and whose user has had something forgotten. kafkajs has one batch in doubt, so its next one is saved.
+`TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` and `TestAnOldProducerStillOpensAPartition` show the two halves. It costs such a producer, once it is a day old,
+at a new partition what it already paid at an idle one: one failed send for kafkajs, and five for aiokafka. So it does one that was given an old spare ID.
+
+**What a6f969f had forgotten** left no times, so any retry passed for new. The date of the first append after the upgrade now bounds all
+of that, for every user (`inheritedDoubts`, `TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice`). No format changes. An old producer's first batch
+to a partition fails as unknown if it is dated before the upgrade.
 
 **Tests.** `TestWhatIsInUseIsNeverForgottenToMakeRoom`, `TestAForgottenProducerIsNeitherDoubledNorStuck`,
 `TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate

@@ -350,3 +350,10 @@ are sound by reading, and their seeds were not replayed.
 
 `TestInspectTellsDamageFromWhatIsOrdinary` stages a torn tail by putting the earlier manifest back. It relied on the power cut to take the generation file's name back too,
 and now does that itself. Its assertions are the same.
+
+## The Kafka door's last cases
+
+| test | change | why |
+| --- | --- | --- |
+| `TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset` | It calls the listener's own `Accept` with every message to the watchdog muted. It used to accept from the raw socket. | That copied the first half of the old `Accept`, which a replica no longer runs. The fault and the verdict are the same, and it fails if the replica accepts for itself. |
+| `TestAPurgedProducersExactCopyIsNotTakenForARetry` | Marked `Sometimes`. | The copy is now noticed when the client stays on its connection, which depends on the broker that it asks. |

@@ -218,9 +218,10 @@ func TestExactCopiesOfSeveralBatchesAreNotTakenForRetries(t *testing.T) {
 	}
 }
 
-// With the same times too, the first batch after the purge is byte for byte a retry.
+// With the same times too, the first batch after the purge is byte for byte a retry. It is noticed only if the client
+// happens to be referred to the same node again, and so uses the same connection.
 func TestAPurgedProducersExactCopyIsNotTakenForARetry(t *testing.T) {
-	bug := knownbug.Expect(t, "L1")
+	bug := knownbug.Sometimes(t, "L1")
 	if acknowledged, saved := startCluster(t).purging("t", 0, "a", "a"); saved != acknowledged {
 		bug.Errorf("%q was acknowledged and the log has %q", acknowledged, saved)
 	}

@@ -37,7 +37,7 @@ func (n Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{TCPListener: plain.(*net.TCPListener), network: n}
+	l := &listener{TCPListener: plain.(*net.TCPListener), network: n, handOverPatience: handOverPatience}
 	if err := l.start(); err != nil {
 		l.abandon(err)
 		return l, nil
@@ -64,8 +64,12 @@ type listener struct {
 	network Network
 	child   *exec.Cmd
 	control *net.UnixConn
-	lastID  atomic.Uint64
 	stopped atomic.Bool
+
+	// Only Accept uses these.
+	lastID           uint64
+	overdue          int           // How many times in a row a connection was found waiting, and the watchdog had handed over none.
+	handOverPatience time.Duration // The constant, except in tests.
 }
 
 func (l *listener) start() error {
@@ -153,19 +157,6 @@ func (l *listener) stop() bool {
 		l.control.Close()
 	}
 	return true
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	accepted, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	c := &connection{Conn: accepted, listener: l, id: listenerID + l.lastID.Add(1)}
-	l.share(c.id, accepted)
-	if l.network.Pollers != nil {
-		c.Conn = l.network.Pollers.Adopt(accepted)
-	}
-	return c, nil
 }
 
 func (l *listener) Close() error {

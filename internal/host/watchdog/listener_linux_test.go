@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -8,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"tideline/internal/knownbug"
 )
 
 // TestMain lets the test program stand in for `tideline watchdog`.
@@ -21,38 +20,82 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// This process plays a replica that froze between accepting a connection and sharing it. It sends no heartbeats.
-func TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset(t *testing.T) {
-	bug := knownbug.Expect(t, "H8a")
+// watched is a replica's listener, whose watchdog has it too. The caller sends any heartbeats.
+func watched(t *testing.T, patience time.Duration) *listener {
 	l := &listener{TCPListener: listen(t).(*net.TCPListener), network: Network{Log: slog.New(slog.DiscardHandler)}}
+	l.handOverPatience = patience
 	if err := l.start(); err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	connect := func(accept func() (net.Conn, error)) net.Conn {
+	t.Cleanup(func() { l.Close() })
+	l.share(listenerID, l.TCPListener)
+	return l
+}
+
+// acceptAll leaves the connections open until the test ends.
+func acceptAll(t *testing.T, l *listener) <-chan net.Conn {
+	accepted := make(chan net.Conn, 1024)
+	go func() {
+		for connection, err := l.Accept(); err == nil; connection, err = l.Accept() {
+			context.AfterFunc(t.Context(), func() { connection.Close() })
+			accepted <- connection
+		}
+	}()
+	return accepted
+}
+
+// This process plays a replica that freezes as it accepts a connection: the watchdog hears nothing more from it.
+func TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset(t *testing.T) {
+	l := watched(t, time.Hour)
+	l.stopped.Store(true)
+	defer l.stopped.Store(false)
+	acceptAll(t, l)
+	client, err := net.Dial("tcp", l.Addr().String())
+	if err == nil {
+		defer client.Close()
+		client.SetReadDeadline(time.Now().Add(2 * time.Minute))
+		_, err = client.Read(make([]byte, 1))
+	}
+	if !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the watchdog left it open: %v", err)
+	}
+}
+
+func TestAStreamOfNewConnectionsDoesNotHideAFreeze(t *testing.T) {
+	l := watched(t, time.Hour)
+	var clients []net.Conn
+	for len(clients) < 4096 {
 		client, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
+		if err == nil {
+			defer client.Close()
+			clients = append(clients, client)
+			clients[0].SetReadDeadline(time.Now().Add(heartbeatEvery / 4))
+			_, err = clients[0].Read(make([]byte, 1))
+		}
+		if errors.Is(err, syscall.ECONNRESET) {
+			return
+		}
+	}
+	t.Error("the first connection was never reset")
+}
+
+func TestConnectionsAreAcceptedWithoutTheWatchdog(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		l := watched(t, time.Millisecond)
+		if err := l.child.Process.Signal(signal); err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { client.Close() })
-		accepted, err := accept()
-		if err != nil {
-			t.Fatal(err)
+		accepted := acceptAll(t, l)
+		for range 3 {
+			client, err := net.Dial("tcp", l.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer client.Close()
+			if from := (<-accepted).RemoteAddr(); from.String() != client.LocalAddr().String() {
+				t.Errorf("after %v a connection from %v was accepted, and not that from %v", signal, from, client.LocalAddr())
+			}
 		}
-		t.Cleanup(func() { accepted.Close() })
-		return client
-	}
-	isReset := func(client net.Conn, within time.Duration) bool {
-		client.SetReadDeadline(time.Now().Add(within))
-		_, err := client.Read(make([]byte, 1))
-		return errors.Is(err, syscall.ECONNRESET)
-	}
-	shared, unshared := connect(l.Accept), connect(l.TCPListener.Accept)
-	if !isReset(shared, 2*time.Minute) {
-		t.Fatal("the watchdog did not act")
-	}
-	if !isReset(unshared, 500*time.Millisecond) {
-		bug.Errorf("the watchdog left it open")
 	}
 }
 

@@ -19,10 +19,15 @@ const (
 	// frozenAfterBeats heartbeats must be missed in a row. A false alarm costs every client a reconnection, just when the
 	// replica is overloaded. They are counted instead of timed, so a machine that was paused as a whole raises none.
 	frozenAfterBeats = 15
+	// lateAfterBeats missed heartbeats leave new connections in the kernel's backlog. If the replica proves to be frozen they
+	// can then be forwarded, while those that it has been handed can only be reset.
+	lateAfterBeats = 2
 )
 
 // A message from the replica is an ID. If a descriptor comes with it, the watchdog keeps that under the ID. Otherwise it
 // closes the one that it has. Every message counts as a heartbeat.
+//
+// A message to the replica is the ID and descriptor of a new connection. Those IDs are even, and the replica's own are odd.
 const (
 	heartbeatID = iota // It never has a descriptor. A new fallbackList may follow it.
 	listenerID         // Those of connections follow.
@@ -38,7 +43,10 @@ const controlSocket = 0
 type watchdog struct {
 	log         *slog.Logger
 	descriptors map[uint64]int
-	missed      int        // Heartbeats, in a row.
+	missed      int       // Heartbeats, in a row.
+	nextBeat    time.Time // When another will count as missed.
+	lastID      uint64
+	unhanded    uint64     // A connection for which the replica's socket had no room, or 0.
 	message     []byte     // Scratch space.
 	fallbacks   []byte     // The latest fallbackList, encoded.
 	forwarder   *forwarder // Nil unless the replica is frozen.
@@ -50,7 +58,7 @@ func Run(log *slog.Logger) error {
 	for {
 		err := w.step()
 		switch {
-		case errors.Is(err, io.EOF):
+		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET): // The second, if it left messages unread.
 			w.resetConnections() // The replica was killed. See socket.Reset for why a plain close would not do.
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR):
@@ -63,24 +71,36 @@ func Run(log *slog.Logger) error {
 func (w *watchdog) step() error {
 	watched := []unix.PollFd{{Fd: controlSocket, Events: unix.POLLIN}}
 	listener, hasListener := w.descriptors[listenerID]
-	if hasListener && w.missed >= frozenAfterBeats {
+	frozen := w.missed >= frozenAfterBeats
+	switch {
+	case w.unhanded != 0:
+		watched[0].Events |= unix.POLLOUT
+	case hasListener && (frozen || w.missed < lateAfterBeats):
 		watched = append(watched, unix.PollFd{Fd: int32(listener), Events: unix.POLLIN})
 	}
-	events, err := unix.Poll(watched, int(heartbeatEvery.Milliseconds()))
+	wait := max(time.Until(w.nextBeat)+time.Millisecond, 0)
+	events, err := unix.Poll(watched, int(wait.Milliseconds()))
 	switch {
 	case err != nil:
 		return os.NewSyscallError("poll", err)
-	case watched[0].Revents != 0:
+	case watched[0].Revents&^unix.POLLOUT != 0:
 		return w.receive()
+	case time.Now().After(w.nextBeat):
+		w.missBeat()
+	case watched[0].Revents != 0:
+		w.handOver(w.unhanded)
 	case events > 0:
-		w.accept(listener)
-		return nil
+		w.accept(listener, frozen)
 	}
+	return nil
+}
+
+func (w *watchdog) missBeat() {
+	w.nextBeat = time.Now().Add(heartbeatEvery)
 	w.missed++
 	if w.missed == frozenAfterBeats {
 		w.takeOver()
 	}
-	return nil
 }
 
 func (w *watchdog) takeOver() {
@@ -103,6 +123,7 @@ func (w *watchdog) receive() error {
 		return io.EOF
 	}
 	w.missed = 0
+	w.nextBeat = time.Now().Add(heartbeatEvery)
 	if w.forwarder != nil {
 		w.forwarder.stop()
 		w.forwarder = nil
@@ -115,22 +136,14 @@ func (w *watchdog) receive() error {
 		delete(w.descriptors, id)
 		unix.Close(descriptor)
 	}
-	if controlLength == 0 {
-		return nil
+	if descriptor, err := descriptorIn(control[:controlLength]); err == nil {
+		w.descriptors[id] = descriptor
 	}
-	headers, err := unix.ParseSocketControlMessage(control[:controlLength])
-	if err != nil {
-		return err
-	}
-	descriptors, err := unix.ParseUnixRights(&headers[0])
-	if err != nil {
-		return err
-	}
-	w.descriptors[id] = descriptors[0]
 	return nil
 }
 
 func (w *watchdog) resetConnections() (count int) {
+	w.unhanded = 0
 	for id, descriptor := range w.descriptors {
 		if id != listenerID {
 			reset(descriptor)
@@ -141,11 +154,18 @@ func (w *watchdog) resetConnections() (count int) {
 	return count
 }
 
-// accept takes a client that the kernel has connected on the frozen replica's behalf.
-func (w *watchdog) accept(listener int) {
+// accept takes a client that the kernel has connected on the replica's behalf. If the replica did that itself, it could
+// freeze with a connection of which the watchdog had no copy yet.
+func (w *watchdog) accept(listener int, frozen bool) {
 	descriptor, _, err := unix.Accept(listener) // The replica has made the listener non-blocking.
 	if err != nil {
 		time.Sleep(time.Millisecond) // The error may last, as when there are no descriptors left.
+		return
+	}
+	if !frozen {
+		w.lastID += 2
+		w.descriptors[w.lastID] = descriptor
+		w.handOver(w.lastID)
 		return
 	}
 	if w.forwarder == nil {
@@ -158,6 +178,33 @@ func (w *watchdog) accept(listener int) {
 	if err == nil {
 		w.forwarder.take(client)
 	}
+}
+
+// handOver never waits, since the replica may be frozen.
+func (w *watchdog) handOver(id uint64) {
+	w.unhanded = 0
+	message, rights := binary.BigEndian.AppendUint64(nil, id), unix.UnixRights(w.descriptors[id])
+	err := unix.Sendmsg(controlSocket, message, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	switch {
+	case errors.Is(err, unix.EAGAIN):
+		w.unhanded = id
+	case err != nil:
+		reset(w.descriptors[id])
+		delete(w.descriptors, id)
+	}
+}
+
+// descriptorIn returns the one that came with a message.
+func descriptorIn(control []byte) (int, error) {
+	headers, err := unix.ParseSocketControlMessage(control)
+	if err != nil || len(headers) == 0 {
+		return 0, unix.EMFILE // The kernel leaves it out if the process has no room for another.
+	}
+	descriptors, err := unix.ParseUnixRights(&headers[0])
+	if err != nil || len(descriptors) == 0 {
+		return 0, unix.EMFILE
+	}
+	return descriptors[0], nil
 }
 
 // reset aborts a connection, and closes this copy. To close would do nothing while the replica holds another, but
