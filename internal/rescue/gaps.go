@@ -231,9 +231,9 @@ func (s *shelf) checkHashesAround(salvage *Salvage, neighbours []wire.Segment) e
 		}
 		_, err := reader.SegmentHash(s.archive, segment)
 		if errors.Is(err, store.ErrDamaged) {
-			log.Hashes = hashtree.Tree{}
+			log.Hashes = hashtree.Forest{}
 			salvage.damaged("the hash of segment %d is lost too, so the new cluster will check the segments before %d by "+
-				"their CRCs alone, and would not notice a deliberate edit", segment, log.Archived)
+				"their CRCs alone until it has hashed them again, and would not notice a deliberate edit made before then", segment, log.Archived)
 			return nil
 		}
 		if err != nil {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/state"
@@ -165,9 +164,8 @@ func TestAnIndexBlockThatIsGivenUpHidesNoEntry(t *testing.T) {
 	}
 }
 
-// The log records the hash of the whole segment, so what is left of it cannot take the place of its object.
+// The log records the hash of the whole segment, so what is left of it needs a hash of its own.
 func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
-	bug := knownbug.Expect(t, "H3")
 	s := newSite(t, disk.NewArchive(1), 0)
 	s.die()
 	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
@@ -185,6 +183,17 @@ func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
 	if status := s.Members[0].Status(); status.MissingBytes > 0 {
 		t.Errorf("the survivor still lacks %d bytes", status.MissingBytes)
 	} else if status.FirstLocal <= 2 {
-		bug.Errorf("the survivor keeps the segments from %d", status.FirstLocal)
+		t.Errorf("the survivor keeps the segments from %d", status.FirstLocal)
+	}
+
+	// The archive now has the only copy of the rest, and serves it.
+	lost := frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1]
+	for _, frame := range frames {
+		if i := frame.FirstIndex(); frame.Start().Segment() == 2 && frame.Start() != lost.Start() && frame.Entries() > 0 {
+			batches, err := s.ReadWith(s.Members[1], wire.ReadRequest{From: uint64(i), Until: i + 1, Credit: 1})
+			if got := valuesOf(batches); err != nil || len(got) != 1 || !bytes.Equal(got[0], s.values[i]) {
+				t.Errorf("a read of entry %d gave %q and %v", i, got, err)
+			}
+		}
 	}
 }

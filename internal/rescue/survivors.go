@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -93,7 +94,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 		best.Damage = archived.Damage
 		if archived.State.Archived > log.Archived {
 			log.Archived = archived.State.Archived
-			log.Hashes = archived.State.Hashes
+			log.Hashes.Tree = archived.State.Hashes.Tree
 		}
 	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
 	case archiveErr != nil:
@@ -135,20 +136,45 @@ func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
 // checkHashes makes sure that a state from the archive has the hashes that the survivors recorded, before it is allowed
 // to replace them. It does if the survivors' tree, with the further segments added, is the archive's tree.
 func (w Wreck) checkHashes(archived, own *state.State) error {
-	extended := own.Hashes
-	if archived.Archived < own.Archived || extended.End == 0 {
+	if archived.Archived < own.Archived {
 		return nil // It will replace none.
 	}
+	if err := w.checkTree(archived, &archived.Hashes.Tree, own.Hashes.Tree, own.Deleted); err != nil {
+		return err
+	}
+	if archived.Mark.End <= own.Mark.End {
+		return nil // Only that tree is taken from it.
+	}
+	for _, exception := range archived.Hashes.Exceptions {
+		if known, _ := own.Hashes.ExceptionFor(exception.Segment); known != exception && own.Hashes.Covers(exception.Segment) {
+			return fmt.Errorf("it has another hash for segment %d than the survivors recorded: either a part of that was "+
+				"given up later, or it was edited", exception.Segment)
+		}
+	}
+	for _, exception := range own.Hashes.Exceptions {
+		if _, found := archived.Hashes.ExceptionFor(exception.Segment); !found {
+			return errHashesDiffer
+		}
+	}
+	return w.checkTree(archived, &archived.Hashes.Earlier, own.Hashes.Earlier, own.Deleted)
+}
+
+var errHashesDiffer = errors.New("its hashes differ from those that the survivors recorded, so it was edited")
+
+func (w Wreck) checkTree(archived *state.State, theirs *hashtree.Tree, extended hashtree.Tree, deleted wire.Segment) error {
+	if extended.End == 0 {
+		return nil
+	}
 	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
-	for segment := max(extended.End, own.Deleted); archived.Hashes.Covers(segment); segment++ {
-		hash, err := reader.SegmentHash(w.Archive, segment)
+	for segment := max(extended.End, deleted); theirs.Covers(segment); segment++ {
+		hash, err := reader.HashInTree(w.Archive, segment)
 		if err != nil {
 			return err
 		}
 		extended.Add(segment, hash)
 	}
-	if !extended.Equal(&archived.Hashes) {
-		return errors.New("its hashes differ from those that the survivors recorded, so it was edited")
+	if !extended.Equal(theirs) {
+		return errHashesDiffer
 	}
 	return nil
 }

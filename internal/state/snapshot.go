@@ -16,7 +16,7 @@ import (
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
-const Version = 3
+const Version = 4
 
 // oldestVersion is the oldest that is still read.
 const oldestVersion = 2
@@ -132,12 +132,16 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.Uint(c, &s.Forgotten)
 	if version >= 3 {
 		s.Runs.Fields(c)
-		s.Hashes.Fields(c)
+		s.Hashes.Tree.Fields(c)
 		s.Sizes.Fields(c)
 		wire.List(c, (*[]wire.Span)(&s.GivenUp))
 		wire.Uint(c, &s.ArchiveID)
 		wire.List(c, (*[]wire.Consent)(&s.Consents))
 		wire.Uint(c, &s.Digest)
+	}
+	if version >= 4 {
+		s.Hashes.Earlier.Fields(c)
+		wire.List(c, &s.Hashes.Exceptions)
 	}
 	wire.Uint(c, &s.Archived)
 	wire.Uint(c, &s.Deleted)

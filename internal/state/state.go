@@ -39,9 +39,9 @@ type Summary struct {
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
-	Hashes hashtree.Tree // Of the archived segments.
-	Sizes  Sizes         // Of the latest segments.
-	Digest uint32        // Of the last frame applied, or 0 if that is not known.
+	Hashes hashtree.Forest // Of the archived segments.
+	Sizes  Sizes           // Of the latest segments.
+	Digest uint32          // Of the last frame applied, or 0 if that is not known.
 
 	clock clock
 }
@@ -253,6 +253,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.ArchivedSegment:
 		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
 		s.AddArchived(command.Segment, command.Hash)
+	case *wire.Rehash:
+		s.rehash(command)
 	case *wire.AdoptArchive:
 		s.ArchiveID = command.ID
 	case *wire.Consent:

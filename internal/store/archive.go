@@ -60,8 +60,8 @@ type Upload struct {
 	Segment wire.Segment
 	History wire.History
 	ID      wire.ArchiveID
-	// Hashes is the state's tree. It must end at the segment if that is new to the archive and finishes a page.
-	Hashes hashtree.Tree
+	// Hashes is the state's. Its tree must end at the segment if that is new to the archive and finishes a page.
+	Hashes hashtree.Forest
 	// Mending says that the log already records the segment as archived.
 	Mending bool
 	// GivenUp is the parts of the log that are left out. The object has zeros there.
@@ -120,11 +120,6 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	segment := objectOf(frames)
 	list := blockListOf(segment)
 	record.Hash = wire.HashOf(list)
-	if u.Mending && u.leavesOut() {
-		if err := u.checkIsRecorded(devices.Archive, record.Hash); err != nil {
-			return record, nil, err
-		}
-	}
 
 	// The segment goes last, so that a restore which finds it also finds what goes with it.
 	var objects []object
@@ -175,22 +170,13 @@ func objectOf(frames []wire.Frame) (object Parts) {
 	return object
 }
 
-func (u Upload) leavesOut() bool {
+// LeavesOut reports whether a part of the segment has been given up.
+func (u Upload) LeavesOut() bool {
 	return u.GivenUp.Overlaps(u.Segment.Start(), (u.Segment + 1).Start())
 }
 
-// checkIsRecorded keeps a segment that was archived whole from being replaced by a part of it, which no reader would accept.
-func (u Upload) checkIsRecorded(archive Archive, hash wire.Hash) error {
-	if reader := (ArchiveReader{History: u.History, Hashes: u.Hashes}); u.Hashes.Covers(u.Segment) {
-		if recorded, err := reader.SegmentHash(archive, u.Segment); err != nil || recorded == hash {
-			return err
-		}
-	}
-	return errors.New("a part of it was given up after it was archived, so only a backup can mend it")
-}
-
 func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
-	if u.leavesOut() {
+	if u.LeavesOut() {
 		u.Cached = nil // Every replica must write the same bytes, whatever it remembers.
 	}
 	for _, frame := range u.Cached { // This copy will be the only one, and must not replace a good one.
@@ -202,10 +188,19 @@ func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
 	if len(u.Cached) > 0 {
 		rest.To = u.Cached[0].Start()
 	}
+	frames, err := u.scan(OnDisk(disk), rest)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrOwnCopy, err)
+	}
+	return append(frames, u.Cached...), nil
+}
+
+// scan reads every frame of a range that has not been given up.
+func (u Upload) scan(read Medium, rest Range) ([]wire.Frame, error) {
 	var frames []wire.Frame
 	for rest.From = u.GivenUp.Skip(rest.From); rest.From < rest.To; rest.From = u.GivenUp.Skip(rest.From) {
 		var err error
-		rest.From, err = OnDisk(disk).Scan(rest, u.ChunkBytes, func(frame wire.Frame, _ []byte) bool {
+		rest.From, err = read.Scan(rest, u.ChunkBytes, func(frame wire.Frame, _ []byte) bool {
 			wanted := u.History.Holds(frame) && !u.GivenUp.Overlaps(frame.Start(), frame.Start()+1)
 			if wanted {
 				frames = append(frames, frame)
@@ -213,10 +208,10 @@ func (u Upload) readFrames(disk Disk) ([]wire.Frame, error) {
 			return wanted
 		})
 		if err != nil && !u.GivenUp.Overlaps(rest.From, rest.From+1) {
-			return nil, fmt.Errorf("%w: %w", ErrOwnCopy, err)
+			return nil, err
 		}
 	}
-	return append(frames, u.Cached...), nil
+	return frames, nil
 }
 
 // checkSameLog protects the archive from a cluster that was founded again without CheckArchiveUnused seeing it. It also

@@ -53,14 +53,14 @@ func (c HashCache) With(objects []HashObject) HashCache {
 // ArchiveReader reads archived segments for one job, and checks every byte against the hashes that the log recorded.
 type ArchiveReader struct {
 	History wire.History
-	Hashes  hashtree.Tree
+	Hashes  hashtree.Forest
 	Cache   HashCache
 	// Fetched is the hash objects that were not in the cache.
 	Fetched HashCache
 }
 
 // Medium is the archive's segments. It returns only bytes that match their hashes, so an edited block reads as the end
-// of the object. Segments that were archived by a release without hashes are protected by their CRCs alone.
+// of the object. Segments that were archived without hashes are protected by their CRCs alone, until they are given one.
 func (r *ArchiveReader) Medium(archive Archive) Medium {
 	return func(at wire.Position, length int) ([]byte, error) {
 		segment := at.Segment()
@@ -85,9 +85,20 @@ func (r *ArchiveReader) Medium(archive Archive) Medium {
 	}
 }
 
-// SegmentHash is the hash that the log recorded for a segment, which the tree must cover.
+// SegmentHash is the hash that the log recorded for a segment, which must have a place in a tree.
 func (r *ArchiveReader) SegmentHash(archive Archive, segment wire.Segment) (wire.Hash, error) {
-	node, hash := r.Hashes.Root(segment)
+	if exception, found := r.Hashes.ExceptionFor(segment); found {
+		return exception.Actual, nil
+	}
+	return r.HashInTree(archive, segment)
+}
+
+// HashInTree is the hash that was first recorded for a segment.
+func (r *ArchiveReader) HashInTree(archive Archive, segment wire.Segment) (wire.Hash, error) {
+	if exception, found := r.Hashes.ExceptionFor(segment); found {
+		return exception.InTree, nil
+	}
+	node, hash := r.Hashes.TreeOf(segment).Root(segment)
 	for node.Level > 0 {
 		page, err := r.load(archive, node, hash)
 		if err != nil {
@@ -144,9 +155,13 @@ func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, er
 		return blockListOf(Parts{segment}), err
 	}
 	var page []byte
+	tree := r.Hashes.TreeOf(node.LastSegment()) // A finished page ends within its tree.
 	for i := range hashtree.Fanout {
 		var hash wire.Hash
-		if child := node.Child(i); child.LastSegment() >= r.Hashes.From {
+		child := node.Child(i)
+		if exception, found := r.Hashes.ExceptionFor(child.LastSegment()); found && child.Level == 0 {
+			hash = exception.InTree
+		} else if child.LastSegment() >= tree.From {
 			data, err := readHashObject(archive, HashesName(r.History, child))
 			if err == nil && len(data) == 0 {
 				data, err = r.rebuild(archive, child)

@@ -22,7 +22,7 @@ import (
 //	+------------+-----+---------+--------+--------+-------
 //
 // The CRC covers the version, the length and the fields.
-const Version = 3
+const Version = 4
 
 // oldestVersion is the oldest that is still read. The first manifest that a start writes makes the directory a Version.
 const oldestVersion = 2

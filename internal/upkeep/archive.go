@@ -59,7 +59,7 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 	if a.term != u.Node.Term() {
 		return nil
 	}
-	commands = append(u.adoptArchive(), u.recordConsents()...)
+	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordRehashes())
 	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
 		a.recordedArchived = a.orders[0].segment + 1
 		commands = append(commands, &a.orders[0].record)
@@ -186,12 +186,19 @@ func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
 	}
 }
 
-func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
-	a := &u.archiving
-	a.uploading = append(a.uploading, segment)
-	upload := store.Upload{
+func (u *Upkeep) uploadOf(segment wire.Segment) store.Upload {
+	return store.Upload{
 		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
 		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp,
+	}
+}
+
+func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
+	a, upload := &u.archiving, u.uploadOf(segment)
+	a.uploading = append(a.uploading, segment)
+	if upload.LeavesOut() && u.State.Hashes.Covers(segment) {
+		u.mendInPart(upload)
+		return
 	}
 	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
 	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; {
@@ -210,18 +217,24 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 		}
 		return upload.Run(devices)
 	}, func(record wire.ArchivedSegment, err error) {
-		a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
-		switch {
-		case err == nil:
-			u.Board.Trace(notice.SegmentArchived)
+		if u.finishUpload(segment, err); err == nil {
 			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], record)
-		case errors.Is(err, store.ErrOwnCopy):
-			u.reportDamage(segment.Start())
-		default:
-			u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
 		}
 		u.tell(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
 	})
+}
+
+func (u *Upkeep) finishUpload(segment wire.Segment, err error) {
+	a := &u.archiving
+	a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
+	switch {
+	case err == nil:
+		u.Board.Trace(notice.SegmentArchived)
+	case errors.Is(err, store.ErrOwnCopy):
+		u.reportDamage(segment.Start())
+	default:
+		u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
+	}
 }
 
 // archiveReader makes a reader of the archive as the log now describes it, for one job.

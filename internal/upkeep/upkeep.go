@@ -69,6 +69,7 @@ type Upkeep struct {
 	filling     filling
 	scrubbing   scrubbing
 	archiving   archiving
+	rehashing   rehashing
 	adopting    adopting
 	adoption    adoption
 	consenting  consenting
@@ -106,6 +107,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveOrder(envelope.From, body.Segment)
 	case *wire.ArchiveReport:
 		u.receiveReport(envelope.From, body)
+	case *wire.Rehash:
+		u.receiveRehash(envelope.From, body)
 	case *wire.ArchiveSeen:
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
@@ -134,6 +137,7 @@ func (u *Upkeep) Advance() {
 	u.fill()
 	u.scrub()
 	u.orderUploads()
+	u.hashEarlier()
 	u.lookForMarker()
 	u.offerConsent()
 	u.evict()

@@ -61,6 +61,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Archived)
 		case tagArchivedSegment:
 			return new(ArchivedSegment)
+		case tagRehash:
+			return new(Rehash)
 		case tagAdoptArchive:
 			return new(AdoptArchive)
 		case tagConsentCommand:

@@ -158,6 +158,8 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveReport)
 	case tagArchiveSeen:
 		return new(ArchiveSeen)
+	case tagRehashBody:
+		return new(Rehash)
 	case tagArchiveChecked:
 		return new(ArchiveChecked)
 	case tagConsentBody:

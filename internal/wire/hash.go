@@ -44,3 +44,25 @@ func (a *ArchivedSegment) Fields(c *Codec) {
 	a.StateHash.Fields(c)
 	Uint(c, &a.StateEnd)
 }
+
+// Rehash records the hash of a segment that is archived already: one that had none, or one of which a part has since been
+// given up. The replica that computed it sends it to the leader as a body.
+type Rehash struct {
+	Segment Segment
+	Hash    Hash // Zero if a segment that had none is damaged, and stays without.
+	InTree  Hash // The hash that was first recorded, if any.
+	// GivenUpBytes is how much of the segment was given up when the hash was computed.
+	GivenUpBytes uint64
+}
+
+const tagRehash, tagRehashBody = 35, 43
+
+func (*Rehash) commandTag() uint8 { return tagRehash }
+func (*Rehash) bodyTag() uint8    { return tagRehashBody }
+
+func (r *Rehash) Fields(c *Codec) {
+	Uint(c, &r.Segment)
+	r.Hash.Fields(c)
+	r.InTree.Fields(c)
+	Uint(c, &r.GivenUpBytes)
+}

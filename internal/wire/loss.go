@@ -40,6 +40,22 @@ func (ss Spans) Overlaps(from, to Position) bool {
 	return slices.ContainsFunc(ss, func(s Span) bool { return s.From < to && from < s.To })
 }
 
+// BytesIn is how many of a segment's positions are in a span.
+func (ss Spans) BytesIn(segment Segment) (total uint64) {
+	end := (segment + 1).Start()
+	for at := segment.Start(); at < end; {
+		after := min(ss.Skip(at), end)
+		total += uint64(after - at)
+		at = end
+		for _, s := range ss {
+			if s.From > after {
+				at = min(at, s.From)
+			}
+		}
+	}
+	return total
+}
+
 // Shared is the parts that both have.
 func (ss Spans) Shared(others Spans) (shared Spans) {
 	for _, s := range ss {

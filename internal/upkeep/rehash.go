@@ -1,0 +1,105 @@
+package upkeep
+
+import (
+	"errors"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// rehashPatience is how long a replica waits for the one whose turn it is to hash a segment, in retries.
+const rehashPatience = 30
+
+// rehashing gives hashes to the segments that were archived without, one at a time. The replicas take turns, and tell the leader.
+type rehashing struct {
+	segment  wire.Segment // The one whose turn it is.
+	since    time.Duration
+	busy     bool
+	failures int // How often it has been found damaged in the archive.
+	retryAt  time.Duration
+	done     *wire.Rehash
+
+	told []*wire.Rehash // What a leader has yet to propose.
+}
+
+func (u *Upkeep) hashEarlier() {
+	r := &u.rehashing
+	segment, found := u.State.NextUnhashed()
+	if !found || !u.config.HasArchive || u.config.Node.IsRelay() || u.State.ArchiveID == 0 || r.busy {
+		return
+	}
+	if r.since == 0 || segment != r.segment {
+		*r = rehashing{segment: segment, since: u.now, told: r.told}
+	}
+	isKept := segment >= u.Store.Manifest().First
+	switch {
+	case u.now < r.retryAt || u.Node.Leader() == 0:
+	case r.done != nil && u.State.Accepts(r.done):
+		r.retryAt = u.now + u.config.Retry
+		u.tell(u.Node.Leader(), r.done)
+	case isKept && (u.missing().Overlaps(store.WholeSegment(segment)) || segment >= u.settled().Segment()):
+		// A copy of its own is on the way, or another replica has one. Either is worth more than the archive's word.
+	case u.now-r.since >= rehashPatience*u.config.Retry || u.isOwnTurn(segment):
+		u.startHashing(segment, isKept)
+	}
+}
+
+func (u *Upkeep) startHashing(segment wire.Segment, hasOwnCopy bool) {
+	r, upload := &u.rehashing, u.uploadOf(segment)
+	passesOver := !hasOwnCopy && r.failures >= searchRounds
+	r.busy = true
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.Hash, error) {
+		if passesOver {
+			return wire.Hash{}, upload.PutEarlierPages(devices.Archive, wire.Hash{})
+		}
+		return upload.HashEarlier(devices, hasOwnCopy)
+	}, func(hash wire.Hash, err error) {
+		r.busy = false
+		if err == nil {
+			r.done = &wire.Rehash{Segment: segment, Hash: hash, GivenUpBytes: upload.GivenUp.BytesIn(segment)}
+			if passesOver {
+				u.Board.Warn(notice.ArchiveDamaged, "segment %d is damaged in the archive, so it gets no hash, and an edit "+
+					"of it would not be noticed", segment)
+			}
+			return
+		}
+		r.retryAt = u.now + 4*u.config.Retry
+		if errors.Is(err, store.ErrOwnCopy) {
+			u.reportDamage(segment.Start())
+			return
+		}
+		if errors.Is(err, store.ErrDamaged) {
+			r.failures++
+		}
+		u.reportArchiveTrouble(segment, err)
+	})
+}
+
+// mendInPart uploads what is left of a segment. If its report is lost, the next check of the segment fails and brings it here again.
+func (u *Upkeep) mendInPart(upload store.Upload) {
+	store.Start(u.Jobs, store.JobArchive, upload.MendInPart, func(rehash *wire.Rehash, err error) {
+		u.finishUpload(upload.Segment, err)
+		if err == nil && rehash != nil && u.Node.Leader() != 0 {
+			u.tell(u.Node.Leader(), rehash)
+		}
+	})
+}
+
+func (u *Upkeep) receiveRehash(from wire.NodeID, rehash *wire.Rehash) {
+	r := &u.rehashing
+	if _, isMember := u.Node.Log().Membership().Find(from); isMember && u.Node.Accepting() && len(r.told) < maxOrders {
+		r.told = append(r.told, rehash)
+	}
+}
+
+func (u *Upkeep) recordRehashes() (commands []wire.Command) {
+	for _, rehash := range u.rehashing.told {
+		if u.State.Accepts(rehash) {
+			commands = append(commands, rehash)
+		}
+	}
+	u.rehashing.told = nil
+	return commands
+}
