@@ -17,8 +17,7 @@ Nothing is given up by itself, nor by `--despite-damage`: a copy that is out of 
 **Tests.** `TestAFrameThatIsGivenUpCostsOnlyItself`, `TestRotInTheArchiveCanBeGivenUpButAnOutageCannot`, and on real processes
 `TestALostFrameCanBeGivenUp`. The simulator's drawn plans never destroy every copy, so they do not reach this.
 
-**Cost.** A new command in the log (48), a new request, a list in state format 3 and a field in `Status`. A segment that was
-archived whole and then lost a part cannot be mended from the replicas, only from a backup.
+**Cost.** A new command in the log (48), a new request, a list in state format 3 and a field in `Status`.
 
 **Review.** This fix reworded a hole in the index as "entries are lost". An archive that lies for a while leaves the same hole, so a reader was told
 of a loss that had not happened, and `TestBadArchiveCostsOnlyTime/lying` failed whenever a rebuild ended within its 2 s. The message names the archive again
@@ -26,6 +25,18 @@ of a loss that had not happened, and `TestBadArchiveCostsOnlyTime/lying` failed 
 
 An independent review also traced a holder that is slow or down. One that answers keeps its range off the list, and one that does not is named.
 
-**Still open.** If the object of a segment is lost and a part of the segment is given up, the replica that has the rest never drops it, nor any later one
-(`TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped`, expected to fail). The log's hash is of the whole segment, and a block of that hash can span the hole. The cure
-is a command that replaces a recorded hash, and the pages above it. It was not built. Keeping the segment loses nothing.
+## A segment that was archived, and then partly given up
+
+**How it showed.** The object of a segment was lost, and a part of the segment was given up. The replica that had the rest never dropped it, nor any later one.
+
+**Cause.** The log's hash is of the whole segment, and a block of that hash can span the hole. So the rest was never uploaded.
+
+**Fix.** The rest is uploaded, unless the object that is there gives all of it. A `Rehash` then records its hash as an exception, beside the old one, which the page above
+it still needs. The state accepts that only for a segment with a part that was given up, and only if no more has been given up since the hash was computed.
+A forced restart takes no exception on the archive's word alone.
+
+**Tests.** `TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped`, `TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp` (which fails without the `Rehash`),
+and `TestAForcedRestartTakesNoNewHashOnTheArchivesWord`.
+
+**Cost.** The formats that [W11](W11-what-only-the-archive-knows.md) changes. If the segment's list and page are lost too, the old hash cannot be found, and the rest stays on the
+replica. A forced restart then starts the hashes afresh.
