@@ -16,13 +16,27 @@ of a frame, becomes Lost.
 **Cost.** A new cluster does not start until all its founders run. One that loses its disk before the first commit
 must be founded again. `VoteRequest` has a new field.
 
-**Not covered.** If every member in a list is founded afresh, and none of the real cluster is in that list, they are a new cluster.
-Only a shared archive tells them that their ID is taken.
-
 The rules were first applied to `found --seed` too. That broke the forced restart, which is promised to resume once a majority is up, and
 three tests of it failed. To a majority that is founded from the same seed a second time, while the rest are down, everything looks
 as it did the first time. Only the anchor gives that mistake away (`TestADirectoryThatIsFoundedAgainFromASeedIsLost`). If the
 anchors are gone too, it is a rollback of three whole machines, and falls under the exception.
 
-**Review.** An independent review found no way to a first term for a disk that is founded too late. Founders that list no real member exchange no message with the
-real cluster, so no rule of the protocol can stop them. `TestFoundersThatListNoRealMemberStartNoSecondLog` shows it, and is expected to fail.
+## Two foundings are two logs
+
+**How it showed.** Founders that listed no real member, or three machines that were seeded again, made a second log that nothing could tell from the
+first. Both began in the same term, so their frames had the same marks. A replica of one was admitted by the other with its own entries in place.
+
+**Fix.** A cluster's first election skips a random number of terms, below 2^30. The first committed term is the log's *founding*. It is in the history already, so no
+stored format changes, and an older log has one too. Frames, marks, proofs and archived segments of two foundings no longer pass for each other, since all are
+compared by term. Envelopes and pongs state the founding. A node ignores any other, and logs `recovery.founded-twice`. One with no log keeps to the first that it hears of.
+A Go client keeps to the first that could serve it, and is turned away from another as from a wrong cluster.
+
+**Tests.** `TestTwoFoundingsUnderOneIDNeverMix`, `TestTwoSeedingsNeverMix`, `TestAClientKeepsToTheLogThatItMetFirst` and `TestAClientIsToldTheFoundingBeforeAnyCommit`.
+
+**Cost.** A field in `Envelope` and in `Pong`, in protocol 7. Terms are large from the start. Two foundings draw the same term once in 10^9.
+
+**What cannot be prevented.** Take run A, in which machines 4, 5 and 6 are founded under an ID that nobody has used, and run B, in which a cluster with that ID is running
+somewhere that they never call and that never calls them. Their configs, disks, clocks and messages are the same in both. A must elect a leader, so B does. The same goes for a seed:
+in A three of five are founded from it for the first time, and must resume since a majority is up. In B they have served, lost their disks and anchors, and are founded from a copy of it
+while the other two are down. `strict_recovery` gives up A, and so prevents B. A shared archive tells the runs apart, and is consulted.
+Likewise a client that knows only an ID and addresses sees the same in both runs. So the second log can come to be, and what is fixed is that nothing which knows the first takes it for that.

@@ -357,3 +357,8 @@ and now does that itself. Its assertions are the same.
 | --- | --- | --- |
 | `TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset` | It calls the listener's own `Accept` with every message to the watchdog muted. It used to accept from the raw socket. | That copied the first half of the old `Accept`, which a replica no longer runs. The fault and the verdict are the same, and it fails if the replica accepts for itself. |
 | `TestAPurgedProducersExactCopyIsNotTakenForARetry` | Marked `Sometimes`. | The copy is now noticed when the client stays on its connection, which depends on the broker that it asks. |
+
+## Two foundings
+
+`TestFoundersThatListNoRealMemberStartNoSecondLog` asked that founders which exchange no message with the real cluster elect nobody. [No program can do that](L11-founded-again.md#two-foundings-are-two-logs)
+and still found a cluster. `TestTwoFoundingsUnderOneIDNeverMix` takes its place. It has the same mistake, with the real replicas' own IDs, and then brings the two logs together.

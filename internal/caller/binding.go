@@ -13,12 +13,15 @@ import (
 type binding struct {
 	final bool
 	since time.Duration // When the candidate was first met.
+	// founding is that of the log which the client uses, or 0. The cluster's ID may have been given to another by mistake.
+	founding wire.Founding
 }
 
 // accepts reports whether a Welcome is from this client's cluster, which it may first have changed to a successor.
 func (c *Caller) accepts(p *peer, welcome *wire.Welcome) bool {
 	if c.config.Cluster == 0 || !c.binding.final && slices.Contains(welcome.Forebears, c.config.Cluster) {
 		c.config.Cluster, c.binding.since = welcome.Cluster, c.now
+		c.binding.founding = 0
 		for _, other := range c.peers {
 			if other != p && other.welcome != nil {
 				c.lose(other, "its cluster is dead")
@@ -31,6 +34,26 @@ func (c *Caller) accepts(p *peer, welcome *wire.Welcome) bool {
 		c.turnedAway(p, &wire.Result{Code: wire.WrongCluster, Detail: detail})
 	}
 	return welcome.Cluster == c.config.Cluster
+}
+
+// acceptsFounding reports whether a Pong is from this client's log. That is the log of the first node that could serve it.
+func (c *Caller) acceptsFounding(p *peer, pong *wire.Pong) bool {
+	b := &c.binding
+	couldServe := pong.Leader != 0 || pong.Reading || pong.Forwards
+	if b.founding == 0 && couldServe {
+		b.founding = pong.Founding
+		for _, other := range c.peers {
+			if other != p && other.view != nil && other.view.Founding.Contradicts(b.founding) {
+				c.lose(other, "it has another log")
+			}
+		}
+	}
+	if !pong.Founding.Contradicts(b.founding) {
+		return true
+	}
+	c.turnedAway(p, &wire.Result{Code: wire.WrongCluster, Detail: fmt.Sprintf("cluster %v has been founded twice: the log that "+
+		"this client has used began in term %d, and this node's in term %d", c.config.Cluster, b.founding, pong.Founding)})
+	return false
 }
 
 // bind makes the choice final once the candidate shows that it lives, by having a leader. Without one, every known

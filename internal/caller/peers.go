@@ -254,6 +254,9 @@ func (c *Caller) welcomed(p *peer, welcome *wire.Welcome) {
 }
 
 func (c *Caller) ponged(p *peer, pong *wire.Pong) {
+	if !c.acceptsFounding(p, pong) {
+		return
+	}
 	c.dropFalseProof(p, pong)
 	c.leaveIfCrowded(p, pong)
 	if pong.Lossy && !c.avoids(p) {

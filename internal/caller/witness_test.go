@@ -41,3 +41,14 @@ func TestOnlyAReplicaCanMakeAWitnessDropItsProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientKeepsToTheLogThatItMetFirst(t *testing.T) {
+	for _, founding := range []wire.Founding{0, 500, 900} {
+		c, link := dialledWitness(1)
+		c.Received(0, link, &wire.Pong{ID: 1, Leader: 1, Founding: 500})
+		c.Received(0, link, &wire.Pong{Leader: 1, Founding: founding})
+		if isTurnedAway := c.peers[0].rejection != nil; isTurnedAway != (founding == 900) {
+			t.Errorf("at a node of founding %d, it is turned away: %t", founding, isTurnedAway)
+		}
+	}
+}

@@ -45,6 +45,7 @@ const (
 	MembersAwaited   Name = "recovery.awaiting-members"
 	HistoryForked    Name = "recovery.forked"
 	HolderAwaited    Name = "recovery.awaiting-holder"
+	FoundedTwice     Name = "recovery.founded-twice"
 	FoundedTooLate   Name = "recovery.founded-too-late"
 	FoundersAwaited  Name = "recovery.awaiting-founders"
 	SuccessorIgnored Name = "recovery.successor-ignored"

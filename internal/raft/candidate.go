@@ -82,6 +82,8 @@ func (n *Node) advanceTrial() {
 	mayHaveForgotten := n.restartedAlone() && n.hard.Term > 0
 	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
 		term += leastTermLeap + wire.Term(n.random.Int64N(termLeapSpread))
+	} else if n.log.history.Founding(n.config.Cluster) == 0 {
+		term += n.config.FoundingLeap
 	}
 	n.standForElection(term, false)
 }

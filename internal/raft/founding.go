@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
@@ -16,6 +18,46 @@ import (
 //     founded too late. It is Lost, like any empty disk.
 //
 // Neither applies to a cluster that is founded from a seed. Its log is not blank, and after a disaster a majority must do.
+//
+// No rule can stop founders that never exchange a message with the real cluster. So a log is known by more than its cluster's ID:
+// its first term is drawn at random, and is its wire.Founding. Two logs that were founded apart then have no term in common, and no
+// frame, mark or proof of one passes for the other's. Their nodes ignore each other, and a client keeps to the one that it met first.
+
+// MaxFoundingLeap leaves room above the first term for Kafka's leader epoch, which has 31 bits.
+const MaxFoundingLeap = 1 << 30
+
+// founding is which log a node belongs to.
+type founding struct {
+	own wire.Founding // From its committed log, once that has a frame of this cluster.
+	// Until then it keeps to the first that a replica tells it of. It would otherwise carry terms and evidence from one to the other.
+	heard       wire.Founding
+	nextAlarmAt time.Duration
+}
+
+// Founding is that of the log which this node belongs to, or 0 if it does not know yet.
+func (n *Node) Founding() wire.Founding {
+	if n.founding.own == 0 {
+		n.founding.own = n.log.history.Before(n.log.Commit().End).Founding(n.config.Cluster)
+	}
+	return cmp.Or(n.founding.own, n.founding.heard)
+}
+
+// isOfOtherFounding reports whether to ignore an envelope because its sender has another log under this cluster's ID.
+func (n *Node) isOfOtherFounding(envelope *wire.Envelope) bool {
+	if n.Founding() == 0 && !envelope.From.IsRelay() {
+		n.founding.heard = envelope.Founding
+	}
+	if !envelope.Founding.Contradicts(n.Founding()) {
+		return false
+	}
+	if n.now >= n.founding.nextAlarmAt {
+		n.founding.nextAlarmAt = n.now + alarmInterval
+		n.board.Warn(notice.FoundedTwice, "cluster %v has been founded twice: this log began in term %d, and that of node %d in "+
+			"term %d. Each ignores the other. See 'A cluster that was founded twice' in the runbook",
+			n.config.Cluster, n.Founding(), envelope.From, envelope.Founding)
+	}
+	return true
+}
 
 func isBlank(reigns wire.History) bool { return len(reigns) == 0 }
 

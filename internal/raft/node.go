@@ -35,6 +35,8 @@ type Config struct {
 	Proof         wire.CommitProof
 	FreshProofKey wire.ProofKey
 	KeyGeneration uint32
+	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See founding.go.
+	FoundingLeap wire.Term
 
 	LoadBytes int // See health.NewMonitor.
 
@@ -103,6 +105,7 @@ type Node struct {
 	nextAloneAlarmAt  time.Duration
 	nextKeyAlarmAt    time.Duration
 
+	founding           founding
 	nextFounderAlarmAt time.Duration
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
@@ -152,6 +155,9 @@ func (n *Node) SetTime(now time.Duration) {
 // case the caller may act on the bodies that are not Raft's.
 func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 {
+		return false
+	}
+	if n.isOfOtherFounding(envelope) {
 		return false
 	}
 	if envelope.From.IsRelay() || envelope.To.IsRelay() {
@@ -307,7 +313,7 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	}
 	return &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: standing, Body: body,
+		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Body: body,
 	}
 }
 

@@ -75,7 +75,7 @@ func (n *Node) Reaches(id wire.NodeID) bool {
 // MayFeed reports whether this node might take the frames in an envelope. No other Replicate may wait for its bundles,
 // since it would hold up those of the true leader or source.
 func (n *Node) MayFeed(envelope *wire.Envelope) bool {
-	forThisRun := envelope.ToBoot == n.config.Boot
+	forThisRun := envelope.ToBoot == n.config.Boot && !envelope.Founding.Contradicts(n.Founding())
 	if n.config.ID.IsRelay() {
 		return forThisRun && envelope.From == n.Source()
 	}

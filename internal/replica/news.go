@@ -15,12 +15,14 @@ type news struct {
 }
 
 func (r *Replica) pong(connection Connection, id wire.RequestID) {
+	r.sessions[connection].toldFounding = r.node.Founding()
 	leader := r.leader()
 	if r.node.UnheardByLeader() {
 		leader = wire.Member{} // A client takes the name of a leader to mean that writes can be sent here.
 	}
 	r.send(connection, &wire.Pong{
 		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.writeLatency(),
+		Founding: r.node.Founding(),
 		Lossy:    r.node.LosesPackets(),
 		Saving:   r.writes.latency.savedLately(r.now),
 		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),
@@ -43,6 +45,14 @@ func (r *Replica) announceLeader() {
 		if s := r.sessions[connection]; s.watching && !s.rejected {
 			r.pong(connection, 0)
 		}
+	}
+}
+
+// announceFounding is for a client that called before this node knew which log it has. It must know before it believes a reply.
+func (r *Replica) announceFounding(connection Connection, reply wire.Message) {
+	s := r.sessions[connection]
+	if s != nil && s.wantsProofs && s.toldFounding != r.node.Founding() && tellsOfCommit(reply) {
+		r.pong(connection, 0)
 	}
 }
 

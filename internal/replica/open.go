@@ -74,7 +74,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
-		Timers: timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),
+		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
+		Timers:       timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.RecordEvidence(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{

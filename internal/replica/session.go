@@ -20,6 +20,8 @@ type session struct {
 	told *wire.Welcome
 	// watching is set once it has asked for news of the leader.
 	watching bool
+	// toldFounding is what its latest Pong said.
+	toldFounding wire.Founding
 	witness
 }
 
@@ -103,6 +105,7 @@ func (r *Replica) endSession(connection Connection) {
 }
 
 func (r *Replica) send(connection Connection, message wire.Message) {
+	r.announceFounding(connection, message)
 	r.offerProof(connection, message)
 	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
 }

@@ -21,6 +21,7 @@ type Envelope struct {
 	ToBoot   Boot // Only a Pulse, a Visit or a BundleCopy may be addressed to a run that has ended, or to none.
 	Term     Term
 	Standing Standing // The sender's.
+	Founding Founding // Of the sender's log.
 	Body     Body
 }
 
@@ -83,6 +84,7 @@ func (e *Envelope) Fields(c *Codec) {
 	Uint(c, &e.ToBoot)
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)
+	Uint(c, &e.Founding)
 	tagged(c, &e.Body, Body.bodyTag, freshBody)
 }
 

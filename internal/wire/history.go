@@ -49,6 +49,23 @@ func (h History) Holds(frame Frame) bool {
 	return reign.Term == frame.Term() && reign.Cluster == frame.Cluster()
 }
 
+// Founding tells apart logs that were founded under one cluster ID. It is the term of the cluster's first committed frame, which
+// is drawn at random (see raft/founding.go). It is 0 where that is not known yet.
+type Founding Term
+
+// Contradicts reports whether two foundings are both known, and differ.
+func (f Founding) Contradicts(other Founding) bool { return f != 0 && other != 0 && f != other }
+
+// Founding is that of a cluster whose committed log has this history.
+func (h History) Founding(cluster ClusterID) Founding {
+	for _, reign := range h {
+		if reign.Cluster == cluster {
+			return Founding(reign.Term)
+		}
+	}
+	return 0
+}
+
 // Forebears lists the dead clusters that a cluster with this history carries on from.
 func (h History) Forebears(cluster ClusterID) (dead []ClusterID) {
 	for _, reign := range h {

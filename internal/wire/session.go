@@ -80,6 +80,7 @@ type Pong struct {
 	Term       Term
 	Leader     NodeID // 0 if the replica is not in touch with a leader, so that its copy may be falling behind.
 	LeaderAddr string
+	Founding   Founding
 	// Forwards says that the node has somewhere to send writes. A relay may have, although it lags and so names no leader.
 	Forwards bool
 	// Saving says that it has just had a write saved. If a client's own are waiting, they are probably in a queue.
@@ -146,6 +147,7 @@ func (p *Pong) Fields(c *Codec) {
 	Uint(c, &p.Term)
 	Uint(c, &p.Leader)
 	c.Text(&p.LeaderAddr)
+	Uint(c, &p.Founding)
 	c.Bool(&p.Forwards)
 	c.Bool(&p.Saving)
 	c.Bool(&p.Lossy)
