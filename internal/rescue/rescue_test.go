@@ -300,3 +300,30 @@ func TestSeedRefusesEveryMistake(t *testing.T) {
 		}
 	}
 }
+
+// Three machines lose their disks and are founded from the seed again, while the other two are down. To them it is the first time.
+func TestTwoSeedingsNeverMix(t *testing.T) {
+	s := newSite(t, nil, 0)
+	s.die(1, 2, 3, 4)
+	seed := s.seed(s.fromSurvivor(0))
+	for i := range s.disks {
+		must(t, s.plant(seed, i))
+	}
+	s.start(0, 1, 2, 3, 4)
+	s.append(2)
+
+	s.die(2, 3, 4)
+	s.values = nil
+	for _, i := range []int{2, 3, 4} {
+		must(t, s.plant(seed, i))
+	}
+	s.start(2, 3, 4)
+	s.append(3)
+	s.start(0, 1)
+	s.append(1)
+	for _, first := range s.Members[3:] {
+		if status := first.Status(); status.Leader != 0 || status.Entries != 2 {
+			t.Errorf("a replica of the first log has joined the second: %+v", status)
+		}
+	}
+}
