@@ -26,6 +26,14 @@ func (p *process) freeze(reason *bool, holds bool) error {
 	return p.command.Process.Signal(syscall.SIGCONT)
 }
 
+// awaitStop waits for SIGSTOP to take hold. The kernel gives it to the first thread, and the others run on until that one
+// has a processor and is out of any sync.
+func (p *process) awaitStop() {
+	for !p.hasEnded() && isStillRunning(p.command.Process.Pid) {
+		time.Sleep(200 * time.Microsecond)
+	}
+}
+
 // Starve stops the process for part of each period, as a processor quota would. That goes on until the process ends, or
 // the returned function is called.
 func (n *Node) Starve(stopped, period time.Duration) (feed func(), err error) {

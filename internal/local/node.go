@@ -166,7 +166,7 @@ func (n *Node) Restart() error {
 	return n.Start()
 }
 
-// Pause freezes the process. Its kernel goes on accepting connections and bytes.
+// Pause freezes the process, and returns once it has stopped. Its kernel goes on accepting connections and bytes.
 func (n *Node) Pause() error { return n.setPaused(true) }
 
 // Resume undoes Pause.
@@ -180,7 +180,11 @@ func (n *Node) setPaused(paused bool) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.paused = paused
-	return running.freeze(&running.freezer.paused, paused)
+	if err := running.freeze(&running.freezer.paused, paused); err != nil || !paused {
+		return err
+	}
+	running.awaitStop()
+	return nil
 }
 
 // Isolate silently cuts the replica off from its peers and its clients, until Heal or a restart.

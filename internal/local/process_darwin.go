@@ -6,3 +6,6 @@ import "syscall"
 func ChildAttributes() *syscall.SysProcAttr { return nil }
 
 func measure(int) (Usage, bool) { return Usage{}, false }
+
+// isStillRunning cannot tell on macOS, so nothing waits for a stop there.
+func isStillRunning(int) bool { return false }

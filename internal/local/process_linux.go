@@ -14,6 +14,18 @@ func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
+// statFields are those of /proc/PID/stat after the program's name, or none if the process has gone.
+func statFields(pid int) [][]byte {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+}
+
+// isStillRunning reports whether the first thread is running, asleep or waiting for a disk.
+func isStillRunning(pid int) bool {
+	fields := statFields(pid)
+	return len(fields) > 0 && bytes.ContainsAny(fields[0], "RSD")
+}
+
 // measure reads the files that proc(5) describes.
 func measure(pid int) (Usage, bool) {
 	const (
@@ -21,9 +33,8 @@ func measure(pid int) (Usage, bool) {
 		// Fields of stat, counted from the one after the program's name.
 		userTicks, systemTicks = 11, 12
 	)
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := statFields(pid)
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	_, peak, found := bytes.Cut(status, []byte("VmHWM:"))
 	if !found || len(fields) <= systemTicks {
 		return Usage{}, false
