@@ -362,3 +362,22 @@ and now does that itself. Its assertions are the same.
 
 `TestFoundersThatListNoRealMemberStartNoSecondLog` asked that founders which exchange no message with the real cluster elect nobody. [No program can do that](L11-founded-again.md#two-foundings-are-two-logs)
 and still found a cluster. `TestTwoFoundingsUnderOneIDNeverMix` takes its place. It has the same mistake, with the real replicas' own IDs, and then brings the two logs together.
+
+## A review of the six maskings
+
+An independent review ran all six at 373dcb2. Each survives 100 seeds as it is. Each is caught with its second defence off, by a seed that passes with only that
+defence off. So the maskings are fair. A masked bug could still be written into the code unnoticed, so the review also planted each as it is under the store's tests.
+
+| planted bug | caught at seed | the test that fails with it as it is |
+| --- | ---: | --- |
+| `upload-not-read-back` | 5 | **None did.** Now `TestAnUploadOfTheRightLengthIsStillReadBack`. |
+| `stamps-unread` | 81 | **None did,** though an older version's directory depends on it. Now `TestALaterStampGivesAwayDamageBeyondTheFloor`. |
+| `tail-stops-at-segment` | 5 | `TestADirectoryWithoutAGenerationFile` |
+| `damaged-checkpoint-unnoticed` | 35 | `TestDamageToAnyBlockIsHarmlessOrNoticed` |
+| `merge-shrinks-range` | 86 | `TestRangesNeverForget` |
+| `reuse-name-unsynced` | 554 | `TestAFileIsRecycledOnlyOnceItsPresentNameIsDurable` |
+
+## A pause that had not begun
+
+On Linux `Node.Pause` now returns only once the process has stopped. It used to return when SIGSTOP had been sent, so a test could get an answer from a replica that it
+took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasStopped` failed 10 times in 10 without the wait.
