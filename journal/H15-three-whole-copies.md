@@ -9,7 +9,7 @@ and nothing was saved until a forced restart.
 
 **Fix.** Since [L5](L5-damage-to-the-last-write.md) the floor is above all that a replica has acknowledged. A disk that is only damaged
 keeps that mark as `Held`. If a candidate's log is at least as good, its ballot says so, and in an election *by all* it counts as an
-Unproven voter's would. Otherwise it abstains as before, so it blocks nobody. `Held` is given up if the directory is a copy, if a peer's sighting or
+Unproven voter's would. Otherwise it [refuses](L21-old-disk-beside-a-damaged-holder.md). `Held` is given up if the directory is a copy, if a peer's sighting or
 the anchor shows that the disk is old, or if the anchor or the generation file is missing.
 
 **Tests.** The scenarios `three-damaged-logs`, which must resume, and `three-damaged-holders`, which must not. `TestDamagedLogsElectOnlyALogAsGoodAsTheyWere`, and
@@ -36,4 +36,13 @@ the address in the log, which only a leader can change.
 **Cost.** Where the two differ, a reconnection may spend up to a second on the wrong one.
 
 **Review.** An independent review found that a damaged run which counts could [fork the log](L10-two-runs.md) beside a second run of its replica. That is fixed.
-What still stops is shown by `TestThreeDamagedLogsResumeWithAVoterDown`, which is expected to fail.
+
+## Why three damaged logs must wait for a voter that is down
+
+In one run 5 dies, and 1, 2 and 3 restart damaged, each remembering that it held no more than 4 has. In another, images of 1 and 2 are taken at that point.
+1, 2 and 5 then commit x, 5 dies, and 1 and 2 restart from the images, with the same damage as 3. The four that are up are the same in both runs. To resume
+would lose x in the second, although 5 has it and may return. With one intact disk up, promise 5 asks for nothing, so that bet would widen the exception for no promise's sake.
+
+Nor may they elect a log that is shorter than theirs were: the three are a majority, so what they held may be committed. A forced restart pieces it together.
+
+`TestThreeDamagedLogsWaitForAVoterThatIsDown` plays both runs, and requires the wait, and that nothing is lost once 5 is back.

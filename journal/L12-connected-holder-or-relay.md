@@ -13,12 +13,40 @@ The rounds `holder` and `lone-holder` lost nothing in two runs each, at 0.3 of t
 were found to pass 10 of 10 with evidence switched off. In the first, the holder's small snapshot gets through, and a replica at a snapshot does not stand. So
 `holder-too-slow-for-a-snapshot` is new. It fails in 10 of 10 seeds without evidence, and passes 50 of 50 with it.
 
-**What is left,** by reading. A holder that has crashed may not know that its very last frames were committed. If a whole machine is also rolled
-back to just before them, no witness is in reach, and the holder cannot deliver them in the time that promise 5 spares, they are set aside. That is within the
-README's exception. To close it, a majority would have to sync the news of each commit before the client is answered. That has not been tried.
-
 **Cost.** Appends wait for as long as the holder takes to deliver what is known to be committed.
 
 **Review.** An independent review switched evidence off. `evidence-outlives-a-restart` and `evidence-outlives-its-bearer` passed too, since a snapshot also holds the
 others back. `known-committed-by-word-alone` and `evidence-alone-outlives-a-restart` let none through: each fails without evidence, and passes 40 seeds with it. So do five of Raft's scripts fail.
-What is left is real: `TestAHolderThatMissedTheCommitIsWaitedFor` shows it, and is expected to fail.
+
+## A holder that missed the commit
+
+**How it showed.** A holder that has crashed may not know that its very last frames were committed. It got a bounded turn in which to win an election.
+One that was too slow for that lost its turn, although it was connected, and acknowledged entries were set aside.
+
+**Cause.** The only way for frames to move was from a leader. That takes three round trips and a synced term on the holder's own disk.
+
+**Fix** (`raft/borrow.go`). From 0.6 s into a stall that the Proven cannot end, each voter fetches the rest of any log that extends its own. That takes one round
+trip and no write by the holder, which may even be Lost. A frame that reaches one voter of a quorum is kept. Fetching ends just before the wait for a better log does.
+
+**Tests.** `TestAHolderThatMissedTheCommitIsWaitedFor` failed before. It now also has a holder with a hung disk, a full disk and late answers. The simulator's drawn seeds fetch too.
+
+**Cost.** Two new messages, in protocol 7. After a power cut an uncommitted tail may cross the network to each voter sooner than it would have.
+
+## What no voter can tell
+
+1 leads, and 4 and 5 are cut off. An image of 3 is taken. 1 sends x to 2 and 3.
+
+- **Run A.** 2 and 3 save x, and 1 tells the client. All three lose power before 1's next message. 3 restarts from the image.
+- **Run B.** 3 loses power at the moment of the image. 2 saves x, and 1 and 2 lose power as in A. 3 restarts with its true disk.
+
+In both, 1 stays down, and 2 restarts behind a link that carries its pulses but does not carry x within 5 s. 2 has heard the same messages in both runs, so
+its sightings, terms and commit position are the same, and so is all that it can say. 3, 4 and 5 are the same too. In B they are three intact, connected
+replicas, and promise 5 makes them save some y. So they do in A. For this reason the waits cannot be made longer than promise 5 spares, at any distance.
+
+Only a change to what precedes the client's answer could separate the runs: a second synced round, in which a majority records the commit. That would double every append's
+wait, and still not close the case. Let 1 to 4 hold x, let 1, 3 and 4 do that round, and roll back 3 and 4: 2 is as ignorant as before. The same goes for any number of rounds. It was not built.
+
+`TestAHolderThatCannotDeliverInTimeLosesNothing` is run A, and is expected to fail.
+
+One neighbour is not covered by the proof. A loan never truncates, so if all the voters have a stale tail that conflicts with the holder's log, the holder must still win its turn.
+That needs the lost entries to be committed by the very first frame of a term, since any later frame tells its holder of that commit, and it is then waited for without limit.

@@ -1,6 +1,6 @@
 # L21: strict recovery resumes on an old disk beside a damaged holder
 
-2027-01-05. **Open.**
+2027-01-05
 
 **How it showed.** An independent review changed one step of schedule 2340 of `TestRandomSchedulesWithClonesAndDamage`. One holder of a committed frame came back on an old
 disk, the other was damaged, and the laggard won an election by all without that frame. It has been seen only in package `raft`'s own rig, which has no anchors and saves no sightings.
@@ -8,7 +8,13 @@ On real replicas it needs a majority of bad disks, an old machine whose anchor i
 
 **Cause.** A damaged voter abstains, even when it remembers that its log was longer than the candidate's.
 
-**What was tried.** No damaged voter's ballot counts while another abstains ([H15](H15-three-whole-copies.md)). That closes the case in which the old machine is damaged too, and not this one.
-The next thing to try is for such a voter to refuse under strict recovery. An uncommitted tail on one damaged disk could then stop a cluster, so it must come with a way on.
+**Fix** (`raft/forgotten.go`). A Lost voter refuses any log that is worse than the furthest that it knows itself to have held: by its damaged disk's floor, by what is
+left of its log, by its anchor, or by a peer's sighting. So an emptied disk objects too. No election is then won by all. By default the others resume unconfirmed, and record that.
+Under strict recovery they wait, and the Lost replica says why. If it still has the frames, as a copied directory does, the others [fetch them](L12-connected-holder-or-relay.md) and go on.
 
-**Test.** `TestStrictRecoveryHeedsADamagedHolder`, which is expected to fail.
+**Tests.** `TestStrictRecoveryHeedsADamagedHolder`, for a damaged and an emptied holder, also follows the runbook's way on. `TestRandomSchedulesWithAnOldMachineBesideLostDisks` draws the fault.
+
+**Cost.** Availability. A frame that only the lost disk ever had looks just the same. So if a majority restarts, and the one disk with the longest log is lost, a default cluster waits out
+the grace period, and a strict one [needs the operator](../docs/runbook.md#entries-that-only-a-lost-disk-had).
+
+**What is left** is [L13](L13-unwitnessed-rollback.md#under-strict-recovery): every holder is rolled back whole or replaced whole, so that no trace of the frame is in reach.

@@ -381,3 +381,11 @@ defence off. So the maskings are fair. A masked bug could still be written into 
 
 On Linux `Node.Pause` now returns only once the process has stopped. It used to return when SIGSTOP had been sent, so a test could get an answer from a replica that it
 took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasStopped` failed 10 times in 10 without the wait.
+
+## Fetching a better log, and a Lost voter's refusal
+
+| change | why |
+| --- | --- |
+| Four of Raft's scripts begin with `lose Borrow` | They show a holder winning its turn. With loans another replica wins with the holder's frames. Their expected output is unchanged. |
+| `TestThreeDamagedLogsResumeWithAVoterDown` is now `TestThreeDamagedLogsWaitForAVoterThatIsDown` | It asked for a resumption that [can lose entries](H15-three-whole-copies.md#why-three-damaged-logs-must-wait-for-a-voter-that-is-down). |
+| The simulator's operator turns strict recovery off when it has stopped for `recovery.forgotten-entries` (`sim/strict.go`) | That stop is the cost of L21's fix. The checker allows it only after the deadline, if the alarm was raised, a voter is Lost, and no intact voter has the best log that there was. Appends are then due within 5 s. |

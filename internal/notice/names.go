@@ -46,6 +46,7 @@ const (
 	HistoryForked    Name = "recovery.forked"
 	HolderAwaited    Name = "recovery.awaiting-holder"
 	FoundedTwice     Name = "recovery.founded-twice"
+	FramesForgotten  Name = "recovery.forgotten-entries"
 	FoundedTooLate   Name = "recovery.founded-too-late"
 	FoundersAwaited  Name = "recovery.awaiting-founders"
 	SuccessorIgnored Name = "recovery.successor-ignored"
@@ -82,7 +83,7 @@ const (
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, MembersAwaited, KeysDiffer, FillStuck}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck}
 }
 
 // All lists every other name.

@@ -79,20 +79,22 @@ func frameCount(end wire.Position) int { return int(end / wire.BlockBytes) }
 // machine is a replica's disk, and its node while it runs.
 type machine struct {
 	*Node
-	id      wire.NodeID
-	boot    wire.Boot
-	disk    *fakeStorage
-	image   platter
-	notices notice.Board
-	startAt time.Duration
-	inbox   []*wire.Envelope
-	paused  bool
-	strict  bool
-	hasGap  bool
-	key     wire.ProofKey // As it would be saved.
-	side    int
-	checked int  // Committed frames of this run that have been compared with the others'.
-	damaged bool // It has been rolled back or emptied, and not admitted since.
+	id           wire.NodeID
+	boot         wire.Boot
+	disk         *fakeStorage
+	image        platter
+	notices      notice.Board
+	startAt      time.Duration
+	inbox        []*wire.Envelope
+	paused       bool
+	strict       bool
+	hasGap       bool
+	anchor       wire.Mark // It outlives damage and an emptied disk, but not the rollback of the whole machine.
+	imagedAnchor wire.Mark
+	key          wire.ProofKey // As it would be saved.
+	side         int
+	checked      int  // Committed frames of this run that have been compared with the others'.
+	damaged      bool // It has been rolled back or emptied, and not admitted since.
 
 	founders *wire.Membership // If it was founded with others than the cluster was.
 
@@ -134,7 +136,7 @@ func (c *cluster) start(m *machine) {
 	c.boots++
 	m.checked, m.boot = 0, c.boots
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
-		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict,
+		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Timers: scriptTimers, LoadBytes: 1 << 20,
 		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
@@ -181,6 +183,7 @@ func (c *cluster) turn(m *machine) (busy bool) {
 		}
 	}
 	m.key = m.ProofKey()
+	m.anchor = cmp.Or(m.Counted(), m.anchor)
 	m.damaged = m.damaged && (m.disk.saved.hard.Standing != wire.Proven)
 	c.report(m)
 	c.checkCommitted(m)

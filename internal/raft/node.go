@@ -30,6 +30,8 @@ type Config struct {
 	MessageBytes int
 	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.
 	JoinedAt wire.Position
+	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
+	Anchored wire.Mark
 	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
 	ProofKey      wire.ProofKey
 	Proof         wire.CommitProof
@@ -105,8 +107,9 @@ type Node struct {
 	nextAloneAlarmAt  time.Duration
 	nextKeyAlarmAt    time.Duration
 
-	founding           founding
-	nextFounderAlarmAt time.Duration
+	founding             founding
+	nextFounderAlarmAt   time.Duration
+	nextForgottenAlarmAt time.Duration
 
 	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
 	stalledSince time.Duration // The same, or if that is later, when a leader last served.
@@ -193,6 +196,10 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		n.expelled = body
 	case *wire.VoteRequest:
 		n.receiveVoteRequest(from, body)
+	case *wire.Borrow:
+		n.lend(from, body.After)
+	case *wire.Loan:
+		n.takeLoan(from, body)
 	case *wire.Heartbeat, *wire.Replicate:
 		if envelope.Term < n.hard.Term {
 			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
@@ -247,6 +254,8 @@ func (n *Node) Advance() {
 	n.expireEvidence()
 	n.reportMissingHolder()
 	n.reportUnheardMembers()
+	n.reportForgottenFrames()
+	n.borrow()
 	n.role.advance()
 	n.advanceTrial()
 	n.advanceSnapshotRequest()

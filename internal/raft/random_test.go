@@ -90,6 +90,51 @@ func TestRandomSchedulesWithClonesAndDamage(t *testing.T) {
 	}
 }
 
+// One machine may be rolled back whole while any number of the others are damaged or emptied. Those know what they held.
+func TestRandomSchedulesWithAnOldMachineBesideLostDisks(t *testing.T) {
+	for seed := range uint64(*schedules) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &storm{cluster: &cluster{t: t}, random: rand.New(rand.NewPCG(seed, 3))}
+			s.intercept = s.launch
+			s.do("cluster %d strict", 3+seed%2*2)
+			s.pass(time.Second)
+			s.do("image 1")
+			for range 60 {
+				s.disturb()
+				if s.random.IntN(8) == 0 {
+					s.harmBesideOldMachine()
+				}
+				s.pass(time.Duration(1+s.random.IntN(1<<s.random.IntN(11))) * time.Millisecond)
+			}
+		})
+	}
+}
+
+// harmBesideOldMachine lets a bare majority go on alone, and then harms each of them.
+func (s *storm) harmBesideOldMachine() {
+	if len(s.machines) > len(s.founders.Members) {
+		return
+	}
+	holders := []string{"1 2", "1 2 3"}[len(s.machines)/5]
+	s.do("image 1")
+	s.do("partition %s", holders)
+	for range 3 {
+		for _, m := range s.machines {
+			if m.Node != nil && !m.paused && m.Accepting() {
+				s.do("propose %d", m.id)
+			}
+		}
+		s.pass(15 * time.Millisecond)
+	}
+	for _, id := range strings.Fields(holders)[1:] {
+		s.do("%s %s", []string{"damage", "wipe", "start"}[s.random.IntN(3)], id)
+	}
+	s.do("rollback 1")
+	s.mend()
+	s.pass(time.Second)
+}
+
 func (s *storm) cloneOrDamage() {
 	switch m, dice := s.pick(), s.random.IntN(40); {
 	case dice == 0:

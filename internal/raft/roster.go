@@ -44,6 +44,7 @@ type peer struct {
 	// preVotedAt is when the latest pre-vote that this replica granted it begins to count, which may be a moment from now.
 	preVotedAt     time.Duration
 	preVoteAskedAt time.Duration // When it last asked for one.
+	borrowAt       time.Duration // When it may next be asked for a loan. See borrow.go.
 	// outdated says that this run has committed another history, under voters that have since changed. See outdated.go.
 	outdated bool
 	// lostTerm is the latest in which it is known to have stood in vain.

@@ -168,14 +168,16 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		c.deaf = m.id
 	case "strict": // From its next start.
 		m.strict = true
+	case "lenient": // From its next start.
+		m.strict = false
 	case "kill":
 		m.Node = nil
 	case "start": // Also restarts.
 		c.start(m)
 	case "image":
-		m.image = m.disk.saved
+		m.image, m.imagedAnchor = m.disk.saved, m.anchor
 	case "rollback": // Restarts from the image.
-		m.disk.saved, m.damaged = m.image, true
+		m.disk.saved, m.anchor, m.damaged = m.image, m.imagedAnchor, true
 		c.start(m)
 	case "damage": // Restarts without its last frame, and knows where its log had ended.
 		m.disk.saved.damage()

@@ -92,9 +92,9 @@ func (n *Node) ballotUnsent() bool {
 	return n.hard.Vote != 0 && n.Leader() == 0 && !n.storage.StateSaved()
 }
 
-// accepts reports whether a candidate's log is good enough. A Lost replica has no opinion, and its standing on the
-// envelope turns its grant into an abstention. A learner has none either: no commit has rested on its copy. But both
-// refuse a log that lacks a frame which they know to be committed.
+// accepts reports whether a candidate's log is good enough. A Lost replica has no opinion unless it knows that it held more
+// (see forgotten.go), and its standing on the envelope turns its grant into an abstention. A learner has none either: no
+// commit has rested on its copy. But both refuse a log that lacks a frame which they know to be committed.
 //
 // What is known to be committed comes before terms. After a rollback, the later of two histories may have the lower
 // term. Every holder of an entry that it has saved knows that its first frame is committed, and so keeps the other out.
@@ -104,6 +104,8 @@ func (n *Node) accepts(request *wire.VoteRequest) bool {
 	case n.evidenceRulesOut(&request.Outline):
 		return false
 	case request.Lacks(n.log.Commit()):
+		return false
+	case n.heldMoreThan(last):
 		return false
 	case n.hard.Standing == wire.Lost || self.Learner:
 		return true

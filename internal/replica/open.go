@@ -72,6 +72,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		Anchored: r.anchor.Furthest(),
 		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),

@@ -21,7 +21,7 @@ func (w *world) expect(a action) {
 	switch a.Verb {
 	case plan.ExpectAppends:
 		for made := 0; made < a.N && met; made++ {
-			met = w.probe(w.now() + patience)
+			met = w.probe(w.now()+patience) || w.answersForgottenFrames() && w.probe(w.now()+patience)
 		}
 	case plan.ExpectResumption:
 		w.expectResumption()
@@ -109,6 +109,8 @@ func (w *world) expectResumption() {
 	case w.ledger.Forked():
 	case resumed:
 		w.outcome.Resumptions = append(w.outcome.Resumptions, w.now()-w.rescuedAt)
+	case w.answersForgottenFrames():
+		w.expectResumption()
 	default:
 		failure.Raise(failure.Check(audit.Resumes), "{%v} have been connected since %v\n%s", w.rescued, w.rescuedAt,
 			w.describe())

@@ -103,6 +103,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		n.troubledAt = w.now()
 	}
 	w.noteEvidence(n, before, events)
+	w.noteLogEnds(n, effects)
 	acknowledges := false
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
@@ -112,6 +113,10 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 			}
 			for _, compact := range body.Compact {
 				w.ledger.Saw(compact.Whole)
+			}
+		case *wire.Loan:
+			for _, frame := range body.Frames {
+				w.ledger.Saw(frame)
 			}
 		case *wire.Ack:
 			acknowledges = true

@@ -43,7 +43,8 @@ func (a Anchor) Accuses(hard raft.HardState, last wire.Mark) bool {
 	return lacks(a.Reached) || lacks(a.Held) || a.Reached.Compare(hard.Reached) > 0
 }
 
-func (a Anchor) furthest() wire.Mark {
+// Furthest is the last frame that the replica is known to have acknowledged.
+func (a Anchor) Furthest() wire.Mark {
 	if a.Held.Compare(a.Reached) > 0 {
 		return a.Held
 	}
@@ -76,7 +77,7 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 		}
 	case anchor.Accuses(m.Hard, m.Floor):
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
-			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.furthest())
+			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Furthest())
 		m.Hard.Standing = wire.Lost
 	case m.AnchorID != 0 && m.AnchorID != anchor.ID:
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
@@ -102,7 +103,7 @@ func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 	}
 	board.Warn(notice.DiskRolledBack, "this machine is old: it holds the log to %v, but the archive's %s shows that the replica "+
 		"went on without it, to %v; it will not vote or answer readers until the others have a leader that admits it",
-		m.Floor, AnchorName(Owner{Cluster: m.Cluster, Node: m.Node}), other.furthest())
+		m.Floor, AnchorName(Owner{Cluster: m.Cluster, Node: m.Node}), other.Furthest())
 	r.newAnchorID = m.AnchorID
 }
 

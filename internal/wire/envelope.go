@@ -38,7 +38,7 @@ func (e *Envelope) Lane() Lane {
 		return DataLane
 	case *BundleCopy:
 		return CopyLane
-	case *SnapshotChunk, *Fetched:
+	case *SnapshotChunk, *Fetched, *Loan:
 		return BulkLane
 	}
 	return ControlLane
@@ -57,6 +57,8 @@ func (e *Envelope) EstimateSize() int {
 	case *Repair:
 		size += body.Frame.Size()
 	case *Fetched:
+		size += totalLength(body.Frames)
+	case *Loan:
 		size += totalLength(body.Frames)
 	case *SnapshotChunk:
 		size += len(body.Data)
@@ -166,6 +168,10 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveChecked)
 	case tagConsentBody:
 		return new(Consent)
+	case tagBorrow:
+		return new(Borrow)
+	case tagLoan:
+		return new(Loan)
 	case tagVisit:
 		return new(Visit)
 	case tagBeacon:

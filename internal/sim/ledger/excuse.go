@@ -135,3 +135,6 @@ func (l *Ledger) Forked() bool { return l.forked }
 
 // Unconfirmed is how many leaders were elected without proof that no disk was rolled back.
 func (l *Ledger) Unconfirmed() int { return len(l.bets) }
+
+// EndStrictRecovery is told when the operator allows unconfirmed elections.
+func (l *Ledger) EndStrictRecovery() { l.rules.StrictRecovery = false }

@@ -139,7 +139,7 @@ func logBytes(message wire.Message) int {
 		return len(message.Data)
 	case *wire.Envelope:
 		switch message.Body.(type) {
-		case *wire.Replicate, *wire.Fetched:
+		case *wire.Replicate, *wire.Fetched, *wire.Loan:
 			return message.EstimateSize()
 		}
 	}

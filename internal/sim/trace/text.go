@@ -80,6 +80,8 @@ func describeFields(value any) string {
 		return fmt.Sprintf("{Frame:%v Missing:%d}", v.Frame, len(v.Missing))
 	case *wire.BundleCopy:
 		return fmt.Sprintf("{Bytes:%d}", len(v.Bundle))
+	case *wire.Loan:
+		return fmt.Sprintf("{%s}", describeFrames(v.Frames...))
 	case *wire.Fetched:
 		return fmt.Sprintf("{From:%v %s}", v.From, describeFrames(v.Frames...))
 	case *wire.SnapshotChunk:

@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// A holder of the last frames before a crash may not have heard that they were committed. Nothing then obliges the others to
+// wait for it for long, and it may be unable to win an election in that time: its link is slow, or its disk is slow, full or Lost.
+// So a voter does not only wait for a better log. It also fetches it, which takes one round trip and no write by the holder.
+// Once a single voter of a quorum has a frame, that quorum elects no log without it.
+//
+// A loan only extends a log, with frames that a leader sealed after that log's last. It is as if that leader's message had come
+// late, except that nothing is acknowledged. So no commit can rest on it, and none is undone by it.
+
+// borrow asks each replica with a better log for the next part of it.
+func (n *Node) borrow() {
+	if !n.mayBorrow() {
+		return
+	}
+	last := n.log.Last()
+	for _, p := range n.peers {
+		extends := p.pulse.Last.End > last.End && !p.pulse.Lacks(last) && p.pulse.CacheStart <= last.End
+		if extends && n.heardWithin(p, n.timers.Grace) && n.now >= p.borrowAt && n.now < n.borrowingEnd(p) {
+			p.borrowAt = n.now + n.timers.Grace
+			n.send(p, &wire.Borrow{After: last})
+		}
+	}
+}
+
+// mayBorrow reports whether this replica is waiting for an election that the Proven replicas cannot decide.
+func (n *Node) mayBorrow() bool {
+	stalled := n.Leader() == 0 && n.now-n.stalledSince >= n.timers.Grace/2
+	if !stalled || n.config.ID.IsRelay() || !n.mayStand() || n.hasProvenMajority() {
+		return false
+	}
+	_, stands := n.role.(*candidate)
+	return !stands || n.trial != nil // Until an election has timed out, its voters are judging the log as it is.
+}
+
+// borrowingEnd is when the logs must stand still for an unconfirmed election. A broken replica could otherwise keep every
+// candidate a frame behind some voter. It follows betterLogWaitEnd, but starts none of that function's clocks.
+func (n *Node) borrowingEnd(lender *peer) time.Duration {
+	if n.config.StrictRecovery {
+		return never
+	}
+	sharedEnd := max(n.firstInStall(n.comparedAt), n.quorateSince+n.timers.Grace) + n.timers.BetterLogWait
+	end := max(sharedEnd, n.deliveryTurnEnd(lender, sharedEnd))
+	if lender.standing != wire.Lost {
+		end = max(end, n.firstInStall(lender.awaitedAt)+n.timers.LateLogWait)
+	}
+	return end - n.timers.PreVoteLead
+}
+
+func (n *Node) hasProvenMajority() bool {
+	count := 0
+	if n.hard.Standing == wire.Proven {
+		count++
+	}
+	for _, p := range n.peers {
+		if n.inTouch(p) && p.standing == wire.Proven && n.log.Membership().IsVoter(p.id) {
+			count++
+		}
+	}
+	return count >= majority(len(n.log.seats))
+}
+
+func (n *Node) lend(to *peer, after wire.Mark) {
+	isCached := after.End >= n.log.base.End && after.End < n.log.Last().End
+	if isCached && n.log.Passes(after) && n.Role() != wire.Leader {
+		n.send(to, &wire.Loan{Frames: n.log.batch(after.End, n.log.Last().End, n.config.MessageBytes)})
+	}
+}
+
+func (n *Node) takeLoan(from *peer, loan *wire.Loan) {
+	if !n.mayBorrow() || n.now >= n.borrowingEnd(from) {
+		return
+	}
+	for _, frame := range loan.Frames {
+		if n.log.Passes(frame.Mark()) {
+			continue // Another lender was quicker.
+		}
+		if frame.After() != n.log.Last() || n.evidenceContradicts(frame) || !n.storage.HasRoom(frame.Start()) {
+			return
+		}
+		_, follows := n.role.(*follower)
+		isLaterTerm := frame.Term() > n.hard.Term
+		if isLaterTerm {
+			n.enterTerm(frame.Term(), 0)
+		}
+		if isLaterTerm || !follows {
+			n.becomeFollowerKeepingDeadline()
+		}
+		n.log.append(frame)
+		n.storage.Append(frame)
+	}
+	from.borrowAt = n.now
+}

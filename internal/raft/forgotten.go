@@ -1,0 +1,46 @@
+package raft
+
+import (
+	"slices"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// An election by all counts on an intact holder of each committed frame. If the holders that are not Lost were rolled back
+// unnoticed, there is none. But a Lost replica often knows that its disk once went further than the candidate's log. It then
+// refuses its vote, since that frame may have been committed.
+//
+// More often the frame was only a leader's last, which had reached nobody else. No replica can tell which. So the others
+// treat it like a holder that is down: they resume unconfirmed, or under strict recovery they wait for the operator.
+
+// furthestHeld is the furthest that this replica's log is known to have reached, on this disk or an earlier one.
+func (n *Node) furthestHeld() wire.Mark {
+	marks := []wire.Mark{n.log.Last(), n.hard.Held, n.config.Anchored, n.sightingOf(n.config.ID)}
+	return slices.MaxFunc(marks, wire.Mark.Compare)
+}
+
+// heldMoreThan reports whether this replica is a Lost voter that has held a better log than one which ends here.
+func (n *Node) heldMoreThan(last wire.Mark) bool {
+	self, _ := n.log.Membership().Find(n.config.ID)
+	return n.hard.Standing == wire.Lost && !self.Learner && n.furthestHeld().Compare(last) > 0
+}
+
+// reportForgottenFrames tells the operator why strict recovery elects nobody, although every voter is there.
+func (n *Node) reportForgottenFrames() {
+	stalled := n.Leader() == 0 && n.now-n.stalledSince > n.timers.Grace
+	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.Mark{}) {
+		return
+	}
+	mayYetWin := func(p *peer) bool {
+		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.pulse.Last)
+		return n.log.Membership().IsVoter(p.id) && (!n.inTouch(p) || isGoodEnough)
+	}
+	if !n.config.StrictRecovery || slices.ContainsFunc(n.peers, mayYetWin) {
+		return
+	}
+	n.nextForgottenAlarmAt = n.now + alarmInterval
+	n.board.Warn(notice.FramesForgotten, "this replica once held the log to %v, and no intact replica has that much. If another "+
+		"machine was rolled back, those entries may have been acknowledged. See 'Entries that only a lost disk had' in the runbook",
+		n.furthestHeld())
+}

@@ -1,0 +1,82 @@
+package raft
+
+import (
+	"strings"
+	"testing"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// missedCommit has 1, 2 and 3 save a frame, and crash before 2 hears that it is committed. 3 has an image from before.
+const missedCommit = "cluster 5; elect 1; wait 100ms; image 3; partition 1 2 3; lose Pulse Heartbeat; propose 1; kill 1 2 3; lose; heal"
+
+// 3 is rolled back with no witness, and 2 is too slow to stand.
+func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
+	for name, holder := range map[string]string{
+		"that never stands": "start 2",
+		"with a hung disk":  "start 2; stall 2",
+		"with a full disk":  "start 2; cram 2",
+		"that answers late": "start 2; rollback 3; wait 400ms; pause 2; wait 900ms; resume 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			c.run(missedCommit)
+			saved := c.committed[1]
+			if !strings.Contains(holder, "rollback") {
+				holder += "; rollback 3"
+			}
+			c.run(holder + "; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
+			if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(saved.Mark()) {
+				t.Errorf("%s\nthe others did not resume with the committed frame", &c.output)
+			}
+		})
+	}
+}
+
+// 1 and 2 commit a frame. Then 1 is rolled back with no witness, and 2 loses the frame, though it knows that it had it.
+func TestStrictRecoveryHeedsADamagedHolder(t *testing.T) {
+	for _, harm := range []string{"damage", "wipe"} {
+		t.Run(harm, func(t *testing.T) {
+			c := &cluster{t: t}
+			c.run("cluster 3 strict; elect 1; wait 100ms; image 1; partition 1 2; propose 1; wait 100ms; kill 1 2 3; heal")
+			c.run(harm + " 2; rollback 1; start 3; wait 2s; stand 3; wait 2s; stand 3; wait 200ms")
+			if c.machine("3").Role() == wire.Leader {
+				t.Fatalf("%s\na log without a committed frame won an election", &c.output)
+			}
+			if !strings.Contains(c.output.String(), "n2: "+string(notice.FramesForgotten)) {
+				t.Errorf("%s\nthe operator is not told why", &c.output)
+			}
+
+			c.run("expect-loss; lenient 1 3; start 1 3; wait 2s; stand 3; wait 2s")
+			if !c.machine("3").Accepting() || !strings.Contains(c.output.String(), string(notice.ElectionUnconfirmed)) {
+				t.Errorf("%s\nthe runbook's way on does not lead to a recorded resumption", &c.output)
+			}
+		})
+	}
+}
+
+// 4 cannot tell these two runs apart. In the second, to resume would lose a frame that 5 is about to bring back.
+func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
+	const start = "cluster 5; elect 1; propose 1; wait 100ms; image 1 2; partition 1 2 5; "
+	var ends []wire.Mark
+	for _, story := range []string{
+		"kill 5; damage 1 2 3",
+		"propose 1; kill 5; rollback 1 2; damage 1 2 3",
+	} {
+		c := &cluster{t: t}
+		c.run(start + story + "; heal; wait 5s; stand 4; wait 2s")
+		if c.machine("4").Role() == wire.Leader {
+			t.Fatalf("%s\n4 is elected without 5", &c.output)
+		}
+		ends = append(ends, c.machine("1").furthestHeld())
+		saved := c.committed[len(c.committed)-1]
+		c.run("start 5; wait 2s; stand 5; wait 2s")
+		if n5 := c.machine("5"); !n5.Accepting() || !n5.log.Passes(saved.Mark()) {
+			t.Errorf("%s\n5 does not lead the whole log with every voter up", &c.output)
+		}
+	}
+	if ends[0] != ends[1] {
+		t.Errorf("the runs can be told apart: 1 remembers %v and %v", ends[0], ends[1])
+	}
+}

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"tideline/internal/notice"
+	"tideline/internal/replica"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// logEnds is what the checker needs to see that strict recovery stops for a good reason.
+type logEnds struct {
+	best    wire.Mark // The best that any log is known to have been.
+	present map[*node]wire.Mark
+}
+
+func (w *world) noteLogEnds(n *node, effects *replica.Effects) {
+	if w.ends.present == nil {
+		w.ends.present = map[*node]wire.Mark{}
+	}
+	note := func(mark wire.Mark) {
+		if mark.Compare(w.ends.best) > 0 {
+			w.ends.best = mark
+		}
+	}
+	if n.Status.Role == wire.Leader {
+		note(wire.Mark{Term: n.Status.Term, End: n.Status.Durable})
+	}
+	for _, envelope := range effects.ToPeers {
+		switch body := envelope.Body.(type) {
+		case *wire.Pulse:
+			w.ends.present[n] = body.Last
+		case *wire.Replicate:
+			for _, frame := range body.Frames {
+				note(frame.Mark())
+			}
+			for _, compact := range body.Compact {
+				note(compact.Whole.Mark())
+			}
+		}
+	}
+}
+
+// answersForgottenFrames does what the runbook says when strict recovery has stopped for frames that only a lost disk had: it
+// restarts the replicas without it. It does so only if that alarm was raised, and no intact replica has the best log there was.
+func (w *world) answersForgottenFrames() bool {
+	holdsBest := func(n *node) bool {
+		return n.Status != nil && n.Status.Standing != wire.Lost && w.ends.present[n].Compare(w.ends.best) >= 0
+	}
+	isLost := func(n *node) bool { return n.is(wire.Lost.String()) }
+	alarmed := w.plan.Replica.StrictRecovery && w.outcome.Notices[notice.FramesForgotten] > 0
+	if !alarmed || w.those(w.ledger.Voters(), isLost) == 0 || w.those(w.ledger.Voters(), holdsBest) != 0 {
+		return false
+	}
+	w.recorder.Say(trace.Step, 0, "the operator turns strict recovery off")
+	w.plan.Replica.StrictRecovery = false
+	w.ledger.EndStrictRecovery()
+	w.each(w.machines, func(n *node) {
+		n.EndStrictRecovery()
+		n.Crash()
+	})
+	w.mend(w.machines)
+	return true
+}
