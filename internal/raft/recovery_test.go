@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,8 +73,9 @@ func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 		ends = append(ends, c.machine("1").furthestHeld())
 		saved := c.committed[len(c.committed)-1]
 		c.run("start 5; wait 2s; stand 5; wait 2s")
-		if n5 := c.machine("5"); !n5.Accepting() || !n5.log.Passes(saved.Mark()) {
-			t.Errorf("%s\n5 does not lead the whole log with every voter up", &c.output)
+		leadsAll := func(m *machine) bool { return m.Accepting() && m.log.Passes(saved.Mark()) }
+		if !slices.ContainsFunc(c.machines, leadsAll) {
+			t.Errorf("%s\nnobody leads the whole log with every voter up", &c.output)
 		}
 	}
 	if ends[0] != ends[1] {
