@@ -25,3 +25,28 @@ waits up to a second for an archive that hangs.
 
 **Review.** An independent review lost entries to the rollback of a disk alone, which the checker excused, and found that the archive's copy was
 ignored for any image from before the present anchor. Both are fixed: see [anchor-review.md](anchor-review.md).
+
+## The proof, step by step
+
+It is about any protocol, and assumes only promise 5, and that a replica acts on what it can read and hear.
+
+1. Cut off 4 and 5, and let no archive answer. At time t take an image of all that 3 can read at a start: its disks, its anchor and its configuration.
+2. Run A: a client asks for x, and by promise 5 it is saved by 1, 2 and 3. 1, 2 and the client then fall silent for good. At time u, 3 starts from the image, and is connected to 4 and 5.
+3. Run B: 3 loses power at t, so that its disks are the image. 1, 2 and the client fall silent as in A. At u, 3 starts, and is connected to 4 and 5.
+4. 4 and 5 have heard nothing since before t in either run. 3 reads the same bytes and the same clock. Give all three the same random numbers and delays. By induction on their steps, they send the same messages in both runs.
+5. In B their disks are intact, so by u + 5 s they save a new client's y, at the index after their logs. So they do in A, where that index is x's.
+
+The anchor's lag falls under this only in part. A data disk that is rolled back by itself, to within the last 5 ms before a crash or 50 ms and a sync before a power cut, or the last second before the
+anchor's device hung, is no older than its anchor, and step 4 holds. But a protocol could avoid that by syncing the anchor after the log and before each acknowledgement. That is a second sync in series on every append, and it has not been built.
+
+## Under strict recovery
+
+Strict recovery need not resume in B. But it must go on in these, or a cluster could never outlive a power cut, a new disk or a partition.
+
+| run A loses entries | run B must go on, and looks the same to all who take part | test of A, expected to fail |
+| --- | --- | --- |
+| Every holder of x is rolled back whole to before x, or some are and the rest are new machines. The others never heard of x. | The power fails at the time of the images, and those same machines are replaced. Every voter is up. | `TestAFrameWhoseHoldersAreAllRolledBackIsNotLost` |
+| Every voter of an earlier membership starts from an image of that time, or empty, out of reach of the later voters. | The power fails at that time, and the membership never changes. Every voter is up, and none has heard of any other replica. | `TestOldMachinesOfAnEarlierMembershipDoNotForkTheLog` |
+| As steps 1 and 2, but the image has 3's memory, and it goes on running from there. | 3 is paused from t to u, and its connections are reset meanwhile. No replica has restarted, and a majority is connected. | `TestAMachineRevertedWithItsMemoryAndNoWitnessLosesNothing` |
+
+Where a trace is in reach it is used: a Lost voter's memory ([L21](L21-old-disk-beside-a-damaged-holder.md)), the archive's copy of the anchor at a start, any later voter that is heard, and [a peer's echo](L22-reverted-with-its-memory.md).

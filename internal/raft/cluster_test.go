@@ -96,6 +96,8 @@ type machine struct {
 	checked      int  // Committed frames of this run that have been compared with the others'.
 	damaged      bool // It has been rolled back or emptied, and not admitted since.
 
+	reverted bool // Together with its memory.
+
 	founders *wire.Membership // If it was founded with others than the cluster was.
 
 	ticket     ReadTicket
@@ -225,7 +227,7 @@ func (c *cluster) report(m *machine) {
 		if posted.Level != notice.Trace && posted.Name != notice.LeaderFound {
 			c.printf("n%d: %s", m.id, posted.Name)
 		}
-		if posted.Name == notice.DiskRolledBack && !m.damaged && !c.hasGhost(m.id) {
+		if posted.Name == notice.DiskRolledBack && !m.damaged && !m.reverted && !c.hasGhost(m.id) {
 			c.t.Fatalf("%s\nn%d is intact, and was accused", &c.output, m.id)
 		}
 	}
@@ -241,7 +243,7 @@ func (c *cluster) report(m *machine) {
 		if !c.hasGhost(m.id) {
 			c.t.Fatalf("%s\nn%d has only one run, and was told that another has replaced it", &c.output, m.id)
 		}
-	} else if expelled != nil {
+	} else if expelled != nil && !m.reverted {
 		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
 		if !expelled.Removed && !c.forked {
 			c.t.Fatalf("%s\nn%d holds committed frames that its leader lacks", &c.output, m.id)

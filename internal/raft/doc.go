@@ -47,6 +47,8 @@
 // Clients and relays can prove that to them (witness.go). Nor is an unconfirmed election won by a log with a gap that none
 // of its voters can fill (gaps.go).
 //
+// A machine that is reverted together with its memory does not restart. Its peers give it away (reverted.go).
+//
 // journal/recovery-protocol.md has the argument in full.
 //
 // # Relays

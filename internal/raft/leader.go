@@ -35,6 +35,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End}
 	n.monitor.Follow(n.now)
 	n.role, n.trial = l, nil
+	n.lastLed = n.hard.Term
 	n.reads.askAgain()
 	n.ensureProofKey()
 	n.pulseAt = n.now // Followers learn the key from it, and the outline of this log.

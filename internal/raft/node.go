@@ -86,6 +86,7 @@ type Node struct {
 	backers      []wire.Backer // See noteBackers.
 
 	roster
+	memory
 	turns
 	supply
 	surroundings
@@ -157,7 +158,7 @@ func (n *Node) SetTime(now time.Duration) {
 // Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
 // case the caller may act on the bodies that are not Raft's.
 func (n *Node) Receive(envelope *wire.Envelope) bool {
-	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 || n.isReverted {
 		return false
 	}
 	if n.isOfOtherFounding(envelope) {
@@ -168,6 +169,14 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	}
 	from := n.meet(envelope)
 	if from == nil || n.settleFork(from, envelope) {
+		return false
+	}
+	if n.echoesForgottenPulse(envelope) {
+		n.endRevertedRun(from.id)
+		return false
+	}
+	if from.mayReuseMarks(envelope) {
+		n.TakeEvidence(envelope)
 		return false
 	}
 	n.checkFoundedInTime(envelope)
@@ -247,6 +256,12 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
+	if n.isReverted {
+		if n.storage.StateSaved() {
+			n.expelled = &wire.Expel{}
+		}
+		return
+	}
 	if n.stillLost && n.storage.StateSaved() {
 		n.stillLost, n.pulseAt = false, n.now
 	}
@@ -266,6 +281,9 @@ func (n *Node) Advance() {
 
 // Emit returns the envelopes to send. The slice is valid until the next call to the node.
 func (n *Node) Emit() []*wire.Envelope {
+	if n.isReverted {
+		return nil
+	}
 	n.askForReads()
 	n.role.emit()
 	n.supplyRelays()
@@ -320,9 +338,13 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	if n.stillLost {
 		standing = wire.Lost
 	}
+	var echo uint64
+	if p := n.find(to); p != nil && p.boot == boot {
+		echo = p.echo
+	}
 	return &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Body: body,
+		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Echo: echo, Body: body,
 	}
 }
 
@@ -342,6 +364,9 @@ func (n *Node) Standing() wire.Standing { return n.hard.Standing }
 
 // Expelled is not nil once the replica must stop.
 func (n *Node) Expelled() *wire.Expel { return n.expelled }
+
+// Reverted reports whether the replica must stop because its machine was reverted together with its memory.
+func (n *Node) Reverted() bool { return n.isReverted }
 
 // Role is what the node is doing.
 func (n *Node) Role() wire.Role {

@@ -54,6 +54,7 @@ type peer struct {
 	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
 	// the only holder of committed frames that this replica wants.
 	deliveredAt, neededAt time.Duration
+	recollection          // See reverted.go.
 	reign                 // See turns.go.
 }
 
@@ -102,6 +103,7 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
 		p.standing = envelope.Standing
 	}
+	n.noteSilence(p)
 	p.heardAt = n.now
 	return p
 }
@@ -128,6 +130,7 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 		from.link.Pulse(n.now, &n.timers, time.Duration(pulse.Echo), time.Duration(pulse.EchoHeld))
 	}
 	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
+	from.advanceEcho(pulse)
 	if pulse.Leads {
 		n.noteLeading(from, &pulse.Outline)
 	}
@@ -154,6 +157,7 @@ func (n *Node) pulse() {
 		if due || p.owedPulse {
 			p.owedPulse = false
 			p.pulsesSent++
+			n.notePulseSent()
 			n.SendTo(p.id, p.boot, n.pulseFor(p))
 		}
 	}

@@ -27,6 +27,9 @@ var ErrRemoved = errors.New("this replica was removed from the cluster")
 // ErrReplaced is the Halt of a run whose place has been taken by another process with the same ID.
 var ErrReplaced = errors.New("another process has been admitted as this replica")
 
+// ErrReverted is the Halt of a run whose machine was reverted together with its memory. The next run is rebuilt.
+var ErrReverted = errors.New("this machine was reverted to a snapshot of its memory. Start the replica again, and the others rebuild it")
+
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
@@ -224,6 +227,8 @@ func (r *Replica) checkHalt() {
 	switch expelled := r.node.Expelled(); {
 	case r.store.Failure() != nil:
 		r.halt = r.store.Failure()
+	case expelled != nil && r.node.Reverted():
+		r.halt = ErrReverted
 	case expelled != nil && expelled.Removed:
 		r.halt = ErrRemoved
 	case expelled != nil && expelled.Replaced:

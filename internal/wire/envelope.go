@@ -22,7 +22,9 @@ type Envelope struct {
 	Term     Term
 	Standing Standing // The sender's.
 	Founding Founding // Of the sender's log.
-	Body     Body
+	// Echo is the SentAt of a pulse from the run ToBoot, or 0. A receiver that does not remember that pulse has been reverted.
+	Echo uint64
+	Body Body
 }
 
 // Body is what replicas say to each other.
@@ -87,6 +89,7 @@ func (e *Envelope) Fields(c *Codec) {
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)
 	Uint(c, &e.Founding)
+	Uint(c, &e.Echo)
 	tagged(c, &e.Body, Body.bodyTag, freshBody)
 }
 

@@ -14,7 +14,7 @@ import (
 var irrelevant = []string{
 	"attempt", "windowStart", "next", "probeAt", "toldCommit", "diskLag", "sightings", "config", "Conditions", "pulse",
 	"pulsedLast", "request", "monitor", "surroundings", "timers", "link", "probes", "report", "replicatedBytes", "judgedBytes",
-	"chased", "quorumHeld", "pulsesSent", "preVoteAskedAt",
+	"chased", "quorumHeld", "pulsesSent", "preVoteAskedAt", "memory", "recollection",
 }
 
 // hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.

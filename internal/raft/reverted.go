@@ -1,0 +1,90 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/wire"
+)
+
+// A virtual machine can be reverted together with its memory. Its replica does not restart, so it stays Proven although it has
+// forgotten votes and acknowledgements. If it led, it goes on to seal other frames under marks that it has used before.
+//
+// Only a peer can know. So every envelope echoes the time of the last pulse that its sender had from the receiver. A replica that
+// does not remember sending that pulse has been reverted. It checks that first, so it acts on no word of a peer that knows better.
+// Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
+
+// rememberedPulses covers several minutes. An echo from before them is taken on trust.
+const rememberedPulses = 4096
+
+// memory is a node's part in that.
+type memory struct {
+	pulseTimes []time.Duration // In order.
+	lastLed    wire.Term       // The latest term that this run has led.
+	isReverted bool
+}
+
+// recollection is what a replica knows that a peer may have forgotten.
+type recollection struct {
+	echo uint64 // The SentAt of one of the peer's pulses.
+	// silentSince is when a silence began in which the peer may have been reverted, until it has seen the echo. Otherwise it is 0.
+	silentSince time.Duration
+	doubtedTerm wire.Term // The last that it had led by then.
+}
+
+func (n *Node) notePulseSent() {
+	if len(n.pulseTimes) == 2*rememberedPulses {
+		n.pulseTimes = slices.Delete(n.pulseTimes, 0, rememberedPulses)
+	}
+	if count := len(n.pulseTimes); count == 0 || n.pulseTimes[count-1] != n.now {
+		n.pulseTimes = append(n.pulseTimes, n.now)
+	}
+}
+
+// noteSilence is called as a peer is heard, and before that is recorded.
+func (n *Node) noteSilence(p *peer) {
+	if p.pulsed && p.silentSince == 0 && n.now-p.heardAt > n.timers.Patience {
+		p.silentSince, p.doubtedTerm = p.heardAt, p.ledTerm
+	}
+}
+
+// advanceEcho takes a new pulse. After a silence the old echo stays until the peer shows that it has had a pulse that carried it.
+func (r *recollection) advanceEcho(pulse *wire.Pulse) {
+	if r.silentSince == 0 || time.Duration(pulse.Echo) > r.silentSince {
+		*r = recollection{echo: pulse.SentAt}
+	}
+}
+
+// mayReuseMarks reports whether an envelope has frames from a leader that fell silent, and may have been reverted meanwhile.
+// It has not yet had the chance to find that out.
+func (r *recollection) mayReuseMarks(envelope *wire.Envelope) bool {
+	_, hasFrames := envelope.Body.(*wire.Replicate)
+	return hasFrames && r.silentSince != 0 && envelope.Term == r.doubtedTerm
+}
+
+// echoesForgottenPulse reports whether an envelope shows that this run has been reverted.
+func (n *Node) echoesForgottenPulse(envelope *wire.Envelope) bool {
+	if envelope.ToBoot != n.config.Boot || envelope.Echo == 0 {
+		return false
+	}
+	at, found := slices.BinarySearch(n.pulseTimes, time.Duration(envelope.Echo))
+	isTooOld := at == 0 && len(n.pulseTimes) >= rememberedPulses
+	return !found && !isTooOld
+}
+
+// endRevertedRun makes the disk Lost. The node is silent from now on, and is expelled once that is durable.
+func (n *Node) endRevertedRun(witness wire.NodeID) {
+	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: replica %d has had a message from "+
+		"it that it does not remember. It will stop, and be rebuilt when it starts again", witness)
+	n.isReverted = true
+	n.outbox, n.held = nil, nil
+	n.becomeFollower()
+	n.setStanding(wire.Lost)
+	// What it has sealed since would pass for the frames that it had sealed before.
+	if commit := n.log.Commit(); n.log.Last().Term == n.lastLed && n.log.Last() != commit {
+		n.log.truncate(commit)
+		n.storage.Truncate(commit)
+		n.storage.SaveState(n.hard) // This is durable only after the cut is.
+	}
+}
