@@ -80,7 +80,7 @@ func (n *Node) endRevertedRun(witness wire.NodeID) {
 	n.isReverted = true
 	n.outbox, n.held = nil, nil
 	n.becomeFollower()
-	n.setStanding(wire.Lost)
+	n.becomeLost()
 	// What it has sealed since would pass for the frames that it had sealed before.
 	if commit := n.log.Commit(); n.log.Last().Term == n.lastLed && n.log.Last() != commit {
 		n.log.truncate(commit)

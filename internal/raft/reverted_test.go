@@ -1,12 +1,14 @@
 package raft
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tideline/internal/knownbug"
 	"tideline/internal/notice"
+	"tideline/internal/wire"
 )
 
 // snapshot runs a script, and returns a function that reverts one machine, memory and all, to how that left it.
@@ -49,7 +51,10 @@ func TestARevertedFollowerElectsNobody(t *testing.T) {
 			t.Fatalf("%s\na log without a committed frame was elected", &c.output)
 		}
 		c.requireRebuilt("3")
-		c.run("start 1 2 3; wait 2s; stand 2; wait 2s; propose 2")
+		c.run("start 1 2 3; wait 2s; stand 2; wait 2s")
+		if !slices.ContainsFunc(c.machines, (*machine).Accepting) || c.machine("3").Standing() != wire.Proven {
+			t.Errorf("%s\nthe reverted replica has not been rebuilt", &c.output)
+		}
 	})
 }
 
