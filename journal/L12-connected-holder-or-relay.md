@@ -25,10 +25,10 @@ One that was too slow for that lost its turn, although it was connected, and ack
 
 **Cause.** The only way for frames to move was from a leader. That takes three round trips and a synced term on the holder's own disk.
 
-**Fix** (`raft/borrow.go`). From 0.6 s into a stall that the Proven cannot end, each voter fetches the rest of any log that extends its own. That takes one round
+**Fix** (`raft/borrow.go`). From 0.6 s into a stall that the Proven cannot end, each voter fetches the rest of any log that is better than its own, in place of a stale tail if it has one. That takes one round
 trip and no write by the holder, which may even be Lost. A frame that reaches one voter of a quorum is kept. Fetching ends just before the wait for a better log does.
 
-**Tests.** `TestAHolderThatMissedTheCommitIsWaitedFor` failed before. It now also has a holder with a hung disk, a full disk and late answers. The simulator's drawn seeds fetch too.
+**Tests.** `TestAHolderThatMissedTheCommitIsWaitedFor` failed before. It now also has a holder with a hung disk, a full disk and late answers. `TestAHoldersLogIsFetchedOverAStaleTail` has the conflict.
 
 **Cost.** Two new messages, in protocol 7. After a power cut an uncommitted tail may cross the network to each voter sooner than it would have.
 
@@ -47,6 +47,3 @@ Only a change to what precedes the client's answer could separate the runs: a se
 wait, and still not close the case. Let 1 to 4 hold x, let 1, 3 and 4 do that round, and roll back 3 and 4: 2 is as ignorant as before. The same goes for any number of rounds. It was not built.
 
 `TestAHolderThatCannotDeliverInTimeLosesNothing` is run A, and is expected to fail.
-
-One neighbour is not covered by the proof. A loan never truncates, so if all the voters have a stale tail that conflicts with the holder's log, the holder must still win its turn.
-That needs the lost entries to be committed by the very first frame of a term, since any later frame tells its holder of that commit, and it is then waited for without limit.

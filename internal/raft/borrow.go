@@ -3,6 +3,7 @@ package raft
 import (
 	"time"
 
+	"tideline/internal/notice"
 	"tideline/internal/wire"
 )
 
@@ -11,22 +12,39 @@ import (
 // So a voter does not only wait for a better log. It also fetches it, which takes one round trip and no write by the holder.
 // Once a single voter of a quorum has a frame, that quorum elects no log without it.
 //
-// A loan only extends a log, with frames that a leader sealed after that log's last. It is as if that leader's message had come
-// late, except that nothing is acknowledged. So no commit can rest on it, and none is undone by it.
+// A loan is part of the log of a leader whose term is no earlier than the borrower's last frame. It is as if that leader's message
+// had come late, except that nothing is acknowledged. So no commit can rest on it, and none is undone by it.
 
 // borrow asks each replica with a better log for the next part of it.
 func (n *Node) borrow() {
 	if !n.mayBorrow() {
 		return
 	}
-	last := n.log.Last()
 	for _, p := range n.peers {
-		extends := p.pulse.Last.End > last.End && !p.pulse.Lacks(last) && p.pulse.CacheStart <= last.End
-		if extends && n.heardWithin(p, n.timers.Grace) && n.now >= p.borrowAt && n.now < n.borrowingEnd(p) {
+		if !n.heardWithin(p, n.timers.Grace) || n.now < p.borrowAt || n.now >= n.borrowingEnd(p) {
+			continue
+		}
+		if after, isBetter := n.sharedWith(p); isBetter && p.pulse.CacheStart <= after.End {
 			p.borrowAt = n.now + n.timers.Grace
-			n.send(p, &wire.Borrow{After: last})
+			n.send(p, &wire.Borrow{After: after})
 		}
 	}
+}
+
+// sharedWith is the last mark that this log shares with a peer's, if that is a better one to borrow from. A Lost
+// replica's may extend this log, but replaces none of it.
+func (n *Node) sharedWith(p *peer) (shared wire.Mark, isBetter bool) {
+	shared = n.log.Commit()
+	if p.pulse.Last.Compare(n.log.Last()) <= 0 || p.pulse.Lacks(shared) {
+		return shared, false
+	}
+	for _, frame := range n.log.framesFrom(shared.End) {
+		if p.pulse.Lacks(frame.Mark()) {
+			return shared, p.standing != wire.Lost
+		}
+		shared = frame.Mark()
+	}
+	return shared, true
 }
 
 // mayBorrow reports whether this replica is waiting for an election that the Proven replicas cannot decide.
@@ -78,22 +96,47 @@ func (n *Node) takeLoan(from *peer, loan *wire.Loan) {
 		return
 	}
 	for _, frame := range loan.Frames {
-		if n.log.Passes(frame.Mark()) {
-			continue // Another lender was quicker.
-		}
-		if frame.After() != n.log.Last() || n.evidenceContradicts(frame) || !n.storage.HasRoom(frame.Start()) {
+		if !n.log.Passes(frame.Mark()) && !n.takeLent(from, frame) {
 			return
 		}
-		_, follows := n.role.(*follower)
-		isLaterTerm := frame.Term() > n.hard.Term
-		if isLaterTerm {
-			n.enterTerm(frame.Term(), 0)
-		}
-		if isLaterTerm || !follows {
-			n.becomeFollowerKeepingDeadline()
-		}
-		n.log.append(frame)
-		n.storage.Append(frame)
 	}
 	from.borrowAt = n.now
+}
+
+// takeLent puts a frame in the log, in place of anything that is there.
+func (n *Node) takeLent(from *peer, frame wire.Frame) bool {
+	if !n.log.Passes(frame.After()) || n.evidenceContradicts(frame) || !n.storage.HasRoom(frame.Start()) {
+		return false
+	}
+	if frame.After() != n.log.Last() && !n.makeWayFor(from, frame) {
+		return false
+	}
+	_, follows := n.role.(*follower)
+	isLaterTerm := frame.Term() > n.hard.Term
+	if isLaterTerm {
+		n.enterTerm(frame.Term(), 0)
+	}
+	if isLaterTerm || !follows {
+		n.becomeFollowerKeepingDeadline()
+	}
+	n.log.append(frame)
+	n.storage.Append(frame)
+	return true
+}
+
+// makeWayFor drops a tail that a later leader's log has replaced. It first leaves the present term, since that term's leader may
+// have been told that this disk has the tail.
+func (n *Node) makeWayFor(from *peer, frame wire.Frame) bool {
+	n.commitByEvidence()
+	shared, isBetter := n.sharedWith(from)
+	if !isBetter || shared != frame.After() || from.pulse.Lacks(frame.Mark()) {
+		return false
+	}
+	n.enterTerm(max(n.hard.Term+1, from.pulse.Last.Term), 0)
+	n.becomeFollowerKeepingDeadline()
+	n.setAside(n.log.framesFrom(frame.Start()), frame.Term(), recordsUnconfirmed(frame))
+	n.board.Info(notice.SuffixTruncated, "dropping uncommitted frames from %v to %v", frame.After(), n.log.Last())
+	n.log.truncate(frame.After())
+	n.storage.Truncate(frame.After())
+	return true
 }

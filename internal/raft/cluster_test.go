@@ -243,7 +243,7 @@ func (c *cluster) report(m *machine) {
 		if !c.hasGhost(m.id) {
 			c.t.Fatalf("%s\nn%d has only one run, and was told that another has replaced it", &c.output, m.id)
 		}
-	} else if expelled != nil && !m.reverted {
+	} else if expelled != nil && !m.Reverted() {
 		c.printf("n%d: expelled (removed: %t)", m.id, expelled.Removed)
 		if !expelled.Removed && !c.forked {
 			c.t.Fatalf("%s\nn%d holds committed frames that its leader lacks", &c.output, m.id)

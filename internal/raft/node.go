@@ -171,7 +171,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil || n.settleFork(from, envelope) {
 		return false
 	}
-	if n.echoesForgottenPulse(envelope) {
+	if n.echoesForgottenPulse(envelope) || n.showsForgottenAck(envelope) {
 		n.endRevertedRun(from.id)
 		return false
 	}

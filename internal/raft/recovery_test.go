@@ -35,6 +35,18 @@ func TestAHolderThatMissedTheCommitIsWaitedFor(t *testing.T) {
 	}
 }
 
+// 1 leaves a frame on 3 alone. 2 is then elected, and its first frame reaches 4 and 5. 4 is rolled back, and 2 never stands again.
+func TestAHoldersLogIsFetchedOverAStaleTail(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 5; elect 1; wait 100ms; partition 1 3; propose 1; image 3; kill 1; partition 2 4 5; wait 1s")
+	c.run("image 4; lose Pulse Heartbeat Ack; stand 2; lose Pulse Heartbeat; kill 2 3 4 5; lose; heal")
+	better := c.machine("2").disk.saved.frames[1]
+	c.run("start 1 2 3; wait 2s; kill 2; rollback 4; wait 1s; stand 3; wait 5s; stand 3; wait 200ms")
+	if n3 := c.machine("3"); !n3.Accepting() || !n3.log.Passes(better.Mark()) {
+		t.Errorf("%s\nthe others did not resume with the better log", &c.output)
+	}
+}
+
 // 1 and 2 commit a frame. Then 1 is rolled back with no witness, and 2 loses the frame, though it knows that it had it.
 func TestStrictRecoveryHeedsADamagedHolder(t *testing.T) {
 	for _, harm := range []string{"damage", "wipe"} {

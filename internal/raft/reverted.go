@@ -14,15 +14,17 @@ import (
 // Only a peer can know. So every envelope echoes the time of the last pulse that its sender had from the receiver. A replica that
 // does not remember sending that pulse has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
+// A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
 
 // rememberedPulses covers several minutes. An echo from before them is taken on trust.
 const rememberedPulses = 4096
 
 // memory is a node's part in that.
 type memory struct {
-	pulseTimes []time.Duration // In order.
-	lastLed    wire.Term       // The latest term that this run has led.
-	isReverted bool
+	pulseTimes  []time.Duration // In order.
+	lastLed     wire.Term       // The latest term that this run has led.
+	furthestAck wire.Mark       // The term and position of its furthest acknowledgement.
+	isReverted  bool
 }
 
 // recollection is what a replica knows that a peer may have forgotten.
@@ -73,10 +75,24 @@ func (n *Node) echoesForgottenPulse(envelope *wire.Envelope) bool {
 	return !found && !isTooOld
 }
 
+// showsForgottenAck reports whether a pulse says that this Proven run has acknowledged more than it remembers.
+func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
+	pulse, isPulse := envelope.Body.(*wire.Pulse)
+	isForAnotherRun := envelope.ToBoot != 0 && envelope.ToBoot != n.config.Boot
+	if !isPulse || isForAnotherRun || n.hard.Standing != wire.Proven {
+		return false
+	}
+	return slices.ContainsFunc(pulse.Sightings, func(s wire.Sighting) bool {
+		// Beyond a leap, it may be a sighting of an earlier run, in a history that has come to nothing.
+		isOfThisRun := s.Node == n.config.ID && s.Reached.Term < n.hard.Term+leastTermLeap
+		return isOfThisRun && s.Reached.Compare(n.furthestAck) > 0 && s.Reached.Compare(n.sightingOf(s.Node)) > 0
+	})
+}
+
 // endRevertedRun makes the disk Lost. The node is silent from now on, and is expelled once that is durable.
 func (n *Node) endRevertedRun(witness wire.NodeID) {
-	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: replica %d has had a message from "+
-		"it that it does not remember. It will stop, and be rebuilt when it starts again", witness)
+	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: replica %d has had a message in "+
+		"its name that it does not remember sending. It will stop, and be rebuilt when it starts again", witness)
 	n.isReverted = true
 	n.outbox, n.held = nil, nil
 	n.becomeFollower()

@@ -58,6 +58,19 @@ func TestARevertedFollowerElectsNobody(t *testing.T) {
 	})
 }
 
+// 2 has restarted since it last heard 1, and has only its saved sighting of 1's disk.
+func TestARevertedLeaderIsGivenAwayByASighting(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
+	c.run("propose 1; wait 200ms; kill 1 3")
+	saved := c.machine("2").Sightings()
+	c.run("start 2")
+	c.machine("2").sightings = saved
+	revert(false)
+	c.run("propose 1; wait 100ms")
+	c.requireRebuilt("1")
+}
+
 // 1 is reverted to when it led, and seals another frame where it has sealed one before. 3 has neither.
 func TestARevertedLeaderReusesNoMark(t *testing.T) {
 	c := &cluster{t: t}

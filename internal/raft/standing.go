@@ -51,6 +51,9 @@ func (n *Node) Counted() wire.Mark { return n.counted }
 // noteAcknowledged must be called only while the hard state is durable.
 func (n *Node) noteAcknowledged(match wire.Position) {
 	mark := wire.Mark{Term: n.hard.Term, End: match}
+	if match != 0 && mark.Compare(n.furthestAck) > 0 {
+		n.furthestAck = mark
+	}
 	if match == 0 || mark == n.acknowledged || !n.log.Passes(mark) {
 		return
 	}
