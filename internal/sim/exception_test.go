@@ -12,17 +12,29 @@ import (
 // The checker excuses this loss, since promise 5 leaves no other choice. It breaks promise 1 all the same.
 func TestAWholeMachineRolledBackWithNoWitnessLosesNothing(t *testing.T) {
 	bug := knownbug.Expect(t, "L13")
-	written, err := scenario.Load("unwinnable")
+	if losesEntries(t, "unwinnable", 1) {
+		bug.Errorf("acknowledged entries were lost")
+	}
+}
+
+// No append waits for the anchor, so a power cut can leave it as old as an image of the data disk alone.
+func TestADiskRolledBackWithinItsAnchorsLagLosesNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "L13")
+	if losesEntries(t, "rollback-within-the-anchors-lag", 5) {
+		bug.Errorf("acknowledged entries were lost")
+	}
+}
+
+func losesEntries(t *testing.T, name string, seeds uint64) bool {
+	written, err := scenario.Load(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := sweep.Run(t.Context(), sweep.Options{First: 1, Last: 1, Plan: written.WithSeed, Workers: 1})
+	report := sweep.Run(t.Context(), sweep.Options{First: 1, Last: seeds, Plan: written.WithSeed, Workers: 1})
 	var text strings.Builder
 	report.Write(&text)
 	if !report.Passed() {
 		t.Fatal(text.String())
 	}
-	if strings.Contains(text.String(), "ENTRIES LOST") {
-		bug.Errorf("acknowledged entries were lost")
-	}
+	return strings.Contains(text.String(), "ENTRIES LOST")
 }
