@@ -4,11 +4,6 @@
 
 Each of these is open, and has a test in internal/sim/open_outages_test.go that is expected to fail. None loses anything.
 
-**A slow outsider wins between distant sites.** With 150 ms between sites and all five restarted, two outsiders with the best logs
-are 400 ms further away still. One of them wins late, and needs 0.4 s to be heard and 0.8 s to be given up. That missed 5 s in 19 of
-200 seeds. With outsiders 250 ms further away none of 180 missed. No fix was tried: the time that could be cut is the wait for a
-better log, and the vote for it, and those protect entries.
-
 **A client's own backlog.** Disks that are slowed by 300 ms hold a client's window at 32 KiB, so a client that offers 200 KB a second
 falls ever further behind. With a window of 1 MB, five of six seeds keep up. No fix was tried: the small window is what keeps
 a congested network usable, and the client cannot yet tell the two apart well enough.

@@ -389,3 +389,8 @@ took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasS
 | Four of Raft's scripts begin with `lose Borrow` | They show a holder winning its turn. With loans another replica wins with the holder's frames. Their expected output is unchanged. |
 | `TestThreeDamagedLogsResumeWithAVoterDown` is now `TestThreeDamagedLogsWaitForAVoterThatIsDown` | It asked for a resumption that [can lose entries](H15-three-whole-copies.md#why-three-damaged-logs-must-wait-for-a-voter-that-is-down). |
 | The simulator's operator turns strict recovery off when it has stopped for `recovery.forgotten-entries` (`sim/strict.go`) | That stop is the cost of L21's fix. The checker allows it only after the deadline, if the alarm was raised, a voter is Lost, and no intact voter has the best log that there was. Appends are then due within 5 s. |
+
+## A slow outsider between distant sites
+
+`TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins` lost its mark and moved to distant_outsiders_test.go. Its plan is the same. It runs 200 seeds
+where it ran 40, and 100 more with a delay of 80 ms. Any failure now fails it.

@@ -66,6 +66,9 @@ type Observation struct {
 	Replaceable bool
 	// Starting says that the leader has yet to commit in its term. It takes no writes until then, so it has no load.
 	Starting bool
+	// Dispensable says that a long stall has ended in this leader's election, that it is far from a sound majority, and that this
+	// replica has all of the log that it won with. It would be replaced for its distance anyway, and promise 5 has no time left for that.
+	Dispensable bool
 	// Full says that the leader's disk is full. It may still be busy with groups' offsets and with refusals, but that is no load.
 	Full bool
 	// UsualRoundTrip is that of the pulses to the leader, and Lossy says that some have lately been late or lost.
@@ -158,7 +161,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 
 	// Answers that keep coming show progress, so far-apart replicas have two more round trips for each.
 	silence := now - max(r.answeredAt, r.excusedAt)
-	failed := silence > patience || delay > patience+2*o.Baseline.RoundTrip
+	failed := o.Dispensable || silence > patience || delay > patience+2*o.Baseline.RoundTrip
 
 	if !o.Lossy {
 		expected += unexplainedMargin + 2*o.Baseline.RoundTrip

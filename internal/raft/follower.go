@@ -121,7 +121,7 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 	if !f.log.Passes(message.After) {
 		// Without room, asking for the frames again would only have them sent and dropped without pause.
-		if f.storage.HasRoom(f.log.Last().End) {
+		if f.storage.HasRoom(f.log.Last().End) && !f.takesNoNewWrites() {
 			f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit()})
 		}
 		return
@@ -154,6 +154,9 @@ func (f *follower) take(frame wire.Frame) bool {
 		return false // There is still time to keep this leader from committing a fork.
 	}
 	if !f.storage.HasRoom(frame.Start()) {
+		return false
+	}
+	if frame.End() > f.leaderCommit && f.takesNoNewWrites() {
 		return false
 	}
 	if frame.Start() < f.log.Last().End {

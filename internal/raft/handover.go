@@ -40,6 +40,12 @@ func (n *Node) HandOver(to wire.NodeID) error {
 	return nil
 }
 
+// FailedAsLeaderSince reports whether a replica has led in this term or a later one, and has lost this replica's trust there.
+func (n *Node) FailedAsLeaderSince(id wire.NodeID, term wire.Term) bool {
+	known := n.find(id)
+	return known != nil && known.distrustedTerm >= term
+}
+
 // Successor is the replica to which this one is handing over, or 0.
 func (n *Node) Successor() wire.NodeID {
 	if l, leads := n.role.(*leader); leads && l.handover != nil {

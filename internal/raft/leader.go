@@ -60,6 +60,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 		opening = append(opening, l.bet(patient))
 	}
 	l.reviseMembers()
+	l.resumeFromPulses()
 	l.proposeNaming(opening, func(p *progress) bool {
 		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
 		return voted && p.standing != wire.Proven

@@ -71,6 +71,20 @@ func (l *leader) reviseMembers() {
 	}
 }
 
+// resumeFromPulses starts a new leader's sending where each follower last said that its log ended. Otherwise a follower that
+// is behind would reject the first frame, and get the better log a whole round trip later.
+func (l *leader) resumeFromPulses() {
+	for _, p := range l.members {
+		known := l.find(p.id)
+		if known == nil || !known.pulsed || !l.inTouch(known) {
+			continue
+		}
+		if last := known.pulse.Last; last.End >= l.log.base.End && l.log.Passes(last) {
+			p.next, p.windowStart = last, last.End
+		}
+	}
+}
+
 func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Standing) {
 	if match <= p.match || match > l.log.Last().End {
 		return

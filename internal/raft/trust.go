@@ -101,6 +101,7 @@ func (f *follower) judgeLeader() {
 		Baseline:        f.baseline,
 		Replaceable:     f.replaceable && !indispensable,
 		Starting:        !established,
+		Dispensable:     !established && f.canDoWithout(leader),
 		Full:            leader.pulse.DiskFull,
 		UsualRoundTrip:  leader.link.UsualRoundTrip(),
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),
@@ -112,7 +113,23 @@ func (f *follower) judgeLeader() {
 		LogEnd:          uint64(f.report.Last),
 		Settled:         uint64(f.log.Commit().End),
 	})
+	if !f.monitor.Trusted() {
+		leader.distrustedTerm = f.hard.Term
+	}
 }
+
+// canDoWithout reports whether a distant leader has done all that it was elected for late in a stall, which was to deliver its log.
+// A majority that thinks so holds every entry that it brought, so replacing it at once shortens no wait for a better log.
+func (f *follower) canDoWithout(leader *peer) bool {
+	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every pulse.
+	roundTrip := leader.link.RoundTrip()
+	isFar := f.baseline.IsDistant(roundTrip) && roundTrip > f.baseline.RoundTrip+beyondNoise
+	hasItsLog := f.log.Last().Term == f.hard.Term
+	return isFar && hasItsLog && f.stallIsLong() && f.majorityAmong(f.sound)
+}
+
+// stallIsLong reports whether more has gone wrong than the failure of one leader, so that promise 5 is running short of time.
+func (n *Node) stallIsLong() bool { return n.now-n.stalledSince >= n.timers.Grace }
 
 // PartArrived tells the node that more of a long message has come from a peer.
 func (n *Node) PartArrived(from wire.NodeID, messageBytes int) {
@@ -200,6 +217,14 @@ func (l *leader) distrusts(p *progress) bool {
 	}
 	known := l.enrol(p.id)
 	return known.pulse.Distrusts == l.hard.Term && l.heardWithin(known, l.timers.ElectionTimeout)
+}
+
+// takesNoNewWrites reports whether this follower is one of a majority that distrusts the leader, which is about to step down.
+// Frames that then reached only some voters would cost its successor the election. The log that it won with is always taken.
+func (f *follower) takesNoNewWrites() bool {
+	return f.distrustsLeader() && f.stallIsLong() && f.log.Last().Term == f.hard.Term && f.majorityAmong(func(p *peer) bool {
+		return p.pulse.Distrusts == f.hard.Term && f.log.Membership().IsVoter(p.id)
+	})
 }
 
 // challenge begins a pre-vote against a leader that may be alive. It disturbs nobody unless it can win.

@@ -26,6 +26,8 @@ type turn struct {
 type reign struct {
 	ledTerm wire.Term
 	ledAt   time.Duration
+	// distrustedTerm is the latest in which this replica has distrusted it as its leader.
+	distrustedTerm wire.Term
 	// spentAt is when it last led with no claim to a further term in the same stall.
 	spentAt time.Duration
 }
@@ -82,12 +84,13 @@ func (n *Node) hasTurn(candidate *peer, log *wire.Outline) bool {
 		}
 	}
 	isUnsound := !n.sound(candidate) && n.majorityAmong(n.sound)
-	if isUnsound {
+	hasFailed := n.hasFailedAsLeader(candidate)
+	if isUnsound || hasFailed {
 		ahead = max(ahead+1, len(n.recent)+1)
 	}
 
 	// Restarted replicas cannot use a turn until their wait for a better log has ended.
-	othersComeFirst := n.hasFailedAsLeader(candidate) || isUnsound && n.soundLogIsAsGood(candidate, log)
+	othersComeFirst := hasFailed || isUnsound && n.soundLogIsAsGood(candidate, log)
 	own := n.log.outline()
 	if othersComeFirst {
 		if waitEnd := n.waitEnd(n.config.ID, &own); waitEnd != never {

@@ -23,6 +23,10 @@ func (r *Replica) handOver(w write, request *wire.HandoverRequest) {
 	alreadyDone := to == r.config.Node || to == 0 && request.Term != 0 && request.Term < r.node.Term()
 	if alreadyDone {
 		r.answer(w, wire.Result{Leader: r.config.Node, LeaderAddr: r.leader().Addr})
+	} else if request.Term != 0 && r.node.FailedAsLeaderSince(to, request.Term) {
+		// This is a retry whose answer that replica never gave. Each new leader would otherwise hand back to it.
+		detail := fmt.Sprintf("replica %d has led since this was first asked, and was replaced for serving badly", to)
+		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: detail})
 	} else if err := r.node.HandOver(to); err != nil {
 		r.answer(w, wire.Result{Code: wire.Unsafe, Detail: err.Error()})
 	} else {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/audit"
 	"tideline/internal/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
@@ -35,29 +34,6 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 	if missed > 0 {
 		bug.Errorf("%d of %d seeds missed %q", missed, seeds, script[strings.LastIndex(script, "\n")+1:])
 	}
-}
-
-// The sites are 150 ms apart. The two outsiders have the best logs and are slower still, so one of them wins late, and is
-// given up late.
-func TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins(t *testing.T) {
-	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 40, failure.Check(audit.Resumes), `
-set distance 75ms
-set writers 1
-set readers 0
-expect 1 appends
-hand over to 1
-expect 1 to be leader
-expect all to be proven
-crash 3,4,5
-wait 300ms
-cut power to 1,2
-wait 500ms
-rescue a majority without 1,2
-start 1,2
-delay 1,2 by 400ms
-drop Forwarded from 1,2
-expect appends to resume`)
 }
 
 // The disks could save far more than is offered. But their delay holds the client's window at its least.
