@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-const relayID = 1001
+const relayID, firstGatewayID = 1001, 9001
 
 type node struct {
 	id, slot int
@@ -30,6 +30,7 @@ type node struct {
 	gone     context.Context // Ends when it is no longer a member.
 	retire   func()
 
+	program string // The one that it starts with.
 	process *exec.Cmd
 	exited  chan struct{}
 	mayExit atomic.Bool
@@ -77,6 +78,9 @@ type cluster struct {
 	user   string
 	secret string
 
+	program  string        // The one that commands and new nodes run.
+	upgraded chan struct{} // If there is one, Go clients wait for it, since they cannot speak to the earlier program.
+
 	lock    sync.Mutex
 	nodes   []*node // The members, and the relay.
 	lastID  int
@@ -111,7 +115,7 @@ func sh(format string, args ...any) {
 func (c *cluster) command(limit Time, input string, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	process := exec.CommandContext(ctx, os.Getenv("TIDELINE"), args...)
+	process := exec.CommandContext(ctx, c.program, args...)
 	if process.Stdin = strings.NewReader(input); c.tls != nil {
 		process.Env = append(os.Environ(), "TIDELINE_CA=setup/ca.crt", "TIDELINE_USER="+c.user, "TIDELINE_PASSWORD="+c.secret)
 	}
@@ -156,6 +160,9 @@ func (c *cluster) founders() int { return cmp.Or(c.plan.founders, 5) }
 
 func (c *cluster) setUp() {
 	sh("mkdir -p logs archive /run/netns; mount -t tmpfs none /run/netns; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
+	if c.program = os.Getenv("TIDELINE"); c.plan.earlier != "" {
+		c.beginWith(c.plan.earlier)
+	}
 	for id := 1; id <= c.founders(); id++ {
 		c.newNode(id).voter.Store(true)
 	}
@@ -180,7 +187,7 @@ func (c *cluster) setUp() {
 }
 
 func (c *cluster) newNode(id int) *node {
-	n := &node{id: id, slot: id, archive: "archive"}
+	n := &node{id: id, slot: id, archive: "archive", program: c.program}
 	if id == relayID {
 		n.slot = 100
 	} else {
@@ -237,13 +244,16 @@ func absolute(path string) string {
 
 func (c *cluster) configure(n *node, settings string) {
 	describe := func(n *node) string {
+		if n.id >= firstGatewayID { // It has no Kafka door.
+			return fmt.Sprintf("id = %d\naddr = '%[2]s:7100'\npeer = '%[2]s:7120'\nhttp = '%[2]s:7160'\n", n.id, n.ip)
+		}
 		return fmt.Sprintf("id = %d\naddr = '%[2]s:7100'\npeer = '%[2]s:7120'\nkafka = '%[2]s:7140'\nhttp = '%[2]s:7160'\n", n.id, n.ip)
 	}
 	text := describe(n) + fmt.Sprintf("cluster = '%s'\ndata_dir = '%s'\n%s\n", c.id, n.data(), settings)
 	if (c.Seed+uint64(n.id))%3 == 0 { // Some nodes write through the page cache.
 		text += "direct_io = false\n"
 	}
-	if disks := n.disks(); n.id != relayID && knowsAnchors() { // The default could be a device that no fault reaches.
+	if disks := n.disks(); n.id < relayID && knowsAnchors(n.program) { // The default could be a device that no fault reaches.
 		text += fmt.Sprintf("anchor_file = '%s/anchor'\n", disks[len(disks)-1].mount)
 	}
 	if c.plan.archive {
@@ -254,6 +264,7 @@ func (c *cluster) configure(n *node, settings string) {
 	} else {
 		text += "insecure = true\n"
 	}
+	text += c.plan.tables
 	for _, member := range c.replicas() {
 		if member != n || n.id <= c.founders() {
 			text += "[[members]]\n" + describe(member)
@@ -263,9 +274,9 @@ func (c *cluster) configure(n *node, settings string) {
 }
 
 // knowsAnchors is false for a program from before the mark of progress, which would refuse the key.
-var knowsAnchors = sync.OnceValue(func() bool {
-	return strings.Contains(contents(os.Getenv("TIDELINE")), `toml:"anchor_file`)
-})
+func knowsAnchors(program string) bool {
+	return exec.Command("grep", "-qF", `toml:"anchor_file`, program).Run() == nil
+}
 
 // watch keeps a node's status fresh, and notes each new leader.
 func (c *cluster) watch(n *node) {
@@ -365,7 +376,7 @@ func (c *cluster) start(nodes ...*node) {
 		log, err := os.OpenFile(n.log(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 		must(err)
 		fmt.Fprintf(log, "== started at %.3f\n", c.now().Seconds())
-		process := exec.Command("nsenter", fmt.Sprintf("--net=/run/netns/n%d", n.slot), os.Getenv("TIDELINE"), "serve", "--config", n.config())
+		process := exec.Command("nsenter", fmt.Sprintf("--net=/run/netns/n%d", n.slot), n.program, "serve", "--config", n.config())
 		process.Stdout, process.Stderr = log, log
 		exited, die := make(chan struct{}), c.span("life", n.id, "")
 		n.process, n.exited, n.plug = process, exited, nil

@@ -23,6 +23,9 @@ func (c *cluster) connect(clientID string, timeout Time) *client.Client {
 }
 
 func (c *cluster) connectAs(user, secret, clientID string, timeout Time) *client.Client {
+	if c.upgraded != nil {
+		<-c.upgraded
+	}
 	log, err := client.New(client.Config{
 		Addrs: c.addresses((*node).native), TLS: c.tls, User: user, Password: secret, ClientID: clientID, Timeout: timeout,
 	})

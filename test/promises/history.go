@@ -36,6 +36,8 @@ type History struct {
 	Fork    string // In a round that courts a fork: "holder", "unwinnable", "strict" or "mark".
 	Noticed bool   // The rollback in that round was noticed after all, so the round shows less.
 
+	Unfinished bool // Some step could not be staged.
+
 	mu    sync.Mutex
 	began time.Time
 	known atomic.Int64 // The log is known to be this long. It only guides readers to the tail.
@@ -63,6 +65,7 @@ type Append struct {
 	Lane    string // Saved appends of one lane must be in the log in the order of their IDs.
 	Twin    string // "numbered" or "unnumbered", if another writer uses its client ID.
 	Forbid  string // The promise that is broken if it is saved.
+	Twice   string // The narrowing that admits its being saved twice, if any.
 	Calls   []*Call
 }
 
@@ -193,6 +196,9 @@ func (h *History) span(kind string, node int, note string) func() {
 		s.To = min(s.To, h.now())
 	}
 }
+
+// owedFromNow is for a round that adds steady writers before its first fault. Nothing was owed to them until they began.
+func (h *History) owedFromNow() { record(h, &h.Spans, &Span{Kind: "void", To: h.now()}) }
 
 func (h *History) newAppend(writer string, size int, streams ...string) *Append {
 	h.mu.Lock()

@@ -88,12 +88,17 @@ func (c *cluster) answerAt(n *node, key *tls.Config, answer func(*tls.Conn)) (st
 // superseded is the Result of docs/formats.md which says that the dialler's cluster was given up for dead.
 func superseded() []byte {
 	const result, code, detail = 7, 22, "a relay says so"
-	body := slices.Concat([]byte{result, 0, code, 0, 0, 0, 0, 0, 0, byte(len(detail))}, []byte(detail), make([]byte, 4))
-	sum := func(b []byte) []byte {
-		return le.AppendUint32(nil, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
-	}
+	return framed(slices.Concat([]byte{result, 0, code, 0, 0, 0, 0, 0, 0, byte(len(detail))}, []byte(detail), make([]byte, 4)))
+}
+
+func checksum(b []byte) []byte {
+	return le.AppendUint32(nil, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+}
+
+// framed is a message as it goes on the wire.
+func framed(body []byte) []byte {
 	length := le.AppendUint32(nil, uint32(len(body)))
-	return slices.Concat(length, sum(length), sum(body), body)
+	return slices.Concat(length, checksum(length), checksum(body), body)
 }
 
 func relayKey(c *cluster) {

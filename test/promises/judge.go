@@ -111,6 +111,7 @@ func judgeOf(h *History) *Verdict {
 		Round: h.Round, Seed: h.Seed, Faults: h.Faults, Checks: map[string]int{}, Counts: map[string]int{}, Pauses: map[string]float64{},
 	}}
 	j.tally()
+	defer j.specialCases()
 	if j.hold("P18", !h.NoFinal, "in the end no node gave the whole log, so most promises could not be checked") {
 		j.finalLog()
 		if h.Fork != "" && j.forked() {
@@ -185,7 +186,7 @@ func (j *judge) finalLog() {
 		if len(a.Streams) > 1 {
 			j.hold("P9", follows && leads, "index %d has entry %d of %d of %v, without its neighbours", i, s.Part+1, len(a.Streams), a)
 		}
-		if s.Part == 0 && j.hold("P4", j.place[a.ID] < 0, "%v is at both %d and %d: %v", a, j.place[a.ID], i, a.Calls) {
+		if s.Part == 0 && j.hold("P4/"+a.Twice, j.place[a.ID] < 0, "%v is at both %d and %d: %v", a, j.place[a.ID], i, a.Calls) {
 			j.place[a.ID] = i
 		}
 	}
@@ -218,6 +219,9 @@ func (j *judge) forked() bool {
 		if a.Twin == "" && j.place[a.ID] < 0 && k >= 0 {
 			lost, example = lost+1, cmp.Or(example, fmt.Sprint(a, " ", a.Calls[k]))
 		}
+	}
+	if j.Noticed && j.Fork != "mark" {
+		j.Counts["rollbacks that were noticed"]++
 	}
 	what := fmt.Sprintf("%d confirmed appends are not in the log, such as %s", lost, example)
 	for _, promise := range map[string][]string{"holder": {"P1", "P20"}, "strict": {"P1", "P21"}, "unwinnable": {"P1/N1"}, "mark": {"P1", "P6"}}[j.Fork] {

@@ -217,3 +217,47 @@ func laggard(c *cluster) {
 		}),
 	)
 }
+
+// crowded is the load of the fifth audit's second finding, at a quarter of its size. A hundred writers offer 5,000 appends
+// of 1 KB a second, which is about half of a link, and for 9 s in every 26 they offer three times that. Each is owed P5.
+func crowded(c *cluster) {
+	c.fault("full links")
+	var devices []string
+	for _, n := range c.everyone() {
+		devices = append(devices, fmt.Sprintf("-n n%d qdisc %%s dev eth0 root", n.slot), fmt.Sprintf("qdisc %%s dev v%d root", n.slot))
+	}
+	var each atomic.Int64 // Appends in every 200 ms.
+	each.Store(1)
+	c.owedFromNow()
+	c.clients.write("kafka-crowd", 10, (*actor).tunedProducer)
+	crowd := func(timeout func(*actor) Time) func(*actor) {
+		return func(a *actor) {
+			log := a.connect("", 0)
+			defer drain(log)
+			for a.pace(200 / float64(each.Load())) {
+				add := a.newAppend(a.name, 1000, "bulk")
+				add.Lane = a.name
+				a.submit(log, add, timeout(a))
+			}
+		}
+	}
+	c.clients.write("hasty-crowd", 25, crowd((*actor).fickle))
+	c.clients.write("crowd", 75, func(a *actor) {
+		a.owesPromise5("")
+		crowd(func(*actor) Time { return 10 * time.Second })(a)
+	})
+	for _, device := range devices {
+		sh("tc "+device+" tbf rate 100mbit burst 128k latency 20ms", "add")
+	}
+	c.during(c.span("steady", 0, "a crowd on links of 100 Mbit/s"), func() {
+		for _, phase := range [][2]float64{{10, 5}, {30, 9}, {10, 17}, {30, 9}} {
+			each.Store(int64(phase[0]))
+			c.sleep(phase[1], phase[1])
+		}
+	})
+	each.Store(1)
+	for _, device := range devices {
+		sh("tc "+device, "del")
+	}
+	c.long()
+}

@@ -101,7 +101,7 @@ func (a *actor) fickle() Time { return time.Millisecond << a.dice.IntN(11) }
 func (c *cluster) startLoad() {
 	l := &load{cluster: c}
 	c.clients = l
-	limit, cancel := context.WithTimeout(context.Background(), 6*time.Minute)
+	limit, cancel := context.WithTimeout(context.Background(), 8*time.Minute)
 	l.writing, l.stopWriting = context.WithCancel(limit)
 	l.reading, l.stopReading = limit, cancel
 	l.prepareKafka()
@@ -191,7 +191,10 @@ func (a *actor) impatient() {
 			add.Lane = a.name
 			a.submit(log, add, a.fickle())
 		}
-		log.Close()
+		hung := time.AfterFunc(20*time.Second, func() { a.probe("P55", false, "%s was still closing after 20 s", a.name) })
+		if log.Close(); hung.Stop() {
+			a.probe("P55", true, "")
+		}
 	}
 }
 
@@ -380,6 +383,9 @@ func (a *actor) numberedTwin() {
 
 // commandLine appends with "tideline append", and goes by its exit code.
 func (a *actor) commandLine() {
+	if a.upgraded != nil {
+		<-a.upgraded
+	}
 	for a.pace(300) {
 		add := a.newAppend(a.name, 40, pick(a, plainStreams))
 		add.Stamp = 0

@@ -34,15 +34,6 @@ var options struct {
 	keep               bool
 }
 
-var titles = strings.Split(`confirmed appends are never lost;one order;linearizable reads;at most once;appends resume in 5 s;`+
-	`catch up before voting or answering;nothing is saved with no majority;refused is absent;atomic appends;conditions;`+
-	`dense and unchanged;order of appends;reads have no gap or repeat;client IDs and numbers;saved is true for twins;`+
-	`Kafka groups;true refusals of reads;nodes rejoin and never crash;damage is repaired;a connected holder;the excused loss;`+
-	`lost majority, foreign directory;steady leadership;one slow machine;handover and orderly restart;replacing a member;`+
-	`retention and the archive;a full disk;follows outlast outages;restore and forced restart;limits of size;exit codes and verify;`+
-	`full size and distance;strangers;rights;client IDs belong to users;removed users, passwords;one client cannot hurt the rest;`+
-	`relay's key, browsers`, ";")
-
 func main() {
 	if len(os.Args) == 4 && os.Args[1] == "disk" {
 		size, _ := strconv.Atoi(os.Args[3])
@@ -78,7 +69,7 @@ func main() {
 	} else if len(names) == 2 && names[0] == "judge" {
 		v := judgeOf(loadHistory(names[1]))
 		v.print(0)
-		os.Exit(summarize([]*Verdict{v}))
+		os.Exit(summarize([]*Verdict{v}, false))
 	}
 	var chosen []*round
 	for _, name := range names {
@@ -96,10 +87,10 @@ func main() {
 		flag.PrintDefaults()
 		os.Exit(2)
 	}
-	os.Exit(playAll(chosen))
+	os.Exit(playAll(chosen, slices.Contains(names, "all")))
 }
 
-func playAll(chosen []*round) int {
+func playAll(chosen []*round, isWhole bool) int {
 	fmt.Printf("seed %d, %s\n", options.seed, os.Getenv("TIDELINE"))
 	interrupted := make(chan os.Signal, 1)
 	signal.Notify(interrupted, syscall.SIGINT, syscall.SIGTERM)
@@ -111,7 +102,9 @@ func playAll(chosen []*round) int {
 	turns := make(chan bool, options.jobs)
 	for i := range options.repeat {
 		for _, r := range chosen {
-			turns <- true
+			if !r.waits {
+				turns <- true
+			}
 			playing.Go(func() {
 				began := time.Now()
 				v := play(r, options.seed+uint64(i), stop)
@@ -119,12 +112,14 @@ func playAll(chosen []*round) int {
 				verdicts = append(verdicts, v)
 				v.print(time.Since(began))
 				mu.Unlock()
-				<-turns
+				if !r.waits {
+					<-turns
+				}
 			})
 		}
 	}
 	playing.Wait()
-	return summarize(verdicts)
+	return summarize(verdicts, isWhole)
 }
 
 // play runs a round in namespaces of its own. When it ends, so do all of its processes, mounts and links.
@@ -144,7 +139,7 @@ func play(r *round, seed uint64, stop chan struct{}) *Verdict {
 	case <-ended:
 	case <-stop:
 		process.Process.Kill()
-	case <-time.After(8 * time.Minute):
+	case <-time.After(10 * time.Minute):
 		process.Process.Kill()
 	}
 	if text, err := os.ReadFile(dir + "/logs/verdict.json"); err == nil {
@@ -172,6 +167,9 @@ func attempt(step func()) (why string, done bool) {
 }
 
 func playInside(r *round) {
+	if r.waits {
+		options.load /= 10
+	}
 	salt := fnv.New64()
 	salt.Write([]byte(r.name))
 	h := &History{Round: r.name, Seed: options.seed, Fork: r.fork, began: time.Now(), Steady: map[string]string{}, Faults: map[string]int{}}
@@ -196,6 +194,7 @@ func playInside(r *round) {
 		}
 		c.signal(syscall.SIGKILL, c.everyone())
 		h.mu.Lock() // For good: nothing more is recorded.
+		h.Unfinished = why != ""
 		v = judgeOf(h)
 		if r == selfTest {
 			if reason, _ := attempt(func() { v.Checks = nil; why = map[bool]string{false: "the judge is wrong"}[doctor(h)] }); reason != "" {
@@ -244,62 +243,12 @@ func (v *Verdict) print(took Time) {
 	for _, b := range v.Breaches {
 		fmt.Printf("  BROKEN %s, %d times:\n    %s\n", strings.TrimSpace(b.Promise+" "+b.Narrowing), b.Count, strings.Join(b.Examples, "\n    "))
 	}
+	if v.Counts["rollbacks that were noticed"] > 0 {
+		fmt.Println("  The rollback was noticed, so this was no check of P20 or P21.")
+	}
 	if v.Unstaged != "" {
 		fmt.Printf("  NOT STAGED: %s\n", v.Unstaged)
 	}
-}
-
-// summarize prints a verdict for each promise, and gives the exit code.
-func summarize(verdicts []*Verdict) int {
-	counts, faults := map[string]int{}, map[string]int{}
-	var outright, admitted, unplayed []string
-	for _, v := range verdicts {
-		for name, n := range v.Counts {
-			counts[name] += n
-		}
-		for name, n := range v.Faults {
-			faults[name] += n
-		}
-		if v.Unstaged != "" {
-			unplayed = append(unplayed, v.Round)
-		}
-	}
-	for i, title := range titles {
-		promise, checks, verdict := fmt.Sprint("P", i+1), 0, "held"
-		var where []string
-		for _, v := range verdicts {
-			checks += v.Checks[promise]
-			for _, b := range v.Breaches {
-				if b.Promise != promise {
-					continue
-				}
-				verdict, where = "BROKEN", append(where, strings.TrimSpace(fmt.Sprintf("%s-%d %s", v.Round, v.Seed, b.Narrowing)))
-				if b.Narrowing == "" {
-					outright = append(outright, promise)
-				} else if !slices.Contains(strings.Split(options.allow, ","), b.Narrowing) {
-					admitted = append(admitted, promise+" ("+b.Narrowing+")")
-				}
-			}
-		}
-		if checks == 0 {
-			verdict = "not checked"
-		}
-		fmt.Printf("%-4s %-36s %-11s %10d checks  %s\n", promise, title, verdict, checks, strings.Join(where, ", "))
-	}
-	fmt.Printf("%d rounds. %s\nfaults: %s\n", len(verdicts), list(counts), list(faults))
-	switch {
-	case len(outright) > 0:
-		fmt.Println("VERDICT: broken:", strings.Join(slices.Compact(outright), " "))
-		return 1
-	case len(unplayed) > 0:
-		fmt.Println("VERDICT: could not stage:", strings.Join(unplayed, " "))
-		return 2
-	case len(admitted) > 0:
-		fmt.Println("VERDICT: broken only as the documents admit:", strings.Join(slices.Compact(admitted), " "))
-		return 3
-	}
-	fmt.Println("VERDICT: nothing is broken, or only what was allowed")
-	return 0
 }
 
 func list(counts map[string]int) string {

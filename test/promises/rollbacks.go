@@ -6,12 +6,15 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"time"
 )
 
-// forking has three replicas save some entries, and rolls one of them back so soon that no peer has noted its progress.
+// forking has three replicas save some entries, and rolls one of them back. No peer within reach has noted its progress.
 func forking(c *cluster) {
 	n := c.ranked()
 	leader, victim, holder, behind := n[0], n[1], n[2], n[3:]
@@ -20,15 +23,18 @@ func forking(c *cluster) {
 	thaw := c.freeze(victim)
 	time.Sleep(50 * time.Millisecond)
 	restore := rollback(c, victim)
-	// Peers note each other's progress about once a second. Go just after the holder has.
-	awaitManifest(holder, manifestTimes(holder))
 	c.kill(append([]*node{c.relay()}, behind...)...)
+	inform := nothing
+	if c.Fork == "holder" {
+		inform = c.keepInTheDark(holder, leader, victim)
+	}
 	thaw()
 	c.clients.burst(func() { time.Sleep(550 * time.Millisecond) })
 	if c.plan.archive { // The copy of the mark there is about a second old.
 		c.sleep(2, 2)
 	}
 	c.kill(leader, victim, holder)
+	inform()
 	restore()
 	back := append([]*node{victim}, behind...)
 	noticed := make(chan bool, 1)
@@ -76,6 +82,24 @@ func forking(c *cluster) {
 		c.probe("P21/if lost", !n.running() || s.Standing != "proven" || setAside(n),
 			"node %v held confirmed entries that the cluster lost, and went on as a sound member with nothing set aside", n)
 	}
+}
+
+// keepInTheDark lets only the log itself reach the holder. That comes on the leader's busiest connection. The others
+// carry word of how far the victim has come, by which the holder would expose the rollback as soon as it returned.
+func (c *cluster) keepInTheDark(holder, leader, victim *node) (undo func()) {
+	out, err := exec.Command("ip", "netns", "exec", fmt.Sprint("n", leader.slot), "ss", "-tinHO", "dst", holder.peer()).Output()
+	must(err)
+	port, most := "", 0
+	for _, match := range regexp.MustCompile(leader.ip+`:(\d+) .*bytes_acked:(\d+)`).FindAllStringSubmatch(string(out), -1) {
+		if sent, _ := strconv.Atoi(match[2]); sent > most {
+			port, most = match[1], sent
+		}
+	}
+	if port == "" {
+		panic(unstaged("the leader has no connection to the holder"))
+	}
+	return c.rule(true, between([]*node{victim}, []*node{holder}),
+		between([]*node{leader}, []*node{holder})+" tcp dport 7120 tcp sport != "+port)
 }
 
 func awaitManifest(n *node, was string) {
@@ -197,7 +221,7 @@ func double(c *cluster) {
 	defer c.span("void", 0, "")()
 	n := c.ranked()
 	old, west, east := n[2], n[:2], []*node{n[3], n[4], c.relay()}
-	second := &node{id: old.id, slot: 50, ip: old.ip, revive: nothing, gone: old.gone}
+	second := &node{id: old.id, slot: 50, ip: old.ip, revive: nothing, gone: old.gone, program: old.program}
 	c.fault("second machine", old)
 	c.equip(second)
 	c.configure(second, c.plan.settings)
@@ -236,4 +260,52 @@ func double(c *cluster) {
 	sh("ip route del %s/32", old.ip)
 	wipe(c, old)()
 	c.start(old)
+}
+
+// hungAnchors stops the devices that hold the anchors. A replica may take entries for one more second, and is given three.
+func hungAnchors(c *cluster) {
+	hang := func(nodes ...*node) func() {
+		c.fault("hung anchor", nodes...)
+		hold := func(held int) {
+			for _, n := range nodes {
+				n.system.say("hold", held)
+			}
+		}
+		hold(1)
+		return both(func() { hold(0) }, c.unsound("hung anchor", nodes...))
+	}
+	c.inTurn(
+		func(n []*node) { c.during(hang(n[0], n[1]), func() { c.sleep(8, 8) }) },
+		func(n []*node) {
+			c.during(hang(n[:3]...), func() { c.sleep(3, 3); c.powerless("P61", func() { c.sleep(3, 3) }) })
+			c.long()
+		},
+	)
+}
+
+// threeBits damages one of the latest entries on each of three followers. The leader's log is whole, and as long as theirs.
+func threeBits(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	c.clients.hushed.Store(true)
+	defer c.clients.hushed.Store(false)
+	c.sleep(1.5, 1.5)
+	var values [][]byte
+	for range 3 {
+		add := c.newAppend("last-write", 100, "s1")
+		if c.web().append(n[0], add, 3*time.Second).Outcome != Saved {
+			panic(unstaged("the last writes were not saved"))
+		}
+		_, value, _ := add.entry(0)
+		values = append(values, value)
+	}
+	c.sleep(0.3, 0.3)
+	c.kill(n[1:]...)
+	c.sleep(0.1, 0.1) // For the leader to sync whatever it has sent.
+	c.kill(n[0])
+	for i, value := range values {
+		c.flip(n[1+i], value)
+	}
+	c.start(n...)
+	c.settle()
 }

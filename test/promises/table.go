@@ -15,14 +15,18 @@ type round struct {
 	founders     int
 	diskMB       int
 	fork         string
-	markApart    bool // Each node has a second device, for its mark of progress.
-	far          bool // The replicas return in distant sites.
-	noWitness    bool // Go clients and the relay cannot reach the replicas that return first.
+	markApart    bool   // Each node has a second device, for its mark of progress.
+	far          bool   // The replicas return in distant sites.
+	noWitness    bool   // Go clients and the relay cannot reach the replicas that return first.
+	tables       string // More settings, which go after the plain keys.
+	earlier      string // The commit whose program the cluster begins with.
+	waits        bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
 
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
 var rounds = []*round{
+	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
 	{name: "crash", about: "SIGKILL and SIGSTOP of the leader, of two, of three and of all", play: crash, settings: small},
 	{name: "cuts", about: "cuts both ways and one way, a bridge, no majority, a leader hidden from clients", play: cuts, settings: small},
 	{name: "power", about: "power loss of a majority and of all, in a flood; only three return", play: power, settings: small, markApart: true},
@@ -64,5 +68,16 @@ var rounds = []*round{
 	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150"},
 	{name: "saturated", about: "every link carries 300 Mbit/s: large appends, and a flood that fills the links", play: saturated, settings: "segment_mb = 32"},
 	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32"},
+	{name: "crowded", about: "every link carries 100 Mbit/s each way, and a crowd of writers fills them", play: crowded, settings: "segment_mb = 32"},
+	{name: "bounded", about: "memory, and what a restart reads, as the log grows sixfold", play: (*cluster).short, after: bounded, settings: "segment_mb = 32", founders: 3},
+	{name: "groups", about: "live, static, leaving and dead members of Kafka groups, through elections", play: groups, settings: small},
+	{name: "quotas", about: "a greedy user's connections, reads, flood and lasting state", play: greed, after: lastingGreed, settings: small, tables: tightQuotas, secure: true},
+	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true},
+	{name: "forged", about: "a client shows forged proofs of commits, through elections, power cuts and wipes", play: forgedProofs, settings: small},
+	{name: "rescue", about: "a forced restart from two damaged survivors; a replica of the dead cluster starts again", play: (*cluster).long, after: twoSurvivors, settings: small},
+	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: "373dcb2"},
+	{name: "upgrade-old", about: "the same from a6f969f, with the writers stopped as the runbook says", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: firstRelease},
+	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true},
+	{name: "three-bits", about: "the latest entries are damaged on three disks, and all five start", play: threeBits, settings: small},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }

@@ -36,7 +36,7 @@ func (j *judge) running(from, to Time) Time {
 func (j *judge) soundStretches() (stretches []Span) {
 	var ids []int
 	for _, s := range j.spans("life") {
-		if s.Node != relayID && !slices.Contains(ids, s.Node) {
+		if s.Node < relayID && !slices.Contains(ids, s.Node) {
 			ids = append(ids, s.Node)
 		}
 	}

@@ -1,0 +1,137 @@
+package main
+
+// One verdict for each promise, from those of the rounds.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+var titles = strings.Split(`confirmed appends are never lost;one order;linearizable reads;at most once;appends resume in 5 s;`+
+	`catch up before voting or answering;nothing is saved with no majority;refused is absent;atomic appends;conditions;`+
+	`dense and unchanged;order of appends;reads have no gap or repeat;client IDs and numbers;saved is true for twins;`+
+	`Kafka groups;true refusals of reads;nodes rejoin and never crash;damage is repaired;a connected holder;the excused loss;`+
+	`lost majority, foreign directory;steady leadership;one slow machine;handover and orderly restart;replacing a member;`+
+	`retention and the archive;a full disk;follows outlast outages;restore and forced restart;limits of size;exit codes and verify;`+
+	`growth and distance, not full size;strangers;rights;client IDs belong to users;removed users, passwords;one client cannot hurt the rest;`+
+	`relay's key, browsers;witnesses and forged proofs;late evidence raises an alarm;conflicts and repeats;deleted topics;`+
+	`only idle IDs and producers expire;growth does not fork;the archive is verified;no election for load;5 s at a distance or by a relay;`+
+	`default Kafka clients;groups through elections;relays and gateways;quotas and turns;a rescue;other versions;closing a client;`+
+	`the anchor;damage to the last write;saved is only said of what is held;dropping segments;one run of a replica;`+
+	`an anchor's device hangs;a forged copy of an anchor;the upgrade from a6f969f;three damaged logs;a producer that starts again;`+
+	`renewals of TLS keys`, ";")
+
+// unreached are the promises that no round tries.
+var unreached = []string{"P62", "P66"}
+
+// specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
+// counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
+var specialCases = []struct{ promise, rounds, older string }{
+	{"P33", "distant", "P1 P2 P3 P4 P5 P6"},
+	{"P40", "unwinnable", "P1 P1/N1 P2"},
+	{"P40", "forged", "P5 P18"},
+	{"P41", "machine", "P21"},
+	{"P42", "twins", "P14 P15 P15/N6"},
+	{"P43", "recreate", "P1 P4 P11"},
+	{"P44", "expiry producers", "P4 P14"},
+	{"P45", "growth removed", "P1 P2 P21"},
+	{"P46", "retention unmounted", "P11 P27"},
+	{"P47", "saturated crowded slow laggard", "P23 P24"},
+	{"P48", "distant gateways", "P5"},
+	{"P49", "frozen", "P5 P5/N9"},
+	{"P51", "gateways", "P1 P2 P3 P4 P5 P8 P9 P10 P12 P14 P34 P35"},
+	{"P52", "quotas", "P38"},
+	{"P53", "rescue", "P30"},
+	{"P54", "upgrade", "P1 P2 P3 P4 P14 P16 P18 P27"},
+	{"P56", "mark archived removed", "P1 P2 P6"},
+	{"P57", "bit bit-power", "P1 P19"},
+	{"P58", "twins", "P14 P15 P15/N6"},
+	{"P59", "delete-old resize unmounted", "P27"},
+	{"P60", "double", "P1 P2"},
+	{"P61", "anchors", "P5"},
+	{"P63", "upgrade-old", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
+	{"P64", "three-bits", "P1 P2 P18"},
+	{"P65", "recreate", "P1 P4"},
+}
+
+// specialCases counts one check for each such promise, unless the round fell short of its situation.
+func (j *judge) specialCases() {
+	for _, special := range specialCases {
+		if !slices.Contains(strings.Fields(special.rounds), j.History.Round) {
+			continue
+		}
+		checks, broken := 0, []string(nil)
+		for _, older := range strings.Fields(special.older) {
+			promise, narrowing, _ := strings.Cut(older, "/")
+			checks += j.Checks[promise]
+			if slices.ContainsFunc(j.Breaches, func(b *Breach) bool { return b.Promise == promise && b.Narrowing == narrowing }) {
+				broken = append(broken, promise)
+			}
+		}
+		if broken != nil || checks > 0 && !j.Unfinished {
+			j.hold(special.promise, broken == nil, "%v broke in the round that tries this", broken)
+		}
+	}
+}
+
+// summarize prints a verdict for each promise, and gives the exit code. A whole pass must check all that it is meant to.
+func summarize(verdicts []*Verdict, isWhole bool) int {
+	counts, faults := map[string]int{}, map[string]int{}
+	var outright, admitted, unplayed, unchecked []string
+	for _, v := range verdicts {
+		for name, n := range v.Counts {
+			counts[name] += n
+		}
+		for name, n := range v.Faults {
+			faults[name] += n
+		}
+		if v.Unstaged != "" {
+			unplayed = append(unplayed, v.Round)
+		}
+	}
+	for i, title := range titles {
+		promise, checks, verdict := fmt.Sprint("P", i+1), 0, "held"
+		var where []string
+		for _, v := range verdicts {
+			checks += v.Checks[promise]
+			for _, b := range v.Breaches {
+				if b.Promise != promise {
+					continue
+				}
+				verdict, where = "BROKEN", append(where, strings.TrimSpace(fmt.Sprintf("%s-%d %s", v.Round, v.Seed, b.Narrowing)))
+				if b.Narrowing == "" {
+					outright = append(outright, promise)
+				} else if !slices.Contains(strings.Split(options.allow, ","), b.Narrowing) {
+					admitted = append(admitted, promise+" ("+b.Narrowing+")")
+				}
+			}
+		}
+		if checks == 0 {
+			if verdict = "not checked"; !slices.Contains(unreached, promise) {
+				unchecked = append(unchecked, promise)
+			}
+		}
+		if checks > 0 || isWhole {
+			fmt.Printf("%-4s %-36s %-11s %10d checks  %s\n", promise, title, verdict, checks, strings.Join(where, ", "))
+		}
+	}
+	fmt.Printf("%d rounds. %s\nfaults: %s\n", len(verdicts), list(counts), list(faults))
+	fmt.Println("not checked:", strings.Join(append(slices.Clone(unchecked), unreached...), " "))
+	switch {
+	case len(outright) > 0:
+		fmt.Println("VERDICT: broken:", strings.Join(slices.Compact(outright), " "))
+		return 1
+	case len(unplayed) > 0:
+		fmt.Println("VERDICT: could not stage:", strings.Join(unplayed, " "))
+		return 2
+	case len(unchecked) > 0 && isWhole:
+		fmt.Println("VERDICT: no round made a check of:", strings.Join(unchecked, " "))
+		return 2
+	case len(admitted) > 0:
+		fmt.Println("VERDICT: broken only as the documents admit:", strings.Join(slices.Compact(admitted), " "))
+		return 3
+	}
+	fmt.Println("VERDICT: nothing that was checked is broken, or only what was allowed")
+	return 0
+}
