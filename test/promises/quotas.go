@@ -52,13 +52,13 @@ func count(attempts, together int, attempt func(i int) bool) int {
 // withinQuota also requires that the user came near to it, or the check would say nothing.
 func (c *cluster) withinQuota(what string, got, quota int) {
 	if c.note("%d %s, of %d", got, what, quota); got < quota/2 {
-		panic(unstaged(fmt.Sprintf("the greedy user got only %d %s", got, what)))
+		panic(unstaged(fmt.Sprintf("the user got only %d %s", got, what)))
 	}
 	c.probe("P52", got <= quota, "a user got %d %s, with a quota of %d", got, what, quota)
 }
 
 func greed(c *cluster) {
-	secret := c.addUser("greedy", "--append", "*", "--read", "*")
+	secret := c.addUser("hostile", "--append", "*", "--read", "*")
 	attack := func(what string, act func(n []*node)) func([]*node) {
 		return func(n []*node) {
 			c.fault("hostile client")
@@ -70,7 +70,7 @@ func greed(c *cluster) {
 			webs := make([]*web, 1+2*quotaOfConnections)
 			got := count(len(webs)-1, 8, func(i int) bool {
 				webs[i] = c.web()
-				webs[i].user, webs[i].secret = "greedy", secret
+				webs[i].user, webs[i].secret = "hostile", secret
 				code, _ := webs[i].json(n[0], 5*time.Second, "GET", "/v1/status", nil, new(any))
 				return code == 200
 			})
@@ -83,7 +83,7 @@ func greed(c *cluster) {
 			}
 		}),
 		attack("a user that opens all the reads it can", func(n []*node) {
-			log := c.connectAs("greedy", secret, "", 0)
+			log := c.connectAs("hostile", secret, "", 0)
 			defer log.Close()
 			query := client.Query{Streams: []string{"never"}, From: client.AtEnd(), Follow: true, Node: n[1].id}
 			opens := func(log *client.Client) bool {
@@ -100,17 +100,16 @@ func greed(c *cluster) {
 		}),
 		attack("a user that submits 200,000 appends at once", func([]*node) {
 			count(10, 10, func(int) bool {
-				log := c.connectAs("greedy", secret, "", 0)
+				log := c.connectAs("hostile", secret, "", 0)
 				defer log.Close()
 				for range 20_000 {
-					c.submit(log, c.newAppend("greedy", 100, "bulk"), 20*time.Second)
+					c.submit(log, c.newAppend("hostile", 100, "bulk"), 20*time.Second)
 				}
 				return log.Flush(context.Background()) == nil
 			})
 			c.long()
 		}),
 	)
-	c.mustCommand("user", "remove", "greedy", "--file", "setup/users.toml")
 }
 
 // lastingGreed comes after the final log, since it makes streams that the judge does not know. Each leader dies while it
@@ -134,20 +133,6 @@ func lastingGreed(c *cluster) {
 			return attempt(i)
 		})
 	}
-	throughAFailover(quotaOfStreams, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/greedy-%d?", i)) })
-	c.withinQuota("streams", count(6*quotaOfStreams, 4, func(i int) bool {
-		var answer webAnswer
-		admin.json(nodes[0], 5*time.Second, "GET", fmt.Sprint("/v1/end?stream=greedy-", i), nil, &answer)
-		return answer.NextOffsets[fmt.Sprint("greedy-", i)] > 0
-	}), quotaOfStreams)
-	c.probe("P44", post(0, "/v1/append/greedy-1?"), "a user over its quota could not append to its own stream")
-	code, _ := admin.json(nodes[0], 5*time.Second, "POST", "/v1/append/modest", []byte("x"), new(any))
-	c.probe("P52", code == 200, "beside a user over its quota, another's new stream got status %d", code)
-
-	// The ten clients of its flood have an ID each already.
-	got := throughAFailover(quotaOfIDs, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/s1?sequence=1&client=id-%d&", i)) })
-	c.withinQuota("client IDs", got+10, quotaOfIDs)
-
 	kafka := c.franz("greedy", time.Second)
 	defer kafka.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
@@ -165,6 +150,19 @@ func lastingGreed(c *cluster) {
 		response, err := request.RequestWith(ctx, kafka)
 		return err == nil && response.Topics[0].Partitions[0].ErrorCode == 0
 	}), quotaOfGroups)
+
+	throughAFailover(quotaOfStreams, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/greedy-%d?", i)) })
+	c.withinQuota("streams", count(6*quotaOfStreams, 4, func(i int) bool {
+		var answer webAnswer
+		admin.json(nodes[0], 5*time.Second, "GET", fmt.Sprint("/v1/end?stream=greedy-", i), nil, &answer)
+		return answer.NextOffsets[fmt.Sprint("greedy-", i)] > 0
+	}), quotaOfStreams)
+	c.probe("P44", post(0, "/v1/append/greedy-1?"), "a user over its quota could not append to its own stream")
+	code, _ := admin.json(nodes[0], 5*time.Second, "POST", "/v1/append/modest", []byte("x"), new(any))
+	c.probe("P52", code == 200, "beside a user over its quota, another's new stream got status %d", code)
+
+	got := throughAFailover(quotaOfIDs, func(i int) bool { return post(i, fmt.Sprintf("/v1/append/s1?sequence=1&client=id-%d&", i)) })
+	c.withinQuota("client IDs", got, quotaOfIDs)
 }
 
 // footprint is what a log of some length costs, in MB and seconds.
@@ -227,10 +225,13 @@ func liveHeap(n *node) float64 {
 		return conn, err
 	}}}
 	defer local.CloseIdleConnections()
-	response, err := local.Get("http://" + n.ip + ":7160/debug/pprof/heap?gc=1&debug=1")
-	must(err)
-	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	must(err)
+	var profile []byte
+	for range 3 { // A pooled buffer outlasts two collections.
+		response, err := local.Get("http://" + n.ip + ":7160/debug/pprof/heap?gc=1&debug=1")
+		must(err)
+		profile, err = io.ReadAll(response.Body)
+		must(err)
+		response.Body.Close()
+	}
 	return megabytes(profile, `# HeapAlloc = (\d+)`)
 }
