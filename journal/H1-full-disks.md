@@ -28,12 +28,24 @@ of `TestHowLongALeaderIsTrusted` shows it.
 in one frame with other writes, can overrun the file's spare 512 KiB, and a busy machine makes larger frames. With a probe of 1 MB, that tree
 failed in the same way and with the same logs in 2 runs of 14. The present one passed 80 of 80.
 
-## Still open
+## Room that only the leader had, or nobody
 
-An append that is larger than a whole segment still overruns its file. Such appends exist only with `segment_mb` under 12.
-`TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks` shows it, and is expected to fail. Two cures were weighed and not
-built. To allocate 12 MB for every file would multiply the room that a small log takes. A ballast file, deleted at need, covers
-one such frame and not several. The full cure is for followers to report the room that they have reserved, and for the leader to
-propose within it. That would also cover followers whose disks fill well before the leader's, within one pulse, which the
-leader's own reserve does not. An independent review showed that case (`TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst`, expected to
-fail). An earlier pulse would not cure it, since the burst is sealed before any follower has seen a frame of it.
+**How it showed.** With small segments the log stopped for good, in two ways. An append larger than a segment overran its file. And a burst used up the reserve of
+followers whose disks filled before the leader's. Behind such a frame, a wide append also held up the refusals of all other writes.
+
+**Cause.** The leader went by its own reserve, counted in segments, and heard that a follower was full only after the burst was sealed.
+
+**Fix** (`raft/room.go`). Each pulse says what its disk has reserved, and a change is sent to the leader at once. The leader seals a write only where it and a majority have
+room for the frame and for a segment besides. For a frame that no file would hold, it first asks them to widen the current file. A disk that cannot is full for as long as that is asked, so the append
+is refused. A wide append begins only once its room is reserved.
+
+A minority can still be sent frames that it cannot write. A drop now overtakes those in its queue (`Store.dropAhead`), and it reads what may be dropped from a snapshot even if
+the spare checkpoint file is not free. To hold frames back from such a follower would have cost every laggard a round trip for each few segments.
+
+**Tests.** `TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks`, `TestAnAppendLargerThanASegmentIsRefusedOnlyWithoutRoomForIt`,
+`TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst`, `TestAnAppendDoesNotTakeTheLastSpareSegment` and `TestAWideAppendHoldsUpNoWriteWhenTheDisksFill` fail without the leader's rule.
+`TestAFollowerThatTookFramesWithoutRoomIsCured` and `TestADropOvertakesFramesThatFoundNoRoom` fail without the overtaking.
+
+**Cost.** Three fields in `Pulse` (messages 7). At most two segments of writes are sealed for each round trip to a majority. An append larger than a segment waits for a round
+trip and an allocation, and so do the writes behind it. If it is refused, those are too. The leader takes every replica's files to be as large as its own, so while `segment_mb` differs between
+them, a smaller one is protected only as a minority is.

@@ -27,6 +27,8 @@ type leader struct {
 	diskLag         diskLag
 	probeAt         time.Duration // When it next probes itself.
 
+	wantedRoom wire.Position // See AskForRoom.
+
 	handover    *handover
 	nextOfferAt time.Duration // When it may next start a handover by itself.
 }

@@ -50,6 +50,7 @@ type Config struct {
 type Conditions struct {
 	Wall       int64 // Dates frames.
 	DiskFull   bool
+	Room       wire.Room
 	SyncTime   time.Duration // How long the disk is taking to write and sync.
 	DiskHung   bool
 	NoReserve  bool   // The next segment's file is not allocated yet, so a leader seals no writes.

@@ -19,6 +19,7 @@ type roster struct {
 	// pulsedLast is where the log ended at the last two pulses, the older first.
 	pulsedLast [2]wire.Mark
 	toldWhole  wire.Position
+	toldRoom   wire.Room
 }
 
 // peer describes the latest known run of another replica.
@@ -153,6 +154,7 @@ func (n *Node) pulse() {
 		n.survey()
 		n.noteSoleHolder()
 	}
+	n.reportRoom()
 	for _, p := range n.peers {
 		if due || p.owedPulse {
 			p.owedPulse = false
@@ -177,6 +179,10 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		Sightings: n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
 	}
 	pulse.AdmittedAt = n.admittedAt
+	pulse.Room = n.Conditions.Room
+	if pulse.Leads {
+		pulse.WantedRoom = n.WantedRoom()
+	}
 	if n.distrustsLeader() {
 		pulse.Distrusts = n.hard.Term
 	}

@@ -2,10 +2,10 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -93,6 +93,21 @@ func TestALargeAppendDoesNotBlockTheCureOfFullDisks(t *testing.T) {
 	}
 }
 
+// The append would be moved to the last spare segment and end it, which would leave no room for the cure.
+func TestAnAppendDoesNotTakeTheLastSpareSegment(t *testing.T) {
+	c := newCramped(t)
+	c.fill(0, 1, 2)
+	var burst []wire.Write
+	for _, size := range []int{crampedSegment, crampedSegment / 2, crampedSegment} {
+		burst = append(burst, lockstep.Append("", 0, "s", make([]byte, size)))
+	}
+	_, err := c.Write(burst...)
+	check(t, err)
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
 // The burst is more than the spare segments hold, and comes before any replica has found that its disk is full.
 func TestABurstOfAppendsDoesNotUseUpTheReserve(t *testing.T) {
 	c := newCramped(t)
@@ -130,13 +145,12 @@ func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
 	}
 }
 
-// A file holds one segment and a little more, so nothing reserves room for an append that is larger than that.
+// A file holds one segment and a little more, so an append that is larger than that needs room of its own.
 func TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
 	c := newCramped(t)
 	c.fill(0, 1, 2)
 	if _, err := c.Write(lockstep.Append("", 0, "s", make([]byte, 2*crampedSegment))); err != nil || !c.resumes() {
-		bug.Errorf("the log stopped behind a frame that no disk has room for")
+		t.Errorf("the log stopped behind a frame that no disk has room for")
 	}
 }
 
@@ -158,9 +172,8 @@ func TestAFullFollowerDropsWhatASnapshotSaysIsArchived(t *testing.T) {
 	}
 }
 
-// The leader has room, so its own reserve does not hold the burst back, and it hears of the followers' disks only by their pulses.
+// The leader has room, so its own reserve does not hold the burst back. What the followers have reserved must.
 func TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
 	c := newCramped(t)
 	leader := int(c.leader().Node) - 1
 	c.fill((leader+1)%3, (leader+2)%3)
@@ -174,6 +187,67 @@ func TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst(t *testing.T) {
 	c.archive.Before = nil
 	check(t, c.Wait(time.Minute))
 	if follower := c.Members[(leader+1)%3].Status(); follower.DiskFull {
-		bug.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+		t.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+	}
+}
+
+// A majority has room, so the leader goes on, and the one follower takes frames that it then cannot write.
+func TestAFollowerThatTookFramesWithoutRoomIsCured(t *testing.T) {
+	for name, sizes := range map[string][]int{"a burst": slices.Repeat([]int{crampedSegment / 8}, 40), "one append": {2 * crampedSegment}} {
+		c := newCramped(t)
+		follower := int(c.leader().Node) % 3
+		c.fill(follower)
+		var burst []wire.Write
+		for _, size := range sizes {
+			burst = append(burst, lockstep.Append("", 0, "s", make([]byte, size)))
+		}
+		_, err := c.Write(burst...)
+		check(t, err)
+		check(t, c.Wait(5*time.Second))
+		if !c.resumes() {
+			t.Fatalf("%s: a majority has room, and takes no append", name)
+		}
+		c.growTo(c.leader().Commit.Segment()+4, 0)
+		check(t, c.Wait(time.Minute))
+		if status := c.Members[follower].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+			t.Errorf("%s: the follower has synced to %v, and keeps the segments from %d", name, status.Durable, status.FirstLocal)
+		}
+	}
+}
+
+func TestAnAppendLargerThanASegmentIsRefusedOnlyWithoutRoomForIt(t *testing.T) {
+	c := newCramped(t)
+	if code := c.append(3 * crampedSegment); code != wire.OK {
+		t.Errorf("with room, it gave %v", code)
+	}
+	check(t, c.Wait(time.Second))
+	leader := int(c.leader().Node) - 1
+	c.fill((leader+1)%3, (leader+2)%3)
+	if code := c.append(3 * crampedSegment); code != wire.DiskFull {
+		t.Errorf("with room only at the leader, it gave %v", code)
+	}
+	check(t, c.Wait(time.Second))
+	if code := c.append(0); code != wire.OK {
+		t.Errorf("a small one, for which there is room, gave %v", code)
+	}
+}
+
+// A wide append is decided in slices, and nothing else is meanwhile. So it must not begin unless it can end.
+func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
+	for _, before := range []int{0, crampedSegment, 2 * crampedSegment} {
+		c := newCramped(t)
+		c.growTo(6, crampedSegment/2)
+		c.fill(0, 1, 2)
+		wide := lockstep.Append("", 0, "s", nil)
+		for i := range 3 * replica.DefaultLimits().WideBatches {
+			wide.Batches = append(wide.Batches, lockstep.Append("", 0, fmt.Sprint(i), nil).Batches...)
+		}
+		start := c.Now()
+		_, err := c.Write(lockstep.Append("", 0, "s", make([]byte, before)), wide, lockstep.Append("", 0, "s", nil))
+		if waited := c.Now() - start; err != nil || waited > time.Second {
+			t.Errorf("behind %d bytes, the answers took %v: %v", before, waited, err)
+		} else if !c.resumes() {
+			t.Errorf("behind %d bytes, appends did not resume once the archive was mended", before)
+		}
 	}
 }

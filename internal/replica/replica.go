@@ -178,6 +178,7 @@ func (r *Replica) Flush(now Now) *Effects {
 			r.upkeep.Advance()
 		}
 		r.advanceLeaving()
+		r.store.Widen(r.node.WantedRoom())
 		r.store.Advance(r.now)
 		r.checkHalt()
 	}
@@ -218,8 +219,8 @@ func (r *Replica) reportConditions(wall int64) {
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
-		NoReserve: !r.store.HasReserve(),
-		HasGap:    r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
+		NoReserve: !r.store.HasReserve(), Room: r.store.Room(),
+		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }
 

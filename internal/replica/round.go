@@ -39,6 +39,9 @@ func (r *Replica) sealRounds() {
 	w := &r.writes
 	w.sealAt = never
 	w.window.SetPathTime(r.node.WriteTime())
+	if w.queue.empty() {
+		r.node.AskForRoom(0)
+	}
 	mostInFlight := w.window.InFlight() + r.config.Limits.UsualFlightBytes/4
 	// A new leader first hears what became of the writes that it had forwarded, or later ones could overtake them.
 	for r.node.Accepting() && r.proxying.Idle() && r.logHasRoom() {
@@ -57,7 +60,7 @@ func (r *Replica) sealRounds() {
 			return
 		}
 		sealed := r.sealRound()
-		indexing := w.planner.HasIndexBacklog() && !r.node.OutOfRoom()
+		indexing := w.planner.HasIndexBacklog() && !r.node.OutOfRoom() && r.node.RoomForWrites() > 0
 		if indexing || w.window.InFlight() >= mostInFlight {
 			w.sealAt = r.now
 			return
@@ -98,10 +101,11 @@ const maxCommandGrowth = 16 << 10
 // sealRound decides up to a frame's worth of writes. It reports whether there was anything to do.
 func (r *Replica) sealRound() bool {
 	w, hasRoom := &r.writes, !r.node.OutOfRoom()
-	chores, entries, size := r.chores(hasRoom), 0, 0
+	reserved := r.node.RoomForWrites()
+	chores, entries, size := r.chores(hasRoom && reserved > 0), 0, 0
 	admission := leaderGate{r}
-	if w.queue.next(admission) == nil && len(chores) == 0 {
-		r.ageLog(hasRoom)
+	if len(chores) == 0 && !r.hasWriteToDecide(hasRoom, reserved) {
+		r.ageLog(hasRoom && reserved > 0)
 		return false
 	}
 	next := w.newRound()
@@ -116,6 +120,9 @@ func (r *Replica) sealRound() bool {
 		served := w.queue.next(admission)
 		if served == nil || served.first().size+maxCommandGrowth > room {
 			break // Any that is waiting goes in a later frame.
+		}
+		if hasRoom && !r.fitsReserve(served.first(), wire.MaxFrameBytes-room, reserved) {
+			break
 		}
 		if prefetched == 0 {
 			prefetched = w.prefetchRows(served.waiting())
@@ -142,6 +149,44 @@ func (r *Replica) sealRound() bool {
 	}
 	r.propose(next, entries)
 	return true
+}
+
+// hasWriteToDecide asks for room if the next write is waiting for that. Nothing overtakes it meanwhile, or the log would leave
+// the segment that is being widened for it. Without room it is decided as a refusal.
+func (r *Replica) hasWriteToDecide(hasRoom bool, reserved int) bool {
+	served := r.writes.queue.next(leaderGate{r})
+	if served == nil {
+		return false
+	}
+	if needed := slotFor(served.first(), wire.FrameHeaderBytes); hasRoom && needed > reserved {
+		r.node.AskForRoom(needed)
+		return false
+	}
+	r.node.AskForRoom(0)
+	return true
+}
+
+// slotFor is the room on disk of a frame that has some bytes already, and then a write.
+func slotFor(w *write, frameBytes int) int {
+	bytes := w.size // That counts work too, so it may be far more.
+	switch request := w.request.(type) {
+	case *wire.AppendRequest:
+		bytes = wire.EstimateSize(&request.Append)
+	case *wire.TopicRequest, *wire.ClientRequest:
+		bytes = min(bytes, maxCommandGrowth)
+	}
+	return wire.WholeBlocks(wire.StampBytes + frameBytes + bytes)
+}
+
+// fitsReserve reports whether the disks have reserved room for a write behind what its round has already.
+func (r *Replica) fitsReserve(w *write, frameBytes, reserved int) bool {
+	if !r.isWide(*w) || frameBytes == wire.FrameHeaderBytes {
+		return slotFor(w, frameBytes) <= reserved
+	}
+	// It gets a frame of its own, and cannot be taken back once it is being decided.
+	before := wire.WholeBlocks(wire.StampBytes + frameBytes)
+	staysInSegment := int(r.node.Log().Last().End.Within())+before < r.config.Limits.SegmentBytes
+	return staysInSegment && before+slotFor(w, wire.FrameHeaderBytes) <= reserved
 }
 
 // ageLog writes an empty frame now and then, while a refused user waits for rows to expire in a log that is otherwise silent.

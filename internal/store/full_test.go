@@ -116,3 +116,32 @@ func TestABackupFromBeforeAVoteOnAFullDiskIsNoticed(t *testing.T) {
 		t.Errorf("the disk came back %v without its vote", m.Hard.Standing)
 	}
 }
+
+// The drop overtakes a frame, a vote and a truncation, and the power may fail at any step.
+func TestADropOvertakesFramesThatFoundNoRoom(t *testing.T) {
+	const enough = 12
+	for steps := range enough + 1 {
+		r := fillDisk(t)
+		r.append(4, 4, 4, 4)
+		r.enterTerm()
+		r.truncate(1)
+		r.advance()
+		r.store.Drop(5)
+		for range steps {
+			if r.begin()(); r.store.StateSaved() && r.store.Saved().Hard.Term != r.term {
+				t.Fatal("the drop was taken for the vote")
+			}
+		}
+		if saved := r.store.Saved(); steps == enough && (!r.store.Idle() || saved.Floor != lastOf(r.log)) {
+			t.Fatalf("the queue has not drained: %v", r.disk.Names())
+		}
+		r.disk.LoseUnsynced()
+		m := r.open().Manifest
+		if m.Hard.Standing == wire.Lost || len(m.Missing) > 0 || m.Floor.End < lastOf(r.promised).End {
+			t.Fatalf("after %d steps the disk came back %v at %v, without %v", steps, m.Hard.Standing, m.Floor, m.Missing)
+		}
+		if m.Hard.Term == r.term && m.Floor != lastOf(r.log) {
+			t.Fatalf("after %d steps the frame that was cut off is back", steps)
+		}
+	}
+}

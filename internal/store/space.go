@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/assert"
@@ -19,6 +20,8 @@ type space struct {
 	preparing bool
 	prepareAt time.Duration
 	full      bool
+	// wanted is how far one segment's file should reach, beyond the usual size, and widened how far one is known to.
+	wanted, widened wire.Position
 }
 
 // segments is a run of segments.
@@ -29,6 +32,9 @@ func (s segments) holds(segment wire.Segment) bool { return s.from <= segment &&
 // Full reports whether the disk has only its reserve left.
 func (s *Store) Full() bool { return s.full }
 
+// WaitsForRoom reports whether the queue stands still behind a write that found no room.
+func (s *Store) WaitsForRoom() bool { return s.retryAt != 0 }
+
 // sparesReady reports whether the segment being written and the spare ones are all known to be allocated.
 func (s *Store) sparesReady() bool {
 	current := s.end.End.Segment()
@@ -38,6 +44,12 @@ func (s *Store) sparesReady() bool {
 // HasReserve reports whether a whole segment is allocated beyond the one being written. Until the store has tried, it
 // cannot know whether the disk is full.
 func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() + 1) }
+
+// Room is what the disk is known to have reserved.
+func (s *Store) Room() wire.Room { return wire.Room{Before: s.prepared.before, Widened: s.widened} }
+
+// Widen asks for the file of a segment to reach a position, or for nothing if that is 0. The disk is full for as long as it cannot.
+func (s *Store) Widen(to wire.Position) { s.wanted = to }
 
 func (s *Store) setFull(full bool) {
 	if full && !s.full {
@@ -60,20 +72,28 @@ func (s *Store) prepareAhead(now time.Duration) {
 	if current < run.from || current > run.before {
 		run = segments{current, current}
 	}
-	if run.before > current+spareSegments {
+	wanted := s.wanted
+	isWideEnough := wanted <= s.end.End || wanted.Segment() == s.widened.Segment() && wanted <= s.widened
+	switch {
+	case run.before <= current+spareSegments:
+		s.allocate(now, run.before, s.limits.SegmentBytes, func() { s.prepared = segments{run.from, run.before + 1} })
+	case !isWideEnough:
+		s.allocate(now, wanted.Segment(), int(wanted.Within()), func() { s.widened = wanted })
+	default:
 		s.setFull(s.full && s.retryAt != 0)
-		return
 	}
+}
+
+func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done func()) {
 	if s.preparing || now < s.prepareAt {
 		return
 	}
 	s.preparing = true
-	size := s.limits.SegmentBytes
-	Start(s.jobs, JobPrepare, func(devices Devices) (segments, error) {
-		return segments{run.from, run.before + 1}, prepare(devices.Disk, run.before, size)
-	}, func(longer segments, err error) {
+	Start(s.jobs, JobPrepare, func(devices Devices) (struct{}, error) {
+		return struct{}{}, prepare(devices.Disk, segment, size)
+	}, func(_ struct{}, err error) {
 		if s.preparing = false; s.Check(err) {
-			s.prepared = longer
+			done()
 		} else {
 			s.prepareAt = now + retryPause
 			s.setFull(true)
@@ -88,4 +108,36 @@ func (s *Store) Drop(before wire.Segment) {
 	s.manifest.First = before
 	s.SetMissing(s.manifest.Missing)
 	s.queueManifest(false)
+}
+
+// dropAhead lets a drop overtake frames that found no room, which would otherwise wait for ever for the room that it frees.
+// A leader goes by a majority, so a follower whose disk fills first can be sent such frames before it knows that it is full.
+//
+// The drop goes in a copy of the manifest on disk, which promises nothing new. Those that are queued move up a generation.
+func (s *Store) dropAhead() {
+	first := min(s.manifest.First, s.saved.Checkpoint.Mark.End.Segment())
+	if first <= s.saved.First || s.queue[0].manifest != nil {
+		return
+	}
+	moveUp := func(generation *uint64) {
+		if *generation > s.saved.Generation {
+			*generation++
+		}
+	}
+	drop := func(m *Manifest) {
+		m.Generation++
+		moveUp(&m.Cut)
+		m.First = max(m.First, first)
+		m.Missing = m.Missing.Without(Range{To: first.Start()})
+	}
+	for _, waiting := range s.queue {
+		if waiting.manifest != nil {
+			drop(waiting.manifest)
+		}
+	}
+	drop(&s.manifest)
+	moveUp(&s.awaited)
+	ahead := s.saved
+	drop(&ahead)
+	s.queue = slices.Insert(s.queue, 0, operation{manifest: &ahead})
 }

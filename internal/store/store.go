@@ -297,6 +297,9 @@ func (s *Store) startFlush(now time.Duration) {
 	if s.manifest.Floor != s.end && !s.limits.NeverAcknowledges {
 		s.queueManifest(false)
 	}
+	if s.retryAt != 0 {
+		s.dropAhead()
+	}
 	f := &flush{
 		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
 		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes, named: s.named,

@@ -68,7 +68,9 @@ func (u *Upkeep) install() {
 		u.receiving = nil
 		return
 	}
-	if uint64(len(r.data)) < r.total || !u.spareFileFree() || u.now < k.retryAt {
+	// The manifest that would free the spare file may itself wait for room, which only the snapshot's news can make.
+	isStuck := !u.spareFileFree() && !k.writing && u.Store.WaitsForRoom()
+	if uint64(len(r.data)) < r.total || !u.spareFileFree() && !isStuck || u.now < k.retryAt {
 		return
 	}
 	r.installing, k.writing = true, true
@@ -76,6 +78,9 @@ func (u *Upkeep) install() {
 	store.Start(u.Jobs, store.JobSnapshot, func(devices store.Devices) (result installed, err error) {
 		if result.state, err = state.Decode(data); err != nil || result.state.Mark != mark {
 			return result, wire.ErrMalformed
+		}
+		if isStuck {
+			return result, store.ErrNoSpace
 		}
 		result.checkpoint, err = current.WriteNext(devices.Disk, mark, data)
 		return result, err

@@ -23,6 +23,8 @@ type Pulse struct {
 	Leads         bool
 	DiskFull      bool
 	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
+	Room          Room
+	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
 	Sightings     []Sighting
 	AdmittedAt    Mark // A committed log that names the sender's run, if that is Proven.
 
@@ -37,6 +39,12 @@ type Pulse struct {
 	ProofKey ProofKey
 	// KeyGeneration is from the sender's configuration. The key and the evidence count only under the same one.
 	KeyGeneration uint32
+}
+
+// Room is what a disk has reserved for the log.
+type Room struct {
+	Before  Segment  // The files are allocated from the end of the log up to this segment.
+	Widened Position // The file of this segment reaches so far, for a frame that is larger than an ordinary file.
 }
 
 // Outline is enough of a log to rank it against another.
@@ -210,6 +218,9 @@ func (p *Pulse) Fields(c *Codec) {
 	c.Bool(&p.HearsYou)
 	c.Bool(&p.Leads)
 	c.Bool(&p.DiskFull)
+	Uint(c, &p.Room.Before)
+	Uint(c, &p.Room.Widened)
+	Uint(c, &p.WantedRoom)
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
 	p.AdmittedAt.Fields(c)

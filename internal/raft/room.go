@@ -1,0 +1,78 @@
+package raft
+
+import "tideline/internal/wire"
+
+// Only a record in the log can free a full disk, and a majority must write it. So a leader seals a write only where its own
+// disk and those of a majority have reserved room for it, and for a whole segment besides. It cannot wait to hear that they
+// are full: a burst is sealed before any follower has seen a frame of it.
+
+// RoomForWrites is the size of the largest frame of writes that a leader may seal now.
+func (n *Node) RoomForWrites() int {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return 0
+	}
+	own := l.largestFrameIn(n.Conditions.Room)
+	return int(min(own, quorumValue(l, func(p *progress) int64 {
+		if p.id == l.config.ID {
+			return own
+		}
+		return l.largestFrameIn(l.enrol(p.id).pulse.Room)
+	})))
+}
+
+// largestFrameIn follows Propose, which moves a frame that overruns its file to the next segment, unless no file would hold it.
+func (l *leader) largestFrameIn(room wire.Room) int64 {
+	end, fileBytes := l.log.Last().End, int64(l.config.FileBytes)
+	switch {
+	case room.Before <= end.Segment()+1:
+		return 0
+	case room.Before == end.Segment()+2:
+		return max(0, fileBytes-end.Within())
+	case room.Widened.Segment() == end.Segment():
+		return max(fileBytes, room.Widened.Within()-end.Within())
+	}
+	return fileBytes
+}
+
+// AskForRoom has every disk widen the current segment for a frame of this size, if no ordinary file would hold it.
+// Any smaller size withdraws the request.
+func (n *Node) AskForRoom(frameBytes int) {
+	const slack = 4 * wire.BlockBytes // For the leader's own small frames meanwhile.
+	l, leads := n.role.(*leader)
+	if !leads {
+		return
+	}
+	var wanted wire.Position
+	if frameBytes > n.config.FileBytes {
+		wanted = n.log.Last().End + wire.Position(wire.WholeBlocks(frameBytes)+slack)
+	}
+	if wanted != l.wantedRoom {
+		l.wantedRoom = wanted
+		for _, p := range n.peers {
+			p.owedPulse = true
+		}
+	}
+}
+
+// WantedRoom is how far the leader wants a segment's file to reach, or 0.
+func (n *Node) WantedRoom() wire.Position {
+	if l, leads := n.role.(*leader); leads {
+		return l.wantedRoom
+	}
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) {
+		return p.pulse.WantedRoom
+	}
+	return 0
+}
+
+// reportRoom tells the leader at once of room that it may be waiting for.
+func (n *Node) reportRoom() {
+	if n.toldRoom == n.Conditions.Room {
+		return
+	}
+	n.toldRoom = n.Conditions.Room
+	if p := n.find(n.Leader()); p != nil {
+		p.owedPulse = true
+	}
+}
