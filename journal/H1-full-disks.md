@@ -22,6 +22,9 @@ The independent check's round `full` then paused for 5 to 8 s when the leader's 
 so on slow disks it looked loaded, and its refusals counted as answers. Load now excuses no leader whose disk is full. The row "full, and still saving groups' offsets"
 of `TestHowLongALeaderIsTrusted` shows it.
 
+Each line that these fixes rest on was undone in turn, and a test seen to fail. One had none, that which tells the monitor of the leader's full disk: the scenario `full-leader-on-slow-disks` now
+fails without it. The leader's wait for its own next segment is also part of the rule below, so either alone will do.
+
 ## A test that failed now and then
 
 `TestFullDisksRefuseAppendsAndGoOn` once found no leader after it killed the old one, on a tree from before these fixes. It had met the second row. Its probe of 500 KB,

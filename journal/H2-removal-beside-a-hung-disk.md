@@ -14,3 +14,4 @@ the last 1.2 s. In a quiet log the leader seals an empty frame, and the client's
 still stops the smaller cluster until it answers, as any lost majority does.
 
 **Review.** An independent review saw the tests fail with `writes` switched off, and the first reproducer hold.
+Each of its conditions was later undone alone. No test needed the room, and now `membership_removal_needs_room.txt` does.

@@ -25,6 +25,9 @@ of a loss that had not happened, and `TestBadArchiveCostsOnlyTime/lying` failed 
 
 An independent review also traced a holder that is slow or down. One that answers keeps its range off the list, and one that does not is named.
 
+The leader's refusal, the forgetting of the gap, the state that goes with the segment and the reader's error were each undone alone, and a test failed each time. An archive's outage is
+noticed twice, by the read and by the search that follows it, so no test fails without the first alone.
+
 ## A segment that was archived, and then partly given up
 
 **How it showed.** The object of a segment was lost, and a part of the segment was given up. The replica that had the rest never dropped it, nor any later one.

@@ -8,3 +8,5 @@
 | `inspect` and `--with` failed on a read-only mount. | Files were opened for writing. | They are opened to read. | `TestLookingAtADirectoryOpensNothingForWriting` |
 
 **Cost.** None in speed or format. The listing is still held in memory, about 100 bytes for each object, and its time grows with the log.
+
+Each fix was undone alone, both halves of the first two included, and its test seen to fail.

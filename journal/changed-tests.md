@@ -292,6 +292,8 @@ simulated archive's false successes store nothing or only the start, so that loo
 archive is unchanged. With the look taken away too, seed 5 catches the bug as it did before: "the archive holds what the log says it does". No drawn
 fault stores an object of the right length with wrong bytes, which only the read-back would find at the upload.
 
+That fault is drawn now, so the bug is no longer declared masked.
+
 **Three planted bugs are now masked.** `stamps-unread` and `tail-stops-at-segment` miss damage beyond the floor, where nothing
 acknowledged lies since L5, so they are hunted without the second sync. `damaged-checkpoint-unnoticed` leaves an empty log, which
 the anchor accuses, so it is hunted without that check. Each seed that catches one passes with only the second defence off.

@@ -13,7 +13,7 @@ import (
 type Archive struct {
 	Hooks
 	// WrongPercent is how often a Get returns, without an error, bytes that are flipped, short or from elsewhere.
-	// As often, a Put of a new object succeeds and stores nothing, or only its start.
+	// As often, a Put of a new object succeeds and stores nothing, only its start, or all of it with a bit flipped.
 	WrongPercent int
 
 	random  *rand.Rand
@@ -33,8 +33,12 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	failure := a.before(operation)
 	defer a.after(operation)
 	if _, found := a.objects[name]; !found && a.WrongPercent > 0 && a.random.IntN(100) < a.WrongPercent {
-		if a.random.IntN(2) == 0 {
-			a.objects[name] = slices.Clone(data[:a.random.IntN(len(data))])
+		switch at := a.random.IntN(len(data)); a.random.IntN(3) {
+		case 0:
+			a.objects[name] = slices.Clone(data[:at])
+		case 1:
+			data[at] ^= 1 << a.random.IntN(8)
+			a.objects[name] = data
 		}
 		return failure
 	}
