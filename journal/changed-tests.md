@@ -383,6 +383,7 @@ defence off. So the maskings are fair. A masked bug could still be written into 
 
 On Linux `Node.Pause` now returns only once the process has stopped. It used to return when SIGSTOP had been sent, so a test could get an answer from a replica that it
 took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasStopped` failed 10 times in 10 without the wait.
+`TestConnectionsAreAcceptedWithoutTheWatchdog` likewise waits for its signal to act, with the same assertions. That race was found by reading, and never seen.
 
 ## Fetching a better log, and a Lost voter's refusal
 

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // TestMain lets the test program stand in for `tideline watchdog`.
@@ -79,12 +81,24 @@ func TestAStreamOfNewConnectionsDoesNotHideAFreeze(t *testing.T) {
 	t.Error("the first connection was never reset")
 }
 
+// awaitSignal waits until a child has stopped or died. Until then it might accept a connection, and never hand it over.
+func awaitSignal(t *testing.T, pid int) {
+	var err error = unix.EINTR
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestConnectionsAreAcceptedWithoutTheWatchdog(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		l := watched(t, time.Millisecond)
 		if err := l.child.Process.Signal(signal); err != nil {
 			t.Fatal(err)
 		}
+		awaitSignal(t, l.child.Process.Pid)
 		accepted := acceptAll(t, l)
 		for range 3 {
 			client, err := net.Dial("tcp", l.Addr().String())
