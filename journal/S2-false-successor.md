@@ -9,11 +9,18 @@
 nor one of its forebears (`checkSuccessor`). The answer now says whether that cluster has a leader. One that has none stops only a replica
 that has itself found no leader in the 3.6 s or more since it started (`replica/succession.go`).
 
-**Tests.** `TestOnlyASuccessorsReplicaStopsTheCluster`, `TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` and
+**Tests.** `TestOnlyASuccessorsReplicaStopsTheCluster`, `TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone` and
 `TestAReplicaLooksForItsLeaderBeforeItStopsForASuccessor`.
 
-**Cost.** A replica of a dead cluster runs on until the new one has a leader. A rehearsal that elects a leader at a live member's address
-cannot be told from a real restore, and still stops the live cluster. Nothing proves descent: a stolen replica key of another
-seeded cluster under the same authority would be believed, if its thief also held a member's address.
+## Any seeded cluster still could
 
-**Review.** A rehearsal with a leader and a stolen key say the same on the wire. `TestAnotherSeededClusterDoesNotStopThisOne` shows both, and is expected to fail.
+**How it showed.** A rehearsal that had elected a leader stopped every live replica, and so did the key of any seeded cluster under the same authority.
+
+**Fix.** Two rules. A seeded ID now ends in the dead cluster's last four digits, and a certificate that names another ending is not heard at all. And no replica stops until it has itself had no
+leader for 3.6 s. A rehearsal is a true copy, so nothing that it says or holds sets it apart from a real restore. What differs is whether the first cluster lives, and its replicas can see that for themselves.
+
+**Tests.** `TestAnotherSeededClusterDoesNotStopThisOne`, and `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader`. The second fails if any one condition of `checkSuccessor` on the ID's form or the node is taken out.
+
+**Cost.** A dead cluster's replica stops up to 3.6 s later. A whole majority that is left running after a restore, against the runbook's first step, is no longer stopped: it warns once a minute. It is the same
+to itself as a cluster beside a rehearsal, and what it acknowledges stays in its own log, under its own ID. With security, a cluster that an earlier release seeded cannot stop its forebear's replicas.
+One unrelated seeded cluster in 65,536 has the same ending by chance. A rehearsal at a member's address still stops a replica that has been without a leader for 3.6 s, which is the same to itself as a leftover.

@@ -397,3 +397,9 @@ took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasS
 
 `TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins` lost its mark and moved to distant_outsiders_test.go. Its plan is the same. It runs 200 seeds
 where it ran 40, and 100 more with a delay of 80 ms. Any failure now fails it.
+
+## A successor
+
+`TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` required that a replica with a leader stop for a successor with one, which is the bug S2 itself.
+`TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone` has both its cases, the second after the replica has lost its leader.
+`TestAnotherSeededClusterDoesNotStopThisOne` now gives its impostor an ID that descends from the cluster's, which is the harder case.

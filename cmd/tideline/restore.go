@@ -103,7 +103,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		if len(salvage.Damage) > 0 && !options.DespiteDamage {
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
-		seed := salvage.Seed(config.NewSeededID(), settings.WireMembers())
+		seed := salvage.Seed(config.NewSeededID(salvage.Cluster), settings.WireMembers())
 		err = writeNew(*path, func(out io.Writer) error {
 			_, err := out.Write(seed.Encode())
 			return err

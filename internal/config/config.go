@@ -119,8 +119,20 @@ func NewClusterID() (id wire.ClusterID) {
 	return id
 }
 
+// A seeded ID ends with the last four digits of the dead cluster's. A certificate names the ID, so the authority vouches for that
+// descent too, and the key of an unrelated cluster cannot claim it.
+const familyMask = 0xffff
+
 // NewSeededID draws the ID of a history that carries on from a dead one.
-func NewSeededID() wire.ClusterID { return seededPrefix<<prefixShift | NewClusterID()%(1<<prefixShift) }
+func NewSeededID(dead wire.ClusterID) wire.ClusterID {
+	random := NewClusterID() % (1 << prefixShift) &^ familyMask
+	return seededPrefix<<prefixShift | random | dead&familyMask
+}
+
+// MaySucceed reports whether an ID has the form of one that carries on from a cluster, at any remove.
+func MaySucceed(id, dead wire.ClusterID) bool {
+	return id != dead && IsSeeded(id) && id&familyMask == dead&familyMask
+}
 
 // IsSeeded reports whether the ID has the form of NewSeededID's.
 func IsSeeded(id wire.ClusterID) bool { return id>>prefixShift == seededPrefix }

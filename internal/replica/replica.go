@@ -168,7 +168,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		}
 		r.expandFrames()
 		r.node.Advance()
-		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
+		r.noteLeader()
 		current := r.applySome()
 		r.advanceWrites()
 		r.advanceHandovers()

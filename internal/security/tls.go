@@ -140,12 +140,12 @@ func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
 // The same authority may also certify relays, other clusters, and services that are none of ours.
 func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
 	for _, named := range identitiesOf(certificate) {
-		isOther := named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
-		if isOther && config.IsSeeded(named.Cluster) && !named.Node.IsRelay() {
+		mayBeLater := config.MaySucceed(named.Cluster, k.self.Cluster) && !slices.Contains(forebears, named.Cluster)
+		if mayBeLater && !named.Node.IsRelay() {
 			return nil
 		}
 	}
-	return fmt.Errorf("the certificate is for %v, which is no replica of a cluster that began from a seed", certificate.URIs)
+	return fmt.Errorf("the certificate is for %v, which is no replica of a cluster that carries on from this one", certificate.URIs)
 }
 
 // identitiesOf lists the replicas and relays that a certificate names.

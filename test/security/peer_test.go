@@ -14,7 +14,6 @@ import (
 
 	"tideline/client"
 	"tideline/internal/config"
-	"tideline/internal/knownbug"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -163,24 +162,23 @@ func TestOnlyASuccessorsReplicaStopsTheCluster(t *testing.T) {
 	}
 	listener.(*net.TCPListener).SetDeadline(time.Now().Add(localtest.Patience))
 	sibling, seeded := c.files(), c.files()
-	sibling.ID, seeded.ID = config.NewClusterID(), config.NewSeededID()
+	sibling.ID, seeded.ID = config.NewClusterID(), config.NewSeededID(sibling.ID)
 	for _, keyring := range []*security.Keyring{c.files().Keyring(3), sibling.Keyring(3), seeded.Keyring(wire.FirstRelay)} {
 		claim(keyring.ForDoors())
 	}
 	localtest.Get(c.as("alice", "").Append(c.ctx, client.Record{Stream: "a.x"}))(t)
 }
 
-// Replica 3 is dead, and a replica of some seeded cluster has its address and a leader. It may be a rehearsal, or a thief with the key
-// of a cluster that has nothing to do with this one. Both say the same as a real successor.
+// Replica 3 is dead, and a replica of some seeded cluster has its address and a leader. It is the rehearsal of a restore, which
+// says the same as a real successor.
 func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
-	bug := knownbug.Expect(t, "S2")
 	c := startCluster(t)
 	c.leader()
 	c.Node(3).Kill()
 	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
 	defer listener.Close()
 	seeded := c.files()
-	seeded.ID = config.NewSeededID()
+	seeded.ID = config.NewSeededID(seeded.ID)
 	settings := seeded.Keyring(3).ForDoors()
 	var answers atomic.Int32
 	go func() {
@@ -200,8 +198,50 @@ func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
 	hasStopped := func() bool { return !c.Node(1).Running() || !c.Node(2).Running() }
 	c.eventually("the claim is acted on or ignored", func() bool { return hasStopped() || answers.Load() > 200 })
 	if hasStopped() {
-		bug.Errorf("a replica of the live cluster exited")
+		t.Errorf("a replica of the live cluster exited")
 	}
+}
+
+// Replica 1 has no leader, so only the certificate of whoever has replica 3's address decides whether it stops.
+func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
+	c := startCluster(t)
+	c.Node(2).Kill()
+	c.Node(3).Kill()
+	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
+	defer listener.Close()
+	var settings atomic.Pointer[tls.Config]
+	var calls atomic.Int32
+	sibling, unrelated, successor := c.files(), c.files(), c.files()
+	sibling.ID ^= 1 << 20
+	unrelated.ID = config.NewSeededID(unrelated.ID + 1)
+	successor.ID = config.NewSeededID(successor.ID)
+	settings.Store(sibling.Keyring(3).ForDoors())
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			connection := tls.Server(accepted, settings.Load())
+			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
+				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
+			}
+			connection.Close()
+			calls.Add(1)
+		}
+	}()
+	time.Sleep(5 * time.Second) // Until then it would stop for nobody.
+	for who, keyring := range map[string]*security.Keyring{
+		"its own cluster's replica":   c.files().Keyring(3),
+		"an unseeded cluster":         sibling.Keyring(3),
+		"an unrelated seeded cluster": unrelated.Keyring(3),
+		"the successor's relay":       successor.Keyring(wire.FirstRelay),
+	} {
+		settings.Store(keyring.ForDoors())
+		calls.Store(0)
+		c.eventually("the claim is acted on or ignored", func() bool { return !c.Node(1).Running() || calls.Load() > 20 })
+		if !c.Node(1).Running() {
+			t.Fatalf("%s stopped the replica", who)
+		}
+	}
+	settings.Store(successor.Keyring(3).ForDoors())
+	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
 }
 
 func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
