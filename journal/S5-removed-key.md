@@ -11,6 +11,23 @@ The peer port passes on only which run called, so that it is told to stop, and h
 
 **Cost.** `Beacon` has a new field.
 
-**Not covered.** A node with an empty or old disk does not know of the removal until it has caught up. Word from its peers would not close
-that, since the thief can speak first. Only a new authority does, and docs/security.md says to make one after a theft.
-`TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk` shows it, and is expected to fail.
+## Through an empty or old disk
+
+**How it showed.** A node that did not know of the removal believed the thief, and passed the false evidence on to replicas that did.
+
+**Fix** (`replica/vetting.go`). Pulses and beacons list the removed replicas. Until it is admitted, a node handles nothing from a replica unless more of the others speak for it than against it.
+A peer with no log has no say. The latest pulse is held and not dropped, so a restart takes no longer once two peers are heard. A thief that speaks first waits, and one that accuses the others is outvoted.
+
+**Tests.** `TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk` and `TestARemovedReplicaGainsNothingBySpeakingFirst`.
+
+**Cost.** A field in `Pulse`, in protocol 7. A restarted node that hears one peer, and knows of others, waits 0.3 s before it heeds that peer. An empty one waits 2.4 s. A lost voter that still has
+a log waits for a second peer. What a peer says in that time is not saved.
+
+### What cannot be prevented
+
+In run A, 2 is down and 1 and 3 restart after a power cut. They are a majority of three, and must resume (promise 5), so 1 must believe 3. In run B, 3 was replaced while 1 was down, its key
+was stolen, and 1 starts out of reach of the others. The thief replays run A, and 1 has the same disk and messages. With five, let a second replica have missed the removal too.
+For an empty disk, let 3 be the only voter in run A, with a config at 1 that lists machines which are gone or yet to come. It must be rebuilt with no operator.
+
+Nor can the others refuse what 1 then says. It might have heard 3 before the removal, and be needed for their majority. Only a new authority closes this, and docs/security.md says to make one
+after a theft. Two stolen keys can also speak for each other. `TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff` shows what is left, and is expected to fail.

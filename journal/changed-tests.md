@@ -403,3 +403,8 @@ where it ran 40, and 100 more with a delay of 80 ms. Any failure now fails it.
 `TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` required that a replica with a leader stop for a successor with one, which is the bug S2 itself.
 `TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone` has both its cases, the second after the replica has lost its leader.
 `TestAnotherSeededClusterDoesNotStopThisOne` now gives its impostor an ID that descends from the cluster's, which is the harder case.
+
+## Withheld envelopes
+
+The simulator's checkers took an envelope that was delivered to have been heard. A node that is not yet admitted now [withholds some from itself](S5-removed-key.md#through-an-empty-or-old-disk),
+and says which. The checkers count those when they are released, or not at all. What clients may see, and how soon appends must resume, is checked as before.

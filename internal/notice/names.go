@@ -47,6 +47,7 @@ const (
 	HolderAwaited    Name = "recovery.awaiting-holder"
 	FoundedTwice     Name = "recovery.founded-twice"
 	FramesForgotten  Name = "recovery.forgotten-entries"
+	ReplicaUnvouched Name = "recovery.replica-unconfirmed"
 	FoundedTooLate   Name = "recovery.founded-too-late"
 	FoundersAwaited  Name = "recovery.awaiting-founders"
 	SuccessorIgnored Name = "recovery.successor-ignored"

@@ -100,8 +100,9 @@ func (n *Node) sendBeacon(v *visitor, withRelays bool) {
 		beacon.Relays = n.relays
 	}
 	if withRelays && v.Self.ID.IsGateway() {
-		beacon.Members, beacon.Removed = n.Members(), n.Removed()
+		beacon.Members = n.Members()
 	}
+	beacon.Removed = n.Removed()
 	n.SendTo(v.Self.ID, v.boot, beacon)
 }
 

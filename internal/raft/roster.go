@@ -183,6 +183,7 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 	if pulse.Leads {
 		pulse.WantedRoom = n.WantedRoom()
 	}
+	pulse.Removed = n.Removed()
 	if n.distrustsLeader() {
 		pulse.Distrusts = n.hard.Term
 	}

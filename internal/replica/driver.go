@@ -105,6 +105,9 @@ type Effects struct {
 	WakeAt time.Duration
 	// Halt, if set, is why the replica has stopped. It will do nothing more, and the process should exit.
 	Halt error
+	// Withheld are the envelopes that were not handled when they came, and Released those of any round that now have been.
+	// Only a driver that checks the replica needs them. See vetting.go.
+	Withheld, Released []*wire.Envelope
 }
 
 // ToClient is a message for a connection. It is dropped if the connection has gone. A wire.Entries is only lent: the

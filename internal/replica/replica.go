@@ -71,6 +71,7 @@ type Replica struct {
 	handovers     []pendingHandover
 	leaving       *leaving
 	succession    succession
+	vetting       vetting
 
 	directory
 	effects Effects
@@ -80,8 +81,11 @@ type Replica struct {
 
 // Step takes in one event. A driver should step all the events it has at hand, and then call Flush.
 func (r *Replica) Step(now Now, event Event) {
-	if r.halt == nil {
-		r.setTime(now)
+	if r.halt != nil {
+		return
+	}
+	r.setTime(now)
+	if fromPeer, isEnvelope := event.(FromPeer); !isEnvelope || r.vet(fromPeer.Envelope) {
 		r.handle(event)
 	}
 }
@@ -159,6 +163,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 func (r *Replica) Flush(now Now) *Effects {
 	if r.halt == nil {
 		r.setTime(now)
+		r.releaseHeld()
 		r.resumeApplying()
 	}
 	if r.halt == nil {
@@ -189,6 +194,8 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
+	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
+	r.vetting.withheld, r.vetting.released = nil, nil
 	r.advanceAnchor()
 	r.effects.Anchor = r.anchor
 	r.effects.Notices = r.board.Take()

@@ -8,6 +8,7 @@ import (
 	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -79,9 +80,8 @@ func (s *proofSite) removeLast() {
 	}
 }
 
-// Replica 1 has lost its disk, and so does not know of the removal. It believes the lie, and passes it on.
+// Replica 1 has lost its disk, and so does not know of the removal. If it believed the lie it would pass it on.
 func TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk(t *testing.T) {
-	bug := knownbug.Expect(t, "S5")
 	s := newProofSite(t)
 	s.restart(0)
 	s.removeLast()
@@ -91,7 +91,74 @@ func TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk(t *testing.T) {
 	intact, err := store.TakeSurvey(s.disks[1])
 	check(t, err)
 	if intact.Manifest.Evidence.Commit == falseCommit {
-		bug.Errorf("an intact replica has saved the false evidence")
+		t.Errorf("an intact replica has saved the false evidence")
+	}
+}
+
+// The thief calls on a node before any replica does, and says that all the others have been removed.
+func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
+	for _, example := range []struct {
+		name      string
+		isEmptied bool
+		head      time.Duration // How long only the thief is heard.
+	}{{"an empty disk", true, 2 * time.Second}, {"an intact disk that missed the removal", false, 200 * time.Millisecond}} {
+		t.Run(example.name, func(t *testing.T) {
+			s := &proofSite{Cluster: new(lockstep.Cluster), t: t}
+			members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
+			for _, member := range members {
+				s.disks = append(s.disks, disk.New(uint64(member.ID)))
+				check(t, replica.Found(s.disks[member.ID-1], forkedCluster, member.ID, members))
+			}
+			s.restart(0)
+			s.Members = []*lockstep.Member{s.Members[1], s.Members[3], s.Members[4]}
+			check(t, s.Wait(3*time.Second))
+			for range 2 {
+				_, err := s.Write(&wire.MemberRequest{Remove: 3})
+				check(t, err)
+				check(t, s.Wait(200*time.Millisecond))
+			}
+			others := s.Members
+			if s.Members = nil; example.isEmptied {
+				s.disks[0] = disk.New(6)
+			}
+			check(t, s.Start(configFor(1), store.Devices{Disk: s.disks[0]}))
+			lie := &wire.Pulse{Outline: wire.Outline{Last: falseCommit, Commit: falseCommit}, Removed: []wire.NodeID{2, 4, 5}}
+			lieFor := func(length time.Duration) {
+				for end := s.Now() + length; s.Now() < end; check(t, s.Wait(50*time.Millisecond)) {
+					s.Members[0].Step(replica.Now{Steady: s.Now()}, replica.FromPeer{Envelope: &wire.Envelope{From: 3, FromBoot: 1, To: 1, Body: lie}})
+				}
+			}
+			lieFor(example.head)
+			s.Members = append(s.Members, others...)
+			lieFor(5 * time.Second)
+
+			if status := s.Members[0].Status(); status.Standing != wire.Proven {
+				t.Errorf("the thief keeps the replica from catching up: %+v", status)
+			}
+			for i, directory := range s.disks {
+				survey, err := store.TakeSurvey(directory)
+				check(t, err)
+				if survey.Manifest.Evidence.Commit == falseCommit {
+					t.Errorf("replica %d has saved the false evidence", i+1)
+				}
+			}
+		})
+	}
+}
+
+// The same, but the empty replica hears nobody else for long. It could be joining a cluster that has a single voter.
+func TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff(t *testing.T) {
+	bug := knownbug.Expect(t, "S5")
+	s := newProofSite(t)
+	s.Members = nil
+	directory := disk.New(4)
+	check(t, s.Start(configFor(1), store.Devices{Disk: directory}))
+	check(t, s.Wait(5*time.Second))
+	s.lieAsRemoved()
+	for _, sent := range s.Members[0].Flush(replica.Now{Steady: s.Now() + time.Second}).ToPeers {
+		if pulse, isPulse := sent.Body.(*wire.Pulse); isPulse && sent.To == 2 && pulse.Evidence.Commit == falseCommit {
+			bug.Errorf("it passes on the false evidence")
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
@@ -135,4 +136,21 @@ func (w *world) showFalseProofs(n *node) {
 		wire.ProofKey{1}.Prove(cluster, future),
 		wire.ProofKey{}.Prove(cluster, future),
 	)
+}
+
+// handled gives the events of a round that the replica has acted on. It answers for no envelope that it withheld from itself.
+func handled(events []replica.Event, effects *replica.Effects) []replica.Event {
+	if len(effects.Withheld) == 0 && len(effects.Released) == 0 {
+		return events
+	}
+	var taken []replica.Event
+	for _, envelope := range effects.Released {
+		taken = append(taken, replica.FromPeer{Envelope: envelope})
+	}
+	for _, event := range events {
+		if fromPeer, isEnvelope := event.(replica.FromPeer); !isEnvelope || !slices.Contains(effects.Withheld, fromPeer.Envelope) {
+			taken = append(taken, event)
+		}
+	}
+	return taken
 }

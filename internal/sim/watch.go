@@ -79,6 +79,7 @@ func (w *world) Asked(m *machine.Machine, connection replica.Connection, message
 // Flushed implements machine.Watcher.
 func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
 	n, status := w.nodes[m.Place], m.Status
+	events = handled(events, effects)
 	for _, posted := range effects.Notices {
 		w.outcome.Notices[posted.Name]++
 		unexpandable := posted.Name == notice.CompactFrameDropped && posted.Level == notice.Warning

@@ -26,7 +26,8 @@ type Pulse struct {
 	Room          Room
 	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
 	Sightings     []Sighting
-	AdmittedAt    Mark // A committed log that names the sender's run, if that is Proven.
+	Removed       []NodeID // By the sender's committed log.
+	AdmittedAt    Mark     // A committed log that names the sender's run, if that is Proven.
 
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
@@ -223,6 +224,7 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.WantedRoom)
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
+	Each(c, &p.Removed, Uint)
 	p.AdmittedAt.Fields(c)
 	Uint(c, &p.CacheStart)
 	Uint(c, &p.StateBytes)

@@ -43,7 +43,7 @@ type Beacon struct {
 	Relays    []Member // In order of ID, if they were asked for.
 	// Members comes with Relays, for a gateway, which has no log to find them in.
 	Members []Member
-	Removed []NodeID
+	Removed []NodeID // By the sender's committed log.
 }
 
 func (v *Visit) Fields(c *Codec) {
