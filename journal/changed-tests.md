@@ -408,3 +408,7 @@ where it ran 40, and 100 more with a delay of 80 ms. Any failure now fails it.
 
 The simulator's checkers took an envelope that was delivered to have been heard. A node that is not yet admitted now [withholds some from itself](S5-removed-key.md#through-an-empty-or-old-disk),
 and says which. The checkers count those when they are released, or not at all. What clients may see, and how soon appends must resume, is checked as before.
+
+## The key of the proofs
+
+`TestANewKeyGenerationUndoesAForgedProof` steals the key from an anchor, since [no manifest has it any more](S7-backup-forges-proofs.md), and so its replicas now keep anchors. Its checks are the same.

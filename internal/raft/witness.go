@@ -12,8 +12,8 @@ import (
 // whatever they tell of a commit. Its holder is a witness, and shows it to every replica that it calls on. A proof that
 // verifies is evidence like any other (see evidence.go), and one that does not is ignored.
 //
-// The first leader makes the key. Replicas pass it on in their pulses and save it beside their sightings. It is never in the
-// log or the state, because relays have those. journal/witnesses.md has the reasons.
+// The first leader makes the key. Replicas pass it on in their pulses and save it in their anchors. It is never in the
+// data directory, because relays and backups have that. journal/witnesses.md has the reasons.
 //
 // A thief of the key could plant false evidence. So the operator can raise Config.KeyGeneration, and replicas then take neither
 // a key nor passed-on evidence from any other generation.

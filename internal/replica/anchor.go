@@ -17,9 +17,18 @@ func (r *Replica) advanceAnchor() {
 	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
 		r.anchor.Held = counted
 	}
+	r.anchor.ProofKey, r.anchor.KeyGeneration = r.node.ProofKey(), r.config.ProofKeyGeneration
 	if expelled := r.node.Expelled(); expelled != nil && expelled.Removed {
 		r.anchor.Removed = true
 	}
+}
+
+// savedProofKey is zero if the operator has since asked for a new key.
+func (r *Replica) savedProofKey() wire.ProofKey {
+	if r.anchor.KeyGeneration != r.config.ProofKeyGeneration {
+		return wire.ProofKey{}
+	}
+	return r.anchor.ProofKey
 }
 
 // freshAnchorID is never 0.

@@ -73,7 +73,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(),
-		JoinedAt: manifest.JoinedAt, ProofKey: manifest.ProofKey, Proof: manifest.Proof,
+		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
 		Timers:       timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),

@@ -14,8 +14,9 @@ import (
 // proofSite is three disks, and the cluster that runs on them.
 type proofSite struct {
 	*lockstep.Cluster
-	t     *testing.T
-	disks []*disk.Disk
+	t        *testing.T
+	disks    []*disk.Disk
+	anchored bool // Each replica's anchor is kept for its next run.
 }
 
 func newProofSite(t *testing.T) *proofSite {
@@ -31,10 +32,17 @@ func newProofSite(t *testing.T) *proofSite {
 
 // restart reports whether the replicas elect a leader within a few seconds.
 func (s *proofSite) restart(keyGeneration uint32) (elected bool) {
+	before := s.Members
 	s.Members = nil
 	for i, directory := range s.disks {
 		config := configFor(wire.NodeID(i + 1))
 		config.ProofKeyGeneration = keyGeneration
+		if s.anchored {
+			config.Anchor = new(store.Anchor)
+			if before != nil {
+				*config.Anchor = before[i].Anchor()
+			}
+		}
 		check(s.t, s.Start(config, store.Devices{Disk: directory}))
 	}
 	check(s.t, s.Wait(5*time.Second))
@@ -52,11 +60,11 @@ func (s *proofSite) show(proof wire.CommitProof) {
 
 func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
 	s := newProofSite(t)
+	s.anchored = true
 	s.restart(0)
-	stolen, err := store.TakeSurvey(s.disks[2])
-	check(t, err)
+	stolen := s.Members[2].Anchor()
 	lie := wire.Mark{Term: 1, End: 1 << 50}
-	forged := stolen.Manifest.ProofKey.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+	forged := stolen.ProofKey.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
 
 	s.show(forged)
 	if s.restart(0) {
@@ -68,6 +76,31 @@ func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
 	s.show(forged)
 	if !s.restart(1) {
 		t.Fatal("the old key still makes proofs")
+	}
+}
+
+// The thief has a copy of a data directory, and tries as the key every run of bytes in its manifest.
+func TestABackupHoldsNothingThatForgesAProof(t *testing.T) {
+	s := newProofSite(t)
+	s.anchored = true
+	s.restart(0)
+	manifest, err := s.disks[2].Read("manifest", 0, 4*wire.BlockBytes)
+	check(t, err)
+	lie := wire.Mark{Term: s.Members[0].Status().Term, End: 1 << 50}
+	tried := map[wire.ProofKey]bool{}
+	const connection = 3
+	first, now := s.Members[0], replica.Now{Steady: s.Now()}
+	first.Step(now, replica.FromClient{Connection: connection, Message: &wire.Hello{Version: wire.ProtocolVersion}})
+	for ; len(manifest) >= len(wire.ProofKey{}); manifest = manifest[1:] {
+		if key := wire.ProofKey(manifest); !tried[key] {
+			tried[key] = true
+			forged := key.Prove(forkedCluster, &wire.Outline{Last: lie, Commit: lie})
+			first.Step(now, replica.FromClient{Connection: connection, Message: &wire.Ping{ID: 1, Proof: forged}})
+		}
+	}
+	check(t, s.Wait(3*time.Second))
+	if !s.restart(0) {
+		t.Fatal("a forged proof has stopped all elections")
 	}
 }
 

@@ -25,6 +25,10 @@ type Anchor struct {
 	Held wire.Mark
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
+	// ProofKey is the key of the proofs of commits, and KeyGeneration its generation. It is kept here because the data directory is
+	// backed up, and whoever has the key can stop all elections. The archive's copy of the anchor leaves both out.
+	ProofKey      wire.ProofKey
+	KeyGeneration uint32
 }
 
 // Fields lists the anchor's fields for a codec.
@@ -33,6 +37,14 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	a.Reached.Fields(c)
 	a.Held.Fields(c)
 	c.Bool(&a.Removed)
+	hasKey := !a.ProofKey.IsZero()
+	if c.Decoding() {
+		hasKey = len(c.Rest()) > 0
+	}
+	if hasKey {
+		a.ProofKey.Fields(c)
+		wire.Uint(c, &a.KeyGeneration)
+	}
 }
 
 // Accuses reports whether a disk has lost something, given its restarted hard state and where its log ends. Only a leader of a

@@ -46,7 +46,6 @@ func largestManifest() *Manifest {
 	m.JoinedAt = most
 	m.KeyGeneration = math.MaxUint32
 	m.Skipped = m.Missing[:MaxSkipped]
-	m.ProofKey = wire.ProofKey{1}
 	m.Evidence = wire.Outline{Last: mark, Commit: mark}
 	for range 16 {
 		m.Evidence.Reigns = append(m.Evidence.Reigns, wire.Reign{Cluster: most, Term: most, Start: most})

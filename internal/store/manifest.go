@@ -54,10 +54,9 @@ type Manifest struct {
 	Hard      raft.HardState
 	Sightings []wire.Sighting
 	Evidence  wire.Outline // A committed log that the replica has heard of, beyond Commit.
-	// A replica keeps the key of the proofs of commits, and a relay its latest proof.
-	ProofKey      wire.ProofKey
+	// KeyGeneration is that of the key of the proofs under which the evidence was heard. The key itself is in the anchor.
 	KeyGeneration uint32
-	Proof         wire.CommitProof
+	Proof         wire.CommitProof // A relay's latest.
 
 	// Floor is where the log ended when this generation was written. All of that was synced first.
 	Floor wire.Mark
@@ -72,11 +71,10 @@ type Manifest struct {
 	Skipped    Ranges // What snapshots have skipped, of that.
 }
 
-// EnterKeyGeneration forgets a key of any other generation, and the evidence, which may have been forged with that key.
+// EnterKeyGeneration forgets the evidence of any other generation, which may have been forged with its key.
 func (m *Manifest) EnterKeyGeneration(generation uint32) {
 	if m.KeyGeneration != generation {
 		m.KeyGeneration = generation
-		m.ProofKey = wire.ProofKey{}
 		m.Evidence = wire.Outline{}
 	}
 }
@@ -98,7 +96,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
 	// Version 2 ends here.
-	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || !m.ProofKey.IsZero() || m.Proof != "" || m.AnchorID != 0 ||
+	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || m.KeyGeneration != 0 || m.Proof != "" || m.AnchorID != 0 ||
 		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{}
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
@@ -106,7 +104,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	if hasMore {
 		m.Evidence.Fields(c)
 		wire.Uint(c, &m.JoinedAt)
-		m.ProofKey.Fields(c)
+		new(wire.ProofKey).Fields(c) // Version 3 kept the key here. Backups have that one, so it is not used again.
 		m.Proof.Fields(c)
 		wire.List(c, (*[]Range)(&m.Skipped))
 		wire.Uint(c, &m.KeyGeneration)

@@ -142,9 +142,6 @@ func (s *Store) SetMissing(missing Ranges) {
 	s.manifest.Skipped = slices.DeleteFunc(slices.Clone(s.manifest.Skipped), isFilled)
 }
 
-// SetProofKey changes the key of the proofs of commits. The change is saved with the next manifest.
-func (s *Store) SetProofKey(key wire.ProofKey) { s.manifest.ProofKey = key }
-
 // SaveProof queues a relay's proof, ahead of any later frame. It uses a manifest that is waiting already if there is one,
 // so that a flush has only one however many proofs have come.
 func (s *Store) SaveProof(proof wire.CommitProof) {

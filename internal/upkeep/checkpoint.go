@@ -82,21 +82,19 @@ func (u *Upkeep) checkpoint() {
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
 	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
-	keyChanged := saved.ProofKey != u.Node.ProofKey()
-	urgent := keyChanged || evidenceChanged && u.Node.EvidenceIsUrgent()
+	urgent := evidenceChanged && u.Node.EvidenceIsUrgent()
 	if u.now < u.checkpoints.hintsAt && !urgent {
 		return
 	}
 	u.checkpoints.hintsAt = u.now + hintInterval
 	if !u.Store.ManifestWaits() && (saved.Commit != u.State.Mark.End ||
 		saved.Floor != u.Node.Log().Last() || !slices.Equal(saved.Missing, u.missing()) ||
-		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged || keyChanged) {
+		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged) {
 		u.SaveHints()
 	}
 }
 
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
-	u.Store.SetProofKey(u.Node.ProofKey())
 	u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings(), u.Node.Evidence())
 }

@@ -21,10 +21,10 @@ import (
 // anchor's ID, which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be forged. But it
 // may also be from a later anchor than this machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor).
 
-// seal is the record without its ID, followed by its signature.
+// seal is the record without its secrets, followed by its signature.
 func seal(r record) []byte {
 	signer := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(nil, r.anchor.ID))
-	r.anchor.ID = 0
+	r.anchor.ID, r.anchor.ProofKey = 0, wire.ProofKey{}
 	data := r.encode()
 	signer.Write(data)
 	return signer.Sum(data)
