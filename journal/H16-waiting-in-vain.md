@@ -17,6 +17,15 @@ A read with an end times out if its replica has no leader and sends nothing, tho
 **Review.** An independent review found that any election of the live cluster made a client believe a rehearsed restore, and end all its calls with "wrong
 cluster". It now also requires that most replicas do not answer as the old cluster. The last story of `waiting_in_vain.txt` shows it. Both reproducers still hold.
 
-**Still open: the orphaned relay.** No replica calls on a relay, and the log does not list them. So one that is away while all the replicas that it knew are
-replaced has nobody to ask. `TestARelayOutlivesEveryReplicaThatItKnew` shows it every time, and the same relay recovers if its config names the new replica.
-A cure needs relays' addresses in the replicated state, and was not attempted.
+## The orphaned relay
+
+**How it showed.** A relay that was away while every replica that it knew was replaced had nobody to ask. It was not ready and sent readers away, but for ever. So was a gateway
+that restarted with an old config.
+
+**Fix** (`raft/relay_recall.go`). Replicas remember each relay's peer address and pass it on in their pulses, at once to a replica that is joining. Once any replica has been removed, the leader sends each
+absent relay a beacon every second, and the relay visits it. The addresses are not in the log, where any relay's key could cause writes, and where they would need a new format.
+
+**Test.** `TestARelayOutlivesEveryReplicaThatItKnew`.
+
+**Cost.** A list in one pulse of 16, in protocol 7. A leader dials a retired relay's address once a second for 30 days. The addresses are forgotten if all replicas are down at once, and a relay that has
+moved while it was away is not found. Its config must then name a present replica, as a new relay's must.

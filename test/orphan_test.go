@@ -7,15 +7,13 @@ import (
 
 	"tideline/client"
 	"tideline/internal/audit"
-	"tideline/internal/knownbug"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
 
-// No replica calls on a relay, so it must know the address of one that is still a member.
+// The relay knows no replica that is still a member, so one of those must call on it.
 func TestARelayOutlivesEveryReplicaThatItKnew(t *testing.T) {
-	bug := knownbug.Expect(t, "H16")
 	t.Parallel()
 	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
 	old, relay := c.Node(1), c.addRelays(1)[0]
@@ -33,7 +31,7 @@ func TestARelayOutlivesEveryReplicaThatItKnew(t *testing.T) {
 	defer cancel()
 	for ; c.status(relay).Leader != heir.ID(); time.Sleep(50 * time.Millisecond) {
 		if limit.Err() != nil {
-			bug.Errorf("after %v the relay had not found the only replica", audit.ResumeWithin)
+			t.Errorf("after %v the relay had not found the only replica", audit.ResumeWithin)
 			return
 		}
 	}

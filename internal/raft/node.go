@@ -92,6 +92,7 @@ type Node struct {
 	supply
 	surroundings
 	ambition
+	recall   recall
 	reads    reads
 	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
 	request  snapshotRequest
@@ -290,6 +291,7 @@ func (n *Node) Emit() []*wire.Envelope {
 	n.supplyRelays()
 	if !n.config.ID.IsRelay() {
 		n.pulse()
+		n.callOnAbsentRelays()
 	}
 	if n.storage.StateSaved() {
 		n.outbox = append(n.outbox, n.held...)

@@ -47,6 +47,9 @@ func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 		return false
 	}
 	r, isRelay := n.role.(*relay)
+	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon && isRelay && envelope.ToBoot == 0 && !envelope.From.IsRelay() {
+		r.caller = envelope.From // See relay_recall.go. The relay will visit it, and all else follows from the answer.
+	}
 	if forThisRun := envelope.ToBoot == n.config.Boot; !forThisRun {
 		return false
 	}

@@ -16,6 +16,7 @@ const relaysPerSource = 4
 // without a word to one another. A relay follows only one with a lower ID, so there can be no loop.
 type sourcing struct {
 	source    wire.NodeID
+	caller    wire.NodeID // The last replica to call on this relay, or 0.
 	prospects map[wire.NodeID]prospect
 	tourAt    time.Duration // When next to visit everyone.
 	rethinkAt time.Duration // When next to see whether a better source has turned up.
@@ -54,7 +55,7 @@ func (r *relay) noteProspect(from *peer, envelope *wire.Envelope, beacon *wire.B
 // reviseProspects has the relay visit the members, the seeds in case those have all changed, and the relays that it
 // might follow. While no replica is any use, that is all of those before it.
 func (r *relay) reviseProspects() {
-	wanted := slices.Concat(r.config.Seeds, []wire.NodeID{r.source, r.config.Follow, r.planned()})
+	wanted := slices.Concat(r.config.Seeds, []wire.NodeID{r.source, r.caller, r.config.Follow, r.planned()})
 	for _, member := range r.Members() {
 		wanted = append(wanted, member.ID)
 	}

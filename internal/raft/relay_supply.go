@@ -61,6 +61,7 @@ func (n *Node) receiveVisit(envelope *wire.Envelope, visit *wire.Visit) {
 		v = new(visitor)
 		n.visitors = append(n.visitors, v)
 	}
+	n.rememberRelay(rememberedRelay{id: self.ID, peer: self.Peer, seenAt: n.now})
 	moved := v.Self != self
 	if v.boot != envelope.FromBoot || visit.Attempt > v.Attempt {
 		*v = visitor{Visit: *visit, boot: envelope.FromBoot, next: visit.Taken.Mark}

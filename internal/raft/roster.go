@@ -113,6 +113,7 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 	for _, sighting := range pulse.Sightings {
 		n.recordSighting(sighting)
 	}
+	n.hearOfRelays(pulse.Relays)
 	n.RecordEvidence(&pulse.Outline)
 	if pulse.KeyGeneration == n.config.KeyGeneration {
 		n.RecordEvidence(&pulse.Evidence)
@@ -184,6 +185,7 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		pulse.WantedRoom = n.WantedRoom()
 	}
 	pulse.Removed = n.Removed()
+	pulse.Relays = n.relaysToTell(p)
 	if n.distrustsLeader() {
 		pulse.Distrusts = n.hard.Term
 	}

@@ -12,19 +12,22 @@ import (
 type directory struct {
 	members, relays []wire.Member
 	briefRelays     []wire.Member // As a Welcome has them.
+	absentRelays    []wire.Member // Only the driver is told of these, so that it can call on them.
 	relaysAt        time.Duration // When next to look at the relays. Many start at once.
 }
 
 // reviseDirectory returns everyone if anyone has changed. New members are news for clients too: one that stays on this
 // replica while all the others are replaced would otherwise know no address that still works when this one goes too.
 func (r *Replica) reviseDirectory() (everyone []wire.Member) {
-	members, relays := r.node.Members(), r.relays
+	members, relays, absent := r.node.Members(), r.relays, r.absentRelays
 	if r.now >= r.relaysAt {
 		relays, r.relaysAt = r.node.Relays(), r.now+r.config.Timing.ElectionTimeout
+		absent = r.node.AbsentRelays()
 	}
-	if slices.Equal(members, r.members) && slices.Equal(relays, r.relays) {
+	if slices.Equal(members, r.members) && slices.Equal(relays, r.relays) && slices.Equal(absent, r.absentRelays) {
 		return nil
 	}
+	r.absentRelays = absent
 	r.members, r.relays, r.briefRelays = members, relays, nil
 	for _, relay := range relays {
 		r.briefRelays = append(r.briefRelays, wire.Member{ID: relay.ID, Addr: relay.Addr})
@@ -34,7 +37,7 @@ func (r *Replica) reviseDirectory() (everyone []wire.Member) {
 			r.welcome(connection)
 		}
 	}
-	return slices.Concat(members, relays)
+	return slices.Concat(members, relays, absent)
 }
 
 func (r *Replica) welcome(connection Connection) {

@@ -26,8 +26,9 @@ type Pulse struct {
 	Room          Room
 	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
 	Sightings     []Sighting
-	Removed       []NodeID // By the sender's committed log.
-	AdmittedAt    Mark     // A committed log that names the sender's run, if that is Proven.
+	Removed       []NodeID    // By the sender's committed log.
+	Relays        []RelaySeen // Only now and then.
+	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
 
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
@@ -225,6 +226,7 @@ func (p *Pulse) Fields(c *Codec) {
 	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
 	Each(c, &p.Removed, Uint)
+	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)
 	Uint(c, &p.CacheStart)
 	Uint(c, &p.StateBytes)

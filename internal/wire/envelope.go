@@ -18,7 +18,7 @@ type Envelope struct {
 	From     NodeID
 	FromBoot Boot
 	To       NodeID
-	ToBoot   Boot // Only a Pulse, a Visit or a BundleCopy may be addressed to a run that has ended, or to none.
+	ToBoot   Boot // Only a Pulse, a Visit, a Beacon or a BundleCopy may be addressed to a run that has ended, or to none.
 	Term     Term
 	Standing Standing // The sender's.
 	Founding Founding // Of the sender's log.

@@ -29,7 +29,20 @@ type Visit struct {
 	Curious bool // It asks for the list of relays.
 }
 
-// Beacon answers a Visit, or announces that the leader has changed.
+// RelaySeen says where a relay was when it last visited any replica.
+type RelaySeen struct {
+	ID   NodeID
+	Peer string
+	Ago  time.Duration
+}
+
+func (r *RelaySeen) Fields(c *Codec) {
+	Uint(c, &r.ID)
+	c.Text(&r.Peer)
+	Int(c, &r.Ago)
+}
+
+// Beacon answers a Visit, or announces that the leader has changed. One that is addressed to no run invites a Visit.
 type Beacon struct {
 	Commit     Tip
 	Proof      CommitProof // The sender's latest, if the relay follows it.

@@ -1,0 +1,98 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/wire"
+)
+
+// A relay finds the cluster by calling on the replicas that it knows. If all of those are replaced while it is away, it has nobody to
+// ask. So replicas remember where relays were, and pass that on in their pulses, and the leader calls on those that are absent.
+// None of this is saved: it lasts for as long as some replica is running.
+
+const (
+	callPause = time.Second
+	// relayMemory is how long a relay may stay away before it is taken to be gone for good.
+	relayMemory = 30 * 24 * time.Hour
+	// pulsesPerRelayList keeps the list out of most pulses, since it can be long.
+	pulsesPerRelayList = 16
+)
+
+// recall is a replica's memory of relays.
+type recall struct {
+	remembered []rememberedRelay
+	callAt     time.Duration
+}
+
+type rememberedRelay struct {
+	id     wire.NodeID
+	peer   string
+	seenAt time.Duration // By any replica. It may be before this run began.
+}
+
+// rememberRelay keeps the latest news of a relay. If there are too many, the one that has been away longest is forgotten.
+func (n *Node) rememberRelay(relay rememberedRelay) {
+	list := n.recall.remembered
+	at := slices.IndexFunc(list, func(old rememberedRelay) bool { return old.id == relay.id })
+	if at < 0 && len(list) < wire.MaxRelays {
+		n.recall.remembered = append(list, relay)
+		return
+	}
+	if at < 0 {
+		at = 0
+		for i, old := range list {
+			if old.seenAt < list[at].seenAt {
+				at = i
+			}
+		}
+	}
+	if relay.seenAt > list[at].seenAt {
+		list[at] = relay
+	}
+}
+
+// relaysToTell is for a pulse. A replica that is joining gets the list at once, since this one may be about to leave.
+func (n *Node) relaysToTell(to *peer) (list []wire.RelaySeen) {
+	if to.standing == wire.Proven && to.pulsesSent%pulsesPerRelayList != 0 {
+		return nil
+	}
+	for _, relay := range n.recall.remembered {
+		list = append(list, wire.RelaySeen{ID: relay.id, Peer: relay.peer, Ago: n.now - relay.seenAt})
+	}
+	return list
+}
+
+func (n *Node) hearOfRelays(list []wire.RelaySeen) {
+	for _, relay := range list {
+		// A second is added for the journey, or news that goes back and forth would never age.
+		if ago := relay.Ago + time.Second; relay.ID.IsRelay() && ago < relayMemory {
+			n.rememberRelay(rememberedRelay{id: relay.ID, peer: relay.Peer, seenAt: n.now - ago})
+		}
+	}
+}
+
+// AbsentRelays lists, with only their peer addresses, the relays that this replica calls on. Until some replica has been
+// removed, every relay knows one that is still there.
+func (n *Node) AbsentRelays() (absent []wire.Member) {
+	if n.Role() != wire.Leader || len(n.Removed()) == 0 {
+		return nil
+	}
+	for _, relay := range n.recall.remembered {
+		if n.visitor(relay.id) == nil && n.now-relay.seenAt < relayMemory {
+			absent = append(absent, wire.Member{ID: relay.id, Peer: relay.peer})
+		}
+	}
+	return absent
+}
+
+// callOnAbsentRelays sends each a beacon that is addressed to no run.
+func (n *Node) callOnAbsentRelays() {
+	if n.now < n.recall.callAt {
+		return
+	}
+	n.recall.callAt = n.now + callPause
+	for _, relay := range n.AbsentRelays() {
+		n.SendTo(relay.ID, 0, &wire.Beacon{Commit: n.log.commitTip(), Removed: n.Removed()})
+	}
+}
