@@ -17,6 +17,7 @@ The peer port passes on only which run called, so that it is told to stop, and h
 
 **Fix** (`replica/vetting.go`). Pulses and beacons list the removed replicas. Until it is admitted, a node handles nothing from a replica unless more of the others speak for it than against it.
 A peer with no log has no say. The latest pulse is held and not dropped, so a restart takes no longer once two peers are heard. A thief that speaks first waits, and one that accuses the others is outvoted.
+A replica also saves its commit position at once when that passes a removal, so that a restart does not make it unsure.
 
 **Tests.** `TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk` and `TestARemovedReplicaGainsNothingBySpeakingFirst`.
 

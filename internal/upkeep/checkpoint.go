@@ -17,10 +17,11 @@ const hintInterval = time.Second
 const renewalPauses = 30
 
 type checkpoints struct {
-	writing bool // A checkpoint or a snapshot is being written to the spare file.
-	lastAt  time.Duration
-	retryAt time.Duration
-	hintsAt time.Duration
+	writing       bool // A checkpoint or a snapshot is being written to the spare file.
+	lastAt        time.Duration
+	retryAt       time.Duration
+	hintsAt       time.Duration
+	savedRemovals int // How many removed replicas the manifest's commit position covers.
 }
 
 // spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
@@ -82,7 +83,12 @@ func (u *Upkeep) checkpoint() {
 func (u *Upkeep) saveHints() {
 	saved := u.Store.Latest()
 	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
-	urgent := evidenceChanged && u.Node.EvidenceIsUrgent()
+	if saved.Commit == u.State.Mark.End {
+		u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
+	}
+	// A replica that restarted without knowing that a removal is committed would trust the removed key again.
+	hasNewRemoval := len(u.State.Membership.Removed) > u.checkpoints.savedRemovals
+	urgent := hasNewRemoval || evidenceChanged && u.Node.EvidenceIsUrgent()
 	if u.now < u.checkpoints.hintsAt && !urgent {
 		return
 	}
@@ -96,5 +102,6 @@ func (u *Upkeep) saveHints() {
 
 // SaveHints brings the manifest up to date now.
 func (u *Upkeep) SaveHints() {
+	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
 	u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings(), u.Node.Evidence())
 }
