@@ -412,3 +412,9 @@ and says which. The checkers count those when they are released, or not at all. 
 ## The key of the proofs
 
 `TestANewKeyGenerationUndoesAForgedProof` steals the key from an anchor, since [no manifest has it any more](S7-backup-forges-proofs.md), and so its replicas now keep anchors. Its checks are the same.
+
+## `leader-shuts-down`
+
+It allowed 20 moves of 40 clients, reckoning with the old leader's own. But clients also leave the successor, by design, and either node may have far more than its fifth. A change in the timing of the start
+gave 21: one from the old leader, 17 from the successor and 3 from the rest. It now counts only the moves from the rest, and allows 8 where the old limit left them 12. In 30 seeds there were at most 4.
+If the leader loses the writes in its queue, as at a power cut, there are 44 or more.
