@@ -244,3 +244,14 @@ func TestUsersTakeTurnsHoweverManyReadsTheyHave(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoUsersCannotTakeAllOfTheMemoryForReads(t *testing.T) {
+	r := newRig(t, replica.DefaultLimits())
+	for _, greedy := range []string{"mallory", "trudy"} {
+		for openWideReads(r.connectAs(greedy)) > 0 {
+		}
+	}
+	if openWideReads(r.connectAs("alice")) == 0 {
+		t.Error("a third user could open no wide read")
+	}
+}

@@ -68,10 +68,11 @@ type Feed struct {
 	board    *notice.Board
 	now      time.Duration
 
-	readers   int
-	heldBytes int // By all connections' requests.
-	barriers  []barrier
-	queries   queryQueues
+	readers    int
+	heldBytes  int // By all connections' requests.
+	heldByUser map[string]int
+	barriers   []barrier
+	queries    queryQueues
 
 	// waitlists has, for each stream, the head of a list of the subscriptions that wait for it to grow.
 	waitlists map[string]*subscription
@@ -98,8 +99,9 @@ type Feed struct {
 func New(config Config, node *raft.Node, state *state.State, archives Archives, jobs *store.Jobs, board *notice.Board) *Feed {
 	return &Feed{
 		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
-		waitlists: make(map[string]*subscription),
-		workspace: workspace{blocks: new(index.BlockCache)},
+		heldByUser: make(map[string]int),
+		waitlists:  make(map[string]*subscription),
+		workspace:  workspace{blocks: new(index.BlockCache)},
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tideline/internal/assert"
+	"tideline/internal/fair"
 	"tideline/internal/wire"
 )
 
@@ -11,6 +12,7 @@ import (
 const (
 	maxConnectionBytes = 16 << 20
 	maxTotalBytes      = 128 << 20
+	maxUserBytes       = maxTotalBytes * 3 / 4 // It has less when others hold some: see package fair.
 	// A connection that holds no more than guaranteedBytes is served even when others have taken the total.
 	guaranteedBytes = 4 << 10
 )
@@ -52,11 +54,19 @@ func (f *Feed) reserve(reader *Reader, bytes int) *wire.Result {
 		return &wire.Result{Code: wire.Busy, Detail: fmt.Sprintf(
 			"a connection's open reads and waiting queries take at most %d MiB: end some first", maxConnectionBytes>>20)}
 	}
-	if wanted > guaranteedBytes && f.heldBytes+bytes > maxTotalBytes {
-		return &wire.Result{Code: wire.Busy, Detail: "this replica has no memory for more reads and queries: try another, or add a relay"}
+	if wanted > guaranteedBytes && !memoryFor(reader.User).Allows(bytes, f.heldByUser[reader.User], f.heldBytes) {
+		return &wire.Result{Code: wire.Busy, Detail: "this replica has no memory for more of this user's reads and queries: try another, or add a relay"}
 	}
 	f.hold(reader, bytes)
 	return nil
+}
+
+// memoryFor gives everything to the empty name, since without security there is no other user to keep room for.
+func memoryFor(user string) fair.Pool {
+	if user == "" {
+		return fair.Pool{Size: maxTotalBytes, Quota: maxTotalBytes}
+	}
+	return fair.Pool{Size: maxTotalBytes, Quota: maxUserBytes}
 }
 
 // hasSpare reports whether memory can be used for something optional, and still leave half for requests.
@@ -66,11 +76,13 @@ func (f *Feed) hasSpare(reader *Reader, bytes int) bool {
 
 func (f *Feed) hold(reader *Reader, bytes int) {
 	reader.heldBytes += bytes
+	f.heldByUser[reader.User] += bytes
 	f.heldBytes += bytes
 }
 
 func (f *Feed) free(reader *Reader, bytes int) {
 	reader.heldBytes -= bytes
+	f.heldByUser[reader.User] -= bytes
 	f.heldBytes -= bytes
 	assert.That(reader.heldBytes >= 0, "a connection frees only memory that it holds")
 }

@@ -14,7 +14,7 @@ import (
 // layers is the architecture, from the bottom up. A package may import only from earlier rows, and from its own
 // entry. It belongs to the longest entry that names it or a folder above it.
 var layers = [][]string{
-	{"assert", "notice", "compression", "prefetch", "timing", "flow"},
+	{"assert", "notice", "compression", "prefetch", "timing", "flow", "fair"},
 	{"wire", "health"}, // So health cannot see a term, a vote or a log.
 	{"index", "slotindex", "hashtree", "access", "caller"},
 	{"raft", "state", "proxy", "compact"},

@@ -24,6 +24,11 @@ type sourcing struct {
 
 	// When the source last gave frames, and an answer for readers, or else owed none.
 	suppliedAt, confirmedAt time.Duration
+
+	partArrivedAt time.Duration // When more of a long message last came from the source.
+	// slowSources counts the sources that were left in the middle of a message. It is forgotten after slowUntil.
+	slowSources int
+	slowUntil   time.Duration
 }
 
 // prospect is what a node that might be a source last said.
@@ -160,9 +165,33 @@ func (r *relay) judgeSource() {
 	if excused || r.reads.answered >= r.reads.wanted {
 		r.confirmedAt = r.now
 	}
-	if r.now-min(r.suppliedAt, r.confirmedAt) > 2*r.timers.Patience {
-		r.prospects[r.source] = prospect{shunnedUntil: r.now + 3*r.timers.Patience}
+	waited, patience := r.now-min(r.suppliedAt, r.confirmedAt), 2*r.timers.Patience
+	if waited <= patience {
+		return
 	}
+	if r.now-r.partArrivedAt < r.timers.Patience && r.waitsForSlowSource(waited, patience) {
+		return
+	}
+	r.prospects[r.source] = prospect{shunnedUntil: r.now + 3*r.timers.Patience}
+}
+
+// waitsForSlowSource decides about a source whose message is late, but still arriving. The first is left at once, since
+// the slow link may be its own. If the next is slow too, the link is probably this relay's, and each move would only
+// start the same transfer again beside the abandoned one. So each further source gets many times as long.
+func (r *relay) waitsForSlowSource(waited, patience time.Duration) bool {
+	const growth, mostSlowSources, memory = 16, 2, time.Minute
+	if r.now > r.slowUntil {
+		r.slowSources = 0
+	}
+	r.slowUntil = r.now + memory
+	for range r.slowSources {
+		patience *= growth
+	}
+	if waited <= patience {
+		return true
+	}
+	r.slowSources = min(r.slowSources+1, mostSlowSources)
+	return false
 }
 
 func (r *relay) follow(source wire.NodeID) {
@@ -185,5 +214,6 @@ func (r *relay) follow(source wire.NodeID) {
 	}
 	r.source, r.attempt, r.visitAt = source, r.attempt+1, r.now
 	r.suppliedAt, r.confirmedAt = r.now, r.now
+	r.partArrivedAt = 0
 	r.reads.askAgain()
 }

@@ -144,6 +144,10 @@ func (n *Node) PartArrived(from wire.NodeID, messageBytes int) {
 		if p := role.progressOf(from); p != nil && large {
 			p.largeArriving = true
 		}
+	case *relay:
+		if role.source == from {
+			role.partArrivedAt = n.now
+		}
 	}
 }
 

@@ -28,24 +28,24 @@ const (
 
 // hold charges the visit for memory until it ends.
 func (v *visit) hold(size int) error {
-	charge := max(v.held+int64(size)-freeBytes, 0) - max(v.held-freeBytes, 0)
-	if charge > 0 && !acquireBoth(v.share.memory, v.memory, charge) {
+	charge := max(v.held+size-freeBytes, 0) - max(v.held-freeBytes, 0)
+	if charge > 0 && !v.share.memory.take(charge) {
 		return refuse(wire.Busy, "too many large requests are in progress")
 	}
-	v.held += int64(size)
+	v.held += size
 	return nil
 }
 
 func (v *visit) releaseMemory() {
 	if charged := v.held - freeBytes; charged > 0 {
-		v.memory.Release(charged)
-		v.share.memory.Release(charged)
+		v.share.memory.release(charged)
 	}
 }
 
 // body takes memory only as bytes arrive, so a client that promises much and sends nothing costs little.
 func (v *visit) body() ([]byte, error) {
 	var data []byte
+	renewedAt := 0 // How much had come when the deadline was last set.
 	for max(int64(len(data)), v.request.ContentLength) <= maxBodyBytes {
 		if len(data) == cap(data) {
 			more := min(max(len(data), 2<<10), maxBodyBytes+1-len(data))
@@ -56,6 +56,10 @@ func (v *visit) body() ([]byte, error) {
 		}
 		count, err := v.request.Body.Read(data[len(data):cap(data)])
 		data = data[:len(data)+count]
+		if err == nil && len(data)-renewedAt >= transferBytes {
+			renewedAt = len(data)
+			v.control.SetReadDeadline(time.Now().Add(transferTimeout))
+		}
 		if err == io.EOF && len(data) <= maxBodyBytes {
 			v.control.SetReadDeadline(time.Time{})
 			return data, nil

@@ -19,8 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"tideline/internal/monitor"
 	"tideline/internal/security"
 	"tideline/internal/transport/session"
@@ -33,8 +31,10 @@ const (
 	maxHeaderBytes = 512 << 10 // Enough for a read that names as many streams as it may.
 
 	headerTimeout = 10 * time.Second
-	// transferTimeout is how long a client has to send a body, or to take one part of a response.
+	// transferTimeout is how long a client has to send each transferBytes of a body, or to take one part of a response.
+	// So a slow link gets as long as it needs, but a request cannot keep its place by sending a byte now and then.
 	transferTimeout = 30 * time.Second
+	transferBytes   = 16 << 10
 )
 
 //go:embed openapi.yaml
@@ -56,8 +56,8 @@ type Options struct {
 // door is what all requests share.
 type door struct {
 	Options
-	visits  *semaphore.Weighted
-	memory  *semaphore.Weighted
+	visits  tally
+	memory  tally
 	origins *http.CrossOriginProtection
 	shares  sync.Map // From a user's name to its *share.
 	meters  sync.Map // From a connection to its *headerMeter.
@@ -118,10 +118,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) {
 func NewHandler(options Options) http.Handler { return newDoor(options).handler() }
 
 func newDoor(options Options) *door {
-	return &door{
-		Options: options, origins: http.NewCrossOriginProtection(),
-		visits: semaphore.NewWeighted(maxVisits), memory: semaphore.NewWeighted(memoryBytes),
-	}
+	return &door{Options: options, origins: http.NewCrossOriginProtection()}
 }
 
 func (d *door) handler() http.Handler {
@@ -159,12 +156,11 @@ func (v *visit) handle(route route) error {
 	if route.openTo == probes || route.openTo == monitors {
 		return route.handle(v)
 	}
-	if !acquireBoth(v.share.visits, v.visits, 1) {
-		return refuse(wire.Busy, "this replica serves %d requests at once, and with security %d for one user: try another",
+	if !v.share.visits.take(1) {
+		return refuse(wire.Busy, "this replica serves %d requests at once, and with security at most %d for one user: try another",
 			maxVisits, userVisits)
 	}
-	defer v.share.visits.Release(1)
-	defer v.visits.Release(1)
+	defer v.share.visits.release(1)
 	return route.handle(v)
 }
 

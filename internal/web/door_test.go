@@ -56,9 +56,10 @@ func TestLargeBodiesShareBoundedMemoryAndGiveItBack(t *testing.T) {
 	if got := post(maxBodyBytes + 1); got != 413 {
 		t.Errorf("a body of unstated length that is over the limit got %d", got)
 	}
-	if !d.memory.TryAcquire(memoryBytes) {
+	if d.memory.held != 0 {
 		t.Fatal("that request kept some memory")
 	}
+	d.memory.held = memoryBytes
 	if large, small := post(1<<20), post(8<<10); large != 503 || small != 400 {
 		t.Errorf("with all memory taken, a large body got %d, and a small one that is not JSON got %d", large, small)
 	}

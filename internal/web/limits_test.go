@@ -1,10 +1,16 @@
 package web
 
 import (
+	"bufio"
+	"context"
 	"encoding/json"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tideline/internal/monitor"
 	"tideline/internal/security"
@@ -20,8 +26,8 @@ func get(d *door, url string) int {
 
 func TestHealthChecksAndMetricsAnswerWhenTheDoorIsFull(t *testing.T) {
 	d := newDoor(Options{Hub: startStandIn(t.Context()), Monitor: monitor.New()})
-	d.visits.TryAcquire(maxVisits)
-	d.memory.TryAcquire(memoryBytes)
+	d.visits.held = maxVisits
+	d.memory.held = memoryBytes
 	for path, want := range map[string]int{"/healthz": 200, "/readyz": 200, "/metrics": 200, "/v1/status": 503} {
 		if got := get(d, "http://localhost"+path); got != want {
 			t.Errorf("%s got %d", path, got)
@@ -118,5 +124,62 @@ func TestAnOldHeaderBombIsReadInBoundedMemory(t *testing.T) {
 	err := json.Unmarshal(response.Body.Bytes(), &listed)
 	if err != nil || response.Code != http.StatusOK || len(listed.Entries) != 1 || len(listed.Entries[0].Headers) != wiretest.BombHeaders {
 		t.Errorf("got %d, %v and %.200s", response.Code, err, response.Body)
+	}
+}
+
+func TestTwoUsersCannotTakeAllOfTheDoor(t *testing.T) {
+	d := newDoor(Options{})
+	for _, greedy := range []string{"mallory", "trudy"} {
+		for d.shareOf(greedy).visits.take(1) {
+		}
+		for d.shareOf(greedy).memory.take(1 << 20) {
+		}
+	}
+	if alice := d.shareOf("alice"); !alice.visits.take(100) || !alice.memory.take(bodyCopies*wire.MaxEntryBytes) {
+		t.Error("a third user was refused")
+	}
+}
+
+// onePipe is a listener with one connection.
+type onePipe struct {
+	net.Listener
+	waiting chan net.Conn
+}
+
+func (p onePipe) Accept() (net.Conn, error) {
+	if connection, open := <-p.waiting; open {
+		return connection, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p onePipe) Close() error { return nil }
+
+func TestABodyHasTimeForAsLongAsItComesSteadily(t *testing.T) {
+	const seconds = 200
+	for bytesPerSecond, want := range map[int]int{1 << 10: http.StatusOK, 1: http.StatusBadRequest} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer time.Sleep(time.Hour) // For the door's goroutines to end.
+			defer stop()
+			near, far := net.Pipe()
+			defer near.Close()
+			listener := onePipe{waiting: make(chan net.Conn, 1)}
+			listener.waiting <- far
+			close(listener.waiting)
+			handler := NewHandler(Options{Cluster: 7, Node: 1, Hub: startStandIn(ctx), Monitor: monitor.New()})
+			go (&http.Server{Handler: handler}).Serve(listener)
+			go func() {
+				fmt.Fprintf(near, "POST /v1/append/s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n", seconds*bytesPerSecond)
+				for range seconds {
+					time.Sleep(time.Second)
+					near.Write(make([]byte, bytesPerSecond))
+				}
+			}()
+			response, err := http.ReadResponse(bufio.NewReader(near), nil)
+			if err != nil || response.StatusCode != want {
+				t.Errorf("at %d bytes a second: got %v, %v", bytesPerSecond, response, err)
+			}
+		})
 	}
 }

@@ -7,10 +7,12 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+
+	"tideline/internal/fair"
 )
 
 const (
-	// One user may have this much of maxVisits and of memoryBytes.
+	// One user may have this much of maxVisits and of memoryBytes, and less when others hold some.
 	userVisits      = maxVisits * 3 / 4
 	userMemoryBytes = memoryBytes / 2
 
@@ -23,34 +25,60 @@ const (
 
 var errHeaders = errors.New("this user has too many large headers arriving")
 
-// share is what one user may have of the door.
-type share struct{ visits, memory, headers *semaphore.Weighted }
+// share is what one user has of the door.
+type share struct {
+	visits, memory holding
+	headers        *semaphore.Weighted
+}
 
 // shareOf gives the whole door to the empty name, since without security there is no other user to keep room for.
 func (d *door) shareOf(user string) *share {
 	if known, found := d.shares.Load(user); found {
 		return known.(*share)
 	}
-	visits, memory := int64(userVisits), int64(userMemoryBytes)
-	if user == "" {
-		visits = maxVisits
-		memory = memoryBytes
+	fresh := &share{
+		visits:  holding{of: &d.visits, pool: fair.Pool{Size: maxVisits, Quota: userVisits}},
+		memory:  holding{of: &d.memory, pool: fair.Pool{Size: memoryBytes, Quota: userMemoryBytes}},
+		headers: semaphore.NewWeighted(userHeaderBytes),
 	}
-	fresh := &share{semaphore.NewWeighted(visits), semaphore.NewWeighted(memory), semaphore.NewWeighted(userHeaderBytes)}
+	if user == "" {
+		fresh.visits.pool.Quota = maxVisits
+		fresh.memory.pool.Quota = memoryBytes
+	}
 	known, _ := d.shares.LoadOrStore(user, fresh)
 	return known.(*share)
 }
 
-// acquireBoth takes from a user's share and from the whole door, or from neither.
-func acquireBoth(own, whole *semaphore.Weighted, amount int64) bool {
-	if !own.TryAcquire(amount) {
+// tally is how much of something all users hold together. Its mutex guards their holdings too.
+type tally struct {
+	mutex sync.Mutex
+	held  int
+}
+
+// holding is one user's part of a tally.
+type holding struct {
+	of   *tally
+	pool fair.Pool
+	held int
+}
+
+// take reports false, and takes nothing, if the user may not have so much more.
+func (h *holding) take(more int) bool {
+	h.of.mutex.Lock()
+	defer h.of.mutex.Unlock()
+	if !h.pool.Allows(more, h.held, h.of.held) {
 		return false
 	}
-	if !whole.TryAcquire(amount) {
-		own.Release(amount)
-		return false
-	}
+	h.held += more
+	h.of.held += more
 	return true
+}
+
+func (h *holding) release(amount int) {
+	h.of.mutex.Lock()
+	defer h.of.mutex.Unlock()
+	h.held -= amount
+	h.of.held -= amount
 }
 
 // headerMeter charges for a request's headers while they arrive, which is before any handler can. The charge goes to the

@@ -41,7 +41,7 @@ type visit struct {
 	expected wire.ClusterID // The history that the client has seen, or 0.
 	timeout  time.Duration
 	share    *share // Set once the user is known.
-	held     int64  // Of the door's memory.
+	held     int    // Of the door's memory.
 
 	session  *session.Session // The latest that is open, or nil.
 	expanded int              // What that is charged for the batch in hand.

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tideline/internal/fair"
 	"tideline/internal/transport/socket"
 )
 
@@ -44,7 +45,7 @@ var errTalkative = errors.New("it sent too much before logging in")
 type Options struct {
 	TLS         *tls.Config   // Nil for none.
 	Connections int           // How many may be admitted at once.
-	PerUser     int           // How many of those one user may have. Zero is all.
+	PerUser     int           // How many of those one user may have, and fewer as the port fills. Zero is all.
 	Users       *UserQuota    // How many one user may have at this port and others together. Nil is any number.
 	Strangers   int           // How many may be waiting for that, if not the default.
 	Idle        time.Duration // How long one may pass no byte in either direction. Zero is for ever.
@@ -138,6 +139,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.Close()
 		return 0, errLateHandshake
 	}
+	if !stranger && c.secured.churnsReadKeys(c.arrived) {
+		c.Close()
+		return 0, errKeyUpdates
+	}
 	if stranger {
 		buffer = buffer[:min(len(buffer), strangerBytes-c.heard)]
 	}
@@ -157,7 +162,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(data []byte) (int, error) {
-	if c.known.Load() && c.secured.churnsKeys(c.arrived) {
+	if c.known.Load() && c.secured.churnsWriteKeys(c.arrived) {
 		c.Close()
 		return 0, errKeyUpdates
 	}
@@ -238,6 +243,7 @@ func AdmitUser(accepted net.Conn, user string) error {
 	g := c.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	places := fair.Pool{Size: g.Connections, Quota: g.PerUser}
 	switch {
 	case c.admitted:
 		return nil
@@ -247,6 +253,8 @@ func AdmitUser(accepted net.Conn, user string) error {
 		return fmt.Errorf("this port has %d connections, which is its limit", g.admitted)
 	case user != "" && g.PerUser > 0 && g.byUser[user] >= g.PerUser:
 		return fmt.Errorf("user %q has %d connections at this port: close some, or raise quotas.connections", user, g.PerUser)
+	case user != "" && g.PerUser > 0 && !places.Allows(1, g.byUser[user], g.admitted):
+		return fmt.Errorf("user %q has its share of this crowded port: close some connections, or raise limits.connections", user)
 	}
 	if err := g.Users.take(user); err != nil {
 		return err

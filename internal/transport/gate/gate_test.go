@@ -109,3 +109,24 @@ func TestAUserHasOneQuotaForAllDoors(t *testing.T) {
 		expect(t, AdmitUser(second, "mallory") == nil, "closing a connection frees its place for any door")
 	})
 }
+
+func TestTwoUsersCannotTakeAllConnections(t *testing.T) {
+	files := NewUserQuota(60)
+	files.Total = 100
+	for name, options := range map[string]Options{
+		"a port":     {Connections: 100, PerUser: 60},
+		"open files": {Connections: 1000, PerUser: 600, Users: files},
+	} {
+		accept := start(options)
+		admits := func(user string) bool {
+			server, _ := accept()
+			t.Cleanup(func() { server.Close() })
+			return AdmitUser(server, user) == nil
+		}
+		for _, greedy := range []string{"mallory", "trudy"} {
+			for admits(greedy) {
+			}
+		}
+		expect(t, admits("alice") && admits("alice"), "two users leave some of "+name)
+	}
+}

@@ -3,6 +3,8 @@ package gate
 import (
 	"fmt"
 	"sync"
+
+	"tideline/internal/fair"
 )
 
 // UserQuota bounds each user's connections at all the gates that share it. A connection holds stacks and TLS buffers
@@ -33,6 +35,10 @@ func (q *UserQuota) take(user string) error {
 	}
 	if user != "" && q.held[user] >= q.limit {
 		return fmt.Errorf("user %q has %d connections to this node: close some, or raise quotas.connections", user, q.limit)
+	}
+	files := fair.Pool{Size: q.Total, Quota: q.limit}
+	if user != "" && q.Total > 0 && !files.Allows(1, q.held[user], q.all) {
+		return fmt.Errorf("user %q has its share of this node's open files: close some connections, or raise that limit", user)
 	}
 	q.all++
 	q.held[user]++

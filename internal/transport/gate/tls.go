@@ -28,10 +28,14 @@ var (
 // tlsWatch is used only from within the TLS connection's own reads and writes, which hold the locks of these fields.
 type tlsWatch struct {
 	gathered, consumed reflect.Value // The buffer of handshake messages, and how much of it has been read.
-	secret             reflect.Value // From which the keys for writing are made.
+	in, out            keyWatch
+}
 
-	lastSecret uintptr
-	keyUpdates int
+// keyWatch counts the changes of one direction's keys.
+type keyWatch struct {
+	secret  reflect.Value // From which they are made.
+	last    uintptr       // It is 0 before the first look.
+	updates int
 }
 
 func watchTLS(secured *tls.Conn) *tlsWatch {
@@ -44,9 +48,11 @@ func watchTLS(secured *tls.Conn) *tlsWatch {
 	fields := reflect.ValueOf(secured).Elem()
 	w := &tlsWatch{
 		gathered: field(field(fields, "hand"), "buf"), consumed: field(field(fields, "hand"), "off"),
-		secret: field(field(fields, "out"), "trafficSecret"),
+		in:  keyWatch{secret: field(field(fields, "in"), "trafficSecret")},
+		out: keyWatch{secret: field(field(fields, "out"), "trafficSecret")},
 	}
-	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() || w.secret.Kind() != reflect.Slice {
+	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() ||
+		w.in.secret.Kind() != reflect.Slice || w.out.secret.Kind() != reflect.Slice {
 		return nil
 	}
 	return w
@@ -57,12 +63,23 @@ func (w *tlsWatch) hoards() bool {
 	return w != nil && w.gathered.Len()-int(w.consumed.Int()) > lateHandshakeBytes
 }
 
-// churnsKeys is called before each write. The answer to a request for new keys is a write, so it sees every change.
-func (w *tlsWatch) churnsKeys(connectedAt time.Time) bool {
-	if w == nil || w.secret.Pointer() == w.lastSecret {
+// churnsWriteKeys is called before each write. The answer to a request for new keys is a write, so it sees every one.
+func (w *tlsWatch) churnsWriteKeys(connectedAt time.Time) bool {
+	return w != nil && w.out.churns(connectedAt)
+}
+
+// churnsReadKeys is called before each read, and so also sees the changes that ask for no answer. Those that arrived in
+// one read count as one, which still bounds their work.
+func (w *tlsWatch) churnsReadKeys(connectedAt time.Time) bool {
+	return w != nil && w.in.churns(connectedAt)
+}
+
+func (k *keyWatch) churns(connectedAt time.Time) bool {
+	previous := k.last
+	k.last = k.secret.Pointer()
+	if previous == 0 || previous == k.last {
 		return false
 	}
-	w.lastSecret = w.secret.Pointer()
-	w.keyUpdates++
-	return w.keyUpdates > freeKeyUpdates+int(time.Since(connectedAt)/keyUpdateEvery)
+	k.updates++
+	return k.updates > freeKeyUpdates+int(time.Since(connectedAt)/keyUpdateEvery)
 }

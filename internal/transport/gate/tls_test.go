@@ -15,8 +15,10 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 const handshakeRecord, dataRecord = 22, 23
@@ -98,5 +100,32 @@ func TestAUserMayAskForNewKeysOnlyNowAndThen(t *testing.T) {
 	f.Close()
 	if updates := <-read; updates < freeKeyUpdates || updates > 2*freeKeyUpdates {
 		t.Errorf("the server went on through %d changes of keys", updates)
+	}
+}
+
+func TestChangesOfKeysAreCountedExactlyWhetherOrNotTheyAskForAnAnswer(t *testing.T) {
+	const keyUpdate = 24
+	for _, requested := range []byte{0, 1} {
+		f, read := startForger(t)
+		for range 1000 {
+			f.send(handshakeRecord, []byte{keyUpdate, 0, 0, 1, requested})
+			f.secret, f.sequence = f.derive("traffic upd", sha256.Size), 0
+			f.send(dataRecord, []byte{0})
+		}
+		f.Close()
+		if updates := <-read; updates != freeKeyUpdates {
+			t.Errorf("with requested = %d, the server went on through %d changes of keys", requested, updates)
+		}
+	}
+}
+
+func TestTheFirstKeyIsNoChange(t *testing.T) {
+	var secret []byte
+	watch, secrets := keyWatch{secret: reflect.ValueOf(&secret).Elem()}, make([][32]byte, freeKeyUpdates+2)
+	for updates := range secrets {
+		secret = secrets[updates][:]
+		if churns := watch.churns(time.Now()); churns != (updates > freeKeyUpdates) {
+			t.Errorf("after %d changes, churns is %t", updates, churns)
+		}
 	}
 }

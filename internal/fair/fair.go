@@ -1,0 +1,22 @@
+// Package fair divides something scarce among users, so that no few of them can take it all.
+//
+// A fixed quota cannot do that: if one user may have over half, two have everything. So a user may hold only a multiple
+// of what is still free. One alone gets its whole quota, each further greedy user gets the same fraction of what the
+// others left, and whoever holds least is the last to be refused.
+package fair
+
+// Pool is an amount that users share.
+type Pool struct {
+	Size  int
+	Quota int // What one user may hold if nobody else holds any.
+}
+
+// Allows reports whether a user may take more, given what it holds and what all users hold together.
+func (p Pool) Allows(more, held, heldByAll int) bool {
+	wanted, left := held+more, p.Size-heldByAll-more
+	if left < 0 || wanted > p.Quota {
+		return false
+	}
+	// The last one is for a user that has none.
+	return wanted == 1 || int64(wanted)*int64(p.Size-p.Quota) <= int64(left)*int64(p.Quota)
+}

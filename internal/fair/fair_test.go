@@ -1,0 +1,32 @@
+package fair
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestEachGreedyUserLeavesAPartForTheNext(t *testing.T) {
+	pool, all := Pool{Size: 1000, Quota: 600}, 0
+	held := make([]int, 9)
+	for user := range held {
+		for pool.Allows(1, held[user], all) {
+			held[user]++
+			all++
+		}
+	}
+	if want := []int{600, 240, 96, 38, 15, 6, 3, 1, 1}; !slices.Equal(held, want) {
+		t.Errorf("the users got %v, want %v", held, want)
+	}
+}
+
+func TestManyUsersCanFillNearlyAllOfAPool(t *testing.T) {
+	pool, all := Pool{Size: 20_000, Quota: 12_000}, 0
+	held := make([]int, 40)
+	for user := 0; pool.Allows(1, held[user], all); user = (user + 1) % len(held) {
+		held[user]++
+		all++
+	}
+	if all < 19_600 {
+		t.Errorf("forty users got only %d", all)
+	}
+}
