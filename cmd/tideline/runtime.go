@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -19,12 +20,14 @@ func tuneRuntime(log *slog.Logger) {
 		runtime.GOMAXPROCS(enoughProcessors)
 	}
 	heap.PreferHugePages(1 << 30)
-	if os.Getenv("GOGC") == "" {
-		heap.FollowLoad()
-	}
 	// The rest of a container's memory is for the program's code, the kernel's socket buffers and the watchdog.
 	const heapShare = 0.8
 	if _, err := memlimit.Set(memlimit.WithRatio(heapShare)); err != nil {
 		log.Debug("found no container's limit on memory", "error", err)
 	}
+	policy := heap.Policy{Ceiling: heap.UsualCeiling, Limit: debug.SetMemoryLimit(-1), KeepGOGC: os.Getenv("GOGC") != ""}
+	if os.Getenv("GOMEMLIMIT") != "" {
+		policy.Ceiling = max(policy.Ceiling, policy.Limit)
+	}
+	heap.FollowLoad(policy)
 }

@@ -2,12 +2,14 @@ package host
 
 import (
 	"tideline/internal/config"
+	"tideline/internal/host/heap"
 	"tideline/internal/transport/session"
 )
 
 // sessionLimits applies the configured quotas. The limits for all users together keep their ratios to those for one.
 func sessionLimits(quotas config.Quotas) session.Limits {
 	limits := session.DefaultLimits()
+	limits.Short = heap.Short
 	if quotas.OpenReads > 0 {
 		limits.UserReads = quotas.OpenReads
 	}

@@ -176,12 +176,14 @@ func (u *Upkeep) evict() {
 	if u.now >= u.aging.periodEndsAt {
 		u.aging = aging{old: u.aging.young, young: u.settled(), periodEndsAt: u.now + period}
 	}
-	needed := min(u.Node.Needed(), u.aging.old)
+	needed := min(u.Node.Needed(), u.settled())
 	if u.sending != nil {
 		needed = min(needed, u.sending.mark.End)
 	}
 	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
-	log.Evict(min(u.settled(), needed), u.config.CacheBytes)
+	log.Evict(min(needed, u.aging.old), u.config.CacheBytes)
+	log.Evict(needed, CacheStretch*u.config.CacheBytes)
+	// A large state is slow to send, so only a node that needs them keeps more.
 	log.Evict(u.settled(), CacheStretch*u.config.CacheBytes+4*stateBytes)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 )
 
@@ -29,11 +30,19 @@ const (
 // hold charges the visit for memory until it ends.
 func (v *visit) hold(size int) error {
 	charge := max(v.held+size-freeBytes, 0) - max(v.held-freeBytes, 0)
-	if charge > 0 && !v.share.memory.take(charge) {
+	if charge > 0 && (v.mustYield(charge) || !v.share.memory.take(charge)) {
 		return refuse(wire.Busy, "too many large requests are in progress")
 	}
 	v.held += size
 	return nil
+}
+
+// mustYield reports whether the process is too short of memory for more of the user's large requests. One alone may
+// still be of any size.
+func (v *visit) mustYield(charge int) bool {
+	held := v.share.memory.amount()
+	alone := held == max(v.held-freeBytes, 0)
+	return v.Hub.IsShort() && !alone && held+charge > v.share.memory.pool.Quota/session.ShortDivisor
 }
 
 func (v *visit) releaseMemory() {

@@ -74,6 +74,12 @@ func (h *holding) take(more int) bool {
 	return true
 }
 
+func (h *holding) amount() int {
+	h.of.mutex.Lock()
+	defer h.of.mutex.Unlock()
+	return h.held
+}
+
 func (h *holding) release(amount int) {
 	h.of.mutex.Lock()
 	defer h.of.mutex.Unlock()

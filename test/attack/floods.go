@@ -185,7 +185,7 @@ func manyCommits(t *target) {
 // allAtOnce draws on every quota together. Each of a crowd of connections first makes TLS grow its buffers.
 func allAtOnce(t *target) {
 	*leaderOnly = true
-	refused := kafkaBytes(produceOf("x", wire.NewBatch(wire.Record{Value: make([]byte, 60<<10)})))
+	refused := kafkaBytes(produceOf("x", wire.NewBatch(wire.Record{Value: make([]byte, *crowdBytes)})))
 	var crowd sync.WaitGroup
 	for range 8 {
 		crowd.Go(func() {

@@ -43,6 +43,7 @@ var (
 	width      = flag.Int("width", mostBatches, "how many streams a wide append has")
 	valueBytes = flag.Int("value", 5, "the size of the bystander's entries")
 	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native door, so that it is busier than its followers")
+	crowdBytes = flag.Int("crowd-bytes", 60<<10, "the size of the request that each of all-at-once's idle connections has sent")
 	backlogMB  = flag.Int("backlog", 20, "how many megabytes many-reads has to replay")
 )
 
@@ -153,6 +154,9 @@ func (t *target) watch(bystander *client.Client, length time.Duration) string {
 		if t.committer != nil {
 			topic := kmsg.OffsetCommitRequestTopic{Topic: "b", Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}
 			t.ask(t.committer, &kmsg.OffsetCommitRequest{Version: 2, Group: "b", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{topic}})
+		}
+		if wait := time.Since(began); wait > time.Second/2 {
+			log.Printf("the bystander waited %v, with %v to go", wait.Round(time.Millisecond), time.Until(end).Round(time.Second))
 		}
 		waits = append(waits, time.Since(began).Round(time.Millisecond))
 	}

@@ -148,8 +148,6 @@ func (f *file) write(offset int64, parts store.Parts) error {
 func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
 	skip := int(offset % wire.BlockBytes)
 	at := offset - int64(skip)
-	buffer := borrow(skip + min(length, largeBytes))
-	defer buffer.giveBack()
 	var data []byte
 	if length > steps.leastBytes { // It takes many reads, and growing would copy it several times.
 		if info, err := f.handle.Stat(); err == nil {
@@ -157,20 +155,24 @@ func (f *file) read(offset int64, length int, steps stride) ([]byte, error) {
 		}
 	}
 	for len(data) < length {
-		blocks := buffer.bytes[:min(len(buffer.bytes), wire.WholeBlocks(skip+min(length-len(data), steps.next())))]
+		size := min(largeBytes, wire.WholeBlocks(skip+min(length-len(data), steps.next())))
 		var count int
-		// File.ReadAt would follow a short read with another, at an offset that direct I/O may reject.
-		err := steps.lane.passRead(len(blocks), func() error {
-			return f.control("read", func(descriptor int) (err error) {
+		err := steps.lane.passRead(size, func() error {
+			buffer := borrow(size) // Only now, since many reads may be waiting for their turns.
+			defer buffer.giveBack()
+			blocks := buffer.bytes[:size]
+			// File.ReadAt would follow a short read with another, at an offset that direct I/O may reject.
+			err := f.control("read", func(descriptor int) (err error) {
 				count, err = syscall.Pread(descriptor, blocks, at)
 				return err
 			})
+			if err == nil && count > skip {
+				data = append(data, blocks[skip:skip+min(count-skip, length-len(data))]...)
+			}
+			return err
 		})
 		if err != nil {
 			return nil, err
-		}
-		if count > skip {
-			data = append(data, blocks[skip:skip+min(count-skip, length-len(data))]...)
 		}
 		if count == 0 || count%wire.BlockBytes != 0 {
 			break

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
@@ -12,19 +13,58 @@ const (
 	// busyBytes is how large the heap may grow between collections, unless leastGrowth needs more. With the stacks and the
 	// runtime's own tables, that keeps a replica at Harrowgate's load under 1 GiB.
 	busyBytes = 750 << 20
+	// UsualCeiling is for all of Go's memory. With the program's code, it keeps a replica under 1.5 GiB.
+	UsualCeiling = 1300 << 20
 )
 
-// FollowLoad sets Go's GOGC after each collection, so that a small heap may grow several times over and a large one by half.
-func FollowLoad() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(growthFor(live[0].Value.Uint64() + live[1].Value.Uint64()))
+// Policy is how much memory the process aims to use.
+type Policy struct {
+	// Ceiling is where the collector works harder rather than let memory grow. It gives way when nearly all of that is
+	// live, or a replica with a large state would collect without pause.
+	Ceiling int64
+	// Limit is a container's or an operator's, and never gives way.
+	Limit int64
+	// KeepGOGC leaves that as the operator has set it.
+	KeepGOGC bool
+}
+
+var short atomic.Bool
+
+// Short reports whether so much is live that the users who hold most must make do with less. Each quota bounds one
+// thing, and this bounds their sum.
+func Short() bool { return short.Load() }
+
+// FollowLoad tunes the collector after each collection. A small heap may grow several times over, and a large one by
+// half, but not beyond the ceiling.
+func FollowLoad(policy Policy) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	metrics.Read(samples)
+	live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	if !policy.KeepGOGC {
+		debug.SetGCPercent(growthFor(live + scanned))
+	}
+	needed := int64(live + stacks)
+	debug.SetMemoryLimit(policy.limitFor(needed))
+	short.Store(policy.isShort(needed, Short()))
 	// The cleanup runs once the next collection has found this garbage. An object with a pointer is never batched with others.
-	runtime.AddCleanup(new(*byte), func(struct{}) { FollowLoad() }, struct{}{})
+	runtime.AddCleanup(new(*byte), FollowLoad, policy)
 }
 
 // growthFor is the percentage by which the heap may grow before the next collection.
 func growthFor(liveBytes uint64) int {
 	toBusy := int(100*busyBytes/max(liveBytes, 1<<20)) - 100
 	return min(max(toBusy, leastGrowth), mostGrowth)
+}
+
+// limitFor always leaves room for some garbage, besides the runtime's own tables.
+func (p Policy) limitFor(needed int64) int64 { return min(max(p.Ceiling, needed+needed/4), p.Limit) }
+
+// isShort ends well below where it begins, since the quotas that it restores are soon used.
+func (p Policy) isShort(needed int64, wasShort bool) bool {
+	if wasShort {
+		return needed > p.Ceiling/100*45
+	}
+	return needed > p.Ceiling/100*55
 }

@@ -45,7 +45,13 @@ type Limits struct {
 	UserReads int
 	// UserWorkers is how many of a user's sessions may be in Work at once.
 	UserWorkers int
+	// Short reports whether the whole process is short of memory. UserUnanswered and UserUnsent are then divided by
+	// ShortDivisor. It may be nil.
+	Short func() bool
 }
+
+// ShortDivisor divides a user's quotas on memory while the process is short of it.
+const ShortDivisor = 4
 
 // DefaultLimits slow clients down well before the replica's own queue would refuse them as busy.
 func DefaultLimits() Limits {
@@ -143,8 +149,14 @@ func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
 	return session
 }
 
+// IsShort reports whether the process is short of memory.
+func (h *Hub) IsShort() bool { return h != nil && h.limits.Short != nil && h.limits.Short() }
+
 // share is what one user may hold of something, of which all users together hold total.
 func (h *Hub) share(forOne, forAll int, total *atomic.Int64) int {
+	if h.IsShort() {
+		forOne /= ShortDivisor
+	}
 	if total.Load() <= int64(forAll) {
 		return forOne
 	}
