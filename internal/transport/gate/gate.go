@@ -126,6 +126,7 @@ type connection struct {
 	source   *source
 	admitted bool
 	user     string
+	buffered int // What the user is charged for TLS's buffer. Only the reader changes it.
 	timer    *time.Timer
 	unused   int // How many checks in a row have found it so.
 }
@@ -143,6 +144,11 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.Close()
 		return 0, errKeyUpdates
 	}
+	if !stranger && !c.chargeForBuffer() {
+		Complain(c, fmt.Errorf("user %q has too many connections that have sent much: close some, or raise quotas.connections", c.user))
+		c.Close()
+		return 0, errBuffers
+	}
 	if stranger {
 		buffer = buffer[:min(len(buffer), strangerBytes-c.heard)]
 	}
@@ -159,6 +165,24 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// chargeForBuffer reports false if TLS has enlarged its buffer, and the user has no room for that.
+func (c *connection) chargeForBuffer() bool {
+	size := c.secured.bufferBytes()
+	if size <= c.buffered {
+		return true
+	}
+	c.gate.mutex.Lock()
+	defer c.gate.mutex.Unlock()
+	if !c.admitted {
+		return true // It has been closed, which the read will find.
+	}
+	if !c.gate.Users.holdBuffer(c.user, size-c.buffered) {
+		return false
+	}
+	c.buffered = size
+	return true
 }
 
 func (c *connection) Write(data []byte) (int, error) {
@@ -190,7 +214,7 @@ func (c *connection) Close() error {
 	if c.admitted {
 		g.admitted--
 		g.byUser[c.user]--
-		g.Users.release(c.user)
+		g.Users.release(c.user, c.buffered)
 	}
 	c.admitted = false
 	c.timer.Stop()

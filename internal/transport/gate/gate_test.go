@@ -130,3 +130,5 @@ func TestTwoUsersCannotTakeAllConnections(t *testing.T) {
 		expect(t, admits("alice") && admits("alice"), "two users leave some of "+name)
 	}
 }
+
+func (*pipes) Addr() net.Addr { return nil }

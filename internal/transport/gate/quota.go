@@ -7,21 +7,29 @@ import (
 	"tideline/internal/fair"
 )
 
-// UserQuota bounds each user's connections at all the gates that share it. A connection holds stacks and TLS buffers
-// that nothing else is charged for, so a quota for each port alone would let one user hold three times as much.
+// UserQuota bounds each user's connections at all the gates that share it. A connection holds stacks that nothing else
+// is charged for, so a quota for each port alone would let one user hold three times as much.
+//
+// It also bounds their TLS buffers. One grows to about 40 KiB with the first large request, and never shrinks.
 type UserQuota struct {
 	// Total, unless it is 0, bounds the connections of everyone together. Set it before the first.
-	Total int
-	limit int
+	Total       int
+	limit       int
+	bufferLimit int
 
-	mutex sync.Mutex
-	all   int
-	held  map[string]int
+	mutex    sync.Mutex
+	all      int
+	held     map[string]int
+	buffered map[string]int
 }
 
 // NewUserQuota allows each user this many connections.
 func NewUserQuota(limit int) *UserQuota {
-	return &UserQuota{limit: limit, held: make(map[string]int)}
+	const leastBufferLimit, bufferBytesEach = 160 << 20, 12 << 10
+	return &UserQuota{
+		limit: limit, bufferLimit: max(leastBufferLimit, limit*bufferBytesEach),
+		held: make(map[string]int), buffered: make(map[string]int),
+	}
 }
 
 func (q *UserQuota) take(user string) error {
@@ -45,7 +53,20 @@ func (q *UserQuota) take(user string) error {
 	return nil
 }
 
-func (q *UserQuota) release(user string) {
+func (q *UserQuota) holdBuffer(user string, bytes int) bool {
+	if q == nil {
+		return true
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if user != "" && q.buffered[user]+bytes > q.bufferLimit {
+		return false
+	}
+	q.buffered[user] += bytes
+	return true
+}
+
+func (q *UserQuota) release(user string, bufferBytes int) {
 	if q == nil {
 		return
 	}
@@ -53,4 +74,5 @@ func (q *UserQuota) release(user string) {
 	defer q.mutex.Unlock()
 	q.all--
 	q.held[user]--
+	q.buffered[user] -= bufferBytes
 }

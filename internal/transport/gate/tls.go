@@ -18,16 +18,20 @@ const (
 	// Stock clients do so after many gigabytes, if ever.
 	freeKeyUpdates = 16
 	keyUpdateEvery = time.Minute
+	// freeBufferBytes is what the handshake and small requests make TLS's buffer for records grow to.
+	freeBufferBytes = 6 << 10
 )
 
 var (
 	errLateHandshake = errors.New("it sent a TLS handshake message after the handshake")
 	errKeyUpdates    = errors.New("it asked for new TLS keys too often")
+	errBuffers       = errors.New("its user's TLS buffers hold all the memory that they may")
 )
 
 // tlsWatch is used only from within the TLS connection's own reads and writes, which hold the locks of these fields.
 type tlsWatch struct {
 	gathered, consumed reflect.Value // The buffer of handshake messages, and how much of it has been read.
+	records            reflect.Value // The buffer of records that are arriving.
 	in, out            keyWatch
 }
 
@@ -48,10 +52,11 @@ func watchTLS(secured *tls.Conn) *tlsWatch {
 	fields := reflect.ValueOf(secured).Elem()
 	w := &tlsWatch{
 		gathered: field(field(fields, "hand"), "buf"), consumed: field(field(fields, "hand"), "off"),
-		in:  keyWatch{secret: field(field(fields, "in"), "trafficSecret")},
-		out: keyWatch{secret: field(field(fields, "out"), "trafficSecret")},
+		records: field(field(fields, "rawInput"), "buf"),
+		in:      keyWatch{secret: field(field(fields, "in"), "trafficSecret")},
+		out:     keyWatch{secret: field(field(fields, "out"), "trafficSecret")},
 	}
-	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() ||
+	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() || w.records.Kind() != reflect.Slice ||
 		w.in.secret.Kind() != reflect.Slice || w.out.secret.Kind() != reflect.Slice {
 		return nil
 	}
@@ -61,6 +66,14 @@ func watchTLS(secured *tls.Conn) *tlsWatch {
 // hoards reports whether TLS, which is asking for more bytes, holds a part of a large handshake message.
 func (w *tlsWatch) hoards() bool {
 	return w != nil && w.gathered.Len()-int(w.consumed.Int()) > lateHandshakeBytes
+}
+
+// bufferBytes is how much TLS holds for arriving records, beyond what every connection needs.
+func (w *tlsWatch) bufferBytes() int {
+	if w == nil {
+		return 0
+	}
+	return max(w.records.Cap()-freeBufferBytes, 0)
 }
 
 // churnsWriteKeys is called before each write. The answer to a request for new keys is a write, so it sees every one.

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"io"
+	"log/slog"
 	"math/big"
 	"net"
 	"reflect"
@@ -31,17 +32,19 @@ type forger struct {
 }
 
 // startForger also returns how many bytes of data the server has read by the time that the connection ends.
-func startForger(t *testing.T) (*forger, <-chan int64) {
+func startForger(t *testing.T) (*forger, <-chan int64) { return startForgerAs(t, "", nil) }
+
+func startForgerAs(t *testing.T, user string, quota *UserQuota) (*forger, <-chan int64) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, public, private)
 	settings := &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}}
-	server, client := start(Options{Connections: 1, TLS: settings})()
+	server, client := start(Options{Connections: 1, TLS: settings, Users: quota, Log: slog.New(slog.DiscardHandler)})()
 	t.Cleanup(func() { client.Close() })
 	read := make(chan int64, 1)
 	go func() {
 		server.(*tls.Conn).Handshake()
-		Admit(server)
+		AdmitUser(server, user)
 		count, _ := io.Copy(io.Discard, server)
 		Close(server)
 		read <- count
@@ -128,4 +131,24 @@ func TestTheFirstKeyIsNoChange(t *testing.T) {
 			t.Errorf("after %d changes, churns is %t", updates, churns)
 		}
 	}
+}
+
+func TestAUsersTLSBuffersAreBoundedAndGivenBack(t *testing.T) {
+	quota := NewUserQuota(100)
+	quota.bufferLimit = 100 << 10
+	sends := func(user string, bytes int) bool {
+		f, _ := startForgerAs(t, user, quota)
+		return f.send(dataRecord, make([]byte, bytes)) == nil && f.send(dataRecord, []byte{0}) == nil
+	}
+	const large = 16 << 10
+	first, ended := startForgerAs(t, "mallory", quota)
+	first.send(dataRecord, make([]byte, large))
+	for count := 0; sends("mallory", large); count++ {
+		expect(t, count < 10, "a user cannot enlarge the buffers of all its connections")
+	}
+	expect(t, sends("mallory", 100), "its small requests still pass")
+	expect(t, sends("alice", large), "another user's large ones do")
+	first.Close()
+	<-ended
+	expect(t, sends("mallory", large), "a closed connection's buffer is given back")
 }
