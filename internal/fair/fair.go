@@ -8,7 +8,7 @@ package fair
 // Pool is an amount that users share.
 type Pool struct {
 	Size  int
-	Quota int // What one user may hold if nobody else holds any.
+	Quota int // What one user may hold while others hold little.
 }
 
 // Allows reports whether a user may take more, given what it holds and what all users hold together.
@@ -16,6 +16,9 @@ func (p Pool) Allows(more, held, heldByAll int) bool {
 	wanted, left := held+more, p.Size-heldByAll-more
 	if left < 0 || wanted > p.Quota {
 		return false
+	}
+	if left >= (p.Size-p.Quota+1)/2 {
+		return true // The pool is not crowded, so a few others take nothing from this user's quota.
 	}
 	// The last one is for a user that has none.
 	return wanted == 1 || int64(wanted)*int64(p.Size-p.Quota) <= int64(left)*int64(p.Quota)

@@ -72,7 +72,7 @@ func main() {
 	relays := flag.Int("relays", 0, "how many relays to start")
 	length := flag.Duration("for", 10*time.Second, "how long to attack")
 	viaRelay := flag.Bool("via-relay", false, "let the bystander reach only the relays")
-	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile")
+	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile, of the attack's last seconds")
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")
 	showLogs := flag.Bool("logs", false, "print the nodes' logs")
 	flag.Parse()
@@ -111,7 +111,7 @@ func main() {
 	t.ctx = ctx
 	go attack(t)
 	if *cpuProfile != "" {
-		go t.saveProfile("profile?seconds=5", *cpuProfile)
+		time.AfterFunc(*length-6*time.Second, func() { t.saveProfile("profile?seconds=5", *cpuProfile) })
 	}
 	attacked := t.watch(bystander, *length)
 	if *heapProfile != "" {
