@@ -10,7 +10,7 @@
 //   - Large writes may cause only a few milliseconds, whenever there are small ones that would wait behind them.
 //
 // A huge write is larger than the usual window, and would close it to everybody for as long as it took. So it counts only
-// against other huge writes.
+// against other huge writes. Beside small ones they go one at a time, since their own latency passes for that of a long path.
 //
 // Each limit follows the path, as FAST TCP's window does. It moves toward the size at which latency would be as wanted,
 // if the path kept its rate. So a long path gets a large window, and a slow link a small one.
@@ -83,6 +83,9 @@ func (w *Window) smallest() int { return max(w.usual/8, 1) }
 // Admits reports whether there is room for a write of this size. It may be larger than the room.
 func (w *Window) Admits(bytes int) bool {
 	delaysSmallWrites := !w.IsSmall(bytes) && w.lastSentAt-w.lastSmallAt < smallWriteMemory
+	if delaysSmallWrites && w.IsHuge(bytes) && w.hugeInFlight > 0 {
+		return false
+	}
 	uncounted := w.hugeInFlight
 	if w.IsHuge(bytes) {
 		uncounted = 0

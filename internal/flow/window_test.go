@@ -116,3 +116,19 @@ func TestAHugeWriteClosesTheWindowOnlyToOthersOfItsSize(t *testing.T) {
 		t.Errorf("it admits a small write: %t, a large one: %t, a huge one: %t", w.Admits(100), w.Admits(write), w.Admits(5*usual))
 	}
 }
+
+// The time that a huge write takes looks like a long path, for which the window would open.
+func TestHugeWritesGoOneAtATimeBesideSmallOnes(t *testing.T) {
+	w, now := NewWindow(usual, most), time.Second
+	for range 50 {
+		small, huge := send(&w, now, 100), send(&w, now, 4*usual)
+		if w.Admits(4 * usual) {
+			t.Fatal("a second huge write was admitted")
+		}
+		now += 200 * time.Millisecond
+		for _, flight := range []Flight{small, huge} {
+			w.Release(flight)
+			w.Measure(now, flight)
+		}
+	}
+}

@@ -68,15 +68,22 @@ func (v *visit) appendRaw() error {
 	if err := v.hold(bodyCopies * lines * len(orZero(key))); err != nil {
 		return err
 	}
-	request.Entries = make([]record, 0, lines)
-	for line := range bytes.Lines(body) {
-		add(bytes.TrimSuffix(line, []byte("\n")))
-	}
+	v.work(func() error {
+		request.Entries = make([]record, 0, lines)
+		for line := range bytes.Lines(body) {
+			add(bytes.TrimSuffix(line, []byte("\n")))
+		}
+		return nil
+	})
 	return v.save(&request)
 }
 
 func (v *visit) save(request *appendRequest) error {
-	message, err := request.encode()
+	var message *wire.AppendRequest
+	err := v.work(func() (err error) {
+		message, err = request.encode()
+		return err
+	})
 	if err != nil {
 		return err
 	}

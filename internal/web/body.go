@@ -25,12 +25,17 @@ const (
 	freeBytes    = 64 << 10
 	bodyCopies   = 4
 	bytesPerItem = 512
+
+	// refusalPause delays the refusal of a request for want of memory. Its body has been read for nothing, and a client that
+	// sends it again at once would otherwise keep a processor and the collector busy for each of its connections.
+	refusalPause = 250 * time.Millisecond
 )
 
 // hold charges the visit for memory until it ends.
 func (v *visit) hold(size int) error {
 	charge := max(v.held+size-freeBytes, 0) - max(v.held-freeBytes, 0)
 	if charge > 0 && (v.mustYield(charge) || !v.share.memory.take(charge)) {
+		v.pause = refusalPause
 		return refuse(wire.Busy, "too many large requests are in progress")
 	}
 	v.held += size
@@ -45,10 +50,20 @@ func (v *visit) mustYield(charge int) bool {
 	return v.Hub.IsShort() && !alone && held+charge > v.share.memory.pool.Quota/session.ShortDivisor
 }
 
+// work runs a step that takes time in proportion to the body. For a large one it waits for one of the user's workers.
+func (v *visit) work(step func() error) (err error) {
+	if v.held <= freeBytes {
+		return step()
+	}
+	v.Hub.Work(v.user, func() { err = step() })
+	return err
+}
+
 func (v *visit) releaseMemory() {
 	if charged := v.held - freeBytes; charged > 0 {
 		v.share.memory.release(charged)
 	}
+	v.held = 0
 }
 
 // body takes memory only as bytes arrive, so a client that promises much and sends nothing costs little.
@@ -93,6 +108,10 @@ func (v *visit) decodeBody(into any) error {
 	if err != nil {
 		return err
 	}
+	return v.work(func() error { return v.decode(data, into) })
+}
+
+func (v *visit) decode(data []byte, into any) error {
 	values, wellFormed := survey(data)
 	if !wellFormed || !utf8.Valid(data) {
 		return refuse(wire.Invalid, "the body is not valid Unicode: send bytes that are not text as value_base64")

@@ -161,7 +161,12 @@ func (v *visit) handle(route route) error {
 			maxVisits, userVisits)
 	}
 	defer v.share.visits.release(1)
-	return route.handle(v)
+	err := route.handle(v)
+	if v.pause > 0 {
+		v.releaseMemory()
+		time.Sleep(v.pause)
+	}
+	return err
 }
 
 func (v *visit) describe() error { return v.send(http.StatusOK, "application/yaml", description) }

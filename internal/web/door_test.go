@@ -45,7 +45,7 @@ func TestTheDescriptionListsExactlyTheRoutes(t *testing.T) {
 
 // This door has no replica, so a request that got as far as a session would panic.
 func TestLargeBodiesShareBoundedMemoryAndGiveItBack(t *testing.T) {
-	d := newDoor(Options{Hosts: testHosts, Monitor: monitor.New()})
+	d := newDoor(Options{Hosts: testHosts, Monitor: monitor.New(), Hub: startStandIn(t.Context())})
 	post := func(bytes int) int {
 		response, body := httptest.NewRecorder(), strings.NewReader(strings.Repeat("x", bytes))
 		request := httptest.NewRequest("POST", "/v1/append", body)

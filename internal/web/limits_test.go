@@ -8,12 +8,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tideline/internal/monitor"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
+	"tideline/internal/transport/session"
 	"tideline/internal/wire"
 	"tideline/internal/wiretest"
 )
@@ -36,7 +39,7 @@ func TestHealthChecksAndMetricsAnswerWhenTheDoorIsFull(t *testing.T) {
 }
 
 func TestOneUserCannotTakeAllOfTheDoor(t *testing.T) {
-	d := newDoor(Options{})
+	d := newDoor(Options{Hub: startStandIn(t.Context())})
 	as := func(user string) *visit {
 		v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
 		v.user = &security.User{Name: user}
@@ -182,4 +185,52 @@ func TestABodyHasTimeForAsLongAsItComesSteadily(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hubWith is a hub with no replica behind it.
+func hubWith(change func(*session.Limits)) *session.Hub {
+	limits := session.DefaultLimits()
+	change(&limits)
+	return session.NewHub(limits, session.NewInbox(queue.NewBell()))
+}
+
+func TestALargeBodyWaitsForOneOfItsUsersWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := hubWith(func(limits *session.Limits) { limits.UserWorkers = 1 })
+		handler := NewHandler(Options{Hub: hub, Monitor: monitor.New()})
+		go hub.Work(security.Anyone, func() { time.Sleep(time.Minute) })
+		synctest.Wait()
+		for _, bytes := range []int{100, 1 << 20} {
+			began, body := time.Now(), strings.NewReader(strings.Repeat("x", bytes))
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", "http://localhost/v1/append", body))
+			if waited := time.Since(began) > 0; waited != (bytes > freeBytes) {
+				t.Errorf("a body of %d bytes waited %v", bytes, time.Since(began))
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestWhileMemoryIsShortAUserMayHoldLessAndIsRefusedSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		short := false
+		d := newDoor(Options{Hub: hubWith(func(limits *session.Limits) { limits.Short = func() bool { return short } })})
+		holding := func(bytes int, meanwhile func()) error {
+			v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("GET", "/", nil))
+			v.user = &security.User{Name: "mallory"}
+			defer v.releaseMemory()
+			return v.handle(route{openTo: users, handle: func(v *visit) error {
+				defer meanwhile()
+				return v.hold(bytes)
+			}})
+		}
+		for _, short = range []bool{false, true} {
+			began := time.Now()
+			var second error
+			first := holding(userMemoryBytes/2, func() { second = holding(1<<20, func() {}) })
+			if first != nil || (second != nil) != short || (time.Since(began) == refusalPause) != short {
+				t.Errorf("short %t: a lone request got %v, and a second %v after %v", short, first, second, time.Since(began))
+			}
+		}
+	})
 }

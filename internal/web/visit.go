@@ -40,8 +40,9 @@ type visit struct {
 
 	expected wire.ClusterID // The history that the client has seen, or 0.
 	timeout  time.Duration
-	share    *share // Set once the user is known.
-	held     int    // Of the door's memory.
+	share    *share        // Set once the user is known.
+	held     int           // Of the door's memory.
+	pause    time.Duration // Before its refusal is sent.
 
 	session  *session.Session // The latest that is open, or nil.
 	expanded int              // What that is charged for the batch in hand.

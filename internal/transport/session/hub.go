@@ -124,15 +124,32 @@ func (h *Hub) OpenInternal(part string) *Session {
 	return h.open(accountKey{name: part, internal: true}, security.Anyone, func() {})
 }
 
-func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// accountOf needs the mutex.
+func (h *Hub) accountOf(key accountKey) *account {
 	payer := h.accounts[key]
 	if payer == nil {
 		payer = h.newAccount()
 		payer.internal = key.internal
 		h.accounts[key] = payer
 	}
+	return payer
+}
+
+// Work runs a step on one of a user's workers, for a door that decodes a request before it has a session. The step must
+// not wait for a client.
+func (h *Hub) Work(user *security.User, step func()) {
+	h.mutex.Lock()
+	workers := h.accountOf(accountKey{name: user.Name}).workers
+	h.mutex.Unlock()
+	workers <- struct{}{}
+	defer func() { <-workers }()
+	step()
+}
+
+func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	payer := h.accountOf(key)
 	h.last++
 	session := &Session{
 		hub: h, account: payer, connection: h.last, user: user, onEnd: onEnd,
@@ -150,7 +167,7 @@ func (h *Hub) open(key accountKey, user *security.User, onEnd func()) *Session {
 }
 
 // IsShort reports whether the process is short of memory.
-func (h *Hub) IsShort() bool { return h != nil && h.limits.Short != nil && h.limits.Short() }
+func (h *Hub) IsShort() bool { return h.limits.Short != nil && h.limits.Short() }
 
 // share is what one user may hold of something, of which all users together hold total.
 func (h *Hub) share(forOne, forAll int, total *atomic.Int64) int {
