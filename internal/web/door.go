@@ -162,7 +162,7 @@ func (v *visit) handle(route route) error {
 	}
 	defer v.share.visits.release(1)
 	err := route.handle(v)
-	if v.pause > 0 {
+	if err != nil && v.pause > 0 {
 		v.releaseMemory()
 		time.Sleep(v.pause)
 	}

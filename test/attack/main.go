@@ -76,6 +76,10 @@ func main() {
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")
 	showLogs := flag.Bool("logs", false, "print the nodes' logs")
 	flag.Parse()
+	if flag.Arg(0) == standByCommand {
+		standBy(flag.Args()[1:], *length)
+		return
+	}
 	attack, known := attacks[flag.Arg(0)]
 	if !known {
 		log.Fatal("name one of ", slices.Sorted(maps.Keys(attacks)))
@@ -109,17 +113,20 @@ func main() {
 
 	ctx, stop := context.WithCancel(context.Background())
 	t.ctx = ctx
+	apart := t.startStandingBy(dir, bob, *length)
 	go attack(t)
 	if *cpuProfile != "" {
 		time.AfterFunc(*length-6*time.Second, func() { t.saveProfile("profile?seconds=5", *cpuProfile) })
 	}
 	attacked := t.watch(bystander, *length)
+	waitedApart := apart()
 	if *heapProfile != "" {
 		t.saveProfile("heap?gc=1", *heapProfile)
 	}
 	stop()
 	t.mutex.Lock()
 	fmt.Printf("%s, %d relays\n  control:  %s\n  attacked: %s\n  mallory:  %v\n", flag.Arg(0), *relays, control, attacked, t.replies)
+	fmt.Printf("  apart:    %s\n", waitedApart)
 	for _, node := range cluster.Everyone() {
 		if *showLogs {
 			fmt.Printf("%v:\n%s", node, node.Log())
@@ -154,9 +161,6 @@ func (t *target) watch(bystander *client.Client, length time.Duration) string {
 		if t.committer != nil {
 			topic := kmsg.OffsetCommitRequestTopic{Topic: "b", Partitions: make([]kmsg.OffsetCommitRequestTopicPartition, 1)}
 			t.ask(t.committer, &kmsg.OffsetCommitRequest{Version: 2, Group: "b", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{topic}})
-		}
-		if wait := time.Since(began); wait > time.Second/2 {
-			log.Printf("the bystander waited %v, with %v to go", wait.Round(time.Millisecond), time.Until(end).Round(time.Second))
 		}
 		waits = append(waits, time.Since(began).Round(time.Millisecond))
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/config"
+	"tideline/internal/local/localtest"
 	"tideline/internal/transport/socket"
 	"tideline/internal/wire"
 )
@@ -120,5 +122,19 @@ func TestHealthChecksAnswerAUserWhoHasNoConnectionLeft(t *testing.T) {
 	c.eventually("alice has her one connection", func() bool { return c.enter(v) != nil })
 	for line, want := range map[string]int{"GET /healthz": 200, "GET /metrics": 200, "GET /v1/status": 503} {
 		c.answers(c.browser(c.Admin().TLS), "alice", c.passwords["alice"], line, want)
+	}
+}
+
+// The whole attack is in test/attack, and too large for every check. This is the part of its cure that only a process has.
+func TestAReplicaKeepsItsMemoryUnderACeilingByDefault(t *testing.T) {
+	c := startCluster(t)
+	request := localtest.Get(http.NewRequest("GET", "https://"+c.leader().Config.HTTP+"/metrics", nil))(t)
+	request.SetBasicAuth(c.Admin().User, c.Admin().Password)
+	response := localtest.Get(c.browser(c.Admin().TLS).Do(request))(t)
+	defer response.Body.Close()
+	_, sample, _ := strings.Cut(string(localtest.Get(io.ReadAll(response.Body))(t)), "\ngo_gc_gomemlimit_bytes ")
+	var limit float64
+	if _, err := fmt.Sscan(sample, &limit); err != nil || limit > 1400<<20 {
+		t.Errorf("the collector's limit is %g bytes (%v)", limit, err)
 	}
 }

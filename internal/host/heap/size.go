@@ -59,7 +59,7 @@ func growthFor(liveBytes uint64) int {
 }
 
 // limitFor always leaves room for some garbage, besides the runtime's own tables.
-func (p Policy) limitFor(needed int64) int64 { return min(max(p.Ceiling, needed+needed/4), p.Limit) }
+func (p Policy) limitFor(needed int64) int64 { return min(max(p.Ceiling, needed+needed/5), p.Limit) }
 
 // isShort ends well below where it begins, since the quotas that it restores are soon used.
 func (p Policy) isShort(needed int64, wasShort bool) bool {

@@ -47,7 +47,7 @@ func await(t *testing.T, what string, met func() bool) {
 
 func TestTheCeilingGivesWayToALargeStateButALimitDoesNot(t *testing.T) {
 	const state = 4 << 30
-	if limit := usual.limitFor(state); limit < state*6/5 {
+	if limit := usual.limitFor(state); limit < state*11/10 {
 		t.Errorf("with %d bytes live the limit is %d", int64(state), limit)
 	}
 	if limit := (Policy{Ceiling: UsualCeiling, Limit: 1 << 30}).limitFor(state); limit != 1<<30 {

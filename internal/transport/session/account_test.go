@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/replica"
 	"tideline/internal/security"
+	"tideline/internal/transport/queue"
 	"tideline/internal/wire"
 )
 
@@ -164,4 +165,17 @@ func TestPendingRequestsAreFoundInAnyOrder(t *testing.T) {
 			t.Fatal("the wrong request was found for", id)
 		}
 	}
+}
+
+func TestWhileMemoryIsShortOnlyTheUserThatHoldsMuchIsHeldBack(t *testing.T) {
+	short, limits := false, DefaultLimits()
+	limits.Short = func() bool { return short }
+	hub := NewHub(limits, NewInbox(queue.NewBell()))
+	for range limits.UserUnanswered / 2 / listingBytes {
+		openAs(hub, "mallory").Submit(&wire.CatalogRequest{ID: 1, ListTopics: true})
+	}
+	expect(t, openAs(hub, "mallory").Admits(1<<20), "a user may go beyond half of its quota")
+	short = true
+	expect(t, !openAs(hub, "mallory").Admits(1<<20), "it may not while memory is short")
+	expect(t, openAs(hub, "alice").Admits(1<<20), "another user is not held back")
 }
