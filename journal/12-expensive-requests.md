@@ -20,4 +20,4 @@ for others.
 
 **Review.** The first reproducers were refused or harmless: a bystander waited at most 104 ms, and no replica passed 790 MB. The large group had
 30,000 offsets, since 200,000 are refused. In test/attack the bystander shares the attacker's process: under `many-commits` on three cores it waited 1
-to 3 s, while one in another process waited 61 ms. **Several floods at once still pass 1.5 GiB** ([S6](S6-quotas-add-up.md)).
+to 3 s, while one in another process waited 61 ms. Several floods at once passed 1.5 GiB, until their sum was bounded ([S6](S6-quotas-add-up.md)).

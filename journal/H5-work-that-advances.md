@@ -23,7 +23,7 @@ memory is in use (`TestASlowRequestHasTimeWhileMemoryIsAmple`). So a slow sender
 them, an append waited at the second for as long as it trickled. And with only the leader behind one, the client came back to it within a second or two, still
 patient, and stayed. Writes now leave two trickling routes before they wait, and a node that trickled is avoided for at least 8 s. The last two stories of
 `trickle.txt` show both, and two earlier ones have one more move. That costs a writer on a slow link of its own one more wasted try.
-The Kafka door now renews its 30 s as the native one does (`TestASlowProduceHasTimeWhileMemoryIsAmple`). The HTTP door does not, which the README says.
+The Kafka door now renews its 30 s as the native one does (`TestASlowProduceHasTimeWhileMemoryIsAmple`).
 
 ## Many streams from the archive
 
@@ -56,4 +56,16 @@ does not raise it. The same replica is now whole after 28 s and 138 MB. At 20 Mb
 
 **Cost.** After a spell of lateness, a source that has just died is waited for longer, up to 12.8 s once.
 
-**Not fixed.** A relay shuns a source that gives it no whole frame for two of its patiences, so at 10 Mbit/s one took 59 s over an append of 8 MB. It does finish.
+## A relay on a slow link, and a slow HTTP body
+
+**How it showed.** At 10 Mbit/s a relay took 59 s over an append of 8 MB. And the HTTP door gave a body 30 s, however steadily it came.
+
+**Cause.** A relay shunned a source that gave it no whole frame for two of its patiences. Each new source began the transfer again, beside the abandoned ones.
+
+**Fix.** The relay hears that a message is arriving. It leaves the first such source as promptly as before, since the slow link may be that source's. The second
+gets 16 times as long, and later ones 256 times, while bytes keep coming. An HTTP body gets 30 s for each 16 KiB. Strangers gain nothing: only a
+user's body is read, and the gate closes anyone else after 10 s.
+
+**Tests.** `TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance` and `TestABodyHasTimeForAsLongAsItComesSteadily`.
+
+**Cost.** One transfer is still wasted. A relay that meets two slow sources in a row stays with the second for up to 19 s. A user can keep a place at the HTTP door, within its share, by sending 550 bytes a second.

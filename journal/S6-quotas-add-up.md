@@ -1,17 +1,36 @@
-# S6: one user's quotas add up to more than 1.5 GiB (open)
+# S6: one user's quotas added up to more than 1.5 GiB (the memory is fixed, and the wait is open)
 
 2027-01-05
 
 **How it showed.** An independent review ran several of test/attack's floods at once, beside 8,800 connections of the same user:
-`go run ./test/attack -for 50s all-at-once`. A replica reached 2,426 MiB. The bystander's longest wait was 2.6 s, and 4.3 s in a similar
-run, with one election in each. Five replicas and the attacker shared three cores, so those waits may be the machine's.
+`go run ./test/attack -for 50s all-at-once`. A replica reached 2,426 MiB, and the bystander waited up to 4.3 s, on three cores.
 
-**Cause.** Each quota is kept, but nothing bounds their sum. A profile showed 1.2 GiB live: requests, frames and the disk's buffers, and 190 MiB
-of TLS buffers. Stacks come on top. The collector then lets the heap grow by half.
+**Cause.** Each quota was kept, but nothing bounded their sum, and the collector let the heap grow by half again. A profile showed 1.5 GiB live.
+Some of that was charged to nobody: TLS's buffers (up to 40 KiB on each connection), 4 MiB for each read that waited for the disk, and young frames,
+of which the cache kept more the larger the state was.
 
-**What was tried.** With `GOMEMLIMIT=1300MiB` the peak was 1,337 MiB. That was not made the default. Nearly all of it was live, so it is no
-bound, and a replica whose honest state is larger would collect without pause. The cure is one budget for a user that covers all three doors and
-the connections themselves. It was not attempted.
+**Fix.**
 
-**Test.** `TestOneUserCannotTakeAReplicaPastItsMemory` in test/attack, which is expected to fail. It needs a minute and 10 GB, so it runs only
-with `TIDELINE_ATTACK=1`, and otherwise `make test` lists it as not run.
+- The collector has a ceiling of 1,300 MiB. It gives way when nearly all is live, so a large honest state is not collected without pause.
+- While over 55% of that is live, each user has a quarter of its quotas on requests, replies and HTTP bodies.
+- A user's TLS buffers have a quota. A read borrows its buffer only in its turn. Only a node that needs them keeps frames beyond three times the cache.
+- For the wait: huge writes go one at a time beside small ones, large HTTP bodies are decoded on the user's workers, and their refusal for memory takes 250 ms.
+
+| `all-at-once`, three runs each on an idle machine of 32 cores | peak, MiB | the bystander's longest wait |
+| --- | --- | --- |
+| before | 2,652 to 2,786 | 0.76 to 1.79 s |
+| after | 1,336 to 1,355 | 0.76 to 0.94 s, and 0.80 to 0.99 s for one in its own process |
+
+**Tests.** Each check runs `TestAReplicaKeepsItsMemoryUnderACeilingByDefault`, `TestTheHeapsRoomFollowsWhatIsLive`, the two `TestWhileMemoryIsShort...`,
+`TestAUsersTLSBuffersAreBoundedAndGivenBack`, `TestHugeWritesGoOneAtATimeBesideSmallOnes` and `TestALargeBodyWaitsForOneOfItsUsersWorkers`. The whole attack,
+`TestOneUserCannotTakeAReplicaPastItsMemory`, needs a minute and 5 GB, so it runs only with `TIDELINE_ATTACK=1`.
+
+**Cost.** Near the ceiling the collector takes about a fifth of the processors. A replica whose honest state keeps 715 MiB live has the smaller quotas for good, unless
+`GOMEMLIMIT` is raised. Beside small writes, appends of over 2 MiB get one round trip each. A user can have only about 4,500 TLS connections on a node that have each sent much.
+
+**Still open: the wait.** With five replicas and the attacker on four busy cores it reached 1.7 s, and on 32 it has no margin. A small append waits while the
+leader decides one wide append (0.2 to 0.6 s under this load), and then while those 10 MB are committed. Small writes could pass during the first half of that
+decision, if its conditions and sequence number were checked again afterwards. That touches what is saved, and was not attempted.
+`TestOneUserCannotMakeAnotherWaitASecond` is expected to fail now and then.
+
+The ceiling is not a proof either. A follower that lags while the state is near its quota can make the leader keep four times that state in frames.

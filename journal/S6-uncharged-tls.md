@@ -15,3 +15,6 @@ times and once a minute. crypto/tls offers no way to ask, so the gate reads thre
 **Test.** `TestAUserCannotMakeTLSHoldAHandshakeMessage` and `TestAUserMayAskForNewKeysOnlyNowAndThen` in internal/transport/gate.
 
 **Cost.** A look at those fields in each read and write. If a release of Go renames them the check does nothing, and both tests fail.
+
+**Review.** An independent review found that the first key was counted as a change, and that changes which ask for no answer were not counted at all.
+The gate now watches the keys of both directions. See `TestChangesOfKeysAreCountedExactlyWhetherOrNotTheyAskForAnAnswer` and `TestTheFirstKeyIsNoChange`.

@@ -418,3 +418,9 @@ and says which. The checkers count those when they are released, or not at all. 
 It allowed 20 moves of 40 clients, reckoning with the old leader's own. But clients also leave the successor, by design, and either node may have far more than its fifth. A change in the timing of the start
 gave 21: one from the old leader, 17 from the successor and 3 from the rest. It now counts only the moves from the rest, and allows 8 where the old limit left them 12. In 30 seeds there were at most 4.
 If the leader loses the writes in its queue, as at a power cut, there are 44 or more.
+
+## The HTTP door's shares
+
+The door's two semaphores became counters, so `TestHealthChecksAndMetricsAnswerWhenTheDoorIsFull` and `TestLargeBodiesShareBoundedMemoryAndGiveItBack` fill the
+door by setting those. The latter and `TestOneUserCannotTakeAllOfTheDoor` give the door a hub, which it now asks about memory. No assertion changed.
+`TestTheHeapsRoomFollowsWhatIsLive` only gained assertions. `TestOneUserCannotTakeAReplicaPastItsMemory` lost its mark, and test/attack gained a second bystander.

@@ -11,18 +11,31 @@ import (
 	"tideline/internal/local/localtest"
 )
 
-func TestOneUserCannotTakeAReplicaPastItsMemory(t *testing.T) {
-	bug := knownbug.Sometimes(t, "S6")
+// attackAllAtOnce returns the line of the report that a pattern matches, and the number in its group.
+func attackAllAtOnce(t *testing.T, pattern string) (line string, number int) {
 	if os.Getenv("TIDELINE_ATTACK") == "" {
-		t.Skip("it needs a minute, 10 GB and 20,000 open files: set TIDELINE_ATTACK=1")
+		t.Skip("NOT RUN: it needs a minute, 5 GB and 20,000 open files: set TIDELINE_ATTACK=1")
 	}
 	output, err := exec.Command("go", "run", ".", "-binary", localtest.Binary(t), "-for", "50s", "all-at-once").CombinedOutput()
-	found := regexp.MustCompile(`attacked: .* peak (\d+) MiB`).FindSubmatch(output)
+	found := regexp.MustCompile(pattern).FindStringSubmatch(string(output))
 	if err != nil || found == nil {
 		t.Fatalf("the attack failed: %v\n%s", err, output)
 	}
+	t.Logf("%s", output)
+	number, _ = strconv.Atoi(found[1])
+	return found[0], number
+}
+
+func TestOneUserCannotTakeAReplicaPastItsMemory(t *testing.T) {
 	const mostMiB = 1536
-	if peak, _ := strconv.Atoi(string(found[1])); peak > mostMiB {
-		bug.Errorf("%s", found[0])
+	if line, peak := attackAllAtOnce(t, `attacked: .* peak (\d+) MiB`); peak > mostMiB {
+		t.Error(line)
+	}
+}
+
+func TestOneUserCannotMakeAnotherWaitASecond(t *testing.T) {
+	bug := knownbug.Sometimes(t, "S6")
+	if line, milliseconds := attackAllAtOnce(t, `apart: .* longest (\d+) ms`); milliseconds >= 1000 {
+		bug.Errorf("%s", line)
 	}
 }
