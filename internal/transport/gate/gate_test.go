@@ -127,7 +127,9 @@ func TestTwoUsersCannotTakeAllConnections(t *testing.T) {
 			for admits(greedy) {
 			}
 		}
-		expect(t, admits("alice") && admits("alice"), "two users leave some of "+name)
+		for range 5 {
+			expect(t, admits("alice"), "two users leave some of "+name)
+		}
 	}
 }
 
