@@ -36,8 +36,7 @@ It is about any protocol, and assumes only promise 5, and that a replica acts on
 4. 4 and 5 have heard nothing since before t in either run. 3 reads the same bytes and the same clock. Give all three the same random numbers and delays. By induction on their steps, they send the same messages in both runs.
 5. In B their disks are intact, so by u + 5 s they save a new client's y, at the index after their logs. So they do in A, where that index is x's.
 
-The anchor's lag falls under this only in part. A data disk that is rolled back by itself, to within the last 5 ms before a crash or 50 ms and a sync before a power cut, or the last second before the
-anchor's device hung, is no older than its anchor, and step 4 holds. But a protocol could avoid that by syncing the anchor after the log and before each acknowledgement. That is a second sync in series on every append, and it has not been built.
+A data disk that is rolled back by itself does not fall under this, however short the rollback: see [L23](L23-the-anchors-lag.md).
 
 ## Under strict recovery
 

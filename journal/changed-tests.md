@@ -424,3 +424,5 @@ If the leader loses the writes in its queue, as at a power cut, there are 44 or 
 The door's two semaphores became counters, so `TestHealthChecksAndMetricsAnswerWhenTheDoorIsFull` and `TestLargeBodiesShareBoundedMemoryAndGiveItBack` fill the
 door by setting those. The latter and `TestOneUserCannotTakeAllOfTheDoor` give the door a hub, which it now asks about memory. No assertion changed.
 `TestTheHeapsRoomFollowsWhatIsLive` only gained assertions. `TestOneUserCannotTakeAReplicaPastItsMemory` lost its mark, and test/attack gained a second bystander.
+
+`TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull` calls `Hold`, which replaces `AwaitDevice`. It allows one flush after the device fails, where it allowed a second's.

@@ -192,9 +192,6 @@ func (l *loop) runJob(job *store.Job) {
 	job.Run(l.devices.forJob(job.Kind))
 	if job.Kind == store.JobFlush {
 		l.monitor.TimeLogWrite(time.Since(began))
-		if l.anchor != nil {
-			l.anchor.AwaitDevice()
-		}
 	}
 	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
 }

@@ -63,6 +63,9 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	if m.devices, err = openDevices(directory, settings); err != nil {
 		return err
 	}
+	if m.anchor != nil {
+		m.devices.prompt.Anchor = m.anchor.Hold
+	}
 	if m.keyring, err = security.Open(settings); err != nil {
 		return err
 	}

@@ -8,8 +8,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. So the only rollback of a disk that it can
-// miss is one into the moment before a power cut.
+// checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. A Proven replica's must be
+// covered by what a power cut would leave of it.
 func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
 		ack, isAck := envelope.Body.(*wire.Ack)
@@ -23,6 +23,10 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		acked := w.ledger.MarkAt(envelope.Term, ack.Match)
 		if acked.Term == envelope.Term && acked.Compare(anchored) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is at %v", n.Place, acked, anchored)
+		}
+		synced := n.SyncedAnchor().Furthest()
+		if acked.Term == envelope.Term && envelope.Standing == wire.Proven && acked.Compare(synced) > 0 {
+			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is synced to %v", n.Place, acked, synced)
 		}
 	}
 }

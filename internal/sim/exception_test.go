@@ -17,14 +17,6 @@ func TestAWholeMachineRolledBackWithNoWitnessLosesNothing(t *testing.T) {
 	}
 }
 
-// No append waits for the anchor, so a power cut can leave it as old as an image of the data disk alone.
-func TestADiskRolledBackWithinItsAnchorsLagLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
-	if losesEntries(t, "rollback-within-the-anchors-lag", 5) {
-		bug.Errorf("acknowledged entries were lost")
-	}
-}
-
 func losesEntries(t *testing.T, name string, seeds uint64) bool {
 	written, err := scenario.Load(name)
 	if err != nil {

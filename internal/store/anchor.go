@@ -13,7 +13,8 @@ import (
 // tell that from an ordinary restart. A peer's sighting tells it only while that peer is within reach, and an old disk
 // does not even know of the peers that joined later. The anchor is always within reach.
 //
-// It may lag behind the disk, so nothing waits for it. It is never ahead of an intact disk, so it accuses none.
+// A flush ends only once Held is durable, so the anchor covers every acknowledgement. It is never ahead of an intact disk,
+// so it accuses none.
 type Anchor struct {
 	// ID is in the manifest too. It is drawn anew when an anchor has gone missing, so that the new one, which knows nothing
 	// yet, does not speak for the old disk. It is 0 only in the anchor that is missing.
@@ -21,7 +22,7 @@ type Anchor struct {
 	// Reached is the last frame that the replica acknowledged while it was Proven, in the frame's own term. Commits rest on those.
 	Reached wire.Mark
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
-	// the leader, and it may never hear of its admission.
+	// the leader, and it may never hear of its admission. The driver also raises it for each flush: see Devices.Anchor.
 	Held wire.Mark
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
@@ -45,6 +46,14 @@ func (a *Anchor) Fields(c *wire.Codec) {
 		a.ProofKey.Fields(c)
 		wire.Uint(c, &a.KeyGeneration)
 	}
+}
+
+// Holding is the anchor with Held at least at a frame.
+func (a Anchor) Holding(frame wire.Mark) Anchor {
+	if frame.Compare(a.Held) > 0 {
+		a.Held = frame
+	}
+	return a
 }
 
 // Accuses reports whether a disk has lost something, given its restarted hard state and where its log ends. Only a leader of a

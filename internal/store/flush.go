@@ -15,6 +15,7 @@ type flush struct {
 	named        generationFile
 	prepared     segments
 	segmentBytes int
+	written      *Manifest // The last that this flush has written.
 }
 
 // run returns how many operations are durable.
@@ -24,10 +25,23 @@ func (f *flush) run(devices Devices) (done int, err error) {
 		return done, err
 	}
 	// A flush that ran out of room may have saved a vote, which is sent all the same.
-	if failure := f.saveName(devices.Disk); failure != nil {
+	anchored := f.anchor(devices) // It syncs while the directory does.
+	if failure := errors.Join(f.saveName(devices.Disk), anchored()); failure != nil {
 		return 0, failure
 	}
 	return done, err
+}
+
+// anchor moves the anchor over the frames that this flush will let the replica acknowledge. Until that is durable, the disk could
+// be rolled back over them unnoticed. It begins only now, since an anchor that is ahead of an intact disk would accuse it.
+//
+// No commit rests on a Lost disk, or on the acknowledgement of a frame of an earlier term.
+func (f *flush) anchor(devices Devices) (wait func() error) {
+	m := f.written
+	if devices.Anchor == nil || m == nil || m.Floor.Term != m.Hard.Term || m.Hard.Standing == wire.Lost && m.Hard.Held.End == 0 {
+		return func() error { return nil }
+	}
+	return devices.Anchor(m.Floor)
 }
 
 // saveName gives the generation file the name of the manifest on disk, durably.
@@ -46,7 +60,7 @@ func (f *flush) writeAll(devices Devices) (done int, err error) {
 			if err := m.write(devices.Disk); err != nil {
 				return done, err
 			}
-			f.generation = m.Generation
+			f.generation, f.written = m.Generation, m
 			done++
 			continue
 		}

@@ -1,6 +1,10 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"tideline/internal/wire"
+)
 
 // Errors that a Disk or an Archive wraps so that the store can tell them from a broken device.
 var (
@@ -60,6 +64,8 @@ type Devices struct {
 	Archive Archive // Nil if the cluster has none.
 	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
 	Together func(count int, task func(int))
+	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced. The function that it returns waits for that.
+	Anchor func(frame wire.Mark) (wait func() error)
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.

@@ -112,13 +112,11 @@ func clamp(value, least, most time.Duration) time.Duration { return min(max(valu
 // ForAtLeast is these timers, or those for a measured round trip if that is longer.
 func (t Timers) ForAtLeast(measured time.Duration) Timers { return For(max(t.RoundTrip, measured)) }
 
-// A replica's anchor is written to its file, synced, and copied to the archive with these rests in between. No append waits for it.
+// A replica's anchor is written to its file, synced, and copied to the archive with these rests in between. Each flush of the log syncs it too.
 const (
 	AnchorWritePause   = 5 * time.Millisecond
 	AnchorSyncPause    = 50 * time.Millisecond
 	AnchorArchivePause = time.Second
-	// AnchorLagLimit is how long a change may go unsynced before the log waits for it.
-	AnchorLagLimit = time.Second
 	// AnchorArchiveWait is how long a start or a stop waits for the archive's copy.
 	AnchorArchiveWait = time.Second
 )

@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,7 +17,6 @@ import (
 	"tideline/internal/config"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
-	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
 
@@ -143,6 +143,25 @@ func TestTheArchivesCopyCountsOnlyIfThisMachineSignedIt(t *testing.T) {
 	}
 }
 
+// The replica learns of a flush only later, so what it sets meanwhile is behind.
+func TestAFlushIsInTheAnchorBeforeItEnds(t *testing.T) {
+	settings := settingsIn(t)
+	f := open(t, settings)
+	flushed := at(9).Reached
+	if err := f.Hold(flushed)(); err != nil {
+		t.Fatal(err)
+	}
+	if f.syncedSerial != f.latest.serial {
+		t.Error("the wait has ended before the sync")
+	}
+	if err := errors.Join(f.Save(at(5)), f.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if held := open(t, settings).Found.Held; held != flushed {
+		t.Errorf("the anchor holds %v, and the flush ended at %v", held, flushed)
+	}
+}
+
 func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
 	for _, fault := range []string{"hung", "full"} {
 		synctest.Test(t, func(t *testing.T) {
@@ -164,8 +183,9 @@ func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
 			go func() {
 				for ctx.Err() == nil {
 					time.Sleep(flushTime)
-					f.AwaitDevice()
-					f.Set(at(wire.Position(flushes.Add(1))))
+					if f.Hold(wire.Mark{Term: 1, End: wire.Position(flushes.Load() + 1)})() == nil {
+						f.Set(at(wire.Position(flushes.Add(1))))
+					}
 				}
 			}()
 			flowsFor := func() time.Duration {
@@ -179,7 +199,7 @@ func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
 				t.Errorf("with a sound device the log flowed for only %v", flowed)
 			}
 			broken.Store(true)
-			if flowed := flowsFor(); flowed > timing.AnchorLagLimit+2*flushTime {
+			if flowed := flowsFor(); flowed > flushTime {
 				t.Errorf("with a %s device the log flowed for %v", fault, flowed)
 			}
 			broken.Store(false)

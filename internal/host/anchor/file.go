@@ -82,12 +82,13 @@ type File struct {
 	syncData  func(*os.File) error
 	nextBlock int64 // Of the two that are synced, the one that holds the older record.
 
-	mutex  sync.Mutex
-	latest record
-	bells  []chan struct{} // Of the goroutines that write it.
-	// unsyncedSince is no later than the oldest change that is not yet durable. It is zero if there is none.
-	unsyncedSince time.Time
-	caughtUp      sync.Cond
+	mutex   sync.Mutex
+	latest  record
+	bells   []chan struct{} // Of the goroutines that write it.
+	flushed wire.Mark       // What Hold was last given.
+
+	syncing      chan struct{} // Holds a token for the whole of a synced write.
+	syncedSerial uint64
 }
 
 // Open reads the configured replica's anchor file. If there is none it makes a blank one, so that later writes need no room.
@@ -97,7 +98,7 @@ func Open(settings config.Config) (*File, error) {
 		return nil, err
 	}
 	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}, syncData: disk.SyncData}
-	f.caughtUp.L = &f.mutex
+	f.syncing = make(chan struct{}, 1)
 	if err := f.open(path); err != nil {
 		f.file.Close()
 		return nil, fmt.Errorf("the anchor %s cannot be used: %w. Set anchor_file to a file that is this replica's alone, "+
@@ -157,11 +158,12 @@ func (f *File) parse(data []byte) {
 func (f *File) Set(anchor store.Anchor) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if anchor == f.latest.anchor {
+	f.set(anchor)
+}
+
+func (f *File) set(anchor store.Anchor) {
+	if anchor = anchor.Holding(f.flushed); anchor == f.latest.anchor {
 		return
-	}
-	if f.unsyncedSince.IsZero() {
-		f.unsyncedSince = time.Now()
 	}
 	f.latest.serial++
 	f.latest.anchor = anchor
@@ -184,29 +186,45 @@ func (f *File) Save(anchor store.Anchor) error {
 
 // Sync is Save of the latest anchor that was set.
 func (f *File) Sync() error {
-	began := time.Now()
+	f.syncing <- struct{}{}
+	defer func() { <-f.syncing }()
 	r := f.current()
+	if r.serial == f.syncedSerial {
+		return nil
+	}
 	if err := f.writeSynced(r); err != nil {
 		return err
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.unsyncedSince = began
-	if r.serial == f.latest.serial {
-		f.unsyncedSince = time.Time{}
-	}
-	f.caughtUp.Broadcast()
+	f.syncedSerial = r.serial
 	return nil
 }
 
-// AwaitDevice blocks while the anchor's device is hung or full. What the replica acknowledged meanwhile could be rolled back
-// unnoticed, so its log must stand still too, as if the data disk had hung.
-func (f *File) AwaitDevice() {
+// Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log stands still as on a hung disk.
+func (f *File) Hold(frame wire.Mark) (wait func() error) {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for !f.unsyncedSince.IsZero() && time.Since(f.unsyncedSince) > timing.AnchorLagLimit {
-		f.caughtUp.Wait()
+	isNews := frame != f.flushed
+	f.flushed = frame
+	f.set(f.latest.anchor)
+	f.mutex.Unlock()
+	if !isNews {
+		return func() error { return nil }
 	}
+	done := make(chan error, 1)
+	go func() {
+		err := f.Sync()
+		for ; lacksRoom(err); err = f.Sync() {
+			time.Sleep(timing.AnchorSyncPause)
+		}
+		if err != nil {
+			err = fmt.Errorf("the anchor %s could not be saved: %w", f.Name(), err)
+		}
+		done <- err
+	}()
+	return func() error { return <-done }
+}
+
+func lacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (f *File) writeQuickly() error {

@@ -2,11 +2,9 @@ package anchor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
-	"syscall"
 	"time"
 
 	"tideline/internal/timing"
@@ -14,13 +12,13 @@ import (
 
 // Keep writes what Set is given, until the context ends. It stops the replica if that fails, since an anchor that stands
 // still would let a rollback pass. Lack of room is waited out, as it is on the data disk, which may be the same one.
-// AwaitDevice holds the log back meanwhile.
+// Hold keeps the log waiting meanwhile.
 func (f *File) Keep(ctx context.Context, stop context.CancelCauseFunc, log *slog.Logger) {
 	warnOnce := sync.OnceFunc(func() {
 		log.Warn("no room to save the anchor, so this replica takes no entries until there is", "anchor", f.Name())
 	})
 	failed := func(err error) {
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if lacksRoom(err) {
 			warnOnce()
 			return
 		}

@@ -58,7 +58,7 @@ func (m *Machine) newProcess() *process {
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
 	config := m.config
 	if !config.Node.IsRelay() {
-		config.Anchor = new(m.Anchor())
+		config.Anchor, p.devices.Anchor = new(m.Anchor()), m.holdAnchor
 	}
 	p.startTask("open", &store.Job{
 		Run: func(store.Devices) { opened, err = replica.Open(config, m.Disk, seed) },
@@ -154,7 +154,7 @@ func (p *process) carryOut(effects *replica.Effects) {
 	}
 	m.writeAnchor(effects.Anchor)
 	if effects.Halt != nil {
-		m.SetAnchor(effects.Anchor)
+		m.SetAnchor(m.Anchor())
 		p.exit(effects.Halt)
 	}
 }
