@@ -13,4 +13,5 @@ then leave the anchor ahead of an intact disk. It runs beside the flush's last s
 **Tests.** That scenario, which may now lose nothing. In every simulated run, what a power cut would leave of the anchor must cover each acknowledgement of a Proven replica.
 `TestAFlushIsInTheAnchorBeforeItEnds`, and `TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull`, which no longer allows a second.
 
-**Cost.** One more small write and sync in each flush. Every append waits for it if the anchor's device is the slower. No format changes. The simulator gives that sync no time of its own.
+**Cost.** One more small write and sync in each flush. Every append waits for it if the anchor's device is the slower. In one run each of `smoke.toml`, with five replicas and their anchors on one busy disk, the usual p99 of an append went from 9 to 18 ms.
+No format changes. The simulator gives that sync no time of its own.
