@@ -7,8 +7,10 @@
 **Fix.** The replicas take turns to hash those segments, oldest first, and the log records each hash (`upkeep/rehash.go`). A replica that has the
 segment hashes its own copy, and replaces an object that differs. Otherwise it hashes the object, once every frame has passed its checks. An object that
 is damaged five times running is passed over with a warning, so that it holds up no other, and stays readable if it is put back from a backup.
+A segment that is to be dropped before its turn is first compared, byte for byte, with a replica's copy.
 
-**Tests.** `TestSegmentsThatWereArchivedWithoutHashesAreGivenThem` and `TestAnOldSegmentIsHashedFromAReplicasOwnCopy`. Both fail without the fix.
+**Tests.** `TestSegmentsThatWereArchivedWithoutHashesAreGivenThem`, `TestAnOldSegmentIsHashedFromAReplicasOwnCopy` and
+`TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped`. Each fails without the fix.
 
 **Cost.** After an upgrade the old archive is read twice over, one segment at a time, with a commit for each. A new command (35) and body, so messages 7,
 state 4 and data directory 4. The state grows by a second tree of under 12 KB, and by 70 bytes for each exception.
@@ -18,6 +20,7 @@ state 4 and data directory 4. The state grows by a second tree of under 12 KB, a
 **An edit from before the hash.** In run A a client appends X, and an editor later makes it Y in the archive, with the same CRC-32C. In run B the client appends Y. a6f969f kept
 only CRCs of an entry, so once the replicas have dropped the segment, every byte on every disk and in the archive is the same in both runs. B must serve Y, so A does.
 The same holds for an edit between the upgrade and the segment's turn, if the segment was dropped before the upgrade.
+One that is dropped after the upgrade is open to an edit from then until its turn. To keep it meanwhile would close that, but could fill the disks, and the editor would only pick an older one.
 `TestAnEditFromBeforeASegmentHadAHashIsNotServed` shows it, and is expected to fail.
 
 **A consistent rewrite, with every disk lost.** In run A the cluster writes log L, loses its disks, and a forger replaces the archive with that of his own cluster, which

@@ -12,6 +12,7 @@ import (
 	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -160,5 +161,31 @@ func TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp(t *testing.T) {
 	must(t, salvage.ReadArchive(s.archive))
 	if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], "2+4096") {
 		t.Errorf("only the frame that was given up should be missed: %q", salvage.Damage)
+	}
+}
+
+// The hashing is held up at segment 0, so the replicas come to drop segment 8 long before its turn.
+func TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.append(80)
+	s.die()
+	start := s.plantWithoutHashes(s.fromSurvivor(0, 1, 2, 3, 4))
+	original := s.editKeepingCRCs(8)
+	firstList := store.HashesName(wire.History{{Cluster: s.id}}, hashtree.Above(0, 0))
+	s.archive.Before = func(operation disk.Operation) error {
+		if operation.Name == firstList {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.adjust = nil
+	start()
+	if first := s.Members[0].Status().FirstLocal; first <= 8 {
+		t.Fatalf("the segments from %d are still kept", first)
+	}
+	if !bytes.Equal(s.archive.Stored(s.objectOf(8), 0, math.MaxInt), original) {
+		t.Error("the only true copies were dropped")
 	}
 }

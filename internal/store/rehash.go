@@ -42,6 +42,22 @@ func (u Upload) readEarlier(devices Devices, hasOwnCopy bool) ([]wire.Frame, err
 	return u.scan(UnverifiedArchive(devices.Archive, u.History), WholeSegment(u.Segment))
 }
 
+// MatchOwnCopy makes the object of a segment that has no hash the same as this replica's copy.
+func (u Upload) MatchOwnCopy(devices Devices) error {
+	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
+		return err
+	}
+	frames, err := u.readFrames(devices.Disk)
+	if err != nil {
+		return err
+	}
+	if err := PutVerified(devices.Archive, ArchiveName(u.History, u.Segment), u.ChunkBytes, objectOf(frames)...); err != nil {
+		return err
+	}
+	// The archive may have been unmounted meanwhile.
+	return Check{Segment: u.Segment, ID: u.ID}.Run(devices.Archive, &ArchiveReader{History: u.History})
+}
+
 // PutEarlierPages stores the pages that such a segment's hash finishes, if any.
 func (u Upload) PutEarlierPages(archive Archive, hash wire.Hash) error {
 	if err := CheckIdentity(archive, u.ID); err != nil {

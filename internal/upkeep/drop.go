@@ -197,9 +197,15 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 	d, known := &u.dropping, u.furthestKnown()
 	reader := store.ArchiveReader{History: known.History, Hashes: known.Hashes, Cache: u.archiving.hashCache}
 	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
+	// A segment that has no hash yet can be checked only against this replica's own copy.
+	isWhole, upload := slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}), u.uploadOf(p.segment)
+	compares := isWhole && upload.Mending && !known.Hashes.Covers(p.segment)
 	p.busy = true
 	d.running++
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		if compares {
+			return struct{}{}, upload.MatchOwnCopy(devices)
+		}
 		return struct{}{}, check.Run(devices.Archive, &reader)
 	}, func(_ struct{}, err error) {
 		d.running--
@@ -207,11 +213,15 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 		u.keepHashObjects(reader.Fetched)
 		if err != nil {
 			p.retryAt = u.now + 2*u.config.Retry
-			u.reportArchiveTrouble(p.segment, err)
+			if errors.Is(err, store.ErrOwnCopy) {
+				u.reportDamage(p.segment.Start())
+			} else {
+				u.reportArchiveTrouble(p.segment, err)
+			}
 			return
 		}
 		p.passedUntil = u.now + checkLife*u.config.Retry
-		if slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}) {
+		if isWhole {
 			for _, id := range u.Node.InTouch() {
 				u.Node.Send(id, &wire.ArchiveChecked{Segment: p.segment})
 			}
