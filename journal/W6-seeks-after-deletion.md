@@ -11,5 +11,5 @@ partition's start until a record matches, as it does when the batch is hidden or
 **Tests.** `TestASeekByTimePassesOverHiddenRecords` and `TestWhatRetentionHasDeletedMisleadsNoConsumer`. The simulator no longer lets
 a read from a time begin after deleted entries.
 
-**Cost.** Such a Kafka seek reads the partition up to its answer, and is refused with `REQUEST_TIMED_OUT` after 20 s. Once an entry from the
+**Cost.** Such a Kafka seek reads the partition up to its answer, and is refused with `REQUEST_TIMED_OUT` after 20 s ([and then resumed](H5-a-long-seek.md)). Once an entry from the
 future has been deleted, `from_time` on its stream answers 410 for every time up to that entry's.

@@ -56,6 +56,7 @@ func Serve(
 	d.config.NextTurn = func() int { return int(d.turns.Add(1) - 1) }
 	d.spareIDs = newSpareIDs(ctx, hub)
 	d.config.SpareID = d.spareIDs.take
+	d.config.Progress = new(searchProgress)
 	d.groups = newGroups(hub, config.Broker.Node, config.GroupBytes, d.now)
 	go socket.Accept(ctx, listener, log, d.admit)
 	d.groups.run(ctx)

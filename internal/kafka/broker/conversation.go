@@ -49,6 +49,8 @@ type Config struct {
 	NextTurn func() int
 	// SpareID takes a producer ID that the log issued earlier and nobody has had, if the door has one. It may be nil.
 	SpareID func() (id int64, found bool)
+	// Progress may be nil. Every search then begins afresh.
+	Progress Progress
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.

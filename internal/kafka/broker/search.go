@@ -9,8 +9,16 @@ import (
 	"tideline/internal/wire"
 )
 
-// A search that must read through a partition does so in steps of searchStepBytes, and gives up after searchLimit.
+// A search that must read through a partition does so in steps of searchStepBytes, and is refused after searchLimit.
+// Clients then ask again, as they do after their own timeouts, and the next search goes on from where this one got.
 const searchStepBytes, searchLimit = 256 << 10, 20 * time.Second
+
+// Progress is how far searches by time have got, for all of a door's conversations together.
+type Progress interface {
+	// Advance takes in that before an index, a partition has no visible record as late as a time. It returns the furthest index
+	// of which that is known. It stays true, since records are only added at the end, and none that is hidden comes back.
+	Advance(topic string, partition int, time int64, index wire.Index) wire.Index
+}
 
 // search finds a partition's first record that is as late as a time, or that has not been deleted.
 //
@@ -78,7 +86,16 @@ func (s *search) receive(entries *wire.Entries) {
 	case reached < s.start && !s.at.isWholeLog():
 		s.read(&wire.ReadRequest{Origin: wire.FromOffset, From: uint64(s.start), Until: entries.Until, Credit: 1})
 	default:
-		s.read(&wire.ReadRequest{Origin: wire.FromIndex, From: uint64(entries.Next), Until: entries.Until, Credit: searchStepBytes})
+		s.readOn(entries.Next, entries.Until)
+	}
+}
+
+func (s *search) readOn(from, until wire.Index) {
+	if s.config.Progress != nil && s.time != earliest {
+		from = s.config.Progress.Advance(s.at.topic, s.at.number, s.time, from)
+	}
+	if from < until {
+		s.read(&wire.ReadRequest{Origin: wire.FromIndex, From: uint64(from), Until: until, Credit: searchStepBytes})
 	}
 }
 

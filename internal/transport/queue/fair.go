@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -15,7 +16,7 @@ type Fair[T any] struct {
 	turnWork int
 
 	mutex sync.Mutex
-	turns []*Lane[T] // The lanes that hold items, in the order of their next turns.
+	turns []*Lane[T] // The lanes that hold items and are not paused, in the order of their next turns.
 	shut  bool
 }
 
@@ -38,6 +39,7 @@ type Lane[T any] struct {
 	head   int // The items before this one have been taken.
 	given  uint64
 	credit int // The work left in its turn. It is negative after an item that was larger than that.
+	paused bool
 }
 
 // keptItems is the most capacity that an empty lane keeps.
@@ -59,11 +61,8 @@ func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {
 	if q.shut || len(items) == 0 {
 		return l.given
 	}
-	if len(q.turns) == 0 {
-		q.bell.Ring()
-	}
-	if l.head == len(l.items) {
-		q.turns = append(q.turns, l)
+	if l.head == len(l.items) && !l.paused {
+		l.awaitTurn()
 	}
 	bytes := 0
 	for i := range items {
@@ -73,6 +72,29 @@ func (l *Lane[T]) Put(items ...Weighed[T]) (ticket uint64) {
 	l.bytes.Add(int64(bytes))
 	l.given += uint64(len(items))
 	return l.given
+}
+
+func (l *Lane[T]) awaitTurn() {
+	q := l.queue
+	if len(q.turns) == 0 {
+		q.bell.Ring()
+	}
+	q.turns = append(q.turns, l)
+}
+
+// Pause says whether the lane misses its turns, and keeps its items.
+func (l *Lane[T]) Pause(paused bool) {
+	q := l.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case paused == l.paused || l.head == len(l.items):
+	case paused:
+		q.turns = slices.DeleteFunc(q.turns, func(other *Lane[T]) bool { return other == l })
+	default:
+		l.awaitTurn()
+	}
+	l.paused = paused
 }
 
 // Bytes is the memory that the lane's items hold.
