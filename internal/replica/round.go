@@ -22,6 +22,7 @@ type round struct {
 type decided struct {
 	write
 	state.Decision
+	answered bool // Ahead of its round. See repeats.go.
 }
 
 func (r *round) hasRetry() bool {
@@ -144,7 +145,8 @@ func (r *Replica) sealRound() bool {
 			size += max(commandBytes-head.size, 0)
 		}
 		if hold {
-			next.decided = append(next.decided, decided{head, decision})
+			next.decided = append(next.decided, decided{write: head, Decision: decision})
+			w.noteRepeat(next)
 		}
 	}
 	r.propose(next, entries)
@@ -328,7 +330,11 @@ func (r *Replica) finishRounds() {
 		if done.ticket == 0 { // A round without a frame does not wait for the disks, so it says little of the path.
 			w.window.Measure(r.now, done.flight)
 		}
+		w.dropRepeatsOf(done)
 		for _, d := range done.decided {
+			if d.answered {
+				continue
+			}
 			if d.Retry {
 				request := d.request.(*wire.AppendRequest)
 				d.Result = r.state.AnswerRetry(&request.Append)
@@ -371,6 +377,9 @@ func (w *writes) settle(applied *round) {
 func (r *Replica) abandonRounds() {
 	for _, open := range r.writes.rounds {
 		for _, d := range open.decided {
+			if d.answered {
+				continue
+			}
 			_, isChange := d.request.(*wire.MemberRequest)
 			if d.Command != nil || d.Retry || isChange {
 				r.board.Trace(notice.WriteAbandoned)
@@ -386,5 +395,6 @@ func (r *Replica) abandonRounds() {
 	r.writes.placing = nil
 	r.writes.wideEnd = 0
 	r.writes.answered = nil
+	r.writes.repeats = nil
 	r.writes.rounds, r.writes.planner = nil, nil
 }

@@ -42,7 +42,7 @@ func (r *Replica) placeSlice() {
 	next := w.newRound()
 	next.flight = w.window.Begin(r.now)
 	w.window.Add(&next.flight, w.placing.size)
-	next.decided = append(next.decided, decided{w.placing.write, decision})
+	next.decided = append(next.decided, decided{write: w.placing.write, Decision: decision})
 	if decision.Command != nil {
 		next.commands = append(next.commands, decision.Command)
 	}

@@ -27,7 +27,9 @@ type writes struct {
 	placing   *placing      // Nil unless a wide append is being decided.
 	wideEnd   wire.Position // Where the latest wide append's frame ends.
 	rounds    []*round
-	answered  []*round // Committed, but not yet applied.
+	answered  []*round      // Committed, but not yet applied.
+	repeats   []repeat      // In the order of their rounds.
+	repeatsAt wire.Position // The commit at which they were last looked up.
 	spare     []*round
 	spent     []*wire.AppendRequest
 	sources   []compact.Source // Scratch space.
@@ -182,6 +184,7 @@ func (r *Replica) deliver(to ticket, result wire.Result) {
 func (r *Replica) advanceWrites() {
 	w := &r.writes
 	r.finishRounds()
+	r.answerRepeats()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
 		r.abandonRounds()
 	}

@@ -51,6 +51,20 @@ func (m *Member) send(message wire.Message) {
 	m.inbox = append(m.inbox, replica.FromClient{Connection: connection, Message: message})
 }
 
+// Submit sends a write without waiting. Its result will be among the Results.
+func (m *Member) Submit(request wire.Write) { m.send(request) }
+
+// Results takes those that have come.
+func (m *Member) Results() (results []*wire.Result) {
+	for _, reply := range m.replies {
+		if result, ok := reply.(*wire.Result); ok {
+			results = append(results, result)
+		}
+	}
+	m.replies = nil
+	return results
+}
+
 func (c *Cluster) round() error {
 	c.now += roundTime
 	now := replica.Now{Steady: c.now, Wall: c.now.Milliseconds()}
@@ -122,12 +136,7 @@ func (c *Cluster) Write(requests ...wire.Write) (results []*wire.Result, err err
 		leader.send(request)
 	}
 	err = c.Until(func() bool {
-		for _, reply := range leader.replies {
-			if result, ok := reply.(*wire.Result); ok {
-				results = append(results, result)
-			}
-		}
-		leader.replies = nil
+		results = append(results, leader.Results()...)
 		return len(results) == len(requests)
 	})
 	return results, err
