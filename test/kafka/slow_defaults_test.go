@@ -46,13 +46,6 @@ func (c *cluster) killBesideSlowDisks(victim *local.Node) {
 	victim.Kill()
 }
 
-func TestDefaultFranzGoOutlastsADeathJustAfterARefresh(t *testing.T) {
-	bug := knownbug.Sometimes(t, "H8b")
-	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks) {
-		bug.Errorf("the producer did not resume within %v", audit.ResumeWithin)
-	}
-}
-
 func TestDefaultFranzGoLeavesASilentHostWithoutABalancer(t *testing.T) {
 	bug := knownbug.Sometimes(t, "H8b")
 	if !startCluster(t).resumesAfter(func(node *local.Node) { localtest.Must(t, node.Isolate()) }) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/audit"
 	"tideline/internal/local/localtest"
 )
 
@@ -85,4 +86,23 @@ func TestAFrozenReplicaStaysInTheListOfBrokersForAWhile(t *testing.T) {
 		return answered && len(told.Brokers) == 4 && l.brokerCount() == 5
 	})
 	c.eventually("every answer leaves it out", func() bool { return c.dial(leader).brokerCount() == 4 })
+}
+
+func TestDefaultFranzGoOutlastsADeathJustAfterARefresh(t *testing.T) {
+	if c := startCluster(t); !c.resumesAfter(c.killBesideSlowDisks) {
+		t.Errorf("the producer did not resume within %v", audit.ResumeWithin)
+	}
+}
+
+// The watchdog would keep the port for longer than a replica that is starting waits for it.
+func TestAKilledReplicaGetsItsPortBackFromItsWatchdog(t *testing.T) {
+	c := startCluster(t)
+	node := c.follower()
+	old := c.dial(node)
+	if old.ask(new(kmsg.ApiVersionsRequest)) == nil {
+		t.Fatal("a healthy replica hung up")
+	}
+	node.Kill()
+	requireReset(t, "an old connection", old)
+	localtest.Must(t, node.Start())
 }

@@ -24,7 +24,7 @@ const sendTimeout = 2 * time.Second
 // portPatience is how long a replica that is starting waits for its Kafka port.
 const portPatience = 3 * time.Second
 
-// Network starts a watchdog for each listener. The watchdog ends when the listener is closed or this process ends.
+// Network starts a watchdog for each listener. The watchdog ends when the listener is closed, or soon after this process.
 type Network struct {
 	socket.TCP
 	Log       *slog.Logger
@@ -37,7 +37,7 @@ func (n Network) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{TCPListener: plain.(*net.TCPListener), network: n, handOverPatience: handOverPatience}
+	l := &listener{TCPListener: plain.(*net.TCPListener), network: n, address: address, handOverPatience: handOverPatience}
 	if err := l.start(); err != nil {
 		l.abandon(err)
 		return l, nil
@@ -48,13 +48,14 @@ func (n Network) Listen(address string) (net.Listener, error) {
 }
 
 // listenOnceFree waits for a port that is in use. A killed replica's watchdog has a copy of its listener until it has
-// noticed the death, and a supervisor may be quicker than that.
+// noticed the death and been asked to go, and a supervisor may be quicker than that.
 func listenOnceFree(address string, patience time.Duration) (net.Listener, error) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
 		listener, err := socket.TCP{}.Listen(address)
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return listener, err
 		}
+		reclaim(address)
 	}
 }
 
@@ -62,6 +63,7 @@ func listenOnceFree(address string, patience time.Duration) (net.Listener, error
 type listener struct {
 	*net.TCPListener
 	network Network
+	address string // As it was configured.
 	child   *exec.Cmd
 	control *net.UnixConn
 	stopped atomic.Bool
@@ -88,6 +90,7 @@ func (l *listener) start() error {
 	child := &exec.Cmd{
 		Path:        "/proc/self/exe", // The file may have been replaced by a newer version.
 		Args:        []string{os.Args[0], Command},
+		Env:         append(os.Environ(), addressVariable+"="+l.address),
 		Stdin:       theirs,
 		Stderr:      os.Stderr,
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true}, // So that Ctrl-Z does not freeze it too.

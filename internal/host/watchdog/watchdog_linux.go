@@ -52,14 +52,17 @@ type watchdog struct {
 	forwarder   *forwarder // Nil unless the replica is frozen.
 }
 
-// Run is the watchdog process. It returns when the replica's process has ended.
+// Run is the watchdog process. It returns when the replica's process has ended, or up to outliveFor later.
 func Run(log *slog.Logger) error {
 	w := &watchdog{log: log, descriptors: make(map[uint64]int), message: make([]byte, maxMessageBytes)}
 	for {
 		err := w.step()
 		switch {
 		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET): // The second, if it left messages unread.
-			w.resetConnections() // The replica was killed. See socket.Reset for why a plain close would not do.
+			// The replica was killed. See socket.Reset for why a plain close would not do.
+			if hadClients := w.resetConnections() > 0; hadClients || w.forwarder != nil && len(w.forwarder.places) > 0 {
+				w.outlive(os.Getenv(addressVariable))
+			}
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR):
 			return err

@@ -1,0 +1,78 @@
+package watchdog
+
+import (
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// outliveFor is how long the watchdog answers at a dead replica's address. Default franz-go keeps to that address until its
+// metadata is 5 s old, and metadata may name the replica for a second or two after its death.
+const outliveFor = 8 * time.Second
+
+// addressVariable is how the watchdog learns the Kafka address as it was configured.
+const addressVariable = "TIDELINE_WATCHED_ADDRESS"
+
+// bellOf names the socket at which a replica that wants an address back can ask for it. It is in the abstract namespace, so like
+// the port it belongs to the network, and vanishes with its process. A stranger who rings it only ends the forwarding.
+func bellOf(address string) string { return "@tideline-watchdog " + address }
+
+// reclaim ends any watchdog that has outlived an earlier replica at the address.
+func reclaim(address string) {
+	if bell, err := net.DialTimeout("unix", bellOf(address), time.Second); err == nil {
+		bell.Close()
+	}
+}
+
+// outlive forwards the clients of a replica that was killed, until they can have moved or another replica wants the port.
+func (w *watchdog) outlive(address string) {
+	listener, hasListener := w.descriptors[listenerID]
+	if !hasListener || address == "" {
+		return
+	}
+	bell, err := net.Listen("unix", bellOf(address))
+	if err != nil {
+		return
+	}
+	defer bell.Close()
+	if w.forwarder == nil {
+		if w.forwarder, err = newForwarder(w.fallbacks); err != nil {
+			return
+		}
+	}
+	forwarder := w.forwarder
+	defer forwarder.finish()
+	os.Stderr.Close() // Whoever reads the replica's log must see its end now.
+	go func() {
+		bell.Accept()
+		forwarder.stop()
+	}()
+	go func() {
+		for forwarder.ctx.Err() == nil && forwarder.anyAnswers() {
+			time.Sleep(heartbeatEvery)
+		}
+		forwarder.stop()
+	}()
+	for end := time.Now().Add(outliveFor); forwarder.ctx.Err() == nil && time.Now().Before(end); {
+		const lookEvery = 10 // Milliseconds.
+		if events, _ := unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, lookEvery); events > 0 {
+			w.accept(listener, true)
+		}
+	}
+	unix.Close(listener)
+}
+
+func (f *forwarder) anyAnswers() bool {
+	return slices.ContainsFunc(f.others, func(other *fallback) bool { return f.readinessOf(other) != silent })
+}
+
+// finish waits until every connection has been reset, since the end of the process would close them in order.
+func (f *forwarder) finish() {
+	f.stop()
+	for end := time.Now().Add(time.Second); len(f.places) > 0 && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
+}
