@@ -10,6 +10,7 @@ that rebuilds an index asked again.
 
 **Fix.** Every read asks up to three times. Each answer is checked as before.
 
-**Test.** `TestAReadAsksAgainWhenTheArchiveGivesWrongBytes` in internal/store.
+**Test.** `TestAReadAsksAgainWhenTheArchiveGivesWrongBytes` in internal/store, and the scenario `archive-that-is-sometimes-wrong`, which fails on
+six seeds of ten without the fix.
 
 **Cost.** Two more requests before true damage is reported.

@@ -32,8 +32,6 @@ back-off, on a node that is cut off and cannot know it, so none is sent.
 **Review.** It found two remainders.
 
 - H8a: a connection that is accepted and not yet shared when the process freezes. That is [fixed](H8a-accepted-at-a-freeze.md).
-- H8b: default franz-go, after a death just after a refresh, or with a silent host and no balancer. Both waits are the client's own, and no process is left
-  to end them. With the advised settings the first resumes within a second (`TestFranzGoWithTheAdvisedSettingsOutlastsADeathJustAfterARefresh`).
-  The wait after a long election has no test: in seven staged outages it resumed at most 1.4 s after the majority.
+- H8b: default franz-go, after a death just after a refresh, or with a silent host and no balancer. See [its own page](H8b-default-clients.md).
 
 The tests of holding a connection depended on an answer within 0.7 s, while every other package's tests run. They now set that limit themselves.

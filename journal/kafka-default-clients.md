@@ -45,7 +45,7 @@ any replica can serve any partition. So the watchdog now forwards new connection
 - The restored test then failed once in about a dozen runs, with 5.002 s, when one fault followed another at once. A trace of 160 producers showed two such
   pauses: franz-go asks for the list of brokers alone, finds its own broker gone from it, and stops dialling. That list now keeps a replica for 6 s.
 - A leader hint (KIP-951) would move the client at once, but [needs a higher epoch](kafka-steering.md#leaving-a-slow-node).
-- A watchdog that outlived a killed replica could cover that case too, but it would hold the port that the restart needs. Not built.
+- A watchdog that outlived a killed replica could cover that case too, but it would hold the port that the restart needs. It was [built later](H8b-default-clients.md).
 
 ## An orderly close
 

@@ -1,0 +1,13 @@
+# H7: a Kafka retry waited for a later frame than its original
+
+**How it showed.** Producers with short timeouts missed promise 5 although commits took well under 5 s.
+
+**Cause.** Such a producer hangs up and sends its batch again, several times in one slow commit. A retry that came before the commit joined the newest round, behind other
+writers' frames, and timed out in its turn. Only the one after that was answered from the state. That added a whole timeout and a back-off to the commit.
+
+**Fix.** The leader answers such a retry as soon as its original is committed and applied (`replica/repeats.go`). What is left is the back-off, in which the client has no request open
+that any server could answer. A commit that takes 5 s misses the promise at every door.
+
+**Test.** `TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits`.
+
+**Cost.** While retries wait, the leader applies each commit at once, and looks up as many as 1,024 rows.

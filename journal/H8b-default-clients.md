@@ -1,0 +1,35 @@
+# H8b: Kafka clients with default settings miss promise 5
+
+## A killed replica: fixed
+
+**How it showed.** A default franz-go producer whose replica was killed just after a refresh of its metadata paused for 5 s and a commit.
+
+**Cause.** It dials the same address until its metadata is 5 s old, and the watchdog ended with its replica.
+
+**Fix.** If the replica had Kafka clients, its watchdog goes on forwarding new connections for 8 s, as it does in a freeze (`watchdog/outlive_linux.go`).
+It ends sooner if no other replica answers, or if a replica that is starting asks for the port.
+
+**Tests.** `TestDefaultFranzGoOutlastsADeathJustAfterARefresh`, and `TestAKilledReplicaGetsItsPortBackFromItsWatchdog`.
+
+**Cost.** For up to 8 s after a kill, no other program can have the Kafka port. systemd and containers end the watchdog with the replica, and there
+it is the restart that answers the client: the unit in deploy/ does that after 1 s.
+
+## What no server can do
+
+The figures are franz-go 1.22's defaults, from its `config.go`.
+
+**A silent host.** The client writes a produce request to its broker, and waits for `ProduceRequestTimeout` and `RequestTimeoutOverhead`, which are 10 s each.
+It sends that partition's batches nowhere else while one is in flight (`inflightOnSink` in `sink.go`), even if fresh metadata names another broker. So only a packet on
+that connection can end the wait. Its other end is on the silent host. Another node could only forge that host's packets. To advertise an address
+that is not the host's own moves the problem to whichever machine has it, unless that is the balancer. Java waits 30 s and librdkafka 60 in the same way, which
+[was measured](kafka-default-clients.md). `TestDefaultFranzGoLeavesASilentHostWithoutABalancer` shows it.
+
+**An address that refuses,** because the host is down or nothing of the replica is left on it. The client knows one address for the partition. It learns another only from
+metadata or from that broker's answer, and a failed dial does not let it ask before `MetadataMinAge`, which is 5 s (`updateMetadataLoop`). If the last refresh was just
+before the fault, no other node hears of the batch for 5 s, and the commit comes after that.
+
+**An election of over 3 s.** A node that has heard no leader for 3 s cannot know whether an election is about to end or it is itself cut off from a majority that has long had one.
+In the second case the client must be sent away at once, to have gone on within 5 s. Each error that sends it away makes it wait for metadata, as above. A leader hint would
+not, but needs a later epoch than the client has, and the node knows of none. So the first case gets the same answer, and the same wait.
+
+With the [advised settings](../docs/kafka.md#settings-for-the-promises), or the balancer for the first two, the tests require 5 s.
