@@ -8,6 +8,9 @@ writers' frames, and timed out in its turn. Only the one after that was answered
 **Fix.** The leader answers such a retry as soon as its original is committed and applied (`replica/repeats.go`). What is left is the back-off, in which the client has no request open
 that any server could answer. A commit that takes 5 s misses the promise at every door.
 
+Eight franz-go producers with the advised settings wrote through five replicas whose syncs took 400 ms. They heard of a commit up to 0.65 s after a consumer had the record, and now up to
+0.07 s after. Their longest pause fell from 4.5 s to 4.0, and the usual one from about 3.6 s to 2.6.
+
 **Test.** `TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits`.
 
 **Cost.** While retries wait, the leader applies each commit at once, and looks up as many as 1,024 rows.
