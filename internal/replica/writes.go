@@ -134,6 +134,9 @@ func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool 
 	if !ok || !appending.ToTopic || r.now-s.openedAt > youth || appending.Check() != nil || r.node.Standing() != wire.Proven {
 		return false
 	}
+	if mark, _ := appending.Batches[0].Batch.Producer(); mark.Sequence == 0 && appending.Persistence.OpensAlone {
+		return false // A later batch would show that it is no retry, and this node may not have applied that yet.
+	}
 	result, held := r.state.Holds(appending)
 	if held {
 		r.answer(write{ticket: r.newTicket(from, request)}, result)
