@@ -18,7 +18,8 @@ each try anew.) Its bytes are then a retry's, but franz-go's habits often show t
 answered, so a later batch in the row shows it. And it reads every answer unless it hangs up, so a copy on the connection that was told shows it
 (`broker/openings.go`). Both now fail as unknown: `TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer`, `TestExactCopiesOfSeveralBatchesAreNotTakenForRetries`.
 Only the leader judges such a number 0, since a follower may not have applied the later batch yet. That took two more flags in a forwarded append, and so version 7 of the messages. franz-go does not wait if another partition made it raise its epoch, so a
-true retry of that one batch can fail as unknown. The door knows franz-go by the name in its ApiVersions, which an application can change.
+true retry of that one batch can fail as unknown. The door knows franz-go by the name in its ApiVersions, which an application can change. It reads that
+before a login too, and in a version that it does not serve.
 
 **Tests.** `TestAProducerThatPurgesATopicLosesNothing` on real processes; `state/doubts_test.go`. The simulator's producers now purge,
 and the planted bugs `lower-number-is-a-repeat` and `doubted-batch-saved` stand for the two halves.

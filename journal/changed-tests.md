@@ -358,6 +358,8 @@ and now does that itself. Its assertions are the same.
 | test | change | why |
 | --- | --- | --- |
 | `TestAConnectionAcceptedAtTheInstantOfAFreezeIsReset` | It calls the listener's own `Accept` with every message to the watchdog muted. It used to accept from the raw socket. | That copied the first half of the old `Accept`, which a replica no longer runs. The fault and the verdict are the same, and it fails if the replica accepts for itself. |
+| `TestKafkaProducerIDsBelongToTheirUsers` | Her retry of number 0 comes on a new connection, and a later copy must fail as unknown. | franz-go never retries on the connection that was answered, so there the copy is now taken for a purge. The added step shows that the door knows the client behind a login. |
+| `TestDefaultFranzGoOutlastsADeathJustAfterARefresh` | Unmarked, and moved among the tests for Linux. | The watchdog fixes it. Its fault and limit are as they were. |
 | `TestAPurgedProducersExactCopyIsNotTakenForARetry` | Marked `Sometimes`. | The copy is now noticed when the client stays on its connection, which depends on the broker that it asks. |
 
 ## Two foundings

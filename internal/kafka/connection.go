@@ -70,12 +70,13 @@ type connection struct {
 
 func (d *door) admit(client net.Conn) {
 	reader := socket.NewReader(client, nil) // A login is too short to need an allowance.
-	user, err := (&login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}).run()
+	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}
+	user, err := login.run()
 	if err == nil {
 		err = gate.AdmitUser(client, user.Name)
 	}
 	if err == nil {
-		err = d.converse(client, reader, user)
+		err = d.converse(client, reader, user, login.software)
 	} else if !errors.Is(err, io.EOF) {
 		gate.Complain(client, err)
 	}
@@ -87,7 +88,7 @@ func (d *door) admit(client net.Conn) {
 }
 
 // converse returns the reason if the conversation hung up.
-func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User) error {
+func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, software string) error {
 	c := &connection{
 		door: d, socket: client, alarmAt: broker.Never,
 		lent: poll.NewDuty(), own: poll.NewDuty(), returned: make(chan struct{}),
@@ -105,6 +106,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.answerTo.Store(c)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	config.Software = software
 	config.MaySeeTopic = c.session.MaySeeTopic
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -30,6 +31,7 @@ type login struct {
 	reader  *socket.Reader
 	client  io.Writer
 
+	software string            // What the client has called itself.
 	exchange security.Exchange // Nil until the handshake.
 	bare     bool              // After a handshake of version 0, tokens come without a request around them.
 }
@@ -80,6 +82,7 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 	switch body := request.Body.(type) {
 	case *kmsg.ApiVersionsRequest:
 		response = protocol.Versions(body)
+		l.software = strings.Clone(body.ClientSoftwareName)
 	case *kmsg.SASLHandshakeRequest:
 		err = l.shakeHands(body, response.(*kmsg.SASLHandshakeResponse))
 	case *kmsg.SASLAuthenticateRequest:

@@ -37,7 +37,7 @@ func TestASlowProduceHasTimeWhileMemoryIsAmple(t *testing.T) {
 			defer near.Close()
 			go func() {
 				defer far.Close()
-				d.converse(far, socket.NewReader(far, nil), security.Anyone)
+				d.converse(far, socket.NewReader(far, nil), security.Anyone, "")
 			}()
 			var err error
 			for rest := request; len(rest) > 0 && err == nil; time.Sleep(time.Second) {

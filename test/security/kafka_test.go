@@ -202,8 +202,9 @@ func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 		return nil
 	})
 	c.expect("his own sequence", send(bob, 5, 0, "his"), nil)
-	c.expect("her retry", send(alice, 0, 0, "first"), nil)
+	c.expect("her retry", send(c.franzAs("alice"), 0, 0, "first"), nil)
 	c.expect("her second", send(alice, 0, 1, "second"), nil)
+	c.expect("a copy of her first, which franz-go would not retry now", send(alice, 0, 0, "first"), kerr.UnknownServerError)
 	c.holds("shared=first shared=his shared=second")
 }
 

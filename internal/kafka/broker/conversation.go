@@ -51,6 +51,8 @@ type Config struct {
 	SpareID func() (id int64, found bool)
 	// Progress may be nil. Every search then begins afresh.
 	Progress Progress
+	// Software is what the client called itself before its login, if there was one.
+	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
 	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
@@ -124,6 +126,7 @@ func New(config Config) *Conversation {
 	config.TopicPartitions = max(1, config.TopicPartitions)
 	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
+	c.recognize(config.Software)
 	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
 	return c
 }
@@ -200,8 +203,7 @@ func (c *Conversation) begin(x *exchange) {
 		c.fetcher.begin(x, request)
 	case *kmsg.ApiVersionsRequest:
 		x.response = protocol.Versions(request)
-		c.library = libraryOf(request.ClientSoftwareName)
-		c.steering.asksAtRandom = c.library == sarama
+		c.recognize(request.ClientSoftwareName)
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)
 	case *kmsg.DescribeClusterRequest:

@@ -12,6 +12,11 @@ const (
 	sarama
 )
 
+func (c *Conversation) recognize(software string) {
+	c.library = libraryOf(software)
+	c.steering.asksAtRandom = c.library == sarama
+}
+
 func libraryOf(software string) library {
 	switch {
 	case software == "kgo":

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -109,7 +110,7 @@ func Decode(data []byte) (Request, error) {
 				key,
 			)
 		}
-		request.Body.SetVersion(version)
+		request.Body = &kmsg.ApiVersionsRequest{Version: version, ClientSoftwareName: softwareName(&reader)}
 		return request, nil
 	}
 	request.Body.SetVersion(version)
@@ -133,6 +134,15 @@ func Decode(data []byte) (Request, error) {
 	}
 	request.Bytes = heldBytes(request.Body, len(data), items)
 	return request, nil
+}
+
+// softwareName reads on in an ApiVersions request that is too new, as far as the versions so far agree. franz-go does not ask
+// again in an older one, so this is the only time that it names itself. If the request differs, the name is empty or unknown.
+func softwareName(reader *kbin.Reader) string {
+	reader.NullableString() // The client's ID.
+	kmsg.SkipTags(reader)
+	name := reader.CompactString()
+	return strings.Clone(name[:min(len(name), wire.MaxNameBytes)])
 }
 
 // Encode appends the response, with its length and header, to buffer.
