@@ -22,7 +22,8 @@ of which the cache kept more the larger the state was.
 | after | 1,336 to 1,355 | 0.76 to 0.94 s, and 0.80 to 0.99 s for one in its own process |
 
 **Tests.** Each check runs `TestAReplicaKeepsItsMemoryUnderACeilingByDefault`, `TestTheHeapsRoomFollowsWhatIsLive`, the two `TestWhileMemoryIsShort...`,
-`TestAUsersTLSBuffersAreBoundedAndGivenBack`, `TestHugeWritesGoOneAtATimeBesideSmallOnes` and `TestALargeBodyWaitsForOneOfItsUsersWorkers`. The whole attack,
+`TestAUsersTLSBuffersAreBoundedAndGivenBack`, `TestAReadThatWaitsForItsTurnHoldsNoBuffer`, `TestALargeStateKeepsNoMoreYoungFrames`,
+`TestHugeWritesGoOneAtATimeBesideSmallOnes` and `TestALargeBodyWaitsForOneOfItsUsersWorkers`. The whole attack,
 `TestOneUserCannotTakeAReplicaPastItsMemory`, needs a minute and 5 GB, so it runs only with `TIDELINE_ATTACK=1`.
 
 **Cost.** Near the ceiling the collector takes about a fifth of the processors. A replica whose honest state keeps 715 MiB live has the smaller quotas for good, unless

@@ -115,3 +115,21 @@ func TestAReadOfTheArchiveGetsOnWhileSegmentsAreDropped(t *testing.T) {
 		t.Errorf("it was sent %+v", reader.replies[0])
 	}
 }
+
+// A node that is being sent a large state may need more of them, but youth alone is no reason.
+func TestALargeStateKeepsNoMoreYoungFrames(t *testing.T) {
+	limits := replica.DefaultLimits()
+	limits.CacheBytes = 10 * wire.BlockBytes
+	r := newRig(t, limits)
+	r.appendTo(names(10_000)...)
+	checkpointed := r.now + 2*replica.DefaultTiming().Checkpoint
+	r.until("the state had been checkpointed", func() bool { return r.now >= checkpointed })
+	for range 50 {
+		r.appendTo("young")
+	}
+	reader := r.connect()
+	reader.send(&wire.ReadRequest{ID: 1, Streams: []string{"young"}, Credit: 1 << 20})
+	if r.turn(); len(reader.replies) > 0 {
+		t.Error("five times the cache was kept in memory")
+	}
+}

@@ -1,10 +1,13 @@
 package disk
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tideline/internal/wiretest"
 )
 
 // crowd is steps that have joined a turnstile, by priority.
@@ -97,4 +100,27 @@ func TestSeveralSmallReadsShareAPlace(t *testing.T) {
 			close(release)
 		})
 	}
+}
+
+func TestAReadThatWaitsForItsTurnHoldsNoBuffer(t *testing.T) {
+	const reads, length = 30, 1 << 20
+	directory, err := Open(t.TempDir(), true)
+	must(t, err)
+	defer directory.Close()
+	must(t, directory.Allocate("log", 0))
+	must(t, directory.Write("log", 0, make([]byte, length)))
+	synctest.Test(t, func(t *testing.T) {
+		turnstile := &Turnstile{inside: turnstilePlaces * slotsPerPlace}
+		before := wiretest.LiveBytes()
+		var readers sync.WaitGroup
+		for range reads {
+			readers.Go(func() { directory.Yielding(turnstile.Lane(Replay)).Read("log", 0, length) })
+		}
+		synctest.Wait()
+		if grown := wiretest.LiveBytes() - before; grown > 2*reads*length {
+			t.Errorf("%d waiting reads of %d bytes hold %d", reads, length, grown)
+		}
+		turnstile.leave(turnstilePlaces * slotsPerPlace)
+		readers.Wait()
+	})
 }
