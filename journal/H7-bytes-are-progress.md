@@ -22,4 +22,4 @@ Then the leader is one of the three that the promise is about, and an election c
 later. An append that needs over 2.8 s to reach a majority still deposes a leader that has four followers.
 
 **Review.** An independent review saw both scenarios fail without the fix, and found by reading no way for it to keep a leader that a
-majority could replace. What is left is now shown by `TestAnAppendThatTakesSecondsToSendDeposesNobody`, which is expected to fail.
+majority could replace. What was left [has since been fixed](H7-racing-a-slow-leader.md).

@@ -4,12 +4,10 @@
 
 Each of these is open, and has a test in internal/sim/open_outages_test.go that is expected to fail. None loses anything.
 
-**A client's own backlog.** Disks that are slowed by 300 ms hold a client's window at 32 KiB, so a client that offers 200 KB a second
-falls ever further behind. With a window of 1 MB, five of six seeds keep up. No fix was tried: the small window is what keeps
-a congested network usable, and the client cannot yet tell the two apart well enough.
-
-**A light writer in an overload.** Small writes are served in the order that they came, at a proxy and at the leader. Closing the
-front line once its oldest write had waited 100 ms was tried, and did not help: 27 of 40 seeds failed, against 25.
+**A light writer in an overload.** Small writes were served in the order that they came. Now, once the first has waited 100 ms, each connection keeps one
+write in the front line and the rest take turns (`thinFront`). And a write of up to 16 KiB is small even under the simulator's tiny limits, as it always was in
+production. Together they took the test's plan from 31 failures in 40 seeds to about 10. In the one of those that was read, the writer's proxy gave its write up, and the
+next turned it away as busy: the room that is kept for light writers had been used by the others' retries.
 
 Writers that starve on full links were seen on real machines. The simulator did not show it: beside twice the load that the links
 carry, a further client saved 20 appends in a row, each within 5 s, in all of 12 seeds.

@@ -428,3 +428,8 @@ door by setting those. The latter and `TestOneUserCannotTakeAllOfTheDoor` give t
 `TestTheHeapsRoomFollowsWhatIsLive` only gained assertions. `TestOneUserCannotTakeAReplicaPastItsMemory` lost its mark, and test/attack gained a second bystander.
 
 `TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull` calls `Hold`, which replaces `AwaitDevice`. It allows one flush after the device fails, where it allowed a second's.
+
+## Slow links and slow disks
+
+`TestAnAppendThatTakesSecondsToSendDeposesNobody` and `TestANewAppendDoesNotWaitLongBehindItsClientsBacklog` lost their marks, with the same plans and seeds.
+`TestALongMessageIsReportedWhileItArrives` also checks the bytes and the time that are now reported. `TestEveryConnectionKeepsItsOrderWhateverTheSizes` now thins the front line at random too.

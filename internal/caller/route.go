@@ -24,6 +24,8 @@ type route struct {
 	largest int        // The size of the largest append among them.
 	givenUp []try      // Lately, in the order sent.
 	window  window
+	// slowest is the longest that the last few saved appends took. It outlasts a move, since an overload does.
+	slowest time.Duration
 
 	busy       bool          // There were writes to do at the last Flush.
 	progressAt time.Duration // When they began, or the oldest try last got a final answer.
@@ -146,7 +148,7 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	call := tries[at].call
 	r.window.inFlight -= call.write.size
 	if result.Code.Saved() {
-		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result.LeaderTime)
+		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result)
 		if result.UseProxy && !r.useProxy {
 			c.visit(p) // A node tells of new relays when it is pinged, and they may be the reason.
 		}

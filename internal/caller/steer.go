@@ -405,7 +405,7 @@ func (c *Caller) moveWhenDrained() {
 	}
 	// After an outage every client sends its backlog at once, so each starts with a small window. Otherwise a heavy writer
 	// keeps its own, or it would fall behind with every move.
-	if c.flowing() {
+	if c.flowing() || r.window.waitsForCommits {
 		r.window = window{earned: r.window.earned}
 	} else {
 		r.window = window{}

@@ -17,10 +17,14 @@ type window struct {
 	inFlight int
 	earned   int  // What may be in flight beyond Config.FlightBytes.
 	pressed  bool // An append is waiting for room.
+	// waitsForCommits says that the last answer was slow only because the leader's commit was. That is so by any route.
+	waitsForCommits bool
 
 	quickest time.Duration // What an answer takes when nothing is queued. Zero before the first.
-	latest   time.Duration // What the last one took.
 }
+
+// slowestCommits bounds, in units of toleratedQueue, how much of a commit's time enlarges the least window.
+const slowestCommits = 10
 
 // windowOpen lets an append of any size go while there is any room. Unnumbered appends are not held back: they are
 // never sent twice.
@@ -30,21 +34,31 @@ func (c *Caller) windowOpen() bool {
 	return !w.pressed
 }
 
-// adaptWindow takes in how long an append of this size took to be saved, and how much of that it spent at the leader.
-func (c *Caller) adaptWindow(size int, took, atLeader time.Duration) {
+// adaptWindow takes in how long an append of this size took to be saved, and what the leader says of that time.
+func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) {
 	w := &c.route.window
-	w.latest = max(took, 1)
-	if w.quickest == 0 || w.latest < w.quickest {
-		w.quickest = w.latest
+	c.route.slowest = max(took, c.route.slowest-c.route.slowest/8)
+	// A wait for slow disks is no queue. An overloaded leader's queue comes before that, and does count.
+	slowCommit := max(min(result.CommitTime, took)-toleratedQueue, 0)
+	took -= slowCommit
+	atLeader := result.LeaderTime - slowCommit
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = max(took, 1)
 	}
 	queued := took - w.quickest
 
-	// The smallest window is for a congested network. If it is the leader that is slow, as with slow disks, so small a window
+	// The smallest window is for a congested network. If it is the leader that is slow, so small a window
 	// would only make a new append wait many round trips behind this client's backlog.
 	leastEarned := 0
 	networkIsClear := queued-atLeader <= toleratedQueue
 	if networkIsClear {
 		leastEarned = 3 * c.config.FlightBytes
+	}
+	w.waitsForCommits = networkIsClear && slowCommit > 0
+	if w.waitsForCommits {
+		// There is no time to double it with each of these round trips, so it grows with their length at once.
+		leastEarned += 16 * c.config.FlightBytes * int(min(slowCommit/toleratedQueue, slowestCommits))
+		w.earned = max(w.earned, leastEarned)
 	}
 	switch {
 	case queued <= toleratedQueue && w.pressed:
@@ -58,10 +72,10 @@ func (c *Caller) adaptWindow(size int, took, atLeader time.Duration) {
 	}
 }
 
-// shed refuses an append that has spent nearly all its time in the backlog, and reports whether it did. Otherwise, once
+// shed refuses an append that has too little time left after its wait in the backlog, and reports whether it did. Otherwise, once
 // a backlog was as long as its timeout, every append would leave just too late, and be saved but reported unknown.
 func (c *Caller) shed(call *Call) bool {
-	needed := min(2*c.route.window.latest, call.Timeout/8)
+	needed := min(2*c.route.slowest, call.Timeout/2)
 	if call.write.sequence != 0 || call.write.inDoubt || call.deadline-c.now >= needed {
 		return false
 	}

@@ -48,6 +48,10 @@ type Proxy[Ticket any] struct {
 	// leaderTime is how long the latest decided write spent at the leader. Unlike the latency it is the same by any route,
 	// so it outlasts a change of upstream.
 	leaderTime, leaderTimeAt time.Duration
+	// queued is the longest that a write has waited to be forwarded, in this period and the one before. None in flight is older.
+	queued      [2]time.Duration
+	queuedSince time.Duration
+	syncTime    time.Duration
 
 	open      []wire.BundledWrite // The bundle that is being filled.
 	openBytes int
@@ -103,6 +107,9 @@ func (p *Proxy[Ticket]) LeaderChanged() { p.leaderTime = 0 }
 
 // SetPathTime is flow.Window's.
 func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) { p.window.SetPathTime(pathTime) }
+
+// SetSyncTime says how long a write and its sync are taking on a majority's disks.
+func (p *Proxy[Ticket]) SetSyncTime(syncTime time.Duration) { p.syncTime = syncTime }
 
 // Admits reports whether the window has room for a write of this size.
 func (p *Proxy[Ticket]) Admits(bytes int) bool { return p.window.Admits(bytes) }

@@ -145,6 +145,18 @@ func TestTheLeadersQueueIsAllowedForByEveryRoute(t *testing.T) {
 	}
 }
 
+func TestSlowDisksAreWaitedForWithinFiveSeconds(t *testing.T) {
+	for queued, want := range map[time.Duration]string{0: "[[ok]]", 1800 * time.Millisecond: "[[unknown]]"} {
+		b := newBench()
+		b.SetSyncTime(time.Second)
+		b.NoteQueued(b.now, queued)
+		b.send(10)
+		b.wait(3 * time.Second)
+		b.answer(leader, wire.OK, 0)
+		b.expect(t, want)
+	}
+}
+
 func TestTheTimeoutLengthensThoughFurtherWritesTimeOutMeanwhile(t *testing.T) {
 	b := newBench()
 	b.send(10)

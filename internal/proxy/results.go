@@ -10,6 +10,9 @@ import (
 // write must still be answered within five seconds, however distant the sites are.
 const longestAllowance = 1800 * time.Millisecond
 
+// answerBy is those five seconds, less a margin.
+const answerBy = 4600 * time.Millisecond
+
 // Receive passes on the results that a node has sent.
 func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Result) {
 	p.noteLeaderTime(now, results)
@@ -84,7 +87,22 @@ func (p *Proxy[Ticket]) watchForLateResult(now, sentAt time.Duration) {
 func (p *Proxy[Ticket]) timeout(bytes int) time.Duration {
 	const timePerByte = 150 * time.Nanosecond
 	allowance := min(max(2*p.window.Latency(), p.window.PathTime(), p.leaderTime), longestAllowance)
-	return p.config.Timeout + allowance + time.Duration(bytes)*timePerByte
+	return max(p.config.Timeout+allowance+time.Duration(bytes)*timePerByte, p.slowDisksTime())
+}
+
+// slowDisksTime is how long a commit may take at the disks' present speed: a write waits for one sync and then for its own, and
+// they vary by as much again. To give up sooner would only have every write sent twice. But together with its wait in the
+// node's own queue, it must be answered within five seconds.
+func (p *Proxy[Ticket]) slowDisksTime() time.Duration {
+	return min(4*p.syncTime, answerBy-max(p.queued[0], p.queued[1]))
+}
+
+// NoteQueued says how long the write that is being added has waited at this node.
+func (p *Proxy[Ticket]) NoteQueued(now, waited time.Duration) {
+	if now-p.queuedSince > answerBy {
+		p.queued, p.queuedSince = [2]time.Duration{0, p.queued[0]}, now
+	}
+	p.queued[0] = max(p.queued[0], waited)
 }
 
 // Failing reports whether the upstream has lately lost a write, or has gone a whole timeout without deciding any. One that

@@ -24,6 +24,7 @@ type follower struct {
 	// Since then part of a message has come from the leader, and part of one that is larger than any batch has passed either way.
 	arriving, largeUnderWay bool
 	reported                bool // The operator has been told that this replica stands against the leader.
+	race                    race
 
 	matched      wire.Position // The log is known to equal the leader's up to here.
 	leaderCommit wire.Position
@@ -71,6 +72,8 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 	case *wire.ReadAnswer:
 		f.reads.answer(*body)
 		f.learnCommit(body.Commit.End)
+	case *wire.BallastAck:
+		f.race.receiveAck(f.now, from.id, body)
 	case *wire.TakeOver:
 		if f.mayLead() {
 			f.standForElection(f.hard.Term+1, true)
@@ -106,6 +109,7 @@ func (f *follower) receiveHeartbeat(leader *peer, heartbeat *wire.Heartbeat) {
 		leader.link.CountNumbered(f.report.Round, heartbeat.Round)
 		f.report = *heartbeat
 		f.largeUnderWay = f.largeUnderWay || heartbeat.Receiving
+		f.race.noteSlowMessage(f.now, heartbeat.SlowArrivalRate)
 	}
 	if f.trustsLeader() {
 		f.trial = nil

@@ -264,8 +264,11 @@ func (l *leader) emit() {
 				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
 				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
 				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id), Receiving: p.largeArriving,
+				SlowArrivalRate: p.slowArrivalRate,
 			})
-			p.largeArriving = p.largeArriving && round == 0
+			if round != 0 {
+				p.largeArriving, p.slowArrivalRate = false, 0
+			}
 		}
 	}
 }

@@ -218,6 +218,10 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		n.receiveInTerm(from, envelope)
 	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
 		n.receiveInTerm(from, envelope)
+	case *wire.Ballast:
+		n.send(from, &wire.BallastAck{SentAt: body.SentAt})
+	case *wire.BallastAck:
+		n.role.receive(from, envelope) // Its sender's term does not matter.
 	case *wire.Forward:
 		if body.Probe != 0 {
 			n.receiveInTerm(from, envelope)

@@ -26,9 +26,10 @@ type progress struct {
 	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
 	probeAt     time.Duration // When to ask whether it has what was sent.
 
-	probes         []probe // Oldest first.
-	probesToIgnore int     // See WritesUnreadable.
-	largeArriving  bool    // Part of a large append has come from it since the last round of heartbeats.
+	probes          []probe // Oldest first.
+	probesToIgnore  int     // See WritesUnreadable.
+	largeArriving   bool    // Part of a large append has come from it since the last round of heartbeats.
+	slowArrivalRate uint64  // Of a slow message that has been coming from it in that time, or 0.
 
 	round      uint64
 	repliedAt  time.Duration

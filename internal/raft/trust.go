@@ -89,7 +89,8 @@ func (f *follower) judgeLeader() {
 	advancing := !established && delivered || f.largeUnderWay
 	// An election would throw that work away. It is worth it only to be rid of a leader that a majority can do without.
 	needed := !f.majorityAmong(func(p *peer) bool { return p != leader })
-	if advancing && (needed || f.mayCatchUp(leader.neededAt)) {
+	isAsFast := f.advanceRace()
+	if isAsFast || advancing && (needed || f.mayCatchUp(leader.neededAt)) {
 		f.monitor.CatchingUp(f.now)
 	}
 	f.arriving, f.largeUnderWay = false, false
@@ -132,17 +133,19 @@ func (f *follower) canDoWithout(leader *peer) bool {
 func (n *Node) stallIsLong() bool { return n.now-n.stalledSince >= n.timers.Grace }
 
 // PartArrived tells the node that more of a long message has come from a peer.
-func (n *Node) PartArrived(from wire.NodeID, messageBytes int) {
-	large := messageBytes > wire.MaxEntryBytes+wire.BlockBytes
+func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
+	large := part.MessageBytes > wire.MaxEntryBytes+wire.BlockBytes
 	switch role := n.role.(type) {
 	case *follower:
 		if role.leader == from {
 			role.arriving = true
 			role.largeUnderWay = role.largeUnderWay || large
+			role.race.noteSlowMessage(n.now, part.SlowRate())
 		}
 	case *leader:
-		if p := role.progressOf(from); p != nil && large {
-			p.largeArriving = true
+		if p := role.progressOf(from); p != nil {
+			p.largeArriving = p.largeArriving || large
+			p.slowArrivalRate = max(p.slowArrivalRate, part.SlowRate())
 		}
 	case *relay:
 		if role.source == from {

@@ -85,7 +85,10 @@ func (n *Node) hasTurn(candidate *peer, log *wire.Outline) bool {
 	}
 	isUnsound := !n.sound(candidate) && n.majorityAmong(n.sound)
 	hasFailed := n.hasFailedAsLeader(candidate)
-	if isUnsound || hasFailed {
+	if hasFailed && ahead > 0 {
+		ahead++ // Between distant sites one delay is less than the others need to stand.
+	}
+	if isUnsound {
 		ahead = max(ahead+1, len(n.recent)+1)
 	}
 

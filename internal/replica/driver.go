@@ -56,8 +56,8 @@ type SegmentsSent struct {
 // PartArrived says that more of a long message has just come from a replica. A driver says so about every ArrivalPause
 // while one is arriving. It only affects who leads, and which source a relay follows.
 type PartArrived struct {
-	From         wire.NodeID
-	MessageBytes int // Of the whole message.
+	From wire.NodeID
+	health.Arrival
 }
 
 // ArrivalPause is the time between reports of PartArrived.

@@ -62,6 +62,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	manifest.EnterKeyGeneration(config.ProofKeyGeneration)
 	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
 	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
+	// A write of a few entries is sparse however small the frames are.
+	r.writes.queue.sparseBytes = max(r.writes.queue.sparseBytes, 4*wire.BlockBytes)
 	r.store = store.New(recovered, store.Limits{
 		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
 		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, FlushSpacing: config.flushSpacing(),

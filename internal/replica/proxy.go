@@ -37,6 +37,7 @@ func (r *Replica) advanceProxy() {
 	p.wakeAt = never
 	upstream := r.chooseUpstream()
 	p.SetPathTime(r.node.WriteTime())
+	p.SetSyncTime(r.node.Baseline().Sync)
 	p.Expire(r.now)
 	p.hasUpstream = upstream.Node != 0
 	if p.hasUpstream {
@@ -93,6 +94,7 @@ func (r *Replica) sendBundles() {
 				continue
 			}
 			filled = true
+			p.NoteQueued(r.now, r.now-w.arrivedAt)
 			p.Add(r.now, w.ticket, wire.BundledWrite{Connection: uint64(w.origin.connection), Request: w.request}, w.size)
 			r.writes.spend(w.request)
 		}

@@ -36,17 +36,18 @@ func (o origin) isLocal() bool { return o.via.Node == 0 }
 // round robin). So a flood or a huge append does not delay other users, and a user gains nothing from having a thousand
 // connections. Each user's own writes are shared out in user_queue.go.
 type queue struct {
-	turnBytes  int
-	users      map[string]*userQueue // Those with writes waiting.
-	turns      []*userQueue          // The same, with the one being served first.
-	spare      []*userQueue
-	count      int
-	bytes      int
-	frontBytes int // In all users' front lines.
+	turnBytes   int
+	sparseBytes int                   // The largest write that may join a front line.
+	users       map[string]*userQueue // Those with writes waiting.
+	turns       []*userQueue          // The same, with the one being served first.
+	spare       []*userQueue
+	count       int
+	bytes       int
+	frontBytes  int // In all users' front lines.
 }
 
 func newQueue(turnBytes int) queue {
-	return queue{turnBytes: turnBytes, users: make(map[string]*userQueue)}
+	return queue{turnBytes: turnBytes, sparseBytes: sparseTurns * turnBytes, users: make(map[string]*userQueue)}
 }
 
 // userOf is empty without security. It is also empty for the coordinator's writes, which must stay in one order, and for
@@ -97,7 +98,7 @@ func (q *queue) addUser(name string) *userQueue {
 		u = q.spare[last]
 		q.spare = q.spare[:last]
 	} else {
-		u = newUserQueue(q.turnBytes)
+		u = newUserQueue(q.turnBytes, q.sparseBytes)
 	}
 	u.name = name
 	u.credit = q.turnBytes
@@ -194,6 +195,15 @@ func (q *queue) expire(arrivedBy time.Duration, expired func(write)) {
 		})
 		if u.empty() {
 			q.removeUser(u)
+		}
+	}
+}
+
+// thin moves the backlogs out of each front line whose first write arrived by a moment.
+func (q *queue) thin(arrivedBy time.Duration) {
+	for _, u := range q.turns {
+		if !u.front.empty() && u.front.first().arrivedAt <= arrivedBy {
+			q.frontBytes -= u.thinFront()
 		}
 	}
 }

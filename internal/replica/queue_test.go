@@ -85,6 +85,9 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 	var pushed, popped [8]int
 	for step := range 200_000 {
 		filling := step/500%2 == 0
+		if random.IntN(50) == 0 {
+			q.thin(never)
+		}
 		if q.empty() || random.IntN(3) > 0 == filling {
 			c := random.IntN(len(pushed))
 			q.push(queued(origin{connection: Connection(c)}, 1+random.IntN(410), pushed[c]))
@@ -96,5 +99,20 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 			t.Fatalf("write %d of connection %d came out in place %d", w.arrivedAt, c, popped[c])
 		}
 		popped[w.origin.connection]++
+	}
+}
+
+func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
+	const heavy, each = 4, 100
+	q, light := newQueue(1000), origin{connection: heavy}
+	for i := range heavy * each {
+		q.push(queued(origin{connection: Connection(i % heavy)}, 1000, i/heavy))
+	}
+	q.thin(0)
+	q.push(queued(light, 1000, 0))
+	for served := 0; q.popNext().origin != light; served++ {
+		if served > heavy {
+			t.Fatal("the light writer waits for more than one write of each of the others")
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (r *Replica) handle(event Event) {
 	case SegmentsSent:
 		r.node.CountSegments(event.To, event.Packets)
 	case PartArrived:
-		r.node.PartArrived(event.From, event.MessageBytes)
+		r.node.PartArrived(event.From, event.Arrival)
 	case PeerGone:
 		r.node.PeerGone(event.Node)
 	case Superseded:

@@ -331,6 +331,8 @@ func (r *Replica) finishRounds() {
 			w.window.Measure(r.now, done.flight)
 		}
 		w.dropRepeatsOf(done)
+		// A commit waits for one sync and then for its own, and they vary. Any longer wait is for a link or a processor.
+		diskTime := min(r.now-done.flight.SentAt, 4*r.node.Baseline().Sync)
 		for _, d := range done.decided {
 			if d.answered {
 				continue
@@ -339,6 +341,7 @@ func (r *Replica) finishRounds() {
 				request := d.request.(*wire.AppendRequest)
 				d.Result = r.state.AnswerRetry(&request.Append)
 			}
+			d.Result.CommitTime = diskTime
 			r.answer(d.write, d.Result)
 		}
 		// Only now, since a retry applies frames, and rounds must be settled in order.

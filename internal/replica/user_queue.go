@@ -12,12 +12,13 @@ import (
 // Linux's fq_codel does.
 //
 // A small write from a connection with no backlog is sparse. It joins the front line, which is served first and is all
-// that there is under a normal load. Any other write waits in a line of its connection's own, and those lines take turns.
+// that there is under a normal load. In an overload backlogs are moved out of it. Any other write waits in a line of its connection's own, and those lines take turns.
 type userQueue struct {
-	name      string
-	turnBytes int
-	credit    int // Bytes that the user may be served before its turn ends.
-	bytes     int
+	name        string
+	turnBytes   int
+	sparseBytes int
+	credit      int // Bytes that the user may be served before its turn ends.
+	bytes       int
 
 	front      line
 	frontBytes int
@@ -28,6 +29,7 @@ type userQueue struct {
 
 type line struct {
 	user   *userQueue
+	origin origin // Unless it is the front line.
 	writes []write
 	head   int // Writes before this have left.
 	served int // How many writes have ever left.
@@ -42,7 +44,7 @@ const (
 	// stretchTurns is the most that the front line is served at a stretch while other lines wait. It earns that back as
 	// they are served, so it cannot starve them.
 	stretchTurns = 64
-	// sparseTurns is the largest write that may join the front line, in turns.
+	// sparseTurns is the largest write that may join the front line, in turns, unless the queue is told otherwise.
 	sparseTurns = 4
 	// foresight is how many writes ahead of the one being decided each step of a prefetch is.
 	foresight = 4
@@ -50,8 +52,8 @@ const (
 	maxSpareWrites = 1024
 )
 
-func newUserQueue(turnBytes int) *userQueue {
-	u := &userQueue{turnBytes: turnBytes, lines: make(map[origin]*line)}
+func newUserQueue(turnBytes, sparseBytes int) *userQueue {
+	u := &userQueue{turnBytes: turnBytes, sparseBytes: sparseBytes, lines: make(map[origin]*line)}
 	u.front.user = u
 	return u
 }
@@ -67,7 +69,7 @@ func (u *userQueue) push(w write) *line {
 	} else {
 		u.front.credit = stretchTurns * u.turnBytes
 	}
-	sparse := l == nil && w.size <= sparseTurns*u.turnBytes
+	sparse := l == nil && w.size <= u.sparseBytes
 	if sparse && u.frontBytes+w.size <= frontTurns*u.turnBytes {
 		l = &u.front
 		u.frontBytes += w.size
@@ -86,11 +88,43 @@ func (u *userQueue) openLine(from origin) *line {
 	} else {
 		l = &line{user: u}
 	}
+	l.origin = from
 	l.credit = u.turnBytes
 	l.afterFront = u.front.served + len(u.front.waiting())
 	u.lines[from] = l
 	u.turns = append(u.turns, l)
 	return l
+}
+
+// thinFront moves backlogs out of a front line that has stood still, since a light writer would wait behind them all. Each
+// connection keeps its first write there, and the rest go to the head of its own line. It returns the bytes that were moved.
+func (u *userQueue) thinFront() (moved int) {
+	waiting := u.front.waiting()
+	kept := waiting[:0]
+	places := make(map[origin]int) // Of each connection's first write, counted from 1.
+	backlogs := make(map[origin][]write)
+	for _, w := range waiting {
+		if places[w.origin] == 0 {
+			kept = append(kept, w)
+			places[w.origin] = len(kept)
+			continue
+		}
+		if u.lines[w.origin] == nil {
+			u.openLine(w.origin)
+		}
+		backlogs[w.origin] = append(backlogs[w.origin], w)
+		moved += w.size
+	}
+	clear(waiting[len(kept):])
+	u.front.writes = u.front.writes[:u.front.head+len(kept)]
+	u.frontBytes -= moved
+	for _, l := range u.turns {
+		if backlog := backlogs[l.origin]; backlog != nil {
+			l.writes, l.head = append(backlog, l.waiting()...), 0
+		}
+		l.afterFront = u.front.served + places[l.origin]
+	}
+	return moved
 }
 
 // nextLine is the line whose turn it is. The user must have a write waiting.

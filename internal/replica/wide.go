@@ -105,7 +105,8 @@ func leavesStateAlone(event Event) bool {
 		return event.Job.Kind == store.JobFetch
 	case FromPeer:
 		switch event.Envelope.Body.(type) {
-		case *wire.Pulse, *wire.VoteRequest, *wire.Ballot, *wire.Reject, *wire.TakeOver, *wire.Visit, *wire.Beacon:
+		case *wire.Pulse, *wire.VoteRequest, *wire.Ballot, *wire.Reject, *wire.TakeOver, *wire.Visit, *wire.Beacon,
+			*wire.Ballast, *wire.BallastAck:
 			return true
 		}
 	}

@@ -206,6 +206,9 @@ func (r *Replica) advanceWrites() {
 	r.refuseStuckWrites()
 }
 
+// longestFrontWait is how long small writes are served in the order that they came, before connections take turns instead.
+const longestFrontWait = 100 * time.Millisecond
+
 // refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
 // done twice in each heartbeat.
 func (r *Replica) refuseStuckWrites() {
@@ -214,6 +217,7 @@ func (r *Replica) refuseStuckWrites() {
 		return
 	}
 	w.expireAt = r.now + r.config.Timing.Heartbeat/2
+	w.queue.thin(r.now - longestFrontWait)
 	longestWait, refusal := r.queueLimit()
 	if longestWait == never {
 		return
@@ -286,7 +290,7 @@ func (l *latency) current(now time.Duration) time.Duration {
 }
 
 // writeLatency includes the writes that are still waiting, so that a node whose writes have stalled does not look fast.
-// Nor does one that is merely idle.
+// Nor does one that is merely idle: when commits are slow, clients would otherwise go from node to node, and send all again at each.
 func (r *Replica) writeLatency() time.Duration {
 	waited := r.proxying.Waited(r.now)
 	if len(r.writes.rounds) > 0 {
@@ -295,5 +299,5 @@ func (r *Replica) writeLatency() time.Duration {
 	if !r.writes.queue.empty() {
 		waited += r.now - r.writes.queue.headArrivedAt()
 	}
-	return max(r.writes.latency.current(r.now), waited, r.node.WriteTime())
+	return max(r.writes.latency.current(r.now), waited, r.node.WriteTime()+r.node.Baseline().Sync)
 }

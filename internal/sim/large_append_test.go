@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"
@@ -12,7 +11,6 @@ import (
 
 // The links are less than half as fast as in the scenario, so one append needs three seconds to cross them.
 func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
-	bug := knownbug.Expect(t, "H7")
 	written, err := scenario.Load("large-append-on-slow-links")
 	if err != nil {
 		t.Fatal(err)
@@ -21,14 +19,5 @@ func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report := sweep.Run(t.Context(), sweep.Options{Last: 4, Plan: slower.WithSeed, Workers: 1})
-	var text strings.Builder
-	report.Write(&text)
-	switch {
-	case report.Passed():
-	case strings.Contains(text.String(), "no election in"):
-		bug.Errorf("the append set off an election")
-	default:
-		t.Fatal(text.String())
-	}
+	mustPass(t, sweep.Options{Last: 4, Plan: slower.WithSeed, Workers: 1})
 }

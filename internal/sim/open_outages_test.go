@@ -36,24 +36,7 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 	}
 }
 
-// The disks could save far more than is offered. But their delay holds the client's window at its least.
-func TestANewAppendDoesNotWaitLongBehindItsClientsBacklog(t *testing.T) {
-	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 2, failure.Expected, `
-set as in production
-set writers 0
-set readers 0
-set producers 1
-set entries-a-second 200
-set entries-per-append 1
-set entry-bytes 1000
-expect 1 appends
-slow the disk of all by 300ms
-wait 6s
-expect 100 percent of appends to take at most 5s`)
-}
-
-// Small writes are served in the order that they came, so a client with one append waits behind the backlog of others.
+// A client with one append competes with the backlogs of others, and with their retries, for room in full queues.
 // The limits are tiny, so that a few writers are an overload.
 func TestALightWriterIsServedDuringAnOverload(t *testing.T) {
 	t.Parallel()

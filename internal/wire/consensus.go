@@ -169,8 +169,10 @@ type Heartbeat struct {
 	Yielding      bool // The leader is handing over.
 	// Receiving says that a large append from this follower is arriving. Its probes are behind that.
 	Receiving bool
-	Admit     bool // The receiver has caught up enough to become Proven.
-	Reached   Mark // The leader's sighting of the receiver.
+	// SlowArrivalRate, if not 0, is the bytes a second at which some message of this follower's has long been arriving.
+	SlowArrivalRate uint64
+	Admit           bool // The receiver has caught up enough to become Proven.
+	Reached         Mark // The leader's sighting of the receiver.
 }
 
 // HeartbeatReply echoes a heartbeat's round.
@@ -307,6 +309,7 @@ func (h *Heartbeat) Fields(c *Codec) {
 	Uint(c, &h.Last)
 	c.Bool(&h.Yielding)
 	c.Bool(&h.Receiving)
+	Uint(c, &h.SlowArrivalRate)
 	c.Bool(&h.Admit)
 	h.Reached.Fields(c)
 }

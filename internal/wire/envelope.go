@@ -36,7 +36,7 @@ type Body interface {
 // Lane is the connection that the envelope belongs on.
 func (e *Envelope) Lane() Lane {
 	switch e.Body.(type) {
-	case *Replicate, *Repair, *Forward, *Forwarded:
+	case *Replicate, *Repair, *Forward, *Forwarded, *Ballast:
 		return DataLane
 	case *BundleCopy:
 		return CopyLane
@@ -64,6 +64,8 @@ func (e *Envelope) EstimateSize() int {
 		size += totalLength(body.Frames)
 	case *SnapshotChunk:
 		size += len(body.Data)
+	case *Ballast:
+		size += len(body.Padding)
 	case *Forward:
 		size += len(body.Bundle)
 	case *BundleCopy:
@@ -175,6 +177,10 @@ func freshBody(tag uint8) Body {
 		return new(Borrow)
 	case tagLoan:
 		return new(Loan)
+	case tagBallast:
+		return new(Ballast)
+	case tagBallastAck:
+		return new(BallastAck)
 	case tagVisit:
 		return new(Visit)
 	case tagBeacon:

@@ -101,6 +101,8 @@ type Result struct {
 
 	// LeaderTime is how long a write spent at the leader. The rest of its latency is due to the path that it took.
 	LeaderTime time.Duration
+	// CommitTime is the part of that which a majority's disks explain, and which sending less would not shorten.
+	CommitTime time.Duration
 	// UseProxy says that the leader is busy, and asks the client to write through another node.
 	UseProxy bool
 }
@@ -118,5 +120,6 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Leader)
 	c.Text(&r.LeaderAddr)
 	Int(c, &r.LeaderTime)
+	Int(c, &r.CommitTime)
 	c.Bool(&r.UseProxy)
 }

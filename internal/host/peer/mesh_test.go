@@ -247,5 +247,9 @@ func TestALongMessageIsReportedWhileItArrives(t *testing.T) {
 		connection.Write(unsent[:100])
 		unsent = unsent[100:]
 	}
-	s.await(t, trickle, func(event replica.Event) bool { return event == replica.PartArrived{From: 1, MessageBytes: len(long)} })
+	s.await(t, trickle, func(event replica.Event) bool {
+		part, _ := event.(replica.PartArrived)
+		isMeasured := part.Bytes > 0 && part.Bytes <= len(long)-len(unsent) && part.Elapsed >= replica.ArrivalPause
+		return part.From == 1 && part.MessageBytes == len(long) && isMeasured
+	})
 }

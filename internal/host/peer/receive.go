@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/replica"
 	"tideline/internal/security"
 	"tideline/internal/transport/gate"
@@ -61,7 +62,9 @@ func (m *Mesh) receive(connection net.Conn) *wire.Result {
 			return socket.Complaint(lengthErr)
 		}
 		if length > longMessageBytes {
-			source.watch(func() { m.Urgent.OfferQuietly(replica.PartArrived{From: hello.From, MessageBytes: length}) })
+			source.watch(length, func(part health.Arrival) {
+				m.Urgent.OfferQuietly(replica.PartArrived{From: hello.From, Arrival: part})
+			})
 		}
 		batch, err = reader.Batch(batch)
 		if len(batch) > 0 && m.IsRemoved(hello.From) {

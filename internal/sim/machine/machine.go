@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
@@ -178,9 +179,9 @@ func (m *Machine) Deliver(envelope *wire.Envelope) {
 }
 
 // PartArrived implements network.Host.
-func (m *Machine) PartArrived(from wire.NodeID, bytes int) {
+func (m *Machine) PartArrived(from wire.NodeID, part health.Arrival) {
 	if m.Listening() {
-		m.process.post(replica.PartArrived{From: from, MessageBytes: bytes})
+		m.process.post(replica.PartArrived{From: from, Arrival: part})
 	}
 }
 

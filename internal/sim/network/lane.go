@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
@@ -50,22 +51,24 @@ func (n *Network) Send(envelope *wire.Envelope) {
 		firstByteAt := max(lane.lastAt, n.timeline.Now()+n.Distance+l.delay)
 		n.carry(lane, sent, 0, l.arrive)
 		if sent.size > packetBytes && (l.bytesPerSecond > 0 || n.outlets[l.from].BytesPerSecond > 0) {
-			n.trickle(lane, sent.size, firstByteAt, lane.lastAt)
+			n.trickle(lane, health.Arrival{MessageBytes: sent.size}, firstByteAt, lane.lastAt)
 		}
 	}
 }
 
 // trickle tells the receiver of an envelope that takes long to cross how its parts keep coming.
-func (n *Network) trickle(lane *pipe, bytes int, from, until time.Duration) {
-	l, at := lane.link, from+replica.ArrivalPause
+func (n *Network) trickle(lane *pipe, part health.Arrival, from, until time.Duration) {
+	part.Elapsed += replica.ArrivalPause
+	l, at := lane.link, from+part.Elapsed
 	if at >= until {
 		return
 	}
+	part.Bytes = int(int64(part.MessageBytes) * part.Elapsed.Microseconds() / (until - from).Microseconds())
 	n.timeline.At(at, func() {
 		if host := n.hosts[l.to]; host != nil && !l.cut && !lane.blocked() {
-			host.PartArrived(l.from.Node(), bytes)
+			host.PartArrived(l.from.Node(), part)
 		}
-		n.trickle(lane, bytes, at, until)
+		n.trickle(lane, part, from, until)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
@@ -26,7 +27,7 @@ type Host interface {
 	Listening() bool
 	Deliver(*wire.Envelope)
 	// PartArrived says that more of a long envelope has come.
-	PartArrived(from wire.NodeID, bytes int)
+	PartArrived(from wire.NodeID, part health.Arrival)
 	// Refused says that another machine has refused this one's envelope.
 	Refused(by wire.NodeID)
 	Accept(*Connection) Endpoint

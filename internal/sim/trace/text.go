@@ -82,6 +82,8 @@ func describeFields(value any) string {
 		return fmt.Sprintf("{Bytes:%d}", len(v.Bundle))
 	case *wire.Loan:
 		return fmt.Sprintf("{%s}", describeFrames(v.Frames...))
+	case *wire.Ballast:
+		return fmt.Sprintf("{SentAt:%d Bytes:%d}", v.SentAt, len(v.Padding))
 	case *wire.Fetched:
 		return fmt.Sprintf("{From:%v %s}", v.From, describeFrames(v.Frames...))
 	case *wire.SnapshotChunk:
