@@ -2,15 +2,33 @@
 
 2027-01-05
 
-Each of these is open, and has a test in internal/sim/open_outages_test.go that is expected to fail. None loses anything.
+Each of these is open, and has a test in the README's known issues that is expected to fail. None loses anything.
 
 **A light writer in an overload.** Small writes were served in the order that they came. Now, once the first has waited 100 ms, each connection keeps one
 write in the front line and the rest take turns (`thinFront`). And a write of up to 16 KiB is small even under the simulator's tiny limits, as it always was in
-production. Together they took the test's plan from 31 failures in 40 seeds to about 10. In the one of those that was read, the writer's proxy gave its write up, and the
+production. Together they took the test's plan from 31 failures in 40 seeds to 3 in 20. In the one of those that was read, the writer's proxy gave its write up, and the
 next turned it away as busy: the room that is kept for light writers had been used by the others' retries.
 
-Writers that starve on full links were seen on real machines. The simulator did not show it: beside twice the load that the links
-carry, a further client saved 20 appends in a row, each within 5 s, in all of 12 seeds.
+**Two outsiders lead in turn.** At 150 ms, outsiders that are 80 ms slower are not distant enough to be passed over. Each can win a term, and costs 1.5 s.
+If a split vote comes first, that is too long: 1 seed in 1,000. Calling them distant sooner would hold back sound replicas at a third site, and was not tried.
+
+**Full links.** The round `crowded` shows it on real TCP. The simulator does not. In three runs on four busy cores, with and without the latest changes, a writer paused for 9 to 12 s (22 s in the audit), and there
+were up to two elections. The cause is only partly traced. In one writer's history nothing was answered for seconds, while its backlog grew as long as its timeout. Three things were tried:
+
+- Refusing stale appends sooner was kept. Fewer ended as unknown (3,000 to 6,000, against 9,000), but the pauses stayed.
+- Larger windows whenever commits were slow made the pauses 30 s, and were undone.
+- Leaving a node whose reported latency cannot explain the wait made eight elections and three times as many pauses, and was undone. It was meant for
+  `--rescues` seed 5002071 at `373dcb2`, where a client keeps to a proxy with a slow clock for over 3 s. So that is open.
+
+**Distant sites on real TCP.** In the round `distant` at `373dcb2`, Kafka writers paused for 7.1 s after a power cut, and an HTTP writer for 5.2 s when the leader froze just after two
+replicas had rejoined. In the second, three leaders were elected a second apart. The cause was not traced.
 
 `TestTheScarceResourceSetsTheRate` was near its limit for the link because it measured while the leader still took all writes
 itself. With its warm-up of 2 s the busiest link is 91% to 97% full in 12 seeds, against a limit of 80%.
+
+## Outside the terms of promise 5
+
+**The only holder has a slow link** (finding 1 of the audit). After a rollback, committed entries are on one disk. A later append is saved only once it is on a majority, and a log is a
+prefix, so those entries must first cross that replica's link. No protocol can resume sooner without losing them. Tideline sends each follower its own copy, so it takes up to three times that least time.
+
+**A power cut on a crowded machine** (7.5 s). For 2.7 s of that a process of the majority was still starting, and so was not connected. That leaves 4.8 s.

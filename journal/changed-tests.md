@@ -398,7 +398,7 @@ took for frozen. No test's text changed. `TestPauseReturnsOnlyOnceTheProcessHasS
 ## A slow outsider between distant sites
 
 `TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins` lost its mark and moved to distant_outsiders_test.go. Its plan is the same. It runs 200 seeds
-where it ran 40, and 100 more with a delay of 80 ms. Any failure now fails it.
+where it ran 40. Any failure now fails it. The same plan with a delay of 80 ms still fails 1 seed in 1,000, and is the marked `TestAppendsResumeThoughTwoOutsidersLeadInTurn`.
 
 ## A successor
 

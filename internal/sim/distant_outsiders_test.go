@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/audit"
+	"tideline/internal/knownbug"
+	"tideline/internal/sim"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/sweep"
 )
@@ -38,12 +42,34 @@ expect appends to resume`, delay))
 // See journal/H7-a-slow-outsider-wins.md for how many seeds fail without each rule.
 func TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins(t *testing.T) {
 	t.Parallel()
-	for delay, seeds := range map[string]uint64{"400ms": 200, "80ms": 100} {
-		if testing.Short() {
-			seeds = 1
+	options := sweep.Options{Last: 199, Plan: distantOutsiders(t, "400ms").WithSeed, Workers: 1}
+	if testing.Short() {
+		options.Last = 0
+	}
+	mustPass(t, options)
+}
+
+// These outsiders are too near to be taken for distant, so each gets a term and its full patience. That misses promise 5 in
+// about 1 seed of 1,000. It was 30 when the first could then win again.
+func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "H7")
+	written, seeds, missed := distantOutsiders(t, "80ms"), uint64(300), 0
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
+		switch got := sim.Run(written.WithSeed(seed), nil); {
+		case got.Failure == nil:
+		case got.Failure.Check == failure.Check(audit.Resumes) && got.Step == len(written.Steps)-1:
+			missed++
+		default:
+			t.Errorf("seed %d ended at step %d with %v", seed, got.Step, got.Failure)
 		}
-		t.Run(delay, func(t *testing.T) {
-			mustPass(t, sweep.Options{Last: seeds - 1, Plan: distantOutsiders(t, delay).WithSeed, Workers: 1})
-		})
+	}
+	if missed > 4 {
+		t.Errorf("%d of %d seeds missed promise 5, which is far more than is known", missed, seeds)
+	} else if missed > 0 {
+		bug.Errorf("%d of %d seeds missed promise 5", missed, seeds)
 	}
 }

@@ -1,0 +1,46 @@
+// Package outages_test shows the open outages that need real networks, by running their rounds of test/promises.
+package outages_test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/local/localtest"
+)
+
+var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
+
+// play runs a round. Only the promises on resuming, on steadiness and on distance may break in it.
+func play(t *testing.T, bug *knownbug.Bug, round string) {
+	if os.Getenv("TIDELINE_OUTAGES") == "" {
+		t.Skip("NOT RUN: it needs root, four idle cores and over a minute: set TIDELINE_OUTAGES=1")
+	}
+	command := exec.Command("../promises/run", round)
+	command.Env = append(os.Environ(), "TIDELINE="+localtest.Binary(t))
+	output, err := command.CombinedOutput()
+	t.Logf("%s", output)
+	breaks := broken.FindAllStringSubmatch(string(output), -1)
+	if !strings.Contains(string(output), "VERDICT") || err != nil && len(breaks) == 0 {
+		t.Fatalf("the round gave no verdict: %v", err)
+	}
+	for _, found := range breaks {
+		switch promise := found[1]; promise {
+		case "P5", "P23", "P47", "P48":
+			bug.Errorf("%s broke in the round %s", promise, round)
+		default:
+			t.Errorf("%s broke", promise)
+		}
+	}
+}
+
+func TestFullLinksStarveNoWriterAndDeposeNobody(t *testing.T) {
+	play(t, knownbug.Sometimes(t, "H7"), "crowded")
+}
+
+func TestEveryDoorResumesBetweenDistantSites(t *testing.T) {
+	play(t, knownbug.Sometimes(t, "H7"), "distant")
+}
