@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/health"
 	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
@@ -25,7 +26,7 @@ func TestARelayOnASlowLinkStopsMovingOnFromTransfersThatAdvance(t *testing.T) {
 		for r.fit(source) {
 			n.now += 50 * time.Millisecond
 			if arriving {
-				n.PartArrived(source, 8<<20)
+				n.PartArrived(source, health.Arrival{MessageBytes: 8 << 20})
 			}
 			r.judgeSource()
 		}
