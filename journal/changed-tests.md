@@ -433,3 +433,8 @@ door by setting those. The latter and `TestOneUserCannotTakeAllOfTheDoor` give t
 
 `TestAnAppendThatTakesSecondsToSendDeposesNobody` and `TestANewAppendDoesNotWaitLongBehindItsClientsBacklog` lost their marks, with the same plans and seeds.
 `TestALongMessageIsReportedWhileItArrives` also checks the bytes and the time that are now reported. `TestEveryConnectionKeepsItsOrderWhateverTheSizes` now thins the front line at random too.
+
+## The scenario of seed 2324
+
+`relays-behind-a-long-queue` passed without any fix, so it could not fail. It is now a longer shrinking of the same seed, with the same limits and the same last check, under 40 seeds.
+Three of those fail at 373dcb2, and three on the present code without `thinFront`.

@@ -34,6 +34,7 @@ func mustPass(t *testing.T, options sweep.Options) *sweep.Report {
 var moreSeeds = map[string]uint64{
 	"leader-that-crawls":           100, // 1 in 8, by which packets are lost.
 	"holder-behind-a-slow-link":    200, // 3 in 200, if the holder does not keep its turn after a short quorum.
+	"relays-behind-a-long-queue":   40,  // 3 in 40, if small writes are served in the order that they came.
 	"known-committed":              50,  // 8 in 10, if the holder's snapshot lets the others stand.
 	"evidence-outlives-its-bearer": 50,  // 9 in 10, likewise.
 }
