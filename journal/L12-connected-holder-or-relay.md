@@ -47,3 +47,5 @@ Only a change to what precedes the client's answer could separate the runs: a se
 wait, and still not close the case. Let 1 to 4 hold x, let 1, 3 and 4 do that round, and roll back 3 and 4: 2 is as ignorant as before. The same goes for any number of rounds. It was not built.
 
 `TestAHolderThatCannotDeliverInTimeLosesNothing` is run A, and is expected to fail.
+
+A voter borrows nothing while its disk holds back a ballot, which would otherwise leave for a log that is worse than its own by then (seed 1566, `TestAVoterBorrowsNothingWhileItsBallotWaits`).

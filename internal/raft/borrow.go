@@ -53,6 +53,9 @@ func (n *Node) mayBorrow() bool {
 	if !stalled || n.config.ID.IsRelay() || !n.mayStand() || n.hasProvenMajority() {
 		return false
 	}
+	if n.ballotUnsent() {
+		return false // The ballot speaks for the log as it is.
+	}
 	_, stands := n.role.(*candidate)
 	return !stands || n.trial != nil // Until an election has timed out, its voters are judging the log as it is.
 }

@@ -94,3 +94,18 @@ func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 		t.Errorf("the runs can be told apart: 1 remembers %v and %v", ends[0], ends[1])
 	}
 }
+
+// 4 has voted for 3, and its disk holds the ballot back. A better log comes meanwhile.
+func TestAVoterBorrowsNothingWhileItsBallotWaits(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 5; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3 4 5; heal; start 2 3 4; wait 2s; stall 4; stand 3")
+	voter := c.machine("4")
+	if !voter.ballotUnsent() {
+		t.Fatalf("%s\nno ballot is waiting", &c.output)
+	}
+	votedWith := voter.log.Last()
+	c.run("lose VoteRequest; start 1; wait 500ms")
+	if voter.log.Last() != votedWith {
+		t.Errorf("it voted with its log at %v, and the ballot will leave with that at %v", votedWith, voter.log.Last())
+	}
+}
