@@ -33,3 +33,16 @@ In the second case the client must be sent away at once, to have gone on within 
 not, but needs a later epoch than the client has, and the node knows of none. So the first case gets the same answer, and the same wait.
 
 With the [advised settings](../docs/kafka.md#settings-for-the-promises), or the balancer for the first two, the tests require 5 s.
+
+## The tail of the tests
+
+The tests of `make clients` that freeze or deafen a door were repeated on four cores of a busy machine. These are the longest pauses, in seconds. The limit is 5, or 4.7 at a deaf door.
+
+| | four clusters at once, 13 runs | twelve and other work, 10 runs |
+| --- | --- | --- |
+| Java, advised settings | 1.7 | 1.8 |
+| librdkafka, advised settings | 4.0 | 2.9 |
+| kafkajs, advised settings | 2.8 | **22.7, and four runs failed** |
+| Java and librdkafka, defaults, frozen replica | 2.5 | 2.8 |
+
+In the runs that failed, kafkajs was mostly slow with no fault too, by up to 10 s. It encodes thousands of messages anew for each try, on one thread, so starvation is the likely cause. That was not proved.
