@@ -217,7 +217,9 @@ func (a *actor) httpSteady() {
 			if web.append(replicas[turn%len(replicas)], add, 500*time.Millisecond).Outcome == Saved {
 				break
 			}
-			if turn++; !a.pace(10) {
+			if turn++; a.plan.earlier == firstRelease && a.hushed.Load() {
+				time.Sleep(10 * time.Millisecond) // That upgrade asks writers to settle their unknown appends before they stop.
+			} else if !a.pace(10) {
 				return
 			}
 		}
@@ -230,6 +232,9 @@ func (a *actor) httpSteady() {
 // named numbers its own appends, and keeps starting again as a new client, at either door. It also repeats old
 // numbers, skips ahead, and in the end retires its ID and takes another.
 func (a *actor) named() {
+	if a.plan.earlier == firstRelease {
+		<-a.upgraded // It could not settle an unknown append before that upgrade, since half of its tries need a Go client.
+	}
 	web := a.web()
 	for life := 0; a.ctx.Err() == nil; life++ {
 		id := fmt.Sprintf("%s.%d", a.name, life)

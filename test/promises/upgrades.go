@@ -58,7 +58,7 @@ func upgrade(c *cluster) {
 	n := c.ranked()
 	if c.fault("upgrade"); c.plan.earlier == firstRelease {
 		c.clients.hushed.Store(true)
-		c.sleep(2, 2)
+		c.sleep(4, 4)
 	}
 	c.powerOff(c.everyone()...)
 	c.install(present, n[2:]...)
