@@ -180,7 +180,9 @@ func bounded(c *cluster) {
 				batch.Records = append(batch.Records, client.Record{Stream: fmt.Sprint("wide-", (step*20+i/100)%500), Value: plainText[:100]})
 			}
 			log.Submit(context.Background(), batch, func(_ client.Receipt, err error) {
-				c.probe("P33", err == nil, "an append failed as the log grew: %v", err)
+				if err != nil {
+					c.probe("P33", false, "an append failed as the log grew: %v", err)
+				}
 			})
 		}
 		must(log.Flush(context.Background()))
