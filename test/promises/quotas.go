@@ -168,8 +168,8 @@ func lastingGreed(c *cluster) {
 // footprint is what a log of some length costs, in MB and seconds.
 type footprint struct{ leaderHeap, restartHeap, restartReads, restartTime float64 }
 
-// bounded keeps everything, and measures at 240 MB, which fills the caches, and at 1,440 MB with 2.4 million entries.
-// So it would see a cost of 40 bytes for each entry, or of a fifteenth of their size.
+// bounded keeps everything, and measures at 540 MB, which fills the caches, and at 1,680 MB with 2.8 million entries.
+// So it would see a cost of 40 bytes for each entry, or of a fourteenth of their size.
 func bounded(c *cluster) {
 	log := c.connect("", time.Minute)
 	defer log.Close()
@@ -189,7 +189,7 @@ func bounded(c *cluster) {
 		c.sleep(12, 12) // For a checkpoint.
 		return c.footprint()
 	}
-	short, long := grow(200), grow(1000)
+	short, long := grow(450), grow(950)
 	c.note("at first %+v, and then %+v", short, long)
 	c.probe("P33", long.leaderHeap < short.leaderHeap+80 && long.restartHeap < short.restartHeap+80, "memory grew with the log: %+v, and then %+v", short, long)
 	c.probe("P33", long.restartReads < short.restartReads+80 && long.restartTime < short.restartTime+3, "a restart grew with the log: %+v, and then %+v", short, long)

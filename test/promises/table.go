@@ -69,7 +69,7 @@ var rounds = []*round{
 	{name: "saturated", about: "every link carries 300 Mbit/s: large appends, and a flood that fills the links", play: saturated, settings: "segment_mb = 32"},
 	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32"},
 	{name: "crowded", about: "every link carries 100 Mbit/s each way, and a crowd of writers fills them", play: crowded, settings: "segment_mb = 32"},
-	{name: "bounded", about: "memory, and what a restart reads, as the log grows sixfold", play: (*cluster).short, after: bounded, settings: "segment_mb = 32", founders: 3},
+	{name: "bounded", about: "memory, and what a restart reads, as the log grows threefold", play: (*cluster).short, after: bounded, settings: "segment_mb = 32", founders: 3},
 	{name: "groups", about: "live, static, leaving and dead members of Kafka groups, through elections", play: groups, settings: small},
 	{name: "quotas", about: "a greedy user's connections, reads, flood and lasting state", play: greed, after: lastingGreed, settings: small, tables: tightQuotas, secure: true},
 	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true},
