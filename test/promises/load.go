@@ -111,7 +111,12 @@ func (c *cluster) startLoad() {
 	l.write("impatient", 3, (*actor).impatient)
 	l.write("http-once", 3, (*actor).httpOnce)
 	l.write("http-steady", 3, (*actor).httpSteady)
-	l.write("named", 5, (*actor).named)
+	l.write("named", 5, func(a *actor) {
+		if a.plan.earlier == firstRelease {
+			<-a.upgraded // It could not settle an unknown append before that upgrade, since half of its tries need a Go client.
+		}
+		a.named()
+	})
 	l.write("restarting", 2, (*actor).restarting)
 	l.write("conditional", 4, (*actor).conditional)
 	l.write("twin", 2, (*actor).unnumberedTwin)
@@ -232,9 +237,6 @@ func (a *actor) httpSteady() {
 // named numbers its own appends, and keeps starting again as a new client, at either door. It also repeats old
 // numbers, skips ahead, and in the end retires its ID and takes another.
 func (a *actor) named() {
-	if a.plan.earlier == firstRelease {
-		<-a.upgraded // It could not settle an unknown append before that upgrade, since half of its tries need a Go client.
-	}
 	web := a.web()
 	for life := 0; a.ctx.Err() == nil; life++ {
 		id := fmt.Sprintf("%s.%d", a.name, life)
