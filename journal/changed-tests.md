@@ -446,5 +446,6 @@ Three of those fail at 373dcb2, and three on the present code without `thinFront
 | `holder`, `lone-holder`, `far-holder` | Only the log reaches the holder before the crash. The rounds that roll back no longer wait for its manifest. | A manifest is now written with every flush, so the holder mostly exposed the rollback, and P20 went unchecked. The judge's rule is the same. |
 | `upgrade-old` | The writers settle their unknown appends first, and those with named IDs begin after the upgrade. | It failed under seed 9105 with a retry that was `unchecked`, as the runbook says one will be. It had not followed that procedure. `upgrade` still cuts the power under load. |
 | `bounded` | It measures at 0.54 and 1.68 GB, and used to at 0.24 and 1.44. The limits are the same. | It never failed, but most of its allowance went on a cache that was still filling. |
+| `doctored` | Its pause of 5.5 s begins with the load, and used to begin at 3 s. | Under seed 9110 the load began at about 4 s, so less than 5 s of that pause fell under it, and the judge rightly passed it. The lie about a group's offset also no longer needs the history to have a fast commit. |
 
 `stamps-unread` and `tail-stops-at-segment` are hunted with no manifest in each flush. No flush then moves the anchor, so the check of that is off with it. Both are caught.
