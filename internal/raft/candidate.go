@@ -146,7 +146,8 @@ func (p *poll) standsFirst(rival *peer, won mandate) bool {
 	if rival.pulse.Outranks(&own) {
 		return won != unconfirmed // Otherwise it has had the whole wait for a better log, and has not stood.
 	}
-	return rival.id < p.config.ID
+	// One that is far away would not be heard in time anyway, and late in a stall the wait cannot be spared.
+	return rival.id < p.config.ID && !(p.stallIsLong() && p.isFar(rival))
 }
 
 // isRecent reports whether a pre-vote at this moment belongs to a trial that is still going on.

@@ -122,11 +122,15 @@ func (f *follower) judgeLeader() {
 // canDoWithout reports whether a distant leader has done all that it was elected for late in a stall, which was to deliver its log.
 // A majority that thinks so holds every entry that it brought, so replacing it at once shortens no wait for a better log.
 func (f *follower) canDoWithout(leader *peer) bool {
-	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every pulse.
-	roundTrip := leader.link.RoundTrip()
-	isFar := f.baseline.IsDistant(roundTrip) && roundTrip > f.baseline.RoundTrip+beyondNoise
 	hasItsLog := f.log.Last().Term == f.hard.Term
-	return isFar && hasItsLog && f.stallIsLong() && f.majorityAmong(f.sound)
+	return f.isFar(leader) && hasItsLog && f.stallIsLong() && f.majorityAmong(f.sound)
+}
+
+// isFar reports whether a peer is beyond doubt much further away than a majority.
+func (n *Node) isFar(p *peer) bool {
+	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every pulse.
+	roundTrip := p.link.RoundTrip()
+	return n.baseline.IsDistant(roundTrip) && roundTrip > n.baseline.RoundTrip+beyondNoise
 }
 
 // stallIsLong reports whether more has gone wrong than the failure of one leader, so that promise 5 is running short of time.
