@@ -136,7 +136,16 @@ func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
 		from.replacedBoot = envelope.FromBoot
 		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
 	}
-	return envelope.FromBoot == from.replacedBoot
+	isReplaced := envelope.FromBoot == from.replacedBoot
+	if isReplaced && isPulse {
+		// What it saw of this disk is still true, and it may be the only one that saw it.
+		for _, sighting := range pulse.Sightings {
+			if sighting.Node == n.config.ID {
+				n.recordSighting(sighting)
+			}
+		}
+	}
+	return isReplaced
 }
 
 func (n *Node) hasReplaced(id wire.NodeID, boot wire.Boot, admittedAt wire.Mark) bool {
