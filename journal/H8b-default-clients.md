@@ -14,6 +14,9 @@ It ends sooner if no other replica answers, or if a replica that is starting ask
 **Cost.** For up to 8 s after a kill, no other program can have the Kafka port. systemd and containers end the watchdog with the replica, and there
 it is the restart that answers the client: the unit in deploy/ does that after 1 s.
 
+**Review.** An independent review found that the watchdog ignored SIGTERM. systemd sends that to what is left of a unit, and waits for it to end, so each restart after a crash
+would have come 8 s late. The signal now ends the forwarding (`TestAWatchdogThatIsToldToStopDoesNotHoldUpARestart`, which saw 8.0 s). That test sends the signal itself: systemd was not run.
+
 ## What no server can do
 
 The figures are franz-go 1.22's defaults, from its `config.go`.

@@ -34,7 +34,7 @@ func newWatchdogCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			log, flush := startLog(command.ErrOrStderr())
 			defer flush()
-			return watchdog.Run(log)
+			return watchdog.Run(command.Context(), log)
 		},
 	}
 }

@@ -2,13 +2,20 @@ package kafka
 
 import (
 	"errors"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/audit"
+	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 )
 
@@ -105,4 +112,43 @@ func TestAKilledReplicaGetsItsPortBackFromItsWatchdog(t *testing.T) {
 	node.Kill()
 	requireReset(t, "an old connection", old)
 	localtest.Must(t, node.Start())
+}
+
+// watchdogOf finds a running replica's only child.
+func watchdogOf(t *testing.T, node *local.Node) *os.Process {
+	replica := strings.TrimSpace(string(localtest.Get(os.ReadFile(node.Config.PIDFile))(t)))
+	for _, path := range localtest.Get(filepath.Glob("/proc/[0-9]*/status"))(t) {
+		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%s\n", replica)) {
+			pid := localtest.Get(strconv.Atoi(filepath.Base(filepath.Dir(path))))(t)
+			return localtest.Get(os.FindProcess(pid))(t)
+		}
+	}
+	t.Fatalf("%v has no watchdog", node)
+	return nil
+}
+
+// When a replica dies, systemd sends SIGTERM to what is left of its unit, and starts it again only once that has ended.
+func TestAWatchdogThatIsToldToStopDoesNotHoldUpARestart(t *testing.T) {
+	const limit = 6 * time.Second // Left alone, it stays for 8.
+	c := startCluster(t)
+	node := c.follower()
+	old := c.dial(node)
+	if old.ask(new(kmsg.ApiVersionsRequest)) == nil {
+		t.Fatal("a healthy replica hung up")
+	}
+	watchdog := watchdogOf(t, node)
+	node.Kill()
+	requireReset(t, "an old connection", old)
+	told := time.Now()
+	watchdog.Signal(syscall.SIGTERM) // It may have gone already, if the others were too slow to answer it.
+	c.eventually("the port is closed", func() bool {
+		connection, err := net.Dial("tcp", node.Config.Kafka)
+		if err == nil {
+			connection.Close()
+		}
+		return errors.Is(err, syscall.ECONNREFUSED)
+	})
+	if took := time.Since(told); took > limit {
+		t.Errorf("the watchdog stayed for %v after SIGTERM", took)
+	}
 }

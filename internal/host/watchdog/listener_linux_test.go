@@ -16,7 +16,7 @@ import (
 // TestMain lets the test program stand in for `tideline watchdog`.
 func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == Command {
-		Run(slog.New(slog.DiscardHandler))
+		Run(context.Background(), slog.New(slog.DiscardHandler))
 		return
 	}
 	m.Run()

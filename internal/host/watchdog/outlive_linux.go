@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"context"
 	"net"
 	"os"
 	"slices"
@@ -28,7 +29,8 @@ func reclaim(address string) {
 }
 
 // outlive forwards the clients of a replica that was killed, until they can have moved or another replica wants the port.
-func (w *watchdog) outlive(address string) {
+// It also ends with the context, since systemd starts the replica again only once its SIGTERM has ended the watchdog.
+func (w *watchdog) outlive(ctx context.Context, address string) {
 	listener, hasListener := w.descriptors[listenerID]
 	if !hasListener || address == "" {
 		return
@@ -45,6 +47,7 @@ func (w *watchdog) outlive(address string) {
 	}
 	forwarder := w.forwarder
 	defer forwarder.finish()
+	defer context.AfterFunc(ctx, forwarder.stop)()
 	os.Stderr.Close() // Whoever reads the replica's log must see its end now.
 	go func() {
 		bell.Accept()

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -53,7 +54,8 @@ type watchdog struct {
 }
 
 // Run is the watchdog process. It returns when the replica's process has ended, or up to outliveFor later.
-func Run(log *slog.Logger) error {
+// The end of the context only rules out the latter: a replica that is shutting down still needs its watchdog.
+func Run(ctx context.Context, log *slog.Logger) error {
 	w := &watchdog{log: log, descriptors: make(map[uint64]int), message: make([]byte, maxMessageBytes)}
 	for {
 		err := w.step()
@@ -61,7 +63,7 @@ func Run(log *slog.Logger) error {
 		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET): // The second, if it left messages unread.
 			// The replica was killed. See socket.Reset for why a plain close would not do.
 			if hadClients := w.resetConnections() > 0; hadClients || w.forwarder != nil && len(w.forwarder.places) > 0 {
-				w.outlive(os.Getenv(addressVariable))
+				w.outlive(ctx, os.Getenv(addressVariable))
 			}
 			return nil
 		case err != nil && !errors.Is(err, unix.EINTR):

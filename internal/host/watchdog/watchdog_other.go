@@ -3,6 +3,7 @@
 package watchdog
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -21,4 +22,4 @@ type Network struct {
 func (n Network) Listen(address string) (net.Listener, error) { return n.TCP.Listen(address) }
 
 // Run is not supported on this system.
-func Run(*slog.Logger) error { return errors.ErrUnsupported }
+func Run(context.Context, *slog.Logger) error { return errors.ErrUnsupported }
