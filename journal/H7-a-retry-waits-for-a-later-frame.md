@@ -14,3 +14,7 @@ Eight franz-go producers with the advised settings wrote through five replicas w
 **Test.** `TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits`.
 
 **Cost.** While retries wait, the leader applies each commit at once, and looks up as many as 1,024 rows.
+
+**Review.** An independent review found that a leader which was cut off gave that early answer to a copy of franz-go's number 0, although its successor might have saved a later batch, which
+shows that the copy is [no retry](L1-producer-starts-again.md). Such a batch now also waits until the leader is confirmed, as a linearizable read does. That costs a round trip and no sync
+(`TestALeaderThatIsCutOffDoesNotCallFranzGosNumberZeroSaved`).

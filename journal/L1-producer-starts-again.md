@@ -17,7 +17,7 @@ Java answers that error by renumbering the batches behind it, which may be saved
 each try anew.) Its bytes are then a retry's, but franz-go's habits often show that it had the first answer. It sends nothing behind number 0 until that is
 answered, so a later batch in the row shows it. And it reads every answer unless it hangs up, so a copy on the connection that was told shows it
 (`broker/openings.go`). Both now fail as unknown: `TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer`, `TestExactCopiesOfSeveralBatchesAreNotTakenForRetries`.
-Only the leader judges such a number 0, since a follower may not have applied the later batch yet. That took two more flags in a forwarded append, and so version 7 of the messages. franz-go does not wait if another partition made it raise its epoch, so a
+Only a leader that is confirmed judges such a number 0, since another node may not have applied the later batch yet. That took two more flags in a forwarded append, and so version 7 of the messages. franz-go does not wait if another partition made it raise its epoch, so a
 true retry of that one batch can fail as unknown. The door knows franz-go by the name in its ApiVersions, which an application can change. It reads that
 before a login too, and in a version that it does not serve.
 

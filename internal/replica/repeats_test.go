@@ -53,3 +53,33 @@ func TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits(t *testing.T) {
 		t.Errorf("the original was answered at %v, the next frame at %v and the retry at %v", savedAt[original], savedAt[other], savedAt[retry])
 	}
 }
+
+// The others may have elected a leader, which has saved a later batch. That would show that this copy is no retry.
+func TestALeaderThatIsCutOffDoesNotCallFranzGosNumberZeroSaved(t *testing.T) {
+	var c lockstep.Cluster
+	for id := range wire.NodeID(3) {
+		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id+1)
+		check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
+		check(t, c.Start(config, devices))
+	}
+	check(t, c.Wait(3*time.Second))
+	results, err := c.Write(&wire.ClientRequest{Action: wire.OpenID}, &wire.TopicRequest{Name: "t", Partitions: 1})
+	check(t, err)
+	leader := c.Members[c.Members[0].Status().Leader-1]
+	isCalledSaved := func() bool {
+		request := lockstep.Append("", 0, "t", nil)
+		request.ToTopic, request.Persistence.OpensAlone = true, true
+		request.Batches[0].Batch.Mark(wire.Producer{ID: uint64(state.ProducerID(results[0].Client))})
+		leader.Submit(request)
+		check(t, c.Wait(time.Second))
+		answers := leader.Results()
+		return len(answers) > 0 && answers[0].Code.Saved()
+	}
+	if !isCalledSaved() || !isCalledSaved() {
+		t.Fatal("the batch or its retry failed with no fault")
+	}
+	c.Members = []*lockstep.Member{leader}
+	if isCalledSaved() {
+		t.Error("the copy was called saved")
+	}
+}

@@ -146,7 +146,7 @@ func (r *Replica) sealRound() bool {
 		}
 		if hold {
 			next.decided = append(next.decided, decided{write: head, Decision: decision})
-			w.noteRepeat(next)
+			r.noteRepeat(next)
 		}
 	}
 	r.propose(next, entries)

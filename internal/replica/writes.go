@@ -39,6 +39,8 @@ type writes struct {
 	choresAt  time.Duration
 	ageAt     time.Duration
 	readsSeen raft.ReadTicket
+	// repeatsRead is readsSeen as of the last look-up of the repeats.
+	repeatsRead raft.ReadTicket
 }
 
 func (w *writes) idle() bool { return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 }
@@ -134,7 +136,7 @@ func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool 
 	if !ok || !appending.ToTopic || r.now-s.openedAt > youth || appending.Check() != nil || r.node.Standing() != wire.Proven {
 		return false
 	}
-	if mark, _ := appending.Batches[0].Batch.Producer(); mark.Sequence == 0 && appending.Persistence.OpensAlone {
+	if isLoneOpening(appending) {
 		return false // A later batch would show that it is no retry, and this node may not have applied that yet.
 	}
 	result, held := r.state.Holds(appending)
