@@ -45,3 +45,12 @@ if nobody else wrote. After such a refusal an idle leader now writes an empty fr
 (`TestDeadIDsMakeWayInALogThatNobodyElseWritesTo`). That is about 17 MB of log. And 1,024 streams that had failed once and were never tried
 again kept all others on the connection from being counted. The newest run now makes way (`TestStreamsThatAreNeverTriedAgainHoldUpNoOther`),
 so a stream gets through once it has failed five times with no other newcomer between.
+
+**A second review** confirmed what the round `producers` had found: a retry was still saved twice if the client repeated it after the error. The door counted answers, so the sixth try
+of one batch passed for new. And it told batches apart by a checksum that includes their dates, so a redated one passed for kafkajs's next. Now a refusal carries the digest of the contents,
+the door counts different batches only, and the leader never saves the contents that were first turned away under a number (`Persistence.Doubted`).
+`TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` saw all three cases before. It adds two fields to version 7 of the messages.
+
+That has a price. A forgotten kafkajs producer whose application sends the *same records* again after the error gets the error each time, until it sends others or makes a new producer. No server can
+spare it that and be safe: those requests are the very ones of a producer whose batch was saved before it was forgotten. One that sends other records in between, or whose client gives them
+a new number, is sending a new batch, which may be a double of its own making.

@@ -361,6 +361,10 @@ and now does that itself. Its assertions are the same.
 | `TestKafkaProducerIDsBelongToTheirUsers` | Her retry of number 0 comes on a new connection, and a later copy must fail as unknown. | franz-go never retries on the connection that was answered, so there the copy is now taken for a purge. The added step shows that the door knows the client behind a login. |
 | `TestDefaultFranzGoOutlastsADeathJustAfterARefresh` | Unmarked, and moved among the tests for Linux. | The watchdog fixes it. Its fault and limit are as they were. |
 | `TestAPurgedProducersExactCopyIsNotTakenForARetry` | Marked `Sometimes`. | The copy is now noticed when the client stays on its connection, which depends on the broker that it asks. |
+| the four above | | An independent review agrees. None has an easier fault or limit, and the second asks more than it did. |
+| `TestStreamsThatAreNeverTriedAgainHoldUpNoOther` | Its five failures are of different batches. | Five tries of one batch must no longer count as five: that saved a retry twice. Not yet checked independently. |
+| `TestAProducerThatIsTurnedAwayComesToBeBelieved` | For a retry it expects `Doubted`, where it expected no flags. | The leader now tells the retry, by its contents. `TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` covers both halves. Not yet checked independently. |
+| the round `producers` | It no longer excuses a double under N32. | Stricter. |
 
 ## Two foundings
 

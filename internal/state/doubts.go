@@ -7,7 +7,8 @@ import "tideline/internal/wire"
 //
 // To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But most retries keep
 // their records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
-// batches in doubt, so once that many have failed, its next one is new too. The door counts those: see wire.Persistence.
+// batches in doubt, so once that many different ones have failed, its next one is new too. The door counts those:
+// see wire.Persistence.
 type doubts struct {
 	highestID uint64                      // Summary.Forgotten, with what is planned.
 	planned   map[string]forgottenBatches // By user: what this leader has planned to forget.
@@ -78,16 +79,20 @@ func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
 func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
 	batch, user := request.Batches[0].Batch, request.Owner
 	mark, _ := batch.Producer()
+	shown := request.Persistence
+	if shown.Doubted == request.Digest {
+		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
+	}
 	mayBeSaved := batch.MaxTime() <= sender.newest || sender.hasUndatedBatch()
 	if !sender.known() {
 		forgotten := p.forgottenOf(user)
-		mayBeSaved = forgotten.mayInclude(mark.ID, batch) || forgotten != forgottenBatches{} && mayBeRedated(mark, request.Persistence)
+		mayBeSaved = forgotten.mayInclude(mark.ID, batch) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
 	}
 	switch stream := request.Batches[0].Stream; {
-	case mayBeSaved && !request.Persistence.PastDoubts:
+	case mayBeSaved && !shown.PastDoubts:
 		return new(refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
 			"this batch may be in it or not, and nothing was added", mark.ID, stream))
-	case mark.Sequence != 0 && !request.Persistence.KeepsNumbers:
+	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
 		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
 	}

@@ -78,7 +78,11 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 // Append decides a request that has passed its Check. It writes the offsets into the request's batches.
 func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 	if request.ToTopic {
-		return p.produce(request, hasRoom)
+		decision := p.produce(request, hasRoom)
+		if code := decision.Result.Code; code == wire.Unchecked || code == wire.ClientRetired {
+			decision.Result.Digest = request.Digest
+		}
+		return decision
 	}
 	return p.append(request, hasRoom, usage{})
 }

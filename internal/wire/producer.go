@@ -62,4 +62,7 @@ type Persistence struct {
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
 	HeardOpening bool
+	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
+	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
+	Doubted Digest
 }

@@ -93,6 +93,7 @@ type Result struct {
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	Client   string   // A newly issued client ID.
+	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See Persistence.Doubted.
 	Stream   string
 	Detail   string // For people: what happened and what to do.
 
@@ -120,6 +121,15 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Leader)
 	c.Text(&r.LeaderAddr)
 	Int(c, &r.LeaderTime)
-	Int(c, &r.CommitTime)
 	c.Bool(&r.UseProxy)
+	if c.decoding {
+		r.CommitTime, r.Digest = 0, 0
+	}
+	if r.ID == 0 {
+		return // This may refuse an older version, which can read no more fields than these.
+	}
+	Int(c, &r.CommitTime)
+	if !r.Code.Saved() {
+		r.Digest.Fields(c)
+	}
 }

@@ -204,6 +204,11 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.Bool(&r.Persistence.KeepsTimes)
 		c.Bool(&r.Persistence.OpensAlone)
 		c.Bool(&r.Persistence.HeardOpening)
+		if r.Persistence.PastDoubts || r.Persistence.KeepsNumbers {
+			r.Persistence.Doubted.Fields(c)
+		} else if c.decoding {
+			r.Persistence.Doubted = 0
+		}
 	} else if c.decoding {
 		r.Persistence = Persistence{}
 	}

@@ -211,9 +211,7 @@ func (p *producer) try(seq int) *Call {
 	if err == nil && len(response.Topics) == 1 {
 		switch answer := response.Topics[0].Partitions[0]; answer.ErrorCode {
 		case 0:
-			if call.Outcome = Saved; add.Twice == "" {
-				call.Offset = answer.BaseOffset
-			}
+			call.Outcome, call.Offset = Saved, answer.BaseOffset
 		case kerr.RequestTimedOut.Code:
 		case kerr.UnknownServerError.Code:
 			call.Reason = "forgotten"
@@ -226,16 +224,9 @@ func (p *producer) try(seq int) *Call {
 
 // insist tries until a batch is saved, and for longer than the five errors after which a node answers otherwise.
 func (p *producer) insist(seq int) (call *Call) {
-	doubts := 0
 	for range 8 {
 		if call = p.try(seq); call.Outcome == Saved {
 			break
-		}
-		if call.Reason == "forgotten" {
-			doubts++
-		}
-		if doubts == 5 {
-			p.sent[seq].Twice = "N32"
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -245,7 +236,7 @@ func (p *producer) insist(seq int) (call *Call) {
 func (p *producer) send(redated bool) *Call {
 	add := p.newAppend(fmt.Sprint("kafka-producer-", p.id), 20, "k#1")
 	if redated {
-		add.Stamp, add.Twice = 0, "N32"
+		add.Stamp = 0
 	}
 	p.sent = append(p.sent, add)
 	return p.insist(len(p.sent) - 1)

@@ -65,7 +65,6 @@ type Append struct {
 	Lane    string // Saved appends of one lane must be in the log in the order of their IDs.
 	Twin    string // "numbered" or "unnumbered", if another writer uses its client ID.
 	Forbid  string // The promise that is broken if it is saved.
-	Twice   string // The narrowing that admits its being saved twice, if any.
 	Calls   []*Call
 }
 

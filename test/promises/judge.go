@@ -186,7 +186,7 @@ func (j *judge) finalLog() {
 		if len(a.Streams) > 1 {
 			j.hold("P9", follows && leads, "index %d has entry %d of %d of %v, without its neighbours", i, s.Part+1, len(a.Streams), a)
 		}
-		if s.Part == 0 && j.hold("P4/"+a.Twice, j.place[a.ID] < 0, "%v is at both %d and %d: %v", a, j.place[a.ID], i, a.Calls) {
+		if s.Part == 0 && j.hold("P4", j.place[a.ID] < 0, "%v is at both %d and %d: %v", a, j.place[a.ID], i, a.Calls) {
 			j.place[a.ID] = i
 		}
 	}

@@ -27,6 +27,7 @@ type submission struct {
 	batch       wire.Batch
 	idempotent  bool
 	checksum    uint32
+	contents    wire.Digest      // As the log reported them, if it turned the batch away.
 	persistence wire.Persistence // As of its arrival.
 	then        func(protocol.Code, *wire.Result)
 
@@ -76,6 +77,7 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	case s.inDoubt:
 		result.Repeat = false // The client sent it once.
 	}
+	s.contents = result.Digest
 	c.streaks.note(code, s)
 	if s.persistence.OpensAlone && s.idempotent {
 		c.openings.note(code, s.sentBatch)

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/kafka/protocol"
@@ -25,9 +26,35 @@ type failedBatch struct {
 }
 
 type streak struct {
-	unchecked int           // How many were told that they may be in the log.
 	first     wire.Producer // Of the first batch in the latest epoch.
-	checksums []uint32      // Of the different batches in that epoch.
+	inEpoch   turnedAway    // In that epoch.
+	unchecked turnedAway    // Those that were told that they may be in the log.
+}
+
+// turnedAway is the first few different batches that failed. A retry counts for nothing, even if it is dated anew.
+type turnedAway []doubtedBatch
+
+type doubtedBatch struct {
+	mark     wire.Producer
+	contents wire.Digest
+}
+
+func (t *turnedAway) add(sent *submission) {
+	if batch := (doubtedBatch{sent.mark, sent.contents}); !t.isFull() && !slices.Contains(*t, batch) {
+		*t = append(*t, batch)
+	}
+}
+
+func (t *turnedAway) isFull() bool { return len(*t) == wire.ProducerWindow }
+
+// firstUnder returns 0 if none had the mark.
+func (t *turnedAway) firstUnder(mark wire.Producer) wire.Digest {
+	for _, batch := range *t {
+		if batch.mark == mark {
+			return batch.contents
+		}
+	}
+	return 0
 }
 
 func (s *streaks) note(code protocol.Code, sent *submission) {
@@ -56,14 +83,12 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 		s.byStream[sent.stream], s.newest = run, sent.stream
 	}
 	if run.first.Epoch != sent.mark.Epoch {
-		run.first, run.checksums = sent.mark, nil
+		run.first, run.inEpoch = sent.mark, nil
 	}
 	if code == protocol.UnknownServerError {
-		run.unchecked++
+		run.unchecked.add(sent)
 	}
-	if len(run.checksums) < wire.ProducerWindow && !slices.Contains(run.checksums, sent.checksum) {
-		run.checksums = append(run.checksums, sent.checksum)
-	}
+	run.inEpoch.add(sent)
 }
 
 // persistence takes in a batch that has just arrived.
@@ -76,10 +101,12 @@ func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
 	if run == nil || run.first.ID != next.mark.ID {
 		return shown
 	}
-	shown.PastDoubts = run.unchecked >= wire.ProducerWindow
-	if run.first.Epoch == next.mark.Epoch && !slices.Contains(run.checksums, next.checksum) {
+	shown.PastDoubts = run.unchecked.isFull()
+	if run.first.Epoch == next.mark.Epoch {
 		// kafkajs gives the number of a batch that failed to the next one.
-		shown.KeepsNumbers = len(run.checksums) == wire.ProducerWindow || next.mark == run.first
+		shown.KeepsNumbers = run.inEpoch.isFull() || next.mark == run.first
 	}
+	// Only the log can compare the contents, since that may take decompressing them.
+	shown.Doubted = cmp.Or(run.inEpoch.firstUnder(next.mark), run.unchecked.firstUnder(next.mark))
 	return shown
 }

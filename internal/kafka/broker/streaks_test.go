@@ -11,7 +11,8 @@ import (
 func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 	batch := func(epoch uint16, sequence, checksum uint32) *submission {
 		mark := wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence}
-		return &submission{sentBatch: sentBatch{stream: "t", mark: mark}, idempotent: true, checksum: checksum}
+		return &submission{sentBatch: sentBatch{stream: "t", mark: mark}, idempotent: true, checksum: checksum,
+			contents: wire.Digest(checksum)}
 	}
 	var s streaks
 	expect := func(when string, next *submission, want wire.Persistence) {
@@ -24,14 +25,14 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 		expect("a full pipeline", batch(0, 7+i, i), wire.Persistence{})
 		s.note(protocol.UnknownProducerID, batch(0, 7+i, i))
 	}
-	expect("a retry", batch(0, 8, 1), wire.Persistence{})
+	expect("a retry", batch(0, 8, 1), wire.Persistence{KeepsNumbers: true, Doubted: 1})
 	expect("a renumbered batch", batch(1, 1, 50), wire.Persistence{})
 	expect("aiokafka's sixth", batch(0, 12, 5), wire.Persistence{KeepsNumbers: true})
 	s.note(protocol.None, batch(0, 12, 5))
 
 	s.note(protocol.UnknownProducerID, batch(0, 20, 6))
 	expect("the next number", batch(0, 21, 7), wire.Persistence{})
-	expect("kafkajs's second", batch(0, 20, 7), wire.Persistence{KeepsNumbers: true, ReusesNumbers: true})
+	expect("kafkajs's second", batch(0, 20, 7), wire.Persistence{KeepsNumbers: true, ReusesNumbers: true, Doubted: 6})
 	s.note(protocol.None, batch(0, 20, 7))
 	expect("kafkajs's third", batch(0, 20, 8), wire.Persistence{ReusesNumbers: true})
 
@@ -52,8 +53,10 @@ func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
 		s.note(protocol.UnknownServerError, batch(stream))
 	}
 	for _, stream := range []int{0, 3 * maxDoubts} {
-		for range wire.ProducerWindow {
-			s.note(protocol.UnknownServerError, batch(stream))
+		for contents := range wire.Digest(wire.ProducerWindow) {
+			sent := batch(stream)
+			sent.contents = contents
+			s.note(protocol.UnknownServerError, sent)
 		}
 		if !s.persistence(batch(stream)).PastDoubts || len(s.byStream) > maxDoubts {
 			t.Errorf("stream %d is stuck, or there are too many runs: %d", stream, len(s.byStream))

@@ -1,0 +1,119 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/kafka/broker"
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// forgetful is a Kafka producer's connection to a lone replica, which soon forgets producers.
+type forgetful struct {
+	lockstep.Cluster
+	t       *testing.T
+	door    *broker.Conversation
+	id      uint64
+	version int16
+}
+
+const forgetAfter = 2 * time.Second
+
+func newForgetful(t *testing.T, version int16) *forgetful {
+	f := &forgetful{t: t, door: broker.New(broker.Config{Node: 1}), version: version}
+	devices, config := store.Devices{Disk: disk.New(1)}, configFor(1)
+	config.Seeds, config.Timing.ClientIdle = nil, forgetAfter
+	check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}}))
+	check(t, f.Start(config, devices))
+	f.door.Flush(0) // Its greeting.
+	check(t, f.Wait(3*time.Second))
+	results, err := f.Write(&wire.ClientRequest{Action: wire.OpenID}, &wire.TopicRequest{Name: "t", Partitions: 1})
+	check(t, err)
+	f.id = uint64(state.ProducerID(results[0].Client))
+	return f
+}
+
+// idle writes to another stream, since only frames age the log.
+func (f *forgetful) idle() {
+	for end := f.Now() + 3*forgetAfter; f.Now() < end; {
+		_, err := f.Write(lockstep.Append("", 0, "other", nil))
+		check(f.t, err)
+		check(f.t, f.Wait(100*time.Millisecond))
+	}
+}
+
+func (f *forgetful) send(sequence int, value string, date time.Duration) protocol.Code {
+	batch := wire.NewBatch(wire.Record{Value: []byte(value), Time: date.Milliseconds()})
+	batch.Mark(wire.Producer{ID: f.id, Sequence: uint32(sequence)})
+	f.door.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{Version: f.version, Acks: -1,
+		Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
+	}})
+	// Both messages are encoded, as they are on their way through a follower.
+	request := recoded(f.t, f.door.Flush(0).ToReplica[0].(*wire.AppendRequest))
+	id := request.ID
+	results, err := f.Write(request)
+	check(f.t, err)
+	results[0].ID = id
+	f.door.FromReplica(0, recoded(f.t, results[0]))
+	return f.door.Flush(0).ToClient[0].Body.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode
+}
+
+func recoded[M wire.Message](t *testing.T, message M) M {
+	decoded, err := wire.Decode(wire.Encode(nil, message))
+	check(t, err)
+	return decoded.(M)
+}
+
+func TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		version        int16
+		saved, inDoubt int
+		redates        bool
+		next           int // The number that this client gives to its next batch.
+	}{
+		{"a first batch", 9, 1, 1, false, 1},
+		{"a full pipeline", 9, 5, 5, false, 5},
+		{"a first batch, dated anew", 7, 1, 1, true, 0},
+		{"a later batch, dated anew", 7, 3, 1, true, 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			f := newForgetful(t, c.version)
+			date := f.Now()
+			for sequence := range c.saved {
+				if code := f.send(sequence, fmt.Sprint(sequence), date); code != protocol.None {
+					t.Fatalf("batch %d got code %d", sequence, code)
+				}
+			}
+			f.idle()
+			for sequence := c.saved - c.inDoubt; sequence < c.saved; sequence++ {
+				for try := range 3 * wire.ProducerWindow {
+					if c.redates {
+						date = f.Now()
+					}
+					if f.send(sequence, fmt.Sprint(sequence), date) == protocol.None {
+						t.Fatalf("batch %d was saved again at try %d", sequence, try+1)
+					}
+				}
+			}
+			for failures := range wire.ProducerWindow {
+				if f.send(c.next+failures, "new", f.Now()) == protocol.None {
+					return
+				}
+				if c.redates {
+					break // kafkajs has one batch in doubt, so its next must be saved.
+				}
+			}
+			t.Error("the producer's new batches are not saved")
+		})
+	}
+}
