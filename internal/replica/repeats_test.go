@@ -75,8 +75,10 @@ func TestALeaderThatIsCutOffDoesNotCallFranzGosNumberZeroSaved(t *testing.T) {
 		answers := leader.Results()
 		return len(answers) > 0 && answers[0].Code.Saved()
 	}
-	if !isCalledSaved() || !isCalledSaved() {
-		t.Fatal("the batch or its retry failed with no fault")
+	for _, which := range []string{"the batch", "its retry"} {
+		if !isCalledSaved() {
+			t.Fatalf("%s failed with no fault", which)
+		}
 	}
 	c.Members = []*lockstep.Member{leader}
 	if isCalledSaved() {
