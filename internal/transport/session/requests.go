@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
@@ -175,11 +176,7 @@ func (s *Session) queuedBytes() int {
 func (s *Session) Submit(messages ...wire.Message) bool {
 	messages = s.permitted(messages)
 	defer clear(s.allowed) // It may be what messages now is.
-	for _, message := range messages {
-		if request, isAppend := message.(*wire.AppendRequest); isAppend {
-			s.check(request)
-		}
-	}
+	messages = s.checkAppends(messages)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -211,6 +208,46 @@ func (s *Session) Submit(messages ...wire.Message) bool {
 	clear(s.events)
 	s.events = s.events[:0]
 	return true
+}
+
+// maxExpansion bounds the work of checking what is submitted at once. One append is bounded by its own limits, but a Kafka
+// produce has thousands, and each can expand 25,000 times. Stock producers put at most 100 MB in one, before compression.
+const maxExpansion = 128 << 20
+
+// checkAppends returns the messages without the compressed appends beyond maxExpansion. Those are refused as busy, so
+// that the client sends them again.
+func (s *Session) checkAppends(messages []wire.Message) []wire.Message {
+	kept, expansion := messages[:0], 0
+	for _, message := range messages {
+		request, isAppend := message.(*wire.AppendRequest)
+		compressed := isAppend && slices.ContainsFunc(request.Batches, func(part wire.StreamBatch) bool { return part.Batch.Compressed() })
+		if compressed && expansion > maxExpansion {
+			s.refuse(&wire.Result{ID: request.ID, Code: wire.Busy, Detail: fmt.Sprintf(
+				"the batches before this one in its request expand to over %d MiB: send it again", maxExpansion>>20)})
+			continue
+		}
+		if isAppend {
+			s.check(request)
+		}
+		if compressed {
+			expansion += expansionOf(request)
+		}
+		kept = append(kept, message)
+	}
+	return kept
+}
+
+// expansionOf is about what a compressed append took to check, in bytes.
+func expansionOf(request *wire.AppendRequest) int {
+	const recordCost = 32
+	if request.Check() != nil {
+		return wire.MaxEncodedAppendBytes // It may have got that far.
+	}
+	work := request.ExpandedBytes()
+	for _, part := range request.Batches {
+		work += recordCost * part.Batch.Count()
+	}
+	return work
 }
 
 // check reads every byte, which is better done here than on the replica's goroutine.
