@@ -39,6 +39,8 @@ func Short() bool { return short.Load() }
 func FollowLoad(policy Policy) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
@@ -46,7 +48,11 @@ func FollowLoad(policy Policy) {
 		debug.SetGCPercent(growthFor(live + scanned))
 	}
 	needed := int64(live + stacks)
-	debug.SetMemoryLimit(policy.limitFor(needed))
+	overhead := int64(samples[3].Value.Uint64() - stacks)
+	for _, sample := range samples[4:] {
+		overhead -= int64(sample.Value.Uint64())
+	}
+	debug.SetMemoryLimit(policy.limitFor(needed, overhead))
 	short.Store(policy.isShort(needed, Short()))
 	// The cleanup runs once the next collection has found this garbage. An object with a pointer is never batched with others.
 	runtime.AddCleanup(new(*byte), FollowLoad, policy)
@@ -58,8 +64,11 @@ func growthFor(liveBytes uint64) int {
 	return min(max(toBusy, leastGrowth), mostGrowth)
 }
 
-// limitFor always leaves room for some garbage, besides the runtime's own tables.
-func (p Policy) limitFor(needed int64) int64 { return min(max(p.Ceiling, needed+needed/5), p.Limit) }
+// limitFor always leaves room for some garbage. Overhead is the runtime's own tables, and the gaps between live objects.
+// Those count against the limit too, and no collection frees them.
+func (p Policy) limitFor(needed, overhead int64) int64 {
+	return min(max(p.Ceiling, needed+needed/5, needed+overhead+needed/8), p.Limit)
+}
 
 // isShort ends well below where it begins, since the quotas that it restores are soon used.
 func (p Policy) isShort(needed int64, wasShort bool) bool {

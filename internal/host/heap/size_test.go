@@ -2,6 +2,8 @@ package heap
 
 import (
 	"math"
+	"os"
+	"os/exec"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -47,10 +49,37 @@ func await(t *testing.T, what string, met func() bool) {
 
 func TestTheCeilingGivesWayToALargeStateButALimitDoesNot(t *testing.T) {
 	const state = 4 << 30
-	if limit := usual.limitFor(state); limit < state*11/10 {
+	if limit := usual.limitFor(state, 0); limit < state*11/10 {
 		t.Errorf("with %d bytes live the limit is %d", int64(state), limit)
 	}
-	if limit := (Policy{Ceiling: UsualCeiling, Limit: 1 << 30}).limitFor(state); limit != 1<<30 {
+	if limit := (Policy{Ceiling: UsualCeiling, Limit: 1 << 30}).limitFor(state, 0); limit != 1<<30 {
 		t.Errorf("a container's limit became %d", limit)
 	}
+}
+
+// FollowLoad cannot be stopped, so this has a process of its own.
+func TestGapsBetweenLiveObjectsLeaveRoomForGarbage(t *testing.T) {
+	if os.Getenv("HEAP_TEST_CHILD") == "" {
+		child := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+		child.Env = append(os.Environ(), "HEAP_TEST_CHILD=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	state := make([]*[1024]byte, 100_000)
+	for i := range state {
+		state[i] = new([1024]byte)
+	}
+	for i := 0; i < len(state); i += 3 {
+		state[i] = nil
+	}
+	runtime.GC()
+	FollowLoad(Policy{Ceiling: 64 << 20, Limit: math.MaxInt64})
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	await(t, "the heap may grow by a twentieth between collections", func() bool {
+		metrics.Read(heap)
+		return heap[1].Value.Uint64() > heap[0].Value.Uint64()*21/20
+	})
+	runtime.KeepAlive(state)
 }
