@@ -454,3 +454,18 @@ Three of those fail at 373dcb2, and three on the present code without `thinFront
 | `doctored` | Its pause of 5.5 s begins with the load, and used to begin at 3 s. | Under seed 9110 the load began at about 4 s, so less than 5 s of that pause fell under it, and the judge rightly passed it. The lie about a group's offset also no longer needs the history to have a fast commit. |
 
 `stamps-unread` and `tail-stops-at-segment` are hunted with no manifest in each flush. No flush then moves the anchor, so the check of that is off with it. Both are caught.
+
+## A review of the check's new order, and of other changes
+
+An independent review checked these. It wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| The three web tests | As strict. A counter at its maximum is a full semaphore, and `held != 0` also notices memory that was freed twice. |
+| `TestTheHeapsRoomFollowsWhatIsLive` | Stricter: every old assertion is there. |
+| `TestOneUserCannotTakeAReplicaPastItsMemory` | Stricter: the same attack and 1,536 MiB, and it can now fail. It runs only with `TIDELINE_ATTACK=1`, as before, so no check guards the sum. |
+| `make test` side by side | As strict. `make -n` names each package once for `unit`, and once for `race` but for the same two, with the same flags. The seeds are chosen before the cores are divided. A job that fails or is killed fails the script, in any place, side by side and in turn. No test of the packages in virtual time uses the real clock. |
+| `Node.Pause` | Sound. The fault is the same, and has now begun when the test goes on. A process that ends meanwhile ends the wait. |
+| `upgrade-old` | Fair. It now follows step 1 of the runbook, and the judge is the same. But no round now retries across that upgrade, to see `unchecked` and not a second copy. |
+| The two lies of `doctored` | Fair. Each is still a broken promise of the same size, and the judge is the same. They had been placed where the judge rightly allows them. |
+| The label N32 | Fair. A duplicate is still reported, and the exit code is 3 unless `--allow` names it. It is given only to a batch that is dated anew or has had five errors. Such a batch's offset is not checked. |
