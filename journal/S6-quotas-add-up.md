@@ -39,4 +39,4 @@ The ceiling is not a proof either. A follower that lags while the state is near 
 **Review.** An independent review found that the ceiling could make the collector run without pause. It left a fifth of what was live as room, but the gaps between
 live objects count against Go's limit too: with 1,201 MiB live and a fifth of a state freed here and there, the heap's goal was 1,201 MiB. The room is now counted
 beyond those gaps (`TestGapsBetweenLiveObjectsLeaveRoomForGarbage`). The review also found [a produce that expanded without bound](12-produce-expands-without-bound.md).
-One more cost: while another user holds its whole share of the memory for HTTP bodies, a body that is charged over 128 MiB (some 200,000 lines or JSON values) is refused as busy.
+One more cost: while another user holds its whole share of the memory for HTTP bodies, a body that is charged over 128 MiB (one with over 131,000 lines or JSON values can be) is refused as busy.

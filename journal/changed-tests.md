@@ -461,7 +461,7 @@ An independent review checked these. It wrote none of them.
 
 | change | verdict |
 | --- | --- |
-| The three web tests | As strict. A counter at its maximum is a full semaphore, and `held != 0` also notices memory that was freed twice. |
+| The three web tests | As strict. A counter at its maximum is a full semaphore, and any memory that is kept is still noticed. |
 | `TestTheHeapsRoomFollowsWhatIsLive` | Stricter: every old assertion is there. |
 | `TestOneUserCannotTakeAReplicaPastItsMemory` | Stricter: the same attack and 1,536 MiB, and it can now fail. It runs only with `TIDELINE_ATTACK=1`, as before, so no check guards the sum. |
 | `make test` side by side | As strict. `make -n` names each package once for `unit`, and once for `race` but for the same two, with the same flags. The seeds are chosen before the cores are divided. A job that fails or is killed fails the script, in any place, side by side and in turn. No test of the packages in virtual time uses the real clock. |
