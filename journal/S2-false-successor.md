@@ -9,18 +9,22 @@
 nor one of its forebears (`checkSuccessor`). The answer now says whether that cluster has a leader. One that has none stops only a replica
 that has itself found no leader in the 3.6 s or more since it started (`replica/succession.go`).
 
-**Tests.** `TestOnlyASuccessorsReplicaStopsTheCluster`, `TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone` and
+**Tests.** `TestOnlyASuccessorsReplicaStopsTheCluster`, `TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` and
 `TestAReplicaLooksForItsLeaderBeforeItStopsForASuccessor`.
 
 ## Any seeded cluster still could
 
 **How it showed.** A rehearsal that had elected a leader stopped every live replica, and so did the key of any seeded cluster under the same authority.
 
-**Fix.** Two rules. A seeded ID now ends in the dead cluster's last four digits, and a certificate that names another ending is not heard at all. And no replica stops until it has itself had no
-leader for 3.6 s. A rehearsal is a true copy, so nothing that it says or holds sets it apart from a real restore. What differs is whether the first cluster lives, and its replicas can see that for themselves.
+**Fix.** Two rules. A seeded ID now ends in the dead cluster's last four digits, and a certificate that names another ending is not heard at all. And a rehearsal is a true copy, so only the operator
+can set it apart: `--rehearsal` gives it an ID that begins with `5eed7e57`. Such a cluster names no forebear to a replica or a client, and its certificate is not heard either. So does any that is restored from it.
 
-**Tests.** `TestAnotherSeededClusterDoesNotStopThisOne`, and `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader`. The second fails if any one condition of `checkSuccessor` on the ID's form or the node is taken out.
+**Tests.** `TestASuccessorStopsALiveMajorityAndARehearsalDoesNot`, `TestAnotherSeededClusterDoesNotStopThisOne`, and `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader`. The second fails if any one condition of `checkSuccessor` on the ID's form or the node is taken out.
 
-**Cost.** A dead cluster's replica stops up to 3.6 s later. A whole majority that is left running after a restore, against the runbook's first step, is no longer stopped: it warns once a minute. It is the same
-to itself as a cluster beside a rehearsal, and what it acknowledges stays in its own log, under its own ID. With security, a cluster that an earlier release seeded cannot stop its forebear's replicas.
-One unrelated seeded cluster in 65,536 has the same ending by chance. A rehearsal at a member's address still stops a replica that has been without a leader for 3.6 s, which is the same to itself as a leftover.
+**Cost.** A flag. A seed that is made without it is a real one, and the command says what that will do. One unrelated seeded cluster in 65,536 has the same ending by chance, and a thief of its key would be believed.
+
+**What is left.** The ID of a cluster that an earlier release seeded has a random ending. Its certificate is the same as an unrelated one's, so with security it cannot stop its forebear's replicas, if those run this release.
+To believe it would be to believe every seeded cluster again. `TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear` is expected to fail.
+
+**Review.** An independent review found that the first form of this fix broke promise P53. It stopped only a replica that had no leader, so an old majority that was left running after a real restore went on
+acknowledging entries which the successor would never have. A rehearsal could still stop a replica that was cut off, and take over a client that had just started. The flag replaces that rule, and the first test above fails under it.

@@ -407,9 +407,9 @@ where it ran 40. Any failure now fails it. The same plan with a delay of 80 ms s
 
 ## A successor
 
-`TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` required that a replica with a leader stop for a successor with one, which is the bug S2 itself.
-`TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone` has both its cases, the second after the replica has lost its leader.
-`TestAnotherSeededClusterDoesNotStopThisOne` now gives its impostor an ID that descends from the cluster's, which is the harder case.
+`TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne` was replaced for a while by a test that let a replica with a leader go on. An independent review found that this eased promise P53, and restored it word for word.
+The impostor of `TestAnotherSeededClusterDoesNotStopThisOne` has a rehearsal's ID, with this cluster's ending. It used to have a random seeded one, which `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader` tries.
+It waits for 200 calls and not 200 answers, since the replicas now hang up on seeing the certificate.
 
 ## Withheld envelopes
 

@@ -6,10 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/client"
+	"tideline/internal/config"
 	"tideline/internal/host"
 	"tideline/internal/local"
 	"tideline/internal/notice"
@@ -172,6 +175,37 @@ func TestAReplicaThatOutlivesItsClusterStops(t *testing.T) {
 	got := run(t, "", "read", "--addr", frozen.Config.Addr+","+survivor.Config.Addr, "--stream", "s", "--from", "2").done()
 	if got != lines(3, 3) {
 		t.Fatalf("a new client read %.20q at index 2", got)
+	}
+}
+
+// The majority lives on, and two new clusters in turn take over a member's address. Each is a sole voter, and so has a leader.
+func TestASuccessorStopsALiveMajorityAndARehearsalDoesNot(t *testing.T) {
+	c := startCluster(t)
+	c.appendLines(1, 2).done()
+	c.hasLines(2)
+	nodes := c.Nodes()
+	live := nodes[2:]
+	carryOn := func(node *local.Node, flags ...string) {
+		node.Kill()
+		node.Config.Members = slices.DeleteFunc(slices.Clone(node.Config.Members), func(m config.Member) bool { return m.ID != node.ID() })
+		must(t, node.Config.Save(node.ConfigPath))
+		c.refound(c.salvage(node, append([]string{"force-restart", risk}, flags...)...), node)
+		until(t, node, "leads", func(s *wire.Status) bool { return s.Role == wire.Leader })
+	}
+
+	carryOn(nodes[0], "--rehearsal")
+	time.Sleep(time.Second) // The others dial its address many times.
+	for _, node := range nodes[1:] {
+		if !node.Running() {
+			t.Fatalf("the rehearsal has stopped %v", node)
+		}
+	}
+
+	carryOn(nodes[1])
+	for _, node := range live {
+		if err := node.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
+			t.Fatalf("%v should stop and say why, but: %v", node, err)
+		}
 	}
 }
 

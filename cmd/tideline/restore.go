@@ -87,6 +87,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	var options host.Rescue
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
+	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
 		salvage, err := find(settings, options)
 		if err != nil {
@@ -103,7 +104,11 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		if len(salvage.Damage) > 0 && !options.DespiteDamage {
 			return errors.New("no seed was written, because of the damage: mend it, or add --despite-damage")
 		}
-		seed := salvage.Seed(config.NewSeededID(salvage.Cluster), settings.WireMembers())
+		cluster := config.NewSeededID(salvage.Cluster)
+		if *rehearsal {
+			cluster = config.NewRehearsalID()
+		}
+		seed := salvage.Seed(cluster, settings.WireMembers())
 		err = writeNew(*path, func(out io.Writer) error {
 			_, err := out.Write(seed.Encode())
 			return err
@@ -159,6 +164,12 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 }
 
 func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, settings config.Config) {
+	if seed.Cluster.IsRehearsal() {
+		fmt.Fprintf(out, "\nThis is a rehearsal. It will stop no replica of cluster %v, so never use it in that one's place.\n", seed.Dead)
+	} else {
+		fmt.Fprintf(out, "\nThe new cluster will stop any replica of %v that reaches it. If that one is to live on, "+
+			"make another seed with --rehearsal.\n", seed.Dead)
+	}
 	fmt.Fprintf(out, "\nNo replica has changed yet. To go on, copy %s to each of\n\n", path)
 	for _, member := range settings.Members {
 		fmt.Fprintf(out, "  replica %d at %s\n", member.ID, member.Addr)

@@ -124,14 +124,24 @@ func NewClusterID() (id wire.ClusterID) {
 const familyMask = 0xffff
 
 // NewSeededID draws the ID of a history that carries on from a dead one.
-func NewSeededID(dead wire.ClusterID) wire.ClusterID {
-	random := NewClusterID() % (1 << prefixShift) &^ familyMask
-	return seededPrefix<<prefixShift | random | dead&familyMask
+// What carries on from a rehearsal is one too, since it has the live cluster's history as well.
+func NewSeededID(dead wire.ClusterID) (id wire.ClusterID) {
+	if dead.IsRehearsal() {
+		return NewRehearsalID()
+	}
+	for id == 0 || id.IsRehearsal() {
+		random := NewClusterID() % (1 << prefixShift) &^ familyMask
+		id = seededPrefix<<prefixShift | random | dead&familyMask
+	}
+	return id
 }
+
+// NewRehearsalID draws the ID of a copy of a cluster that lives on.
+func NewRehearsalID() wire.ClusterID { return wire.RehearsalPrefix | NewClusterID()%(1<<32) }
 
 // MaySucceed reports whether an ID has the form of one that carries on from a cluster, at any remove.
 func MaySucceed(id, dead wire.ClusterID) bool {
-	return id != dead && IsSeeded(id) && id&familyMask == dead&familyMask
+	return id != dead && IsSeeded(id) && !id.IsRehearsal() && id&familyMask == dead&familyMask
 }
 
 // IsSeeded reports whether the ID has the form of NewSeededID's.

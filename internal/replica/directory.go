@@ -56,7 +56,13 @@ func (r *Replica) Leader() wire.NodeID { return r.node.Leader() }
 func (r *Replica) Removed() []wire.NodeID { return r.node.Removed() }
 
 // Forebears lists the dead clusters that this replica's carries on from.
-func (r *Replica) Forebears() []wire.ClusterID { return r.state.History.Forebears(r.config.Cluster) }
+// A rehearsal carries on from none: the cluster that it copied is alive, and must keep its replicas and its clients.
+func (r *Replica) Forebears() []wire.ClusterID {
+	if r.config.Cluster.IsRehearsal() {
+		return nil
+	}
+	return r.state.History.Forebears(r.config.Cluster)
+}
 
 // crowded reports whether to ask a reader to try another relay. Left to chance, the busiest of 32 has a quarter more
 // than its share, and that one sets the limit for all.

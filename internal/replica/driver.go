@@ -63,8 +63,8 @@ type PartArrived struct {
 // ArrivalPause is the time between reports of PartArrived.
 const ArrivalPause = 50 * time.Millisecond
 
-// Superseded says that a member's address now belongs to a cluster that carries on from this one, which is dead unless
-// that is only a rehearsal.
+// Superseded says that a member's address now belongs to a cluster that carries on from this one, which has been
+// given up for dead.
 type Superseded struct {
 	Detail    string
 	HasLeader bool // The other cluster has one.

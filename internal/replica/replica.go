@@ -173,7 +173,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		}
 		r.expandFrames()
 		r.node.Advance()
-		r.noteLeader()
+		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
 		current := r.applySome()
 		r.advanceWrites()
 		r.advanceHandovers()

@@ -20,20 +20,9 @@ func (s *proofSite) tell(event replica.Event) *replica.Effects {
 	return s.Members[0].Flush(now)
 }
 
-func TestAReplicaStopsOnlyWhenTheSuccessorHasALeaderAndItHasNone(t *testing.T) {
+func TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne(t *testing.T) {
 	s := newProofSite(t)
 	s.restart(0)
-	for _, news := range []replica.Superseded{{}, {HasLeader: true}} {
-		if halt := s.tell(news).Halt; halt != nil {
-			t.Fatalf("it has a leader, and %+v stopped it: %v", news, halt)
-		}
-	}
-	s.Members = s.Members[:1]
-	check(t, s.Wait(2*time.Second))
-	if halt := s.tell(replica.Superseded{HasLeader: true}).Halt; halt != nil {
-		t.Fatalf("it stopped in the time of an election: %v", halt)
-	}
-	check(t, s.Wait(3*time.Second))
 	if halt := s.tell(replica.Superseded{}).Halt; halt != nil {
 		t.Fatalf("a successor with no leader stopped it: %v", halt)
 	}

@@ -39,6 +39,13 @@ type Boot uint64
 // ClusterID names one history. Restoring or forcing a cluster gives it a new one.
 type ClusterID uint64
 
+// RehearsalPrefix is the first eight digits of the ID of a cluster that only rehearses a rescue. It is in the ID because a
+// certificate names that, so the key of a rehearsal cannot claim to be anything else.
+const RehearsalPrefix ClusterID = 0x5eed7e57 << 32
+
+// IsRehearsal reports whether the ID begins with RehearsalPrefix.
+func (id ClusterID) IsRehearsal() bool { return id>>32 == RehearsalPrefix>>32 }
+
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // MarshalText writes the ID as 16 hexadecimal digits.

@@ -14,6 +14,7 @@ import (
 
 	"tideline/client"
 	"tideline/internal/config"
+	"tideline/internal/knownbug"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -169,8 +170,8 @@ func TestOnlyASuccessorsReplicaStopsTheCluster(t *testing.T) {
 	localtest.Get(c.as("alice", "").Append(c.ctx, client.Record{Stream: "a.x"}))(t)
 }
 
-// Replica 3 is dead, and a replica of some seeded cluster has its address and a leader. It is the rehearsal of a restore, which
-// says the same as a real successor.
+// Replica 3 is dead, and a replica of some seeded cluster has its address and a leader. It is the rehearsal of a restore, in
+// the hands of a thief, and says the same as a real successor.
 func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
 	c := startCluster(t)
 	c.leader()
@@ -178,9 +179,9 @@ func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
 	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
 	defer listener.Close()
 	seeded := c.files()
-	seeded.ID = config.NewSeededID(seeded.ID)
+	seeded.ID = wire.RehearsalPrefix | seeded.ID%(1<<32)
 	settings := seeded.Keyring(3).ForDoors()
-	var answers atomic.Int32
+	var calls atomic.Int32
 	go func() {
 		for {
 			accepted, err := listener.Accept()
@@ -190,13 +191,13 @@ func TestAnotherSeededClusterDoesNotStopThisOne(t *testing.T) {
 			connection := tls.Server(accepted, settings)
 			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
 				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
-				answers.Add(1)
 			}
 			connection.Close()
+			calls.Add(1)
 		}
 	}()
 	hasStopped := func() bool { return !c.Node(1).Running() || !c.Node(2).Running() }
-	c.eventually("the claim is acted on or ignored", func() bool { return hasStopped() || answers.Load() > 200 })
+	c.eventually("the claim is acted on or ignored", func() bool { return hasStopped() || calls.Load() > 200 })
 	if hasStopped() {
 		t.Errorf("a replica of the live cluster exited")
 	}
@@ -211,7 +212,8 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 	defer listener.Close()
 	var settings atomic.Pointer[tls.Config]
 	var calls atomic.Int32
-	sibling, unrelated, successor := c.files(), c.files(), c.files()
+	sibling, unrelated, rehearsal, successor := c.files(), c.files(), c.files(), c.files()
+	rehearsal.ID = wire.RehearsalPrefix | rehearsal.ID%(1<<32)
 	sibling.ID ^= 1 << 20
 	unrelated.ID = config.NewSeededID(unrelated.ID + 1)
 	successor.ID = config.NewSeededID(successor.ID)
@@ -226,11 +228,11 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 			calls.Add(1)
 		}
 	}()
-	time.Sleep(5 * time.Second) // Until then it would stop for nobody.
 	for who, keyring := range map[string]*security.Keyring{
 		"its own cluster's replica":   c.files().Keyring(3),
 		"an unseeded cluster":         sibling.Keyring(3),
 		"an unrelated seeded cluster": unrelated.Keyring(3),
+		"a rehearsal":                 rehearsal.Keyring(3),
 		"the successor's relay":       successor.Keyring(wire.FirstRelay),
 	} {
 		settings.Store(keyring.ForDoors())
@@ -242,6 +244,34 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 	}
 	settings.Store(successor.Keyring(3).ForDoors())
 	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
+}
+
+// An earlier release drew all of a seeded ID but its first four digits at random.
+func TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear(t *testing.T) {
+	bug := knownbug.Expect(t, "S2")
+	c := startCluster(t)
+	c.Node(2).Kill()
+	c.Node(3).Kill()
+	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
+	defer listener.Close()
+	successor := c.files()
+	successor.ID = config.NewSeededID(successor.ID + 1)
+	settings := successor.Keyring(3).ForDoors()
+	var calls atomic.Int32
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			connection := tls.Server(accepted, settings)
+			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
+				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
+			}
+			connection.Close()
+			calls.Add(1)
+		}
+	}()
+	c.eventually("the claim is acted on or ignored", func() bool { return !c.Node(1).Running() || calls.Load() > 20 })
+	if c.Node(1).Running() {
+		bug.Errorf("the dead cluster's replica goes on")
+	}
 }
 
 func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
