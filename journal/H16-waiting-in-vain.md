@@ -27,5 +27,8 @@ absent relay a beacon every second, and the relay visits it. The addresses are n
 
 **Test.** `TestARelayOutlivesEveryReplicaThatItKnew`.
 
-**Cost.** A list in one pulse of 16, in protocol 7. A leader dials a retired relay's address once a second for 30 days. The addresses are forgotten if all replicas are down at once, and a relay that has
-moved while it was away is not found. Its config must then name a present replica, as a new relay's must.
+**Cost.** A list in one pulse of 16, in protocol 7. A leader dials a retired relay's address once a second for 30 days. A relay that has
+moved while it was away is not found, since neither side has the other's address. Its config must then name a present replica, as a new relay's must.
+
+**Review.** An independent review found the relay orphaned again if all replicas had been down at once, since the addresses were only in memory. Each replica now writes them to `relays.json`,
+in the background, when one changes and every hour. `TestARelayIsFoundAfterAllReplicasWereDownAtOnce` fails if that file is not read.

@@ -63,6 +63,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	defer machine.close()
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
+	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {
 		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())
@@ -90,6 +91,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		owner.inbox.urgent.Put(0, replica.Shutdown{})
 	})()
 
+	go machine.relays.keep(serving, log)
 	finishAnchor := machine.keepAnchor(serving, stop, log)
 	halt := owner.run(serving)
 	if err := finishAnchor(); err != nil {

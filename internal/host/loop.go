@@ -48,6 +48,7 @@ type loop struct {
 	inbox     inbox
 	devices   devices
 	anchor    *anchor.File
+	relays    *relayFile
 	mesh      *peer.Mesh
 	fallbacks *watchdog.Fallbacks
 	monitor   *monitor.Monitor
@@ -67,7 +68,7 @@ type loop struct {
 func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
-		anchor: machine.anchor, began: time.Now(), halted: make(chan error, 1),
+		anchor: machine.anchor, relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
@@ -170,6 +171,9 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 	}
 	if l.anchor != nil {
 		l.anchor.Set(effects.Anchor)
+	}
+	if effects.Relays != nil {
+		l.relays.set(effects.Relays)
 	}
 	if effects.Members != nil {
 		l.mesh.Learn(effects.Members)

@@ -26,6 +26,7 @@ var pollers = poll.NewGroup(6)
 type machine struct {
 	devices        devices
 	anchor         *anchor.File // Nil on a relay.
+	relays         *relayFile
 	network        socket.Network
 	crowds         socket.Network // The same network, for the port that has thousands of connections.
 	kafkaCrowds    socket.Network // And for the other such port.
@@ -38,7 +39,7 @@ type machine struct {
 
 func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
 	polled := socket.TCP{Pollers: pollers}
-	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings)}
+	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings), relays: newRelayFile(settings)}
 	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
 	if err := m.acquire(settings, log); err != nil {
 		m.close()

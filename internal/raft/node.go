@@ -39,6 +39,8 @@ type Config struct {
 	KeyGeneration uint32
 	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See founding.go.
 	FoundingLeap wire.Term
+	// Relays is what an earlier run remembered. See relay_recall.go.
+	Relays []wire.RelaySeen
 
 	LoadBytes int // See health.NewMonitor.
 
@@ -145,6 +147,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	n.proofs = proofs{key: config.ProofKey, latest: config.Proof}
 	n.timers = config.Timers(0)
 	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
+	n.hearOfRelays(config.Relays)
 	if n.becomeFollower(); config.ID.IsRelay() {
 		n.becomeRelay()
 	}

@@ -9,7 +9,7 @@ import (
 
 // A relay finds the cluster by calling on the replicas that it knows. If all of those are replaced while it is away, it has nobody to
 // ask. So replicas remember where relays were, and pass that on in their pulses, and the leader calls on those that are absent.
-// None of this is saved: it lasts for as long as some replica is running.
+// The driver keeps the list for the next run, in case all replicas are down at once.
 
 const (
 	callPause = time.Second
@@ -17,12 +17,15 @@ const (
 	relayMemory = 30 * 24 * time.Hour
 	// pulsesPerRelayList keeps the list out of most pulses, since it can be long.
 	pulsesPerRelayList = 16
+	// relaySavePause is how often the list is saved though no address has changed, so that its ages stay about right.
+	relaySavePause = time.Hour
 )
 
 // recall is a replica's memory of relays.
 type recall struct {
 	remembered []rememberedRelay
 	callAt     time.Duration
+	saveAt     time.Duration
 }
 
 type rememberedRelay struct {
@@ -36,7 +39,7 @@ func (n *Node) rememberRelay(relay rememberedRelay) {
 	list := n.recall.remembered
 	at := slices.IndexFunc(list, func(old rememberedRelay) bool { return old.id == relay.id })
 	if at < 0 && len(list) < wire.MaxRelays {
-		n.recall.remembered = append(list, relay)
+		n.recall.remembered, n.recall.saveAt = append(list, relay), n.now
 		return
 	}
 	if at < 0 {
@@ -48,15 +51,31 @@ func (n *Node) rememberRelay(relay rememberedRelay) {
 		}
 	}
 	if relay.seenAt > list[at].seenAt {
+		if relay.id != list[at].id || relay.peer != list[at].peer {
+			n.recall.saveAt = n.now
+		}
 		list[at] = relay
 	}
 }
 
 // relaysToTell is for a pulse. A replica that is joining gets the list at once, since this one may be about to leave.
-func (n *Node) relaysToTell(to *peer) (list []wire.RelaySeen) {
+func (n *Node) relaysToTell(to *peer) []wire.RelaySeen {
 	if to.standing == wire.Proven && to.pulsesSent%pulsesPerRelayList != 0 {
 		return nil
 	}
+	return n.rememberedRelays()
+}
+
+// RelaysToSave is what the next run should find in Config.Relays. It is nil unless that needs saving.
+func (n *Node) RelaysToSave() []wire.RelaySeen {
+	if n.now < n.recall.saveAt || n.config.ID.IsRelay() {
+		return nil
+	}
+	n.recall.saveAt = n.now + relaySavePause
+	return n.rememberedRelays()
+}
+
+func (n *Node) rememberedRelays() (list []wire.RelaySeen) {
 	for _, relay := range n.recall.remembered {
 		list = append(list, wire.RelaySeen{ID: relay.id, Peer: relay.peer, Ago: n.now - relay.seenAt})
 	}

@@ -18,6 +18,8 @@ type Config struct {
 	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.
 	Self   wire.Member
 	Follow wire.NodeID
+	// Relays is the last Effects.Relays of an earlier run, if the driver has kept that.
+	Relays []wire.RelaySeen
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
 	StrictRecovery bool
 	// Anchor is the latest that the driver has kept of earlier runs, and is zero if that is missing. It is nil only for

@@ -99,6 +99,8 @@ type Effects struct {
 	Spent []*wire.AppendRequest
 	// Members, with the relays, is not nil when either have changed, and in the first Effects of a replica that knows any.
 	Members []wire.Member
+	// Relays, if it is not nil, should be kept for the next run's Config. Nothing need wait for that.
+	Relays []wire.RelaySeen
 	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.
 	Anchor store.Anchor
 	// WakeAt is when to call Flush again if nothing else happens first.

@@ -72,7 +72,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
 	r.node = raft.New(raft.Config{
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
-		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow,
+		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,

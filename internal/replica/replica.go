@@ -194,6 +194,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
+	r.effects.Relays = r.node.RelaysToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
 	r.vetting.withheld, r.vetting.released = nil, nil
 	r.advanceAnchor()
