@@ -40,3 +40,7 @@ somewhere that they never call and that never calls them. Their configs, disks, 
 in A three of five are founded from it for the first time, and must resume since a majority is up. In B they have served, lost their disks and anchors, and are founded from a copy of it
 while the other two are down. `strict_recovery` gives up A, and so prevents B. A shared archive tells the runs apart, and is consulted.
 Likewise a client that knows only an ID and addresses sees the same in both runs. So the second log can come to be, and what is fixed is that nothing which knows the first takes it for that.
+
+**Review.** An independent review put what is left back among the known issues, with `TestFoundersThatListNoRealMemberStartNoSecondLog` and `TestACopyOfAUsedSeedStartsNoSecondLog`. It also made a seed good for one use:
+`found` leaves a mark beside the file, and refuses that replica a second time (`TestASeedFoundsEachReplicaOnlyOnce`). That stops a script or a shell's history on a machine that kept its seed. It cannot stop a fresh copy, nor a seed
+in a place that cannot be written. The cost is that a founder which loses its disk before the cluster has served needs its mark deleted. Large first terms cannot overflow Kafka's epoch, which saturates and never falls.

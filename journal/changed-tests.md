@@ -371,6 +371,7 @@ and now does that itself. Its assertions are the same.
 
 `TestFoundersThatListNoRealMemberStartNoSecondLog` asked that founders which exchange no message with the real cluster elect nobody. [No program can do that](L11-founded-again.md#two-foundings-are-two-logs)
 and still found a cluster. `TestTwoFoundingsUnderOneIDNeverMix` takes its place. It has the same mistake, with the real replicas' own IDs, and then brings the two logs together.
+An independent review found the new test sound, but no replacement: a new client still gets a wrong answer from the second log. The old test is back, unchanged and expected to fail.
 
 ## A review of the six maskings
 

@@ -15,6 +15,7 @@ import (
 	"tideline/internal/config"
 	"tideline/internal/host"
 	"tideline/internal/local"
+	"tideline/internal/local/localtest"
 	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/rescue"
@@ -207,6 +208,25 @@ func TestASuccessorStopsALiveMajorityAndARehearsalDoesNot(t *testing.T) {
 			t.Fatalf("%v should stop and say why, but: %v", node, err)
 		}
 	}
+}
+
+// The machine has lost its anchor and all that it saved for the new cluster, and still has the seed.
+func TestASeedFoundsEachReplicaOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	node := c.Node(1)
+	c.appendLines(1, 1).done()
+	c.Kill()
+	forced := c.salvage(node, "force-restart", risk)
+	old := filepath.Join(t.TempDir(), "old")
+	must(t, os.CopyFS(old, os.DirFS(node.Config.DataDir)))
+	c.refound(forced, node)
+	c.appendLines(2, 2).done()
+	c.Kill()
+
+	node.Config.DataDir, node.Config.AnchorFile = old, old+".anchor"
+	must(t, node.Config.Save(node.ConfigPath))
+	run(t, "", "found", "--config", node.ConfigPath, "--seed", forced.seed).fails(1, "founded from this seed already")
 }
 
 // breakLog destroys a stopped replica's checkpoints, wherever they had come to, and the frame that holds an entry.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"tideline/internal/config"
 	"tideline/internal/host/archive"
@@ -101,10 +102,23 @@ func Plant(settings config.Config, path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	// A replica that has lost its disk and its anchor would otherwise vote as if it had never served.
+	used := fmt.Sprintf("%s.used-%v-%d", path, seed.Cluster, settings.ID)
+	if _, err := os.Stat(used); err == nil {
+		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
+			"lost its disk. Founding it again could start a second log. If the new cluster has never served, delete %s", settings.ID, used)
+	}
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	return seed.Plant(directory, store.Owner{Cluster: settings.Cluster, Node: settings.ID}, settings.WireMembers())
+	if err := seed.Plant(directory, store.Owner{Cluster: settings.Cluster, Node: settings.ID}, settings.WireMembers()); err != nil {
+		return err
+	}
+	// The seed may be where nothing can be written, and that must not hold up a rescue.
+	if os.WriteFile(used, nil, 0o600) == nil {
+		disk.SyncPath(filepath.Dir(used))
+	}
+	return nil
 }
