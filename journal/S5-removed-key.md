@@ -32,3 +32,7 @@ For an empty disk, let 3 be the only voter in run A, with a config at 1 that lis
 
 Nor can the others refuse what 1 then says. It might have heard 3 before the removal, and be needed for their majority. Only a new authority closes this, and docs/security.md says to make one
 after a theft. Two stolen keys can also speak for each other. `TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff` shows what is left, and is expected to fail.
+
+**Review.** An independent review found that a thief who accused the others was not outvoted by two of them: its word cancelled that of each in favour of the other. One pulse thus kept a restarted replica out
+of a bare majority for the rest of its run. A replica that all the others accuse, two at least, now has no say. The third case of `TestARemovedReplicaGainsNothingBySpeakingFirst` fails without that.
+So two stolen keys can silence a single true peer, which they could already do by speaking first.

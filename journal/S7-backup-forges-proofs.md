@@ -12,3 +12,5 @@ so the backups that exist are harmless too. A replica whose anchor is missing le
 
 **Cost.** Two fields at the end of an anchor's record. The first leader after an upgrade makes a new key, so proofs from before it count for nothing at that one start.
 An image of a whole machine still has the key, as it has the replica's certificate. `proof_key_generation` remains for that.
+
+**Review.** An independent review read the paths of a missing and a vouched anchor, and found no fault. Such a replica cannot judge a proof until a peer's pulse gives it the key, and until it is admitted it calls none false.

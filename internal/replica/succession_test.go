@@ -90,7 +90,12 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 		name      string
 		isEmptied bool
 		head      time.Duration // How long only the thief is heard.
-	}{{"an empty disk", true, 2 * time.Second}, {"an intact disk that missed the removal", false, 200 * time.Millisecond}} {
+		peers     int           // How many true replicas are up.
+	}{
+		{"an empty disk", true, 2 * time.Second, 3},
+		{"an intact disk that missed the removal", false, 200 * time.Millisecond, 3},
+		{"an intact disk that is needed for a majority", false, 200 * time.Millisecond, 2},
+	} {
 		t.Run(example.name, func(t *testing.T) {
 			s := &proofSite{Cluster: new(lockstep.Cluster), t: t}
 			members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
@@ -106,7 +111,7 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 				check(t, err)
 				check(t, s.Wait(200*time.Millisecond))
 			}
-			others := s.Members
+			others := s.Members[:example.peers]
 			if s.Members = nil; example.isEmptied {
 				s.disks[0] = disk.New(6)
 			}

@@ -97,17 +97,29 @@ func (v *vetting) find(id wire.NodeID) *referee {
 	return nil
 }
 
-func (r *Replica) heeds(subject *referee) bool {
-	var inFavour, against int
-	for _, other := range r.vetting.referees {
+// tally counts the other referees that have a say, by what they say of the subject.
+func (v *vetting) tally(subject *referee, hasSay func(*referee) bool) (inFavour, against int) {
+	for _, other := range v.referees {
 		switch {
-		case other == subject || other.isEmpty:
+		case other == subject || other.isEmpty || !hasSay(other):
 		case slices.Contains(other.removed, subject.id):
 			against++
 		default:
 			inFavour++
 		}
 	}
+	return inFavour, against
+}
+
+// isCredible is false of a referee that two or more say was removed, if none says otherwise. Its word would otherwise cancel
+// that of either in favour of the other. One accuser is not enough, since that may be the thief.
+func (v *vetting) isCredible(subject *referee) bool {
+	inFavour, against := v.tally(subject, func(*referee) bool { return true })
+	return inFavour > 0 || against < 2
+}
+
+func (r *Replica) heeds(subject *referee) bool {
+	inFavour, against := r.vetting.tally(subject, r.vetting.isCredible)
 	heeded := inFavour > against || against == 0 && (subject.heeded || r.hasNobodyToAsk(subject.id))
 	subject.heeded = heeded
 	return heeded
