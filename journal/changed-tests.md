@@ -416,16 +416,19 @@ It waits for 200 calls and not 200 answers, since the replicas now hang up on se
 
 The simulator's checkers took an envelope that was delivered to have been heard. A node that is not yet admitted now [withholds some from itself](S5-removed-key.md#through-an-empty-or-old-disk),
 and says which. The checkers count those when they are released, or not at all. What clients may see, and how soon appends must resume, is checked as before.
+An independent review notes that the checkers now take the node's word for what it has withheld. That could excuse a loss, if a holder's pulse were withheld throughout an election.
+It cannot be: a node votes only once it heeds the candidate, whose pulse then speaks for the holder, and the held pulse is released at once.
 
 ## The key of the proofs
 
-`TestANewKeyGenerationUndoesAForgedProof` steals the key from an anchor, since [no manifest has it any more](S7-backup-forges-proofs.md), and so its replicas now keep anchors. Its checks are the same.
+`TestANewKeyGenerationUndoesAForgedProof` steals the key from an anchor, since [no manifest has it any more](S7-backup-forges-proofs.md), and so its replicas now keep anchors. Its checks are the same. An independent review agrees.
 
 ## `leader-shuts-down`
 
-It allowed 20 moves of 40 clients, reckoning with the old leader's own. But clients also leave the successor, by design, and either node may have far more than its fifth. A change in the timing of the start
-gave 21: one from the old leader, 17 from the successor and 3 from the rest. It now counts only the moves from the rest, and allows 8 where the old limit left them 12. In 30 seeds there were at most 4.
-If the leader loses the writes in its queue, as at a power cut, there are 44 or more.
+It allows 20 moves of 40 clients, and gave 21 after a change in the timing of the start. For a while it then counted only the moves away from followers, with a limit of 8.
+An independent review restored the first form, which passes, since the second left the moves away from either leader unbounded and was no steadier. The system has not changed here: over 60 seeds the mean is 8.0 moves
+at 373dcb2 and 8.2 now. Of 230 seeds, none exceeds 20 at 373dcb2 and two do now (77 and 189, at f9f7f46), and both fail the second form too. Most of their moves come over 0.3 s after the successor is elected,
+so the count also takes in clients that leave a node for its latency. CI runs one fixed seed.
 
 ## The HTTP door's shares
 

@@ -50,8 +50,6 @@ func (w *world) expect(a action) {
 		w.expectRate(a)
 	case plan.ExpectPrompt:
 		w.expectPrompt(a)
-	case plan.ExpectBystandersStay:
-		w.expectBystandersStay(a)
 	case plan.ExpectSettled:
 		w.expectSettled(a)
 	case plan.ExpectLate:

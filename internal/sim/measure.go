@@ -2,11 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"tideline/internal/sim/failure"
-	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
 	"tideline/internal/sim/traffic"
@@ -95,15 +93,4 @@ func (w *world) expectLate(a action) {
 	}
 	w.expectAtLeast(a, func() int { return arrived })
 	w.recorder.Tripwire = nil
-}
-
-func (w *world) expectBystandersStay(a action) {
-	var left []place.Place
-	leaders := w.leader()
-	w.traffic.Left = &left
-	w.runFor(a.Time)
-	w.traffic.Left = nil
-	leaders |= w.leader()
-	moves := len(slices.DeleteFunc(left, leaders.Has))
-	w.judgeFound(a, moves, moves <= a.N)
 }

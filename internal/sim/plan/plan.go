@@ -204,8 +204,6 @@ const (
 	ExpectPrompt Verb = "expect N percent of appends to take at most TIME"
 	// ExpectSettled counts how often a client sends an append to another node than its last. Here N is the most allowed.
 	ExpectSettled Verb = "expect at most N moves in TIME"
-	// ExpectBystandersStay leaves out the moves away from a node that leads as that time begins or ends.
-	ExpectBystandersStay Verb = "expect at most N moves from followers in TIME"
 	// ExpectLate counts messages of an earlier term, or results that say "saved", that arrive while another leads.
 	ExpectLate Verb = "expect WHO to deliver N late WHAT within TIME"
 )
@@ -225,6 +223,6 @@ func Verbs() []Verb {
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
-		ExpectPrompt, ExpectSettled, ExpectBystandersStay,
+		ExpectPrompt, ExpectSettled,
 	}
 }

@@ -25,8 +25,7 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 		plan.ExpectConvergenceAt: true, plan.ExpectRate: true, plan.ExpectNoElection: true, plan.ExpectNewLeader: true,
 		plan.ExpectUncommitted: true, plan.ExpectUnacknowledged: true, plan.ExpectUnsynced: true, plan.ExpectBehind: true,
 		plan.ExpectConflict: true, plan.ExpectLate: true, plan.ExpectPrompt: true, plan.ExpectSettled: true,
-		plan.ExpectBystandersStay: true,
-		plan.ExpectRestore:        true, plan.ExpectForce: true, plan.ExpectMended: true, plan.ExpectSetAside: true,
+		plan.ExpectRestore: true, plan.ExpectForce: true, plan.ExpectMended: true, plan.ExpectSetAside: true,
 	}
 	for seed := range uint64(300) {
 		for _, step := range plan.Draw(seed).Steps {

@@ -132,9 +132,6 @@ func (c *client) noteMove(addr string, message wire.Message) {
 	}
 	if c.appendedTo != "" && c.appendedTo != addr {
 		c.Moves++
-		if c.Left != nil {
-			*c.Left = append(*c.Left, place.OfAddr(c.appendedTo))
-		}
 	}
 	c.appendedTo = addr
 }

@@ -69,8 +69,6 @@ type Traffic struct {
 	SavedEntries int
 	// Moves counts the appends that a client has sent to another node than its previous one.
 	Moves int
-	// Left, while it is set, gets the node that each of those moves was away from.
-	Left *[]place.Place
 	// Timing, while it is set, times the appends that begin.
 	Timing *Timing
 
