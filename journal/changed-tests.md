@@ -473,3 +473,9 @@ An independent review checked these. It wrote none of them.
 | `upgrade-old` | Fair. It now follows step 1 of the runbook, and the judge is the same. But no round now retries across that upgrade, to see `unchecked` and not a second copy. |
 | The two lies of `doctored` | Fair. Each is still a broken promise of the same size, and the judge is the same. They had been placed where the judge rightly allows them. |
 | The label N32 | Fair. A duplicate is still reported, and the exit code is 3 unless `--allow` names it. It is given only to a batch that is dated anew or has had five errors. Such a batch's offset is not checked. |
+
+## Steadiness beside a replica that is still shutting down
+
+Seed 1076 failed at e950a97, and its shrunken plan fails at 373dcb2 too. Under strict recovery a majority that rests on a restarted replica must wait, and the check of steadiness
+looked for one only before each append. This replica was still shutting down then, so the check demanded what strict recovery forbids. It now sees that case, as the check of promise 5 already did,
+brings the outsiders back, and demands that appends resume. No limit or seed changed. The scenario is `strict-wait-begins-late`.

@@ -30,7 +30,14 @@ func (w *world) expectSteadiness(length time.Duration) {
 			return // They may rightly be waiting for an outsider.
 		}
 		before := w.settlement()
+		shuttingDown := w.those(w.rescued, func(n *node) bool { return n.parting != nil })
 		if began := w.now(); !w.probe(began+longestSteadyPause) && !w.ledger.Forked() {
+			if w.plan.Replica.StrictRecovery && w.those(shuttingDown, isUnproven) != 0 && w.rescued != w.machines {
+				// That wait began during the append. It must end once the outsiders are back.
+				w.heal()
+				w.expectResumption()
+				return
+			}
 			failure.Raise(failure.Steady, "an append that began at %v is not saved\n%s", began, w.describe())
 		}
 		if settled != nil && settled.handovers != w.outcome.Notices[notice.HandoverStarted] {
@@ -45,6 +52,8 @@ func (w *world) expectSteadiness(length time.Duration) {
 		}
 	}
 }
+
+func isUnproven(n *node) bool { return n.is(wire.Unproven.String()) }
 
 // faultAftermath is how long followers can hold a fault against a leader after it has ended.
 const faultAftermath = 1500 * time.Millisecond
