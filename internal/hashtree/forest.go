@@ -6,8 +6,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// MaxExceptions bounds the state. Only damage to the archive makes one.
-const MaxExceptions = 1024
+// maxExceptions bounds those that damage to the archive makes. The early ones are bounded by what the disks held at an upgrade.
+const maxExceptions = 1024
 
 // Forest is all that the state knows of the archive's hashes. Like a Tree, it is a value.
 type Forest struct {
@@ -27,6 +27,9 @@ type Exception struct {
 	InTree  wire.Hash
 	Actual  wire.Hash // Zero if the segment has no hash, because it was damaged when its turn came.
 }
+
+// IsEarly reports whether the exception is only a hash that was recorded before the segment's turn. It ends when Earlier gets there.
+func (e Exception) IsEarly() bool { return e.InTree == e.Actual && !e.Actual.IsZero() }
 
 // Fields lists the exception's fields for a codec.
 func (e *Exception) Fields(c *wire.Codec) {
@@ -63,8 +66,24 @@ func (f *Forest) Covers(segment wire.Segment) bool {
 	return f.TreeOf(segment) != nil
 }
 
+// MayExcept reports whether there is room to record damage to the segment.
+func (f *Forest) MayExcept(segment wire.Segment) bool {
+	others := 0
+	for _, e := range f.Exceptions {
+		if !e.IsEarly() && e.Segment != segment {
+			others++
+		}
+	}
+	return others < maxExceptions
+}
+
 // Except adds an exception, in place of any for the same segment.
 func (f *Forest) Except(exception Exception) {
-	others := slices.DeleteFunc(slices.Clone(f.Exceptions), func(e Exception) bool { return e.Segment == exception.Segment })
-	f.Exceptions = append(others, exception)
+	f.Forget(exception.Segment)
+	f.Exceptions = append(f.Exceptions, exception)
+}
+
+// Forget removes the segment's exception.
+func (f *Forest) Forget(segment wire.Segment) {
+	f.Exceptions = slices.DeleteFunc(slices.Clone(f.Exceptions), func(e Exception) bool { return e.Segment == segment })
 }

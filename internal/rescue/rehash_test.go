@@ -109,6 +109,15 @@ func TestAForcedRestartTakesNoNewHashOnTheArchivesWord(t *testing.T) {
 	if s.wreck(s.id).checkHashes(archived, own) == nil {
 		t.Error("another hash for an old segment was accepted")
 	}
+	for _, word := range []string{"true", "forged"} {
+		own.Hashes = hashtree.Forest{}
+		own.Hashes.Except(hashtree.Exception{InTree: wire.HashOf([]byte("true")), Actual: wire.HashOf([]byte("true"))})
+		archived.Hashes = hashtree.Forest{}
+		archived.Hashes.Earlier.Add(0, wire.HashOf([]byte(word)))
+		if err := s.wreck(s.id).checkHashes(archived, own); (err == nil) != (word == "true") {
+			t.Errorf("an early hash that became the %s one in the tree gave %v", word, err)
+		}
+	}
 }
 
 // The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one.
@@ -164,28 +173,77 @@ func TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp(t *testing.T) {
 	}
 }
 
-// The hashing is held up at segment 0, so the replicas come to drop segment 8 long before its turn.
-func TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped(t *testing.T) {
-	s := newSite(t, disk.NewArchive(1), 0)
-	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
-	s.restartAll()
-	s.append(80)
-	s.die()
-	start := s.plantWithoutHashes(s.fromSurvivor(0, 1, 2, 3, 4))
-	original := s.editKeepingCRCs(8)
-	firstList := store.HashesName(wire.History{{Cluster: s.id}}, hashtree.Above(0, 0))
+// holdUpHashing stops the hashing of old segments at 63, whose page cannot be stored.
+func (s *site) holdUpHashing() {
 	s.archive.Before = func(operation disk.Operation) error {
-		if operation.Name == firstList {
+		if strings.HasSuffix(operation.Name, ".1"+store.HashesSuffix) {
 			return disk.ErrDevice
 		}
 		return nil
 	}
+}
+
+// The replicas come to drop segment 66 long before its turn.
+func TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.append(320)
+	s.die()
+	start := s.plantWithoutHashes(s.fromSurvivor(0, 1, 2, 3, 4))
+	original := s.editKeepingCRCs(66)
+	s.holdUpHashing()
 	s.adjust = nil
 	start()
-	if first := s.Members[0].Status().FirstLocal; first <= 8 {
+	if first := s.Members[0].Status().FirstLocal; first <= 66 {
 		t.Fatalf("the segments from %d are still kept", first)
 	}
-	if !bytes.Equal(s.archive.Stored(s.objectOf(8), 0, math.MaxInt), original) {
+	if !bytes.Equal(s.archive.Stored(s.objectOf(66), 0, math.MaxInt), original) {
 		t.Error("the only true copies were dropped")
+	}
+}
+
+// Segment 66 is dropped before its turn, and only then edited.
+func TestAnOldSegmentIsNotDroppedBeforeItHasAHash(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.append(320)
+	s.die()
+	start := s.plantWithoutHashes(s.fromSurvivor(0, 1, 2, 3, 4))
+	s.adjust = nil
+	s.holdUpHashing()
+	start()
+	if first := s.Members[0].Status().FirstLocal; first <= 66 {
+		t.Fatalf("the segments from %d are still kept", first)
+	}
+	original := s.editKeepingCRCs(66)
+	s.archive.Before = nil
+	must(t, s.Wait(time.Minute))
+	s.servesNoEdit()
+	must(t, s.archive.Put(s.objectOf(66), original))
+	s.removeObjects(isHashes)
+	s.servesAll()
+}
+
+// One replica keeps every segment, and the others have none of the old ones. Most turns are theirs.
+func TestAnOldSegmentIsHashedFromAnotherReplicasCopy(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	keeper := s.Members[0].Status().Node
+	s.adjust = func(config *replica.Config) {
+		if config.Node == keeper {
+			config.RetainBytes = 0
+		}
+	}
+	s.restartAll()
+	s.append(80)
+	s.die()
+	start := s.plantWithoutHashes(s.fromSurvivor(0, 1, 2, 3, 4))
+	originals := [][]byte{s.editKeepingCRCs(2), s.editKeepingCRCs(3)}
+	start()
+	for i, original := range originals {
+		if !bytes.Equal(s.archive.Stored(s.objectOf(wire.Segment(2+i)), 0, math.MaxInt), original) {
+			t.Errorf("the edit was taken for segment %d", 2+i)
+		}
 	}
 }

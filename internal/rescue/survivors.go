@@ -152,11 +152,27 @@ func (w Wreck) checkHashes(archived, own *state.State) error {
 		}
 	}
 	for _, exception := range own.Hashes.Exceptions {
-		if _, found := archived.Hashes.ExceptionFor(exception.Segment); !found {
-			return errHashesDiffer
+		if err := w.checkKept(archived, exception); err != nil {
+			return err
 		}
 	}
 	return w.checkTree(archived, &archived.Hashes.Earlier, own.Hashes.Earlier, own.Deleted)
+}
+
+// checkKept makes sure that a later state still has an exception, or has moved an early one into its tree.
+func (w Wreck) checkKept(archived *state.State, exception hashtree.Exception) error {
+	if _, found := archived.Hashes.ExceptionFor(exception.Segment); found {
+		return nil
+	}
+	if !exception.IsEarly() || !archived.Hashes.Covers(exception.Segment) {
+		return errHashesDiffer
+	}
+	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
+	hash, err := reader.HashInTree(w.Archive, exception.Segment)
+	if err == nil && hash != exception.Actual {
+		return errHashesDiffer
+	}
+	return err
 }
 
 var errHashesDiffer = errors.New("its hashes differ from those that the survivors recorded, so it was edited")

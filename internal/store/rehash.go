@@ -12,6 +12,20 @@ import (
 // If the replica has the segment, the hash is of its own copy, and an object that differs is replaced. Otherwise the archive has
 // the only copy, and the hash is of that, once every frame has passed its checks. ErrDamaged then says that one has not.
 func (u Upload) HashEarlier(devices Devices, hasOwnCopy bool) (wire.Hash, error) {
+	hash, err := u.putBlockList(devices, hasOwnCopy)
+	if err != nil {
+		return wire.Hash{}, err
+	}
+	return hash, u.PutEarlierPages(devices.Archive, hash)
+}
+
+// HashEarly is the job of giving a hash to a segment that this replica wants to drop before its turn.
+func (u Upload) HashEarly(devices Devices) (*wire.Rehash, error) {
+	hash, err := u.putBlockList(devices, true)
+	return &wire.Rehash{Segment: u.Segment, Hash: hash, InTree: hash, GivenUpBytes: u.GivenUp.BytesIn(u.Segment)}, err
+}
+
+func (u Upload) putBlockList(devices Devices, hasOwnCopy bool) (wire.Hash, error) {
 	if err := CheckIdentity(devices.Archive, u.ID); err != nil {
 		return wire.Hash{}, err
 	}
@@ -29,10 +43,7 @@ func (u Upload) HashEarlier(devices Devices, hasOwnCopy bool) (wire.Hash, error)
 		return wire.Hash{}, err
 	}
 	list := blockListOf(segment)
-	if err := PutVerified(devices.Archive, HashesName(u.History, hashtree.Above(u.Segment, 0)), u.ChunkBytes, list); err != nil {
-		return wire.Hash{}, err
-	}
-	return wire.HashOf(list), u.PutEarlierPages(devices.Archive, wire.HashOf(list))
+	return wire.HashOf(list), PutVerified(devices.Archive, HashesName(u.History, hashtree.Above(u.Segment, 0)), u.ChunkBytes, list)
 }
 
 func (u Upload) readEarlier(devices Devices, hasOwnCopy bool) ([]wire.Frame, error) {

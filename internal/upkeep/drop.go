@@ -100,10 +100,16 @@ func (u *Upkeep) mayDrop(segment wire.Segment) bool {
 		return true
 	}
 	p := u.pendingDrop(segment)
-	if p != nil && (p.busy || u.now < p.retryAt) || u.mayHoldMore(segment) {
+	if p != nil && (p.busy || u.now < p.retryAt) || u.mayHoldMore(segment) || u.mustHashFirst(segment) {
 		return false
 	}
 	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0
+}
+
+// mustHashFirst reports whether this replica has all of a segment that has yet to be given a hash. Once that copy is gone, nothing
+// would show an edit of the object. It does not wait for the segment's turn, which can be days away.
+func (u *Upkeep) mustHashFirst(segment wire.Segment) bool {
+	return u.furthestKnown().AwaitsHash(segment) && slices.Equal(u.held(segment), store.Ranges{store.WholeSegment(segment)})
 }
 
 func (u *Upkeep) pendingDrop(segment wire.Segment) *pendingDrop {
@@ -175,14 +181,19 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 		return
 	}
 	vouched := slices.ContainsFunc(d.vouched, func(v vouch) bool { return v.segment == p.segment && u.now < v.until })
+	isDue := backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment)
 	switch {
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
 		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
 	case u.furthestKnown().ArchiveID == 0 || len(u.held(p.segment)) == 0 || u.mayHoldMore(p.segment):
+	case u.mustHashFirst(p.segment):
+		if isDue {
+			u.hashEarly(p)
+		}
 	case vouched && !p.failed:
 		u.check(p, nil)
-	case backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment):
+	case isDue:
 		u.check(p, u.held(p.segment))
 	}
 }
@@ -197,7 +208,7 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 	d, known := &u.dropping, u.furthestKnown()
 	reader := store.ArchiveReader{History: known.History, Hashes: known.Hashes, Cache: u.archiving.hashCache}
 	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
-	// A segment that has no hash yet can be checked only against this replica's own copy.
+	// A segment that was passed over has no hash, and can be checked only against this replica's own copy.
 	isWhole, upload := slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}), u.uploadOf(p.segment)
 	compares := isWhole && upload.Mending && !known.Hashes.Covers(p.segment)
 	p.busy = true
@@ -212,12 +223,7 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 		p.busy, p.failed = false, err != nil
 		u.keepHashObjects(reader.Fetched)
 		if err != nil {
-			p.retryAt = u.now + 2*u.config.Retry
-			if errors.Is(err, store.ErrOwnCopy) {
-				u.reportDamage(p.segment.Start())
-			} else {
-				u.reportArchiveTrouble(p.segment, err)
-			}
+			u.putOffDrop(p, err)
 			return
 		}
 		p.passedUntil = u.now + checkLife*u.config.Retry
@@ -227,6 +233,33 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 			}
 		}
 	})
+}
+
+// hashEarly tells the leader the hash of this replica's copy. The usual check follows once the log has recorded that.
+func (u *Upkeep) hashEarly(p *pendingDrop) {
+	d := &u.dropping
+	p.busy = true
+	d.running++
+	store.Start(u.Jobs, store.JobArchive, u.uploadOf(p.segment).HashEarly, func(rehash *wire.Rehash, err error) {
+		d.running--
+		if p.busy, p.failed = false, err != nil; p.failed {
+			u.putOffDrop(p, err)
+			return
+		}
+		p.retryAt = u.now + u.config.Retry
+		if leader := u.Node.Leader(); leader != 0 {
+			u.tell(leader, rehash)
+		}
+	})
+}
+
+func (u *Upkeep) putOffDrop(p *pendingDrop, err error) {
+	p.retryAt = u.now + 2*u.config.Retry
+	if errors.Is(err, store.ErrOwnCopy) {
+		u.reportDamage(p.segment.Start())
+	} else {
+		u.reportArchiveTrouble(p.segment, err)
+	}
 }
 
 func (u *Upkeep) receiveChecked(from wire.NodeID, segment wire.Segment) {

@@ -107,6 +107,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.receiveOrder(envelope.From, body.Segment)
 	case *wire.ArchiveReport:
 		u.receiveReport(envelope.From, body)
+		u.rehashing.receiveReport(envelope.From, body)
 	case *wire.Rehash:
 		u.receiveRehash(envelope.From, body)
 	case *wire.ArchiveSeen:

@@ -50,7 +50,7 @@ func (a *ArchivedSegment) Fields(c *Codec) {
 type Rehash struct {
 	Segment Segment
 	Hash    Hash // Zero if a segment that had none is damaged, and stays without.
-	InTree  Hash // The hash that was first recorded, if any.
+	InTree  Hash // The hash that was first recorded, if any. It is the same as Hash if the segment is hashed before its turn.
 	// GivenUpBytes is how much of the segment was given up when the hash was computed.
 	GivenUpBytes uint64
 }
