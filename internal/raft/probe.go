@@ -92,9 +92,10 @@ func (l *leader) hasServed(p probe) bool {
 }
 
 // open reports whether a write could be taken on now. A leader seals nothing while its own disk is too far behind, or has
-// yet to allocate the next segment. Since the others have committed all that it did seal, it would otherwise look merely idle.
+// yet to allocate the next segment or widen this one. Since the others have committed all that it did seal, it would
+// otherwise look merely idle.
 func (l *leader) open() bool {
-	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve
+	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isWidening()
 }
 
 func (n *Node) probeAnswered(sentAt uint64) {

@@ -55,6 +55,11 @@ func (n *Node) AskForRoom(frameBytes int) {
 	}
 }
 
+// isWidening reports whether a write waits for the leader's own disk to widen a file.
+func (l *leader) isWidening() bool {
+	return l.wantedRoom > max(l.log.Last().End, l.Conditions.Room.Widened)
+}
+
 // WantedRoom is how far the leader wants a segment's file to reach, or 0.
 func (n *Node) WantedRoom() wire.Position {
 	if l, leads := n.role.(*leader); leads {
