@@ -95,7 +95,7 @@ func (l *leader) hasServed(p probe) bool {
 // yet to allocate the next segment or widen this one. Since the others have committed all that it did seal, it would
 // otherwise look merely idle.
 func (l *leader) open() bool {
-	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isWidening()
+	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()
 }
 
 func (n *Node) probeAnswered(sentAt uint64) {

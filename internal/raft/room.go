@@ -55,9 +55,18 @@ func (n *Node) AskForRoom(frameBytes int) {
 	}
 }
 
-// isWidening reports whether a write waits for the leader's own disk to widen a file.
-func (l *leader) isWidening() bool {
-	return l.wantedRoom > max(l.log.Last().End, l.Conditions.Room.Widened)
+// isLastToWiden reports whether a write waits for nothing but the leader's own disk to widen a file. While it waits for
+// other disks too, no other leader could do better.
+func (l *leader) isLastToWiden() bool {
+	if l.wantedRoom <= max(l.log.Last().End, l.Conditions.Room.Widened) {
+		return false
+	}
+	return l.wantedRoom <= quorumValue(l, func(p *progress) wire.Position {
+		if p.id == l.config.ID {
+			return l.wantedRoom
+		}
+		return l.enrol(p.id).pulse.Room.Widened
+	})
 }
 
 // WantedRoom is how far the leader wants a segment's file to reach, or 0.
