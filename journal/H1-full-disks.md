@@ -52,3 +52,6 @@ the spare checkpoint file is not free. To hold frames back from such a follower 
 **Cost.** Three fields in `Pulse` (messages 7). At most two segments of writes are sealed for each round trip to a majority. An append larger than a segment waits for a round
 trip and an allocation, and so do the writes behind it. If it is refused, those are too. The leader takes every replica's files to be as large as its own, so while `segment_mb` differs between
 them, a smaller one is protected only as a minority is.
+
+**Review.** An independent review found that this rule hid a leader's hung disk. An append larger than a file waited for the leader to widen one, so nothing was sealed, no flush was late,
+and the leader went on answering probes. It now answers none while a majority has widened and it has not. The scenario `hung-leader-and-an-oversized-append` failed under 20 seeds of 20 before.

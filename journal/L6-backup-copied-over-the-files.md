@@ -39,3 +39,14 @@ A volume's snapshot takes the name back too, and so is a rollback, which the anc
 rename but still takes writes. To wait for the rename there would block the record that frees the room.
 
 Three replicas that `a6f969f` had founded, on ext4, XFS and btrfs, were upgraded and had their power cut six times under appends, three times with full disks. None was accused, and all 2,012 entries were there.
+
+**Review.** An independent review cut the leader off while every disk was slow. A flush is three syncs in a row, since the anchor's runs beside the directory's. So at 400 ms a sync every disk
+passed for hung, and refused to stand or vote. A disk is now hung only beside one that is twice as quick, or out of touch with a majority (`TestADiskIsHungOnlyBesideAQuickerOne`).
+
+| runs of 30 with no new leader in 30 s | 300 ms | 450 ms | 600 ms | 800 ms |
+| --- | ---: | ---: | ---: | ---: |
+| 373dcb2 | 0 | 0 | 1 | 3 |
+| with the third sync | 0 | 1 | 1 | 16 |
+| now | 0 | 1 | 1 | 4 |
+
+What is left is split votes, and is open (`TestALeaderIsElectedOnVerySlowDisks`). Letting a candidate wait as long as the majority's syncs take was tried, and was no better.

@@ -479,3 +479,18 @@ An independent review checked these. It wrote none of them.
 Seed 1076 failed at e950a97, and its shrunken plan fails at 373dcb2 too. Under strict recovery a majority that rests on a restarted replica must wait, and the check of steadiness
 looked for one only before each append. This replica was still shutting down then, so the check demanded what strict recovery forbids. It now sees that case, as the check of promise 5 already did,
 brings the outsiders back, and demands that appends resume. No limit or seed changed. The scenario is `strict-wait-begins-late`.
+
+## A review of the storage changes
+
+`reuse-name-unsynced` was no longer caught by 2,700 seeds. It is still a bug, but three other syncs of the directory nearly always fall between a file's two changes of name: the flush's, that of the
+checkpoint without which nothing is dropped, and that of the spare segments, for which a removal waits. It is now hunted without the first, with the second only for a new file, and without that wait.
+It was caught in 322 seeds, by the check that is meant for it ("two segments in one file"), and that seed passes with only those three off. To turn off the spare segments' sync itself is **not** fair: seed 37 then fails, but for a lost segment.
+
+| change | an independent review's verdict |
+| --- | --- |
+| The bounds in internal/sim/perf | Fair. Each moves by the syncs that were added, and the lower bounds rose too. |
+| `TestInspectTellsDamageFromWhatIsOrdinary` | Fair. A real torn tail cannot have a name that is ahead of its manifest. |
+| `upload-not-read-back`, unmasked | Stricter. |
+
+That review changed one test itself. `TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped` held up the hashing by refusing segment 0's list, which now rightly keeps that segment.
+It refuses the first page instead, and edits segment 66 for 8. Its assertions are the same.

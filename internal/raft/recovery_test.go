@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
@@ -107,5 +108,21 @@ func TestAVoterBorrowsNothingWhileItsBallotWaits(t *testing.T) {
 	c.run("lose VoteRequest; start 1; wait 500ms")
 	if voter.log.Last() != votedWith {
 		t.Errorf("it voted with its log at %v, and the ballot will leave with that at %v", votedWith, voter.log.Last())
+	}
+}
+
+// A flush that is late on one disk bars that replica. One that is late on every disk must not bar them all.
+func TestADiskIsHungOnlyBesideAQuickerOne(t *testing.T) {
+	for slow, elects := range map[string]bool{"2": false, "2 3": true} {
+		c := &cluster{t: t}
+		c.run("cluster 3; elect 1; wait 100ms; kill 1")
+		for _, id := range strings.Fields(slow) {
+			conditions := &c.machine(id).Conditions
+			conditions.DiskHung, conditions.SyncTime = true, 1300*time.Millisecond
+		}
+		c.run("wait 5s; stand 2; wait 200ms")
+		if c.machine("2").Accepting() != elects {
+			t.Errorf("%s\nwith late flushes on %s, it should be %t that 2 is elected", &c.output, slow, elects)
+		}
 	}
 }

@@ -254,3 +254,13 @@ func (n *Node) leaderGone(id wire.NodeID) {
 		f.gone = true
 	}
 }
+
+// diskIsHung excuses a late flush while every other disk in touch is about as slow. A flush is three syncs in a row, so
+// disks that are merely slow can all be late at once, and then nobody would stand or vote.
+func (n *Node) diskIsHung() bool {
+	if !n.Conditions.DiskHung {
+		return false
+	}
+	isQuicker := func(p *peer) bool { return n.inTouch(p) && 2*time.Duration(p.pulse.SyncTime) < n.Conditions.SyncTime }
+	return slices.ContainsFunc(n.peers, isQuicker) || !n.majorityInTouch()
+}

@@ -11,7 +11,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 	if n.defendsLeader(request) {
 		n.keepTurnOf(from)
 	}
-	if n.defendsLeader(request) || !n.mayVote() || n.Conditions.DiskHung || n.refusesToFound(request) {
+	if n.defendsLeader(request) || !n.mayVote() || n.diskIsHung() || n.refusesToFound(request) {
 		if request.Trial {
 			n.send(from, ballot)
 		}

@@ -52,3 +52,15 @@ slow the disk of all by 150ms
 wait 3s
 expect 5 appends`)
 }
+
+// A vote takes longer to save than candidates are spaced apart, so the votes are split again and again.
+func TestALeaderIsElectedOnVerySlowDisks(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, `
+set append-pause 10ms
+expect 20 appends
+expect all to be proven
+slow the disk of all by 800ms
+cut leader from others
+expect a new leader within 15s`)
+}

@@ -48,7 +48,7 @@ type Timers struct {
 	ProxyTimeout    time.Duration // The least that a proxy waits for the leader's result before it answers "unknown".
 	HandoverTimeout time.Duration // How long a leader holds writes back for a successor.
 	HandoverRetry   time.Duration // Between handovers that a leader starts by itself.
-	DiskTimeout     time.Duration // A replica whose disk has hung for this long neither stands nor votes.
+	DiskTimeout     time.Duration // A replica whose disk has hung for this long neither stands nor votes, unless all are as slow.
 
 	Grace         time.Duration // How long restarted replicas wait for the silent ones before they resume unconfirmed.
 	BetterLogWait time.Duration // How much longer they wait for replicas that are heard with a better log.
