@@ -19,6 +19,8 @@ type route struct {
 	next      *peer         // The node that it is moving to, once its tries are answered.
 	useProxy  bool          // The leader has asked for that.
 	leavingAt time.Duration // When that was chosen.
+	// outlastsProxies says that commits take longer than a proxy waits: see slow_disks.go.
+	outlastsProxies bool
 
 	tries   queue[try] // In the order sent. The first is unanswered.
 	largest int        // The size of the largest append among them.
@@ -204,6 +206,7 @@ func (c *Caller) setBack(result *wire.Result) {
 	if result.Code == wire.Unknown {
 		r.lostWrite = true
 	}
+	r.noteSlowDisks(result)
 	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
 		view := *r.peer.view
 		view.Leader = result.Leader

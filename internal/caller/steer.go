@@ -97,7 +97,12 @@ func (c *Caller) routeCondition() condition {
 // betterNode returns the node to move to, or nil.
 func (c *Caller) betterNode(condition condition) *peer {
 	r := &c.route
-	switch {
+	switch leader := c.patientLeader(); {
+	case leader != nil && leader == r.peer:
+		return nil
+	case leader != nil:
+		c.avoid(r.peer) // Its tries are not worth waiting for.
+		return leader
 	case r.peer == nil:
 		c.probe(1, c.worthProbing)
 		return c.firstNode(c.takesWrites)

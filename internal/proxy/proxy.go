@@ -91,7 +91,7 @@ func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) boo
 		return false
 	}
 	for !p.Idle() {
-		p.giveUpOldest("the leader changed while the write was in flight")
+		p.giveUpOldest("the leader changed while the write was in flight", 0)
 	}
 	p.upstream = to
 	p.replacedAt = 0

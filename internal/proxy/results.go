@@ -68,7 +68,7 @@ func (p *Proxy[Ticket]) Expire(now time.Duration) {
 		}
 		p.lostAt = now
 		p.watchForLateResult(now, oldest.SentAt)
-		p.giveUpOldest("the leader has not answered the node that took the write")
+		p.giveUpOldest("the leader has not answered the node that took the write", p.overlongCommit())
 	}
 }
 
@@ -97,6 +97,15 @@ func (p *Proxy[Ticket]) slowDisksTime() time.Duration {
 	return min(4*p.syncTime, answerBy-max(p.queued[0], p.queued[1]))
 }
 
+// overlongCommit is how long a commit may take, if the disks alone make that longer than any write is waited for. Otherwise it
+// is 0. It tells the client that another try through a proxy may fare no better.
+func (p *Proxy[Ticket]) overlongCommit() time.Duration {
+	if 4*p.syncTime <= answerBy {
+		return 0
+	}
+	return 4 * p.syncTime
+}
+
 // NoteQueued says how long the write that is being added has waited at this node.
 func (p *Proxy[Ticket]) NoteQueued(now, waited time.Duration) {
 	if now-p.queuedSince > answerBy {
@@ -120,8 +129,8 @@ func (p *Proxy[Ticket]) Waited(now time.Duration) time.Duration {
 	return now - p.inFlight[0].flight.SentAt
 }
 
-func (p *Proxy[Ticket]) giveUpOldest(why string) {
-	p.finish(&p.inFlight[0], wire.Result{Code: wire.Unknown, Detail: why})
+func (p *Proxy[Ticket]) giveUpOldest(why string, commitTime time.Duration) {
+	p.finish(&p.inFlight[0], wire.Result{Code: wire.Unknown, Detail: why, CommitTime: commitTime})
 	p.dropAnswered()
 }
 

@@ -23,6 +23,8 @@ func (w *world) expect(a action) {
 		for made := 0; made < a.N && met; made++ {
 			met = w.probe(w.now()+patience) || w.answersForgottenFrames() && w.probe(w.now()+patience)
 		}
+	case plan.ExpectSlowAppend:
+		met = w.probe(w.now() + a.Time)
 	case plan.ExpectResumption:
 		w.expectResumption()
 	case plan.ExpectSteadiness:

@@ -1,9 +1,12 @@
 package sim_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"tideline/internal/audit"
 	"tideline/internal/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
@@ -63,4 +66,42 @@ expect all to be proven
 slow the disk of all by 800ms
 cut leader from others
 expect a new leader within 15s`)
+}
+
+// replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
+func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
+	t.Helper()
+	script, err := os.ReadFile(filepath.Join("testdata", name+".plan"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	written, err := plan.Parse(string(script))
+	if err != nil {
+		t.Fatal(err)
+	}
+	switch got := sim.Run(written, nil); {
+	case got.Failure == nil:
+	case got.Failure.Check == check && got.Step == len(written.Steps)-1:
+		bug.Errorf("%s missed %q", name, written.Steps[got.Step])
+	default:
+		t.Errorf("%s ended at step %d with %v", name, got.Step, got.Failure)
+	}
+}
+
+// A slow outsider wins a term. Then the relay must find the next leader, and a new client needs two commits through it.
+func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "relay-between-distant-sites")
+}
+
+// The proxy's clock runs at a tenth of the speed, and so do its timeouts.
+func TestAClientSoonLeavesAProxyWithASlowClock(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Steady, "proxy-with-a-slow-clock")
+}
+
+// The limits are tiny, so the backlogs that a run of faults leaves are an overload.
+func TestALightWriterIsServedWhileBacklogsDrain(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Steady, "overload-after-an-outage")
 }

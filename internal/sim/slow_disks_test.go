@@ -3,6 +3,8 @@ package sim_test
 import (
 	"testing"
 
+	"tideline/internal/knownbug"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/sweep"
 )
@@ -30,4 +32,39 @@ expect 100 percent of appends to take at most 5s`)
 		options.Last = 0
 	}
 	mustPass(t, options)
+}
+
+// commitsOutlastProxies makes each commit take longer than the five seconds within which a proxy must answer.
+const commitsOutlastProxies = `
+set as in production
+set writers 0
+set readers 0
+set producers 5
+set entries-a-second 50
+set entries-per-append 1
+set entry-bytes 1000
+wait 1s
+slow the disk of all by 1500ms
+wait 20s
+`
+
+// The client once went from proxy to proxy for ever, and each gave its write up just before it was saved.
+func TestAnAppendIsSavedThoughEveryCommitOutlastsAProxysPatience(t *testing.T) {
+	t.Parallel()
+	written, err := plan.Parse(commitsOutlastProxies + "expect an append within 60s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := sweep.Options{Last: 2, Plan: written.WithSeed, Workers: 1}
+	if testing.Short() {
+		options.Last = 0
+	}
+	mustPass(t, options)
+}
+
+// Only the leader waits for such a commit, and this client cannot reach it.
+func TestAClientThatReachesOnlyProxiesOutlastsSlowCommits(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H5"), 1, failure.Expected,
+		commitsOutlastProxies+"cut leader from clients\nexpect an append within 60s")
 }

@@ -103,6 +103,7 @@ type Result struct {
 	// LeaderTime is how long a write spent at the leader. The rest of its latency is due to the path that it took.
 	LeaderTime time.Duration
 	// CommitTime is the part of that which a majority's disks explain, and which sending less would not shorten.
+	// With Unknown it is zero, unless a proxy gave up while those disks made commits longer than it may wait.
 	CommitTime time.Duration
 	// UseProxy says that the leader is busy, and asks the client to write through another node.
 	UseProxy bool

@@ -169,9 +169,10 @@ const (
 
 // Expectations. A run fails if one is not met.
 const (
-	ExpectAppends     Verb = "expect N appends"            // New ones, each within 5 seconds.
-	ExpectResumption  Verb = "expect appends to resume"    // Within 5 seconds of the last rescue.
-	ExpectSteadiness  Verb = "expect steadiness over TIME" // After a resumption: appends go on, and elections stop.
+	ExpectAppends     Verb = "expect N appends"             // New ones, each within 5 seconds.
+	ExpectSlowAppend  Verb = "expect an append within TIME" // A new one, where promise 5 does not apply.
+	ExpectResumption  Verb = "expect appends to resume"     // Within 5 seconds of the last rescue.
+	ExpectSteadiness  Verb = "expect steadiness over TIME"  // After a resumption: appends go on, and elections stop.
 	ExpectNoElection  Verb = "expect no election in TIME"
 	ExpectNewLeader   Verb = "expect a new leader within TIME"
 	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
@@ -219,7 +220,7 @@ func Verbs() []Verb {
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,
-		ExpectAppends, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
+		ExpectAppends, ExpectSlowAppend, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
