@@ -23,6 +23,18 @@ were up to two elections. The cause is only partly traced. In one writer's histo
 **Distant sites on real TCP.** In the round `distant` at `373dcb2`, Kafka writers paused for 7.1 s after a power cut, and an HTTP writer for 5.2 s when the leader froze just after two
 replicas had rejoined. In the second, three leaders were elected a second apart. The cause was not traced.
 
+**Through a relay at 150 ms** (`--rescues` 5010608). In the shrunken plan a slow outsider wins first, and a sound leader follows at 3.2 s. The relay can forward from 3.9 s, and a new client then needs
+two commits, for its ID and its append, of three round trips each. No one step is wrong, and no cure was tried.
+
+**A proxy with a slow clock** (`--rescues` 5002071) still misses steadiness in 4 of 200 seeds of its plan. **Backlogs after faults** (`--kafka` 1805) miss it in 2 of 20. In the one that was
+read, the leader was steady, other writes took seconds under the plan's tiny limits, and the light writer went through three relays unserved.
+
+`--rescues` 81 and 226 pass now, and so do 20 seeds of the shrunken plan of 81. Changes since have reshuffled them, so that shows no cure for 226. It was a probe that waited over 3 s
+under a healthy leader, like the two above. 5007694 passes too, and its kind is the two outsiders.
+
+**A starved leader** led for 3.4 s in the model with a quarter of its processor, 3.2 s with a tenth and 1.3 s with a twentieth. With half it was kept, and the append p99 was 63 ms.
+**A reader** 300 MB behind a log of 10 MB/s came level in 8.5 s on disks of 40 MB/s, and not within the run on disks of 20. The model has no turnstile. No cure was tried for either.
+
 `TestTheScarceResourceSetsTheRate` was near its limit for the link because it measured while the leader still took all writes
 itself. With its warm-up of 2 s the busiest link is 91% to 97% full in 12 seeds, against a limit of 80%.
 
