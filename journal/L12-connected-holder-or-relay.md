@@ -49,3 +49,6 @@ wait, and still not close the case. Let 1 to 4 hold x, let 1, 3 and 4 do that ro
 `TestAHolderThatCannotDeliverInTimeLosesNothing` is run A, and is expected to fail.
 
 A voter borrows nothing while its disk holds back a ballot, which would otherwise leave for a log that is worse than its own by then (seed 1566, `TestAVoterBorrowsNothingWhileItsBallotWaits`).
+
+**Review.** An independent review checked loans against log matching, the election restriction and the commit rule, and found no fault. A voter drops a tail only for the log of a later
+leader, and enters a term at least as late first, so the usual induction holds. The proof above holds for a holder whose frames do not arrive.

@@ -18,3 +18,6 @@ Under strict recovery they wait, and the Lost replica says why. If it still has 
 the grace period, and a strict one [needs the operator](../docs/runbook.md#entries-that-only-a-lost-disk-had).
 
 **What is left** is [L13](L13-unwitnessed-rollback.md#under-strict-recovery): every holder is rolled back whole or replaced whole, so that no trace of the frame is in reach.
+
+**Review.** An independent review found promise 5 unaffected by default, since an unconfirmed election never counted a Lost voter. The strict stop cannot be avoided without the loss: with five voters it is the same
+to every replica as two whole machines rolled back beside the lost disk. It does mean that under strict recovery one emptied disk can need the operator, if its anchor or a sighting outlives it.

@@ -20,5 +20,18 @@ The simulator does not draw the fault, but fails if any replica stops for this r
 **Cost.** About six bytes in each envelope, in protocol 7, and 64 KB of memory. A follower that was out of touch with its leader for 0.6 s waits for one exchange of pulses before it takes frames again.
 
 **What is left** is listed under [L13](L13-unwitnessed-rollback.md#under-strict-recovery): nobody in reach has had a pulse from it since the snapshot. A peer that has itself restarted since knows better only if it had saved a sighting, and the terms have not leapt.
-If such a peer takes frames from a reverted leader, in the second before that steps down or meets one that knows, it can keep them in place of the true ones with no alarm, since frames are matched by their marks.
-A reverted replica does not read the archive's copy of its anchor, and a revert of less than the 80 ms between pulses can pass.
+A reverted replica does not read the archive's copy of its anchor.
+
+**Review.** An independent review found no way to have a sound replica accused. It found three ways for replicas to hold different entries at one index, with no alarm and a sound majority.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A reverted leader reached one follower that had not heard it since the snapshot. That one later took its frames for the committed ones. | Only the leader's echo was checked, and this follower had none to give. | A follower that restarts, or is back from a silence, gets no frames until a majority has answered a new round of heartbeats. | `TestARevertedLeaderLeavesNoFrameWithAPeerThatKnowsNothing` |
+| A leader forgot a frame but no pulse, or restarted before it met anyone. | Frames were matched by their marks alone. | `Replicate` and `Ack` carry a digest. A leader whose own term has two frames under one mark has been reverted. If the term is earlier, the follower stops as forked. | `TestALeaderThatIsRevertedBetweenTwoPulsesCommitsNothing`, `TestARevertedLeaderCountsNoAcknowledgementOfAnotherFrame`, `TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne` |
+| The frames that a reverted leader had dropped would fill the gap beneath its next snapshot. | A cut leaves frames on the disk, and a fill looks there first. | They are erased before the cut. | `TestErasedFramesFillNoGap`, `TestARevertedLeaderReusesNoMark` |
+
+That costs about five bytes in each of those messages, in protocol 7, and one round trip to a majority before a returning follower is sent frames.
+
+**Still open.** A replica that holds such frames unawares, and is next sent a snapshot, compares no digest, and fills its gap with them: `TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot`.
+That is a reverted leader which restarts before it hears any peer, or a follower whose frames were sent before the leader heard of its silence and came after the pulses. Nor do votes and loans compare digests.
+It is not proved unfixable. Erasing the tail at every snapshot was ruled out, since that may be one of a majority's copies. The fill should take the tail from a peer, and from its own disk only as a last resort, across restarts too.

@@ -494,3 +494,11 @@ It was caught in 322 seeds, by the check that is meant for it ("two segments in 
 
 That review changed one test itself. `TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped` held up the hashing by refusing segment 0's list, which now rightly keeps that segment.
 It refuses the first page instead, and edits segment 66 for 8. Its assertions are the same.
+
+## An independent review of the changes to recovery's tests
+
+- The four scripts with `lose Borrow` keep their output, and loans have tests of their own. Accepted.
+- `TestThreeDamagedLogsWaitForAVoterThatIsDown`: three bad disks of five must stop the cluster, and the second story does lose a frame if it resumes. The old test was wrong. Accepted.
+- The simulator's operator acts only under strict recovery, after the deadline, and if a Lost voter is there and no other voter has the best log. Accepted, with one weakness: it does not check that
+  the Lost voter was the one that had that log, so a refusal for a frame that it never held would be excused too.
+- `TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull` is stricter than it was. Accepted.

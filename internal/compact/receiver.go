@@ -180,6 +180,7 @@ func (r *Receiver) Next() *wire.Envelope {
 		return head.envelope
 	}
 	message := &wire.Replicate{Attempt: head.message.Attempt, After: head.message.After, Commit: head.message.Commit}
+	message.AfterDigest = head.message.AfterDigest
 	message.Proof = head.message.Proof
 	for _, compact := range head.message.Compact {
 		frame, err := compact.Expand(r.bundlesOf(head, &compact))

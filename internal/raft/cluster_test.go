@@ -46,6 +46,7 @@ type fakeStorage struct {
 	full         bool
 	unsaved      bool
 	durable      wire.Position
+	erased       []wire.Frame
 }
 
 func (s *fakeStorage) SaveState(hard HardState)   { s.asked.hard, s.unsaved = hard, true }
@@ -57,6 +58,8 @@ func (s *fakeStorage) HasRoom(wire.Position) bool { return !s.full }
 func (s *fakeStorage) SaveProof(wire.CommitProof)   {}
 func (s *fakeStorage) SetAside([]wire.Frame) string { return "a file" }
 func (s *fakeStorage) Skipped() []wire.Span         { return nil }
+
+func (s *fakeStorage) Erase(frames []wire.Frame) { s.erased = append(s.erased, frames...) }
 
 func (s *fakeStorage) Truncate(to wire.Mark) {
 	s.asked.frames = slices.Clone(s.asked.frames[:frameCount(to.End)])

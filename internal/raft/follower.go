@@ -130,6 +130,10 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 		}
 		return
 	}
+	if reused, found := f.findReusedMark(message); found {
+		f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit(), Reused: reused})
+		return
+	}
 	f.extend(message.After, message.Frames)
 	f.learnCommit(message.Commit)
 }
@@ -243,7 +247,7 @@ func (f *follower) emit() {
 	}
 	if f.leader != 0 && f.storage.StateSaved() && (match > f.acked || f.ackOwed) {
 		f.acked, f.ackOwed = match, false
-		f.Send(f.leader, &wire.Ack{Match: match})
+		f.Send(f.leader, &wire.Ack{Match: match, Digest: f.log.digestEnding(match)})
 	}
 	if f.storage.StateSaved() {
 		f.noteAcknowledged(f.acked) // It may have been admitted since.

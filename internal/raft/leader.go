@@ -114,6 +114,10 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		}
 		return
 	}
+	if reused, found := l.reusedMarkIn(envelope.Body); found {
+		l.settleReusedMark(p, reused)
+		return
+	}
 	switch body := envelope.Body.(type) {
 	case *wire.Ack:
 		l.receiveAck(p, body.Match, envelope.Standing)

@@ -81,9 +81,11 @@ func (l *Log) contradicts(tip wire.Tip) bool {
 	if tip.End > l.commit.End {
 		return false
 	}
-	if !l.Passes(tip.Mark) {
-		return true
-	}
+	return !l.Passes(tip.Mark) || l.differsAt(tip)
+}
+
+// differsAt reports whether the log, which passes through a tip's mark, has some other frame there.
+func (l *Log) differsAt(tip wire.Tip) bool {
 	if tip.End < l.base.End {
 		return false // The frame has left the cache, so there is only its term to go by.
 	}
@@ -94,8 +96,11 @@ func (l *Log) contradicts(tip wire.Tip) bool {
 	return digest != 0 && tip.Digest != 0 && digest != tip.Digest
 }
 
-// digestEnding is the digest of the frame that ends at a position in the cache, or 0 if that is not known.
+// digestEnding is the digest of the frame that ends at a position, or 0 if that is not known.
 func (l *Log) digestEnding(end wire.Position) uint32 {
+	if end < l.base.End {
+		return 0
+	}
 	if count := l.search(end); count > 0 {
 		return l.frames[count-1].Digest()
 	}

@@ -199,6 +199,9 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		if !pulse.Leads && envelope.Term >= n.hard.Term {
 			n.leaderGone(from.id)
 		}
+		if n.tellsOfSilence(envelope, pulse) {
+			n.noteReturn(from)
+		}
 		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
 		return false
 	}

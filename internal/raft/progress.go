@@ -31,6 +31,8 @@ type progress struct {
 	largeArriving   bool    // Part of a large append has come from it since the last round of heartbeats.
 	slowArrivalRate uint64  // Of a slow message that has been coming from it in that time, or 0.
 
+	awaitedRound uint64 // It is sent no frames until a majority has answered this round. See noteReturn.
+
 	round      uint64
 	repliedAt  time.Duration
 	toldCommit wire.Position
@@ -67,6 +69,7 @@ func (l *leader) reviseMembers() {
 				id: p.id, boot: boot, greetedAt: last.End, next: last, windowStart: last.End,
 				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
 			}
+			l.awaitNextRound(p)
 		}
 		p.voter, p.standing = !member.Learner, standing
 	}
@@ -152,7 +155,8 @@ func (l *leader) replicate(p *progress) {
 // no longer be counted, so a window that reaches back to them is full.
 func (l *leader) maySend(p *progress) bool {
 	return p.next.End < l.log.Last().End && p.windowStart >= l.log.base.End &&
-		l.log.bytesFrom(p.windowStart)-l.log.bytesFrom(p.next.End) < l.config.WindowBytes
+		l.log.bytesFrom(p.windowStart)-l.log.bytesFrom(p.next.End) < l.config.WindowBytes &&
+		l.hasAnswered(p.awaitedRound)
 }
 
 // sendFrames sends a follower one message of the frames that it needs next.
@@ -168,7 +172,9 @@ func (l *leader) sendFrames(p *progress) {
 
 func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
 	p.toldCommit = l.log.Commit().End
-	return &wire.Replicate{Attempt: p.attempt, After: after, Commit: p.toldCommit, Proof: l.CommitProof()}
+	return &wire.Replicate{
+		Attempt: p.attempt, After: after, AfterDigest: l.log.digestEnding(after.End), Commit: p.toldCommit, Proof: l.CommitProof(),
+	}
 }
 
 // Needed is the start of the oldest frame that a follower or relay in touch has yet to be sent from the cache.

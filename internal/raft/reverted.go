@@ -15,6 +15,7 @@ import (
 // does not remember sending that pulse has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
 // A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
+// A revert that spans no pulse leaves no such trace, so leader and follower also compare their frames' digests.
 
 // rememberedPulses covers several minutes. An echo from before them is taken on trust.
 const rememberedPulses = 4096
@@ -46,9 +47,41 @@ func (n *Node) notePulseSent() {
 
 // noteSilence is called as a peer is heard, and before that is recorded.
 func (n *Node) noteSilence(p *peer) {
-	if p.pulsed && p.silentSince == 0 && n.now-p.heardAt > n.timers.Patience {
+	if n.now-p.heardAt <= n.timers.Patience {
+		return
+	}
+	if p.pulsed && p.silentSince == 0 {
 		p.silentSince, p.doubtedTerm = p.heardAt, p.ledTerm
 	}
+	n.noteReturn(p)
+}
+
+// tellsOfSilence reports whether a pulse's sender has just had a silence of this replica's, which a reverted clock would hide.
+// Such a sender has no recent pulse to echo, or is keeping its old echo.
+func (n *Node) tellsOfSilence(envelope *wire.Envelope, pulse *wire.Pulse) bool {
+	return time.Duration(pulse.EchoHeld) > n.timers.Patience || envelope.Echo != pulse.Echo
+}
+
+// noteReturn is for a peer that has been out of touch, and so could not tell if this leader has been reverted meanwhile.
+// It gets no frames until a majority has had the chance to.
+func (n *Node) noteReturn(returned *peer) {
+	if l, leads := n.role.(*leader); leads {
+		if p := l.progressOf(returned.id); p != nil {
+			l.awaitNextRound(p)
+		}
+	}
+}
+
+func (l *leader) awaitNextRound(p *progress) {
+	if l.round > 0 { // Otherwise a majority has just voted.
+		p.awaitedRound = l.round + 1
+		l.heartbeatAt = l.now
+	}
+}
+
+// hasAnswered reports whether a majority of the voters, of any standing, have answered a round of heartbeats.
+func (l *leader) hasAnswered(round uint64) bool {
+	return l.countSeats(l.log.seats, func(p *progress) bool { return p.round >= round }) >= majority(len(l.log.seats))
 }
 
 // advanceEcho takes a new pulse. After a silence the old echo stays until the peer shows that it has had a pulse that carried it.
@@ -89,6 +122,44 @@ func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
 	})
 }
 
+// findReusedMark looks in a message, whose After this log passes, for a frame that is not this log's own of the same term.
+func (n *Node) findReusedMark(message *wire.Replicate) (reused wire.Mark, found bool) {
+	if message.AfterDigest != 0 && n.log.differsAt(wire.Tip{Mark: message.After, Digest: message.AfterDigest}) {
+		return message.After, true
+	}
+	for _, frame := range message.Frames {
+		own := n.log.FrameAt(frame.Start())
+		if own != nil && own.Term() == frame.Term() && own.Digest() != frame.Digest() {
+			return frame.Mark(), true
+		}
+	}
+	return wire.Mark{}, false
+}
+
+// reusedMarkIn finds, in a follower's answer, a mark of this log where that follower has another frame.
+func (l *leader) reusedMarkIn(body wire.Body) (reused wire.Mark, found bool) {
+	switch body := body.(type) {
+	case *wire.Reject:
+		return body.Reused, body.Reused.End != 0
+	case *wire.Ack:
+		if body.Digest != 0 && body.Match <= l.log.Last().End {
+			reused = l.log.markAt(body.Match)
+			return reused, l.log.differsAt(wire.Tip{Mark: reused, Digest: body.Digest})
+		}
+	}
+	return wire.Mark{}, false
+}
+
+// settleReusedMark stops this leader if it sealed both frames. If an earlier one did, that is a fork like any other.
+func (l *leader) settleReusedMark(p *progress, reused wire.Mark) {
+	switch {
+	case reused.Term == l.hard.Term:
+		l.endRevertedRun(p.id)
+	case l.established():
+		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
+	}
+}
+
 // endRevertedRun makes the disk Lost. The node is silent from now on, and is expelled once that is durable.
 func (n *Node) endRevertedRun(witness wire.NodeID) {
 	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: replica %d has had a message in "+
@@ -99,6 +170,7 @@ func (n *Node) endRevertedRun(witness wire.NodeID) {
 	n.becomeLost()
 	// What it has sealed since would pass for the frames that it had sealed before.
 	if commit := n.log.Commit(); n.log.Last().Term == n.lastLed && n.log.Last() != commit {
+		n.storage.Erase(n.log.framesFrom(commit.End))
 		n.log.truncate(commit)
 		n.storage.Truncate(commit)
 		n.storage.SaveState(n.hard) // This is durable only after the cut is.

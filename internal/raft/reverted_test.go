@@ -80,6 +80,9 @@ func TestARevertedLeaderReusesNoMark(t *testing.T) {
 	c.machine("1").Conditions.Wall = int64(time.Hour) // So that the frames differ.
 	c.run("propose 1; wait 100ms")
 	c.requireRebuilt("1")
+	if erased := c.machine("1").disk.erased; len(erased) != 1 {
+		t.Errorf("%d frames were erased, and one was sealed under a used mark", len(erased))
+	}
 	c.run("stand 2; wait 1s; start 1; wait 1s; propose 2; wait 1s")
 	for _, m := range c.machines {
 		if m.checked != len(c.committed) {
@@ -99,5 +102,93 @@ func TestAMachineRevertedWithItsMemoryAndNoWitnessLosesNothing(t *testing.T) {
 	c.run("heal; wait 1s; stand 4; wait 1s")
 	if n4 := c.machine("4"); n4.Accepting() && !n4.log.Passes(saved.Mark()) {
 		bug.Errorf("the others resumed without a committed frame")
+	}
+}
+
+// 4 has heard nothing from 1 since the snapshot. 1 reaches it alone, and could leave it a frame under a mark that is committed elsewhere.
+func TestARevertedLeaderLeavesNoFrameWithAPeerThatKnowsNothing(t *testing.T) {
+	for name, story := range map[string]struct{ before, after string }{
+		"cut off before the snapshot": {before: "partition 1 2 3; wait 1s"},
+		"cut off at the snapshot":     {before: "partition 1 2 3"},
+		"restarted":                   {before: "partition 1 2 3", after: "start 4; "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			revert := c.snapshot("cluster 5; elect 1; wait 100ms; "+story.before, "1")
+			c.run("propose 1; wait 200ms; kill 1; wait 1s; " + story.after + "partition 1 4 | 2 3 5")
+			revert(false)
+			c.machine("1").Conditions.Wall = int64(time.Hour) // So that the frames differ.
+			c.run("propose 1; wait 400ms; heal; wait 1s")
+			c.requireRebuilt("1")
+			c.run("stand 2; wait 1s; propose 2; wait 1s")
+			if c.machine("4").checked != len(c.committed) {
+				t.Errorf("%s\n4 has not caught up", &c.output)
+			}
+		})
+	}
+}
+
+// 1 forgets a frame that it has committed, and no pulse. So no echo gives it away.
+func TestALeaderThatIsRevertedBetweenTwoPulsesCommitsNothing(t *testing.T) {
+	for name, sequel := range map[string]string{
+		"its frame arrives": "propose 1",
+		"its frame is lost": "lose Replicate Pulse; propose 1; lose Pulse; propose 1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
+			c.run("propose 1")
+			revert(true)
+			c.machine("1").Conditions.Wall = int64(time.Hour)
+			c.run(sequel + "; wait 20ms")
+			c.requireRebuilt("1")
+		})
+	}
+}
+
+// The acknowledgement of the forgotten frame arrives when another has taken its place.
+func TestARevertedLeaderCountsNoAcknowledgementOfAnotherFrame(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
+	c.run("stall 2 3; propose 1")
+	revert(true)
+	c.machine("1").Conditions.Wall = int64(time.Hour)
+	c.run("lose Replicate Pulse; propose 1; unstall 2 3; wait 20ms")
+	c.requireRebuilt("1")
+}
+
+// 1 is reverted, seals another frame, and restarts before it meets anyone. Nobody can accuse it: it has come as far as before.
+func TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
+	c.run("propose 1; wait 200ms; kill 1; wait 1s; stand 2; partition 2 3")
+	revert(false)
+	old := c.machine("1")
+	old.Conditions.Wall = int64(time.Hour)
+	c.forked = true // It is to be expelled.
+	c.run("propose 1; start 1; heal; wait 1s")
+	if old.checked > 1 && !slices.Equal(old.disk.asked.frames[1], c.committed[1]) {
+		t.Errorf("%s\n1 has committed another frame than the others", &c.output)
+	}
+	if old.Node != nil || !c.machine("2").Accepting() {
+		t.Errorf("%s\n1 should have stopped, and the others gone on", &c.output)
+	}
+}
+
+// The same, but the others are so far ahead that it gets a snapshot. No digest is compared then, and the frame would fill its own gap.
+func TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
+	c.run("propose 1; wait 200ms; kill 1; wait 1s; stand 2; partition 2 3")
+	revert(false)
+	old, leader := c.machine("1"), c.machine("2")
+	old.Conditions.Wall = int64(time.Hour)
+	c.run("propose 1; start 1")
+	last := leader.log.Last()
+	base := Base{Mark: last, Entries: leader.log.entries(), History: leader.log.history, Membership: leader.log.membership}
+	shared := old.log.SharedWith(base.History, last.End)
+	if old.Join(base, last.Term) && shared >= c.committed[1].End() && len(old.disk.erased) == 0 {
+		bug.Errorf("it keeps its own frame as the committed one")
 	}
 }

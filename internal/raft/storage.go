@@ -11,6 +11,8 @@ type Storage interface {
 	Append(wire.Frame)
 	// Truncate cuts the log back to a mark. Durable falls to it at once.
 	Truncate(wire.Mark)
+	// Erase destroys the last frames of the log, which must then be truncated.
+	Erase([]wire.Frame)
 	// SaveProof replaces a relay's proof.
 	SaveProof(wire.CommitProof)
 	// SetAside copies frames to a file outside the log, and returns the file's name.

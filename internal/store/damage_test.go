@@ -349,3 +349,23 @@ func TestOnlyADiskThatIsMerelyDamagedRemembersItsEnd(t *testing.T) {
 		}
 	}
 }
+
+// A reverted leader's frames have the marks of the log's own. After a snapshot they would lie in the gap.
+func TestErasedFramesFillNoGap(t *testing.T) {
+	r := writeSlowly(t)
+	r.append(1, 2) // These are still in the queue.
+	history, dropped := historyOf(r.log), r.log[len(r.log)-4:]
+	r.store.Erase(dropped)
+	r.truncate(len(dropped))
+	r.drain()
+	r.disk.Crash()
+	r.checkIntact(r.open())
+	for _, frame := range dropped {
+		gap := store.Range{From: frame.Start(), To: frame.End()}
+		holdings := r.lacking(gap)
+		holdings.History = history
+		if reached, err := store.Confirm(r.disk, holdings, gap, segmentBytes); reached != gap.From || err != nil {
+			t.Errorf("the gap was taken to be filled to %v: %v", reached, err)
+		}
+	}
+}

@@ -71,6 +71,13 @@ func (f *flush) writeAll(devices Devices) (done int, err error) {
 			done++
 			continue
 		}
+		if erased := f.operations[done].erased; erased != nil {
+			if err := erase(devices.Disk, erased); err != nil {
+				return done, err
+			}
+			done++
+			continue
+		}
 		frames := leadingRun(f.operations[done:])
 		if err := f.write(devices.Disk, frames); err != nil {
 			return done, err
@@ -78,6 +85,23 @@ func (f *flush) writeAll(devices Devices) (done int, err error) {
 		done += len(frames)
 	}
 	return done, nil
+}
+
+// erase clears the first block of each frame.
+func erase(disk Disk, frames []wire.Frame) error {
+	for i, frame := range frames {
+		segment := frame.Start().Segment()
+		if err := disk.Write(SegmentName(segment), frame.Start().Within(), make([]byte, wire.BlockBytes)); err != nil {
+			return err
+		}
+		if i+1 < len(frames) && frames[i+1].Start().Segment() == segment {
+			continue
+		}
+		if err := disk.Sync(SegmentName(segment)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // leadingRun is the first frames that can share one write and one sync.

@@ -64,11 +64,12 @@ type Store struct {
 	named generationFile
 }
 
-// operation is a frame to append, a manifest to write, or frames to set aside.
+// operation is a frame to append, a manifest to write, or frames to set aside or to erase.
 type operation struct {
 	frame    wire.Frame
 	manifest *Manifest
 	aside    []wire.Frame
+	erased   []wire.Frame
 }
 
 // New makes the queue for a recovered directory.
@@ -109,6 +110,12 @@ func (s *Store) Truncate(to wire.Mark) {
 		s.board.Trace(notice.TruncatedWhileWriting)
 	}
 	s.restartAt(to, to.End)
+}
+
+// Erase queues the destruction of frames that are about to be truncated. A cut alone leaves them on the disk, where the filling of
+// a gap would take them for the log's if it had their terms there.
+func (s *Store) Erase(frames []wire.Frame) {
+	s.queue = append(s.queue, operation{erased: frames})
 }
 
 // Join queues the switch to a checkpoint that lies beyond the log. What follows the log's committed part is then missing,

@@ -138,21 +138,28 @@ type Span struct{ From, To Position }
 type Replicate struct {
 	Attempt uint64
 	After   Mark
-	Commit  Position
-	Proof   CommitProof // The sender's latest.
-	Frames  []Frame
+	// AfterDigest is that of the frame which ends at After, or 0 if it is not known.
+	AfterDigest uint32
+	Commit      Position
+	Proof       CommitProof // The sender's latest.
+	Frames      []Frame
 	// Compact takes the place of Frames on the way. Package compact restores them before Raft sees the message.
 	Compact []CompactFrame
 }
 
 // Ack says that the follower's log matches the leader's, on disk, up to a position.
-type Ack struct{ Match Position }
+type Ack struct {
+	Match  Position
+	Digest uint32 // Of the frame that ends there, or 0 if that is not known.
+}
 
 // Reject says that the follower's log does not pass through a Replicate's After.
 type Reject struct {
 	Attempt uint64
 	Last    Mark
 	Commit  Mark
+	// Reused, if it is not zero, is a mark of the leader's where the follower has another frame of the same term.
+	Reused Mark
 }
 
 // Heartbeat tells followers that the leader is alive, and what is committed.
@@ -279,6 +286,7 @@ func (s *Span) Fields(c *Codec) {
 func (r *Replicate) Fields(c *Codec) {
 	Uint(c, &r.Attempt)
 	r.After.Fields(c)
+	Uint(c, &r.AfterDigest)
 	Uint(c, &r.Commit)
 	r.Proof.Fields(c)
 	List(c, &r.Compact)
@@ -297,6 +305,12 @@ func (r *Reject) Fields(c *Codec) {
 	Uint(c, &r.Attempt)
 	r.Last.Fields(c)
 	r.Commit.Fields(c)
+	r.Reused.Fields(c)
+}
+
+func (a *Ack) Fields(c *Codec) {
+	Uint(c, &a.Match)
+	Uint(c, &a.Digest)
 }
 
 func (h *Heartbeat) Fields(c *Codec) {
@@ -319,7 +333,6 @@ func (a *ReadAnswer) Fields(c *Codec) {
 	a.Commit.Fields(c)
 }
 
-func (a *Ack) Fields(c *Codec)            { Uint(c, &a.Match) }
 func (r *HeartbeatReply) Fields(c *Codec) { Uint(c, &r.Round) }
 func (*TakeOver) Fields(*Codec)           {}
 func (q *ReadQuery) Fields(c *Codec)      { Uint(c, &q.Number) }

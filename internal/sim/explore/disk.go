@@ -73,6 +73,8 @@ func (d *disk) finishWrite() {
 	d.pending = d.pending[1:]
 }
 
+func (d *disk) Erase([]wire.Frame) {} // This disk keeps nothing of what is truncated.
+
 // SetAside is never called, since the search holds no unconfirmed elections.
 func (d *disk) SetAside([]wire.Frame) string {
 	panic("frames were set aside without an unconfirmed election")
