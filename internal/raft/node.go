@@ -199,9 +199,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 		if !pulse.Leads && envelope.Term >= n.hard.Term {
 			n.leaderGone(from.id)
 		}
-		if n.tellsOfSilence(envelope, pulse) {
-			n.noteReturn(from)
-		}
+		n.noteSilenceToldOf(from, envelope, pulse)
 		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
 		return false
 	}

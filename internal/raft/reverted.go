@@ -56,10 +56,12 @@ func (n *Node) noteSilence(p *peer) {
 	n.noteReturn(p)
 }
 
-// tellsOfSilence reports whether a pulse's sender has just had a silence of this replica's, which a reverted clock would hide.
+// noteSilenceToldOf looks whether a pulse's sender has just had a silence of this replica's, which a reverted clock would hide.
 // Such a sender has no recent pulse to echo, or is keeping its old echo.
-func (n *Node) tellsOfSilence(envelope *wire.Envelope, pulse *wire.Pulse) bool {
-	return time.Duration(pulse.EchoHeld) > n.timers.Patience || envelope.Echo != pulse.Echo
+func (n *Node) noteSilenceToldOf(from *peer, envelope *wire.Envelope, pulse *wire.Pulse) {
+	if time.Duration(pulse.EchoHeld) > n.timers.Patience || envelope.Echo != pulse.Echo {
+		n.noteReturn(from)
+	}
 }
 
 // noteReturn is for a peer that has been out of touch, and so could not tell if this leader has been reverted meanwhile.
