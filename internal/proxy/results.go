@@ -87,14 +87,17 @@ func (p *Proxy[Ticket]) watchForLateResult(now, sentAt time.Duration) {
 func (p *Proxy[Ticket]) timeout(bytes int) time.Duration {
 	const timePerByte = 150 * time.Nanosecond
 	allowance := min(max(2*p.window.Latency(), p.window.PathTime(), p.leaderTime), longestAllowance)
-	return max(p.config.Timeout+allowance+time.Duration(bytes)*timePerByte, p.slowDisksTime())
+	return max(p.config.Timeout+allowance+time.Duration(bytes)*timePerByte, p.slowCommitTime())
 }
 
-// slowDisksTime is how long a commit may take at the disks' present speed: a write waits for one sync and then for its own, and
-// they vary by as much again. To give up sooner would only have every write sent twice. But together with its wait in the
-// node's own queue, it must be answered within five seconds.
-func (p *Proxy[Ticket]) slowDisksTime() time.Duration {
-	return min(4*p.syncTime, answerBy-max(p.queued[0], p.queued[1]))
+// slowCommitTime is how long a commit may take at present. To give up sooner would only have every write sent twice. But together
+// with its wait in the node's own queue, it must be answered within five seconds.
+func (p *Proxy[Ticket]) slowCommitTime() time.Duration {
+	longest := answerBy - max(p.queued[0], p.queued[1])
+	if p.commitsWaiting {
+		return longest
+	}
+	return min(4*p.syncTime, longest) // A write waits for one sync and then for its own, and they vary by as much again.
 }
 
 // overlongCommit is how long a commit may take, if the disks alone make that longer than any write is waited for. Otherwise it

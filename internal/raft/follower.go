@@ -26,10 +26,11 @@ type follower struct {
 	reported                bool // The operator has been told that this replica stands against the leader.
 	race                    race
 
-	matched      wire.Position // The log is known to equal the leader's up to here.
-	leaderCommit wire.Position
-	acked        wire.Position
-	ackOwed      bool
+	matched        wire.Position // The log is known to equal the leader's up to here.
+	leaderCommit   wire.Position
+	leaderCommitAt time.Duration // When that last rose.
+	acked          wire.Position
+	ackOwed        bool
 	// chased is a commit position of the leader's that this log has yet to reach, and since when.
 	chased debt
 	tailed debt // The same for the end of the leader's log.
@@ -184,7 +185,9 @@ func (f *follower) take(frame wire.Frame) bool {
 }
 
 func (f *follower) learnCommit(commit wire.Position) {
-	f.leaderCommit = max(f.leaderCommit, commit)
+	if commit > f.leaderCommit {
+		f.leaderCommit, f.leaderCommitAt = commit, f.now
+	}
 	f.log.commitTo(min(f.leaderCommit, f.matched))
 	if f.log.Commit().End >= f.chased.end {
 		f.chased = debt{end: f.leaderCommit, at: f.now}

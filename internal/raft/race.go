@@ -41,7 +41,7 @@ func (r *race) noteSlowMessage(now time.Duration, rate uint64) {
 // advanceRace reports whether a slow message is under way, and no other leader is known to be much faster.
 func (f *follower) advanceRace() (leaderIsAsFast bool) {
 	r := &f.race
-	underWay := r.slowAt != 0 && f.now-r.slowAt < f.timers.Pulse
+	underWay := f.slowMessageIsUnderWay()
 	unserved := f.now-f.stalledSince > 2*f.timers.Pulse
 	if underWay && unserved && (r.startedAt == 0 || f.now >= r.startedAt+racePause) {
 		f.startRace()
@@ -54,6 +54,20 @@ func (f *follower) advanceRace() (leaderIsAsFast bool) {
 		r.lost = true // Between distant sites it may yet be won.
 	}
 	return underWay && r.lost
+}
+
+func (f *follower) slowMessageIsUnderWay() bool {
+	return f.race.slowAt != 0 && f.now-f.race.slowAt < f.timers.Pulse
+}
+
+// CommitsWaitForSlowLinks reports whether the leader can commit nothing until a slow message has arrived, so that a write would
+// do no better by another route. It is false where only this follower's links are slow, since the leader then commits without it.
+func (n *Node) CommitsWaitForSlowLinks() bool {
+	f, following := n.role.(*follower)
+	if !following || !f.slowMessageIsUnderWay() || !f.race.lost {
+		return false
+	}
+	return f.report.Last > f.leaderCommit && f.now-f.leaderCommitAt > 2*f.timers.Pulse
 }
 
 func (f *follower) startRace() {
