@@ -15,6 +15,12 @@ without limit. Otherwise the old rules apply.
 **Tests.** `TestAnAppendThatTakesSecondsToSendDeposesNobody`, and the scenario `one-entry-on-slow-links`, which failed in all of 10 seeds before.
 `large-append-at-a-slow-leader` shows that a leader whose links alone are slow is still replaced.
 
-**Cost.** Two messages and a field of the heartbeat, in protocol 7. While such a transfer lasts, each link between followers carries a fifth as much as the
-leader's does, and more between distant sites. A leader whose links are over half as fast as the rest is kept. A shaper whose burst is larger than
+**Cost.** Two messages and a field of the heartbeat, in protocol 7. While such a transfer lasts, each link between followers carries two fifths as much as the
+leader's does, and up to as much between distant sites. A leader whose links are over half as fast as the rest is kept. A shaper whose burst is larger than
 the ballast makes the followers' links look fast, and the old rules then apply.
+
+**Review.** An independent review found that the fix had brought a miss of promise 5. When a majority's links recovered and the leader's did not, the old verdict stood for 2 s,
+and the leader then got its whole patience afresh. With a second outsider that missed 5 s in 4 of 80 seeds (30 ms between sites, syncs of 40 ms), where `373dcb2` missed none.
+Now the race is run every second, and a follower that wins it takes back the time that it had spared. None of those 80 miss, and the median resumption fell from 2.8 s to 1.4 s.
+That doubled the ballast. At 150 ms a race takes too long for this to be enough: the misses fell from 8 of 300 to [2](H7-what-is-left.md).
+The test is `TestALeaderIsNotSparedLongAfterTheOtherLinksRecover`. Leaders that lost every acknowledgement or result, or whose disk hung, were still replaced on slow links.

@@ -11,6 +11,7 @@ next turned it away as busy: the room that is kept for light writers had been us
 
 **Two outsiders lead in turn.** At 150 ms, outsiders that are 80 ms slower are not distant enough to be passed over. Each can win a term, and costs 1.5 s.
 If a split vote comes first, that is too long: 1 seed in 1,000. Calling them distant sooner would hold back sound replicas at a third site, and was not tried.
+If every link was slow until the majority's recovered, the first of them is also [spared](H7-racing-a-slow-leader.md) for up to 1.6 s more: 2 seeds in 300, and none at `373dcb2`.
 
 **Full links.** The round `crowded` shows it on real TCP. The simulator does not. In three runs on four busy cores, with and without the latest changes, a writer paused for 9 to 12 s (22 s in the audit), and there
 were up to two elections. The cause is only partly traced. In one writer's history nothing was answered for seconds, while its backlog grew as long as its timeout. Three things were tried:

@@ -502,3 +502,11 @@ It refuses the first page instead, and edits segment 66 for 8. Its assertions ar
 - The simulator's operator acts only under strict recovery, after the deadline, and if a Lost voter is there and no other voter has the best log. Accepted, with one weakness: it does not check that
   the Lost voter was the one that had that log, so a refusal for a frame that it never held would be excused too.
 - `TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull` is stricter than it was. Accepted.
+
+## Slow links, slow disks and outsiders: an independent review
+
+The three tests that lost their marks kept their plans and seeds, and now fail on any failure. The tests of arriving messages and of the queue's order only gained checks,
+and `relay_source_test.go` only follows a new signature. The new `relays-behind-a-long-queue` has the same queue, window and frame limits and the same last check, under more seeds.
+The simulator's network only gained a report of how much has arrived. `TestAnAppendThatTakesSecondsToSendDeposesNobody` has since gained two seeds that once failed.
+The floor of 16 KiB on a small write changes only the simulator's queues, so it flatters the figures for `TestALightWriterIsServedDuringAnOverload`, which is still expected to fail.
+`relays-behind-a-long-queue` passes all its seeds without that floor.

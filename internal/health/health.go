@@ -69,6 +69,8 @@ type Observation struct {
 	// Dispensable says that a long stall has ended in this leader's election, that it is far from a sound majority, and that this
 	// replica has all of the log that it won with. It would be replaced for its distance anyway, and promise 5 has no time left for that.
 	Dispensable bool
+	// SparedUntil is the moment up to which the leader's delay is put down to links that are all slow. Unlike an answer, that can be taken back.
+	SparedUntil time.Duration
 	// Full says that the leader's disk is full. It may still be busy with groups' offsets and with refusals, but that is no load.
 	Full bool
 	// UsualRoundTrip is that of the pulses to the leader, and Lossy says that some have lately been late or lost.
@@ -157,16 +159,16 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 			r.excusedAt = max(r.excusedAt, m.throughput.movedAt)
 		}
 	}
-	delay := now - max(r.servedAsOf, r.excusedAt)
+	delay := now - max(r.servedAsOf, r.excusedAt, o.SparedUntil)
 
 	// Answers that keep coming show progress, so far-apart replicas have two more round trips for each.
-	silence := now - max(r.answeredAt, r.excusedAt)
+	silence := now - max(r.answeredAt, r.excusedAt, o.SparedUntil)
 	failed := o.Dispensable || silence > patience || delay > patience+2*o.Baseline.RoundTrip
 
 	if !o.Lossy {
 		expected += unexplainedMargin + 2*o.Baseline.RoundTrip
 	}
-	slow := !loaded && now-r.servedAsOf > expected
+	slow := !loaded && now-max(r.servedAsOf, o.SparedUntil) > expected
 	// Pulses have a connection of their own, and every replica writes the same bytes. So load explains none of the rest.
 	distant := o.Baseline.IsDistant(max(o.UsualRoundTrip, o.QuorumRoundTrip))
 	losing := o.LossRate.IsFarAbove(o.Baseline.LossRate)

@@ -49,10 +49,12 @@ type Proxy[Ticket any] struct {
 	// so it outlasts a change of upstream.
 	leaderTime, leaderTimeAt time.Duration
 	// queued is the longest that a write has waited to be forwarded, in this period and the one before. None in flight is older.
-	queued         [2]time.Duration
-	queuedSince    time.Duration
-	syncTime       time.Duration
-	commitsWaiting bool
+	queued      [2]time.Duration
+	queuedSince time.Duration
+	syncTime    time.Duration
+
+	commitsWaiting   bool
+	commitsWaitUntil time.Duration
 
 	open      []wire.BundledWrite // The bundle that is being filled.
 	openBytes int
@@ -112,8 +114,14 @@ func (p *Proxy[Ticket]) SetPathTime(pathTime time.Duration) { p.window.SetPathTi
 // SetSyncTime says how long a write and its sync are taking on a majority's disks.
 func (p *Proxy[Ticket]) SetSyncTime(syncTime time.Duration) { p.syncTime = syncTime }
 
-// SetCommitsWaiting says whether the leader's commits are all held up by one transfer over slow links.
-func (p *Proxy[Ticket]) SetCommitsWaiting(waiting bool) { p.commitsWaiting = waiting }
+// SetCommitsWaiting says whether the leader's commits are all held up by one transfer over slow links. That counts for one more
+// timeout after it has ended, since the results come only then.
+func (p *Proxy[Ticket]) SetCommitsWaiting(now time.Duration, waiting bool) {
+	if waiting {
+		p.commitsWaitUntil = now + p.config.Timeout
+	}
+	p.commitsWaiting = now < p.commitsWaitUntil
+}
 
 // Admits reports whether the window has room for a write of this size.
 func (p *Proxy[Ticket]) Admits(bytes int) bool { return p.window.Admits(bytes) }

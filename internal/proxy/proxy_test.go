@@ -300,3 +300,24 @@ func FuzzProxy(f *testing.F) {
 		}
 	})
 }
+
+func TestAWriteWaitsWithEveryOtherCommitButIsAnsweredWithinFiveSeconds(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for _, c := range []struct {
+		transfer, result time.Duration
+		want             string
+	}{
+		{transfer: 3 * time.Second, result: 3*time.Second + step, want: "[[ok]]"},
+		{transfer: 3 * time.Second, result: 3*time.Second + timeout + step, want: "[[unknown]]"},
+		{transfer: time.Minute, result: answerBy + step, want: "[[unknown]]"},
+	} {
+		b := newBench()
+		b.send(10)
+		for waited := time.Duration(0); waited < c.result; waited += step {
+			b.SetCommitsWaiting(b.now, waited < c.transfer)
+			b.wait(step)
+		}
+		b.answer(leader, wire.OK, 0)
+		b.expect(t, c.want)
+	}
+}

@@ -15,8 +15,8 @@ import (
 const (
 	// raceTime is that moment, to which round trips are added. The first verdict must come before Patience runs out.
 	raceTime = 200 * time.Millisecond
-	// racePause is from one race to the next, since links change.
-	racePause = 2 * time.Second
+	// racePause is from one race to the next. Links change, and a verdict that is out of date uses up promise 5's time.
+	racePause = time.Second
 	// maxBallastBytes is reached only on links that carry any append in about a second.
 	maxBallastBytes = 4 << 20
 )
@@ -30,6 +30,9 @@ type race struct {
 	endsAt    time.Duration
 	reached   []wire.NodeID // Those that had the ballast in time.
 	lost      bool          // This follower would do little better.
+	lostUntil time.Duration // The latest moment at which that was believed.
+
+	sparedUntil time.Duration // The leader's delay up to this moment is put down to the network.
 }
 
 func (r *race) noteSlowMessage(now time.Duration, rate uint64) {
@@ -38,12 +41,13 @@ func (r *race) noteSlowMessage(now time.Duration, rate uint64) {
 	}
 }
 
-// advanceRace reports whether a slow message is under way, and no other leader is known to be much faster.
-func (f *follower) advanceRace() (leaderIsAsFast bool) {
+// advanceRace spares the leader while a slow message is under way, and no other leader is known to be much faster.
+func (f *follower) advanceRace() {
 	r := &f.race
 	underWay := f.slowMessageIsUnderWay()
 	unserved := f.now-f.stalledSince > 2*f.timers.Pulse
-	if underWay && unserved && (r.startedAt == 0 || f.now >= r.startedAt+racePause) {
+	pause := max(racePause, 2*(r.endsAt-r.startedAt)) // A link that is as slow as the leader's has then carried the ballast.
+	if underWay && unserved && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
 		f.startRace()
 	}
 	switch {
@@ -53,7 +57,14 @@ func (f *follower) advanceRace() (leaderIsAsFast bool) {
 	case f.now >= r.startedAt+raceTime+f.baseline.RoundTrip:
 		r.lost = true // Between distant sites it may yet be won.
 	}
-	return underWay && r.lost
+	switch {
+	case r.lost && underWay:
+		r.lostUntil, r.sparedUntil = f.now, f.now
+	case r.lost:
+		r.lostUntil = f.now
+	case r.slowAt > r.lostUntil+f.timers.Pulse:
+		r.sparedUntil = 0 // The other links have recovered and the leader's has not. It gets no fresh patience.
+	}
 }
 
 func (f *follower) slowMessageIsUnderWay() bool {

@@ -89,10 +89,10 @@ func (f *follower) judgeLeader() {
 	advancing := !established && delivered || f.largeUnderWay
 	// An election would throw that work away. It is worth it only to be rid of a leader that a majority can do without.
 	needed := !f.majorityAmong(func(p *peer) bool { return p != leader })
-	isAsFast := f.advanceRace()
-	if isAsFast || advancing && (needed || f.mayCatchUp(leader.neededAt)) {
+	if advancing && (needed || f.mayCatchUp(leader.neededAt)) {
 		f.monitor.CatchingUp(f.now)
 	}
+	f.advanceRace()
 	f.arriving, f.largeUnderWay = false, false
 	f.judgedAt = f.now
 	f.judgedBytes = f.report.ReplicatedBytes
@@ -103,6 +103,7 @@ func (f *follower) judgeLeader() {
 		Replaceable:     f.replaceable && !indispensable,
 		Starting:        !established,
 		Dispensable:     !established && f.canDoWithout(leader),
+		SparedUntil:     f.race.sparedUntil,
 		Full:            leader.pulse.DiskFull,
 		UsualRoundTrip:  leader.link.UsualRoundTrip(),
 		Lossy:           !leader.link.Reliable(f.now, &f.timers),

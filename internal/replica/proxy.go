@@ -38,7 +38,7 @@ func (r *Replica) advanceProxy() {
 	upstream := r.chooseUpstream()
 	p.SetPathTime(r.node.WriteTime())
 	p.SetSyncTime(r.node.Baseline().Sync)
-	p.SetCommitsWaiting(r.node.CommitsWaitForSlowLinks())
+	p.SetCommitsWaiting(r.now, r.node.CommitsWaitForSlowLinks())
 	p.Expire(r.now)
 	p.hasUpstream = upstream.Node != 0
 	if p.hasUpstream {

@@ -1,9 +1,15 @@
 package sim_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tideline/internal/audit"
+	"tideline/internal/knownbug"
+	"tideline/internal/sim"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"
@@ -20,4 +26,54 @@ func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustPass(t, sweep.Options{Last: 4, Plan: slower.WithSeed, Workers: 1})
+	for _, seed := range []uint64{15, 424} { // In these a proxy gave up the small append while the large one crossed.
+		mustPass(t, sweep.Options{First: seed, Last: seed, Plan: slower.WithSeed, Workers: 1})
+	}
+}
+
+// loadOnSlowLinks has the followers spare their leader, since no other could do better.
+const loadOnSlowLinks = `
+set writers 0
+set readers 0
+set producers 8
+set entries-a-second 20
+set entries-per-append 1
+set entry-bytes 100000
+expect 1 appends
+throttle all to 400000 bytes a second
+`
+
+// Promise 5 may need the rest of its time for a second outsider. The median is about 0.6 s, and was 1.8 s when it was missed.
+func TestALeaderIsNotSparedLongAfterTheOtherLinksRecover(t *testing.T) {
+	t.Parallel()
+	written, err := plan.Parse("set as in production" + loadOnSlowLinks + `
+wait 3s
+rescue a majority without leader
+expect appends to resume`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var took []time.Duration
+	for seed := range uint64(9) {
+		got := sim.Run(written.WithSeed(seed), nil)
+		if got.Failure != nil {
+			t.Fatalf("seed %d: %v", seed, got.Failure)
+		}
+		took = append(took, got.Resumptions...)
+	}
+	slices.Sort(took)
+	if median := took[len(took)/2]; median > 1300*time.Millisecond {
+		t.Errorf("appends resumed after %v", took)
+	}
+}
+
+// The first outsider is spared until the next race, and then the two may lead in turn.
+func TestAppendsResumeBetweenDistantSitesWhoseLinksWereAllSlow(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Check(audit.Resumes), "set as in production\nset distance 75ms"+loadOnSlowLinks+`
+wait 2400ms
+rescue a majority without leader
+delay outsider-a,outsider-b by 80ms
+drop Forwarded from outsider-a,outsider-b
+expect appends to resume`)
 }
