@@ -14,4 +14,5 @@ commit position stands still short of its log's end. No other route could do bet
 
 **Cost.** A write that is lost during such a transfer is answered "unknown" up to 4 s later.
 
-**A gap in the simulator.** Its replicas do not send `Arriving` while a client's request trickles in, as real ones do. So its clients send a large append to more nodes than real ones would.
+**What is left.** 1 of 1,501 seeds still misses (`TestASmallAppendDoesNotWaitBehindTheRetriesOfALargeOne`). The large append's client has sent it to every node, and the small one
+is behind a copy on each proxy's link. The simulator overstates that. Its replicas do not send `Arriving` while a client's request trickles in, as real ones do. So its clients send a large append to more nodes than real ones would.

@@ -16,7 +16,8 @@ import (
 )
 
 // The links are less than half as fast as in the scenario, so one append needs three seconds to cross them.
-func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
+func largeAppendOnSlowerLinks(t *testing.T) *plan.Plan {
+	t.Helper()
 	written, err := scenario.Load("large-append-on-slow-links")
 	if err != nil {
 		t.Fatal(err)
@@ -25,9 +26,26 @@ func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return slower
+}
+
+func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
+	slower := largeAppendOnSlowerLinks(t)
 	mustPass(t, sweep.Options{Last: 4, Plan: slower.WithSeed, Workers: 1})
 	for _, seed := range []uint64{15, 424} { // In these a proxy gave up the small append while the large one crossed.
 		mustPass(t, sweep.Options{First: seed, Last: seed, Plan: slower.WithSeed, Workers: 1})
+	}
+}
+
+// The large append's client has sent it to every node, so each proxy's link to the leader is full of it. About 1 seed in 1,500 shows that.
+func TestASmallAppendDoesNotWaitBehindTheRetriesOfALargeOne(t *testing.T) {
+	bug := knownbug.Sometimes(t, "H7")
+	switch got := sim.Run(largeAppendOnSlowerLinks(t).WithSeed(1201), nil); {
+	case got.Failure == nil:
+	case got.Failure.Check == failure.Expected && got.Step == 3:
+		bug.Errorf("the small append took over 5 s")
+	default:
+		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
 	}
 }
 
