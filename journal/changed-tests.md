@@ -510,3 +510,9 @@ and `relay_source_test.go` only follows a new signature. The new `relays-behind-
 The simulator's network only gained a report of how much has arrived. `TestAnAppendThatTakesSecondsToSendDeposesNobody` has since gained two seeds that once failed.
 The floor of 16 KiB on a small write changes only the simulator's queues, so it flatters the figures for `TestALightWriterIsServedDuringAnOverload`, which is still expected to fail.
 `relays-behind-a-long-queue` passes all its seeds without that floor.
+
+## An unanswered write at a node whose clock ran slow
+
+Seed 1664 failed at 9f309c5. A proxy lost a write, and then its clock ran at a tenth of the speed for 4.5 s. While a run lasts, the check gives a node 5 s by its own clock. At the end it counted true time,
+which no node with such a clock can keep, and so the verdict depended on how soon the run ended. That proxy answers after 5.2 s, which is about 1.2 s by its clock. The last check now lets the run go on until the node's own clock
+has counted the same 5 s, and fails if there is still no answer. For a true clock nothing changes. The scenario is `slow-clock-holds-a-lost-write`.

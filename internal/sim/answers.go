@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/replica"
@@ -36,15 +37,16 @@ type takenWrite struct {
 	request
 	proxyTime time.Duration
 	at        time.Duration // In true time.
+	ownTime   time.Duration // By the node's own clock.
 }
 
-func (a *answers) take(write request, now time.Duration) {
+func (a *answers) take(write request, now, ownTime time.Duration) {
 	if a.answered == nil {
 		a.answered = map[request]bool{}
 		a.gaps = map[replica.Connection]gap{}
 	}
 	a.answered[write] = false
-	a.taken = append(a.taken, takenWrite{write, a.proxyTime, now})
+	a.taken = append(a.taken, takenWrite{write, a.proxyTime, now, ownTime})
 }
 
 func (w *world) checkAnswers(n *node, effects *replica.Effects) {
@@ -102,11 +104,19 @@ func (n *node) checkOrder(write request, result *wire.Result) {
 	}
 }
 
-// checkAllAnswered is for when the cluster has converged.
+// checkAllAnswered is for when the cluster has converged. A node whose clock ran slow cannot know that a write is
+// overdue, so the run goes on until its own clock says so too.
 func (w *world) checkAllAnswered(n *node) {
-	for _, write := range n.answers.taken {
-		overdue := w.now()-write.at > answerWithin
-		if overdue && n.Status != nil && !n.answers.answered[write.request] {
+	for _, write := range slices.Clone(n.answers.taken) {
+		isSettled := func() bool {
+			answered, isRemembered := n.answers.answered[write.request]
+			return n.Status == nil || answered || !isRemembered
+		}
+		if w.now()-write.at <= answerWithin || isSettled() {
+			continue
+		}
+		timeLeft := answerWithin - (n.Clock.Steady() - write.ownTime)
+		if timeLeft <= 0 || !w.runUntil(w.now()+timeLeft, isSettled) {
 			n.answers.fail(n.Place, write)
 		}
 	}

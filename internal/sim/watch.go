@@ -48,7 +48,7 @@ type question struct {
 func (w *world) Asked(m *machine.Machine, connection replica.Connection, message wire.Message) {
 	asked, q := w.nodes[m.Place].asked, question{at: w.conduct.Now()}
 	if write, isWrite := message.(wire.Write); isWrite {
-		w.nodes[m.Place].answers.take(request{connection, write.Routing().ID}, w.now())
+		w.nodes[m.Place].answers.take(request{connection, write.Routing().ID}, w.now(), m.Clock.Steady())
 	}
 	switch message := message.(type) {
 	case *wire.AppendRequest:
