@@ -115,6 +115,22 @@ func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 }
 
 // When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
+func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
+	l := producing(t, 8)
+	l.expect(wire.ClientRetired, batchOf(0, 0, "new", 100))
+	for l.date < 2*testIdle {
+		l.date += longestTick
+		l.commit()
+	}
+	l.commands = l.planner.Expiries(64 << 10)
+	l.expect(wire.OK, batchOf(0, 0, "new", 100)) // From a dead connection. The log has forgotten that it refused this.
+	for range 2 {
+		l.expect(wire.Unchecked, batchOf(1, 0, "new", 100))
+		l = l.succeeded()
+	}
+	l.expect(wire.OK, batchOf(2, 0, "next", 100))
+}
+
 func TestAProducerThatReusesANumberIsNeitherDoubledNorStuck(t *testing.T) {
 	l, reuses := producing(t, 2), wire.Persistence{ReusesNumbers: true}
 	l.expect(wire.SequenceConflict, batchOf(0, 1, "new", 100))

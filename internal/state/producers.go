@@ -94,6 +94,11 @@ func (p *producer) isLatest(mark wire.Producer) bool {
 	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
 }
 
+// holdsOnly reports whether all that is saved in this epoch is a number 0 with these contents and times.
+func (p *producer) holdsOnly(batch wire.Batch, digest wire.Digest) bool {
+	return p.counts[1] == 0 && p.opening == fingerprint(batch, digest)
+}
+
 // hasUndatedBatch reports whether the window holds a batch from a version that kept no times, so that newest is no bound.
 func (p *producer) hasUndatedBatch() bool {
 	for i, count := range p.counts {
@@ -248,7 +253,9 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
-	renumbered := sender.doubted && mark.Epoch > sender.epoch && mark.Sequence == 0
+	// A client renumbers a number 0 that was refused. If its row expired meanwhile, a late copy of that may have been saved.
+	mayFollowItsCopy := mark.ID <= p.doubts.highestID && sender.holdsOnly(part.Batch, request.Digest)
+	renumbered := (sender.doubted || mayFollowItsCopy) && mark.Epoch > sender.epoch && mark.Sequence == 0
 	if mayBeForgotten || renumbered {
 		if refusal := p.screen(request, &sender); refusal != nil {
 			return Decision{Result: *refusal}
