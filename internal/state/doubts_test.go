@@ -123,7 +123,8 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 		l.commit()
 	}
 	l.commands = l.planner.Expiries(64 << 10)
-	l.expect(wire.OK, batchOf(0, 0, "new", 100)) // From a dead connection. The log has forgotten that it refused this.
+	// This comes from a dead connection, and the log has forgotten that it refused it.
+	l.expect(wire.OK, persisting(batchOf(0, 0, "new", 100), wire.Persistence{KeepsTimes: true}))
 	for range 2 {
 		l.expect(wire.Unchecked, batchOf(1, 0, "new", 100))
 		l = l.succeeded()
