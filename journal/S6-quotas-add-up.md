@@ -29,7 +29,7 @@ of which the cache kept more the larger the state was.
 **Cost.** Near the ceiling the collector takes about a fifth of the processors. A replica whose honest state keeps 715 MiB live has the smaller quotas for good, unless
 `GOMEMLIMIT` is raised. Beside small writes, appends of over 2 MiB get one round trip each. A user can have only about 4,500 TLS connections on a node that have each sent much.
 
-**Still open: the wait.** With five replicas and the attacker on four busy cores it reached 1.7 s, and on 32 it has no margin. A small append waits while the
+**Still open: the wait.** With five replicas and the attacker on four busy cores it reached 1.7 s (2.5 s for a bystander in the attacker's process, with elections), and on 32 it has no margin. A small append waits while the
 leader decides one wide append (0.2 to 0.6 s under this load), and then while those 10 MB are committed. Small writes could pass during the first half of that
 decision, if its conditions and sequence number were checked again afterwards. That touches what is saved, and was not attempted.
 `TestOneUserCannotMakeAnotherWaitASecond` is expected to fail now and then.
