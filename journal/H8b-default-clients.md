@@ -50,5 +50,5 @@ The tests of `make clients` that freeze or deafen a door were repeated on four c
 
 In the runs that failed, kafkajs was mostly slow with no fault too, by up to 10 s. An independent review found why starvation snowballed. The example sent its whole backlog at once, and kafkajs
 groups a send's messages in quadratic time, anew for each try: 0.01 s of a processor for 2,000, 0.5 s for 13,000 and 7.5 s for 26,000. So each pause made the next send larger and far slower. With the client
-starved on purpose, one try spent 17 s in that function. The example now sends at most 2,000 at once, and under the same load the longest was 0.9 s. In that trial the old example passed five runs and
-the new one four. Twelve more of each, side by side on four crowded cores, had four failures and pauses of up to 40 s before, and two failures and up to 6.3 s after. So starvation can still fail it. The test needs a machine that is not crowded, which is why `make test` runs it apart.
+starved on purpose, one try spent 17 s in that function. An example that sent at most 2,000 at once was tried, and under the same load the longest was 0.9 s. In that trial the old example passed five runs and
+the new one four. Twelve more of each, side by side on four crowded cores, had four failures and pauses of up to 40 s before, and two failures and up to 6.3 s after. So that was no cure, and since it changed a fault test's workload it was undone. The test needs a machine that is not crowded, which is why `make test` runs it apart.

@@ -364,7 +364,6 @@ and now does that itself. Its assertions are the same.
 | the four above | | An independent review agrees. None has an easier fault or limit, and the second asks more than it did. |
 | `TestStreamsThatAreNeverTriedAgainHoldUpNoOther` | Its five failures are of different batches. | Five tries of one batch must no longer count as five: that saved a retry twice. Not yet checked independently. |
 | `TestAProducerThatIsTurnedAwayComesToBeBelieved` | For a retry it expects `Doubted`, where it expected no flags. | The leader now tells the retry, by its contents. `TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` covers both halves. Not yet checked independently. |
-| `TestClientKafkaJS` | Its client, example.js, sends at most 2,000 messages at once. The test's feed, faults and limits are the same. | [kafkajs takes quadratic time](H8b-default-clients.md#the-tail-of-the-tests) over a larger send, which was counted as the cluster's pause. Not yet checked independently. |
 | the round `producers` | It no longer excuses a double under N32. | Stricter. |
 
 ## Two foundings

@@ -18,10 +18,6 @@ function socketFactory({ host, port, onConnect }) {
   })
 }
 
-// Each try of a send takes time as the square of its messages, in which no socket is served. A backlog that went in one send
-// would take seconds, and so make a healthy broker look silent.
-const messagesPerSend = 2000
-
 async function produce(brokers, topic, clientId) {
   const retry = { initialRetryTime: 100, maxRetryTime: 200, retries: Number.MAX_SAFE_INTEGER }
   const kafka = new Kafka({ brokers, clientId, socketFactory, retry, logLevel: logLevel.NOTHING })
@@ -35,10 +31,7 @@ async function produce(brokers, topic, clientId) {
   for await (const text of process.stdin) {
     const lines = (rest + text).split('\n')
     rest = lines.pop()
-    while (lines.length > 0) {
-      const messages = lines.splice(0, messagesPerSend).map(value => ({ value }))
-      await producer.send({ topic, compression: CompressionTypes.GZIP, messages })
-    }
+    await producer.send({ topic, compression: CompressionTypes.GZIP, messages: lines.map(value => ({ value })) })
   }
   await producer.disconnect()
 }
