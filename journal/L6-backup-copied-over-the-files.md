@@ -37,6 +37,7 @@ It is a third sync, and cannot run beside the second. A name that became durable
 
 A volume's snapshot takes the name back too, and so is a rollback, which the anchor catches. The anchor is also the only defence while a file system is so full that it refuses a
 rename but still takes writes. To wait for the rename there would block the record that frees the room.
+That is open: with no anchor such a disk comes back as not Lost, without a frame that it acknowledged (`TestABackupIsNoticedThoughNothingCouldBeRenamed`).
 
 Three replicas that `a6f969f` had founded, on ext4, XFS and btrfs, were upgraded and had their power cut six times under appends, three times with full disks. None was accused, and all 2,012 entries were there.
 

@@ -14,3 +14,10 @@ forgotten (`mayFollowItsCopy` in state/producers.go). In the other order there w
 **Test.** `TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt`, which fails without the fix. The three seeds are among those that `make sweep` runs.
 
 **Cost.** In that race the client fails one batch, which is in the log. No format changes.
+
+**Review.** An independent review found that the fix covers only a late copy that is alone in its epoch. Let batch n never arrive, and n+1 be refused, as a gap or because its producer may have been
+forgotten. The client gives up on n, and sends n+1 again as number 0 of a new epoch. If late copies of both come first, from a dead connection, n+1 is saved under both epochs. The gap needs no expiry.
+That is open (`TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother`). It is shown in the planner, and not with a stock client, and the simulator's producer never gives up on a timeout.
+No fix has been tried. One would be to screen a new epoch's number 0 whose digest is anywhere in the row's window.
+
+By reading, the fix leaves no producer stuck. It refuses only the very contents and times of the one saved batch, so any other batch is saved as number 0 of that epoch or a later one.

@@ -54,3 +54,9 @@ the door counts different batches only, and the leader never saves the contents 
 That has a price. A forgotten kafkajs producer whose application sends the *same records* again after the error gets the error each time, until it sends others or makes a new producer. No server can
 spare it that and be safe: those requests are the very ones of a producer whose batch was saved before it was forgotten. One that sends other records in between, or whose client gives them
 a new number, is sending a new batch, which may be a double of its own making.
+
+**Still open.** Two cases were found by reading, and tests now show both. No fix has been tried for either.
+- In a checkpoint that 373dcb2 wrote after an append the clock has its birth, so `inheritedDoubts` gives no bound, and a retry of what a6f969f forgot passes for new
+  (`TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice`, which sets those fields by hand).
+- The door tells batches apart by their marks as well as their contents, so one batch under five epochs counts as five, and is saved at the sixth
+  (`TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch`).

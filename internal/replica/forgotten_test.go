@@ -9,6 +9,7 @@ import (
 
 	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/protocol"
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -23,6 +24,7 @@ type forgetful struct {
 	t       *testing.T
 	door    *broker.Conversation
 	id      uint64
+	epoch   uint16
 	version int16
 }
 
@@ -53,7 +55,7 @@ func (f *forgetful) idle() {
 
 func (f *forgetful) send(sequence int, value string, date time.Duration) protocol.Code {
 	batch := wire.NewBatch(wire.Record{Value: []byte(value), Time: date.Milliseconds()})
-	batch.Mark(wire.Producer{ID: f.id, Sequence: uint32(sequence)})
+	batch.Mark(wire.Producer{ID: f.id, Epoch: f.epoch, Sequence: uint32(sequence)})
 	f.door.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{Version: f.version, Acks: -1,
 		Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
 	}})
@@ -115,5 +117,21 @@ func TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes(t *testing.T) {
 			}
 			t.Error("the producer's new batches are not saved")
 		})
+	}
+}
+
+func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	f := newForgetful(t, 9)
+	date := f.Now()
+	if code := f.send(0, "once", date); code != protocol.None {
+		t.Fatalf("the batch got code %d", code)
+	}
+	f.idle()
+	for try := range 3 * wire.ProducerWindow {
+		if f.epoch++; f.send(0, "once", date) == protocol.None {
+			bug.Errorf("the batch was saved again at try %d", try+1)
+			return
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -114,7 +115,6 @@ func TestAForgottenProducerIsNeitherDoubledNorStuck(t *testing.T) {
 	}
 }
 
-// When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
 func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 	l := producing(t, 8)
 	l.expect(wire.ClientRetired, batchOf(0, 0, "new", 100))
@@ -132,6 +132,36 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 	l.expect(wire.OK, batchOf(2, 0, "next", 100))
 }
 
+// The client gives up on one batch, and renumbers the one behind it, which was refused. A dead connection has copies of both.
+func TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	for _, c := range []struct {
+		name        string
+		idle        int64
+		first       int // The number of the batch that is given up.
+		renumbering wire.Code
+	}{
+		{"remembered", 0, 2, wire.SequenceGap},
+		{"forgotten", 2 * testIdle, 0, wire.ClientRetired},
+	} {
+		l := producing(t, c.first)
+		l.openID("")
+		l.expect(wire.OK, produceTo("t", "", wire.Producer{ID: 2}, wire.Record{Time: 1})) // If it expires, all lower IDs may have.
+		l.pass(c.idle)
+		send := func(epoch, sequence int, value string) *wire.AppendRequest {
+			return persisting(batchOf(epoch, sequence, value, 100), wire.Persistence{KeepsTimes: true})
+		}
+		l.expect(c.renumbering, send(0, c.first+1, "behind"))
+		l.decide(send(0, c.first, "given up"))
+		late := l.decide(send(0, c.first+1, "behind"))
+		l.commit()
+		if renumbered := l.decide(send(1, 0, "behind")); late.Code == wire.OK && renumbered.Code == wire.OK {
+			bug.Errorf("a %s producer's batch was saved under both epochs", c.name)
+		}
+	}
+}
+
+// When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.
 func TestAProducerThatReusesANumberIsNeitherDoubledNorStuck(t *testing.T) {
 	l, reuses := producing(t, 2), wire.Persistence{ReusesNumbers: true}
 	l.expect(wire.SequenceConflict, batchOf(0, 1, "new", 100))

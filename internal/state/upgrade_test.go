@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -93,4 +94,27 @@ func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
 		l = l.succeeded()
 	}
 	l.expect(wire.OK, batch(wire.Producer{ID: 1}, l.date-1))
+}
+
+// 373dcb2 set the clock's birth at its first append, and kept no bound on what a6f969f had forgotten.
+func TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	old, err := Decode(readFixture(t, "v2-end.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	old.Forgotten = 1
+	old.clock.date += 1 << 40 // The fixture's clock began at 0.
+	sentAt := old.clock.date - 1
+	old.clock.birth = old.clock.date - old.clock.age // As in a checkpoint that 373dcb2 wrote after an append.
+
+	l := newLeader(t, reloaded(t, old), roomyLimits())
+	retry := produceTo("t#1", "bob", wire.Producer{ID: 1}, wire.Record{Time: sentAt})
+	switch result := l.decide(persisting(retry, wire.Persistence{KeepsTimes: true})); result.Code {
+	case wire.Unchecked:
+	case wire.OK:
+		bug.Errorf("the retry of a forgotten batch was saved")
+	default:
+		t.Errorf("got %v (%s)", result.Code, result.Detail)
+	}
 }

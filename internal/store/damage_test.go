@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/notice"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -288,6 +289,36 @@ func TestABackupFromJustBeforeAPowerCutIsNoticed(t *testing.T) {
 	r.disk.CopyOver(backup, false)
 	if m := r.open().Manifest; m.Hard.Standing != wire.Lost && m.Floor != lastOf(r.promised) {
 		t.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
+	}
+}
+
+// tooFullToRename still takes writes to the blocks that its files have.
+type tooFullToRename struct{ store.Disk }
+
+func (tooFullToRename) Rename(string, string) error { return store.ErrNoSpace }
+
+// The rig has no anchor, which is as if that were restored too.
+func TestABackupIsNoticedThoughNothingCouldBeRenamed(t *testing.T) {
+	bug := knownbug.Expect(t, "L6")
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.append(1)
+	r.drain()
+	backup := r.disk.Image()
+	r.append(1)
+	for range 10 {
+		r.now += time.Second
+		r.store.Advance(r.now)
+		for _, job := range r.jobs.Take() {
+			job.Run(store.Devices{Disk: tooFullToRename{r.disk}})
+			job.Finish()
+			r.notePromises()
+		}
+	}
+	r.disk.LoseUnsynced()
+	r.disk.CopyOver(backup, false)
+	if m := r.open().Manifest; m.Hard.Standing != wire.Lost && m.Floor.End < lastOf(r.promised).End {
+		bug.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
 	}
 }
 
