@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -130,11 +129,11 @@ func TestALateCopyOfABatchThatWasRenumberedIsNotSavedBesideIt(t *testing.T) {
 		l = l.succeeded()
 	}
 	l.expect(wire.OK, batchOf(2, 0, "next", 100))
+	l.expect(wire.OK, batchOf(3, 0, "next", 101)) // The same contents at a later time are new.
 }
 
 // The client gives up on one batch, and renumbers the one behind it, which was refused. A dead connection has copies of both.
 func TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother(t *testing.T) {
-	bug := knownbug.Expect(t, "W12")
 	for _, c := range []struct {
 		name        string
 		idle        int64
@@ -156,7 +155,7 @@ func TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother(t *testing.T) {
 		late := l.decide(send(0, c.first+1, "behind"))
 		l.commit()
 		if renumbered := l.decide(send(1, 0, "behind")); late.Code == wire.OK && renumbered.Code == wire.OK {
-			bug.Errorf("a %s producer's batch was saved under both epochs", c.name)
+			t.Errorf("a %s producer's batch was saved under both epochs", c.name)
 		}
 	}
 }

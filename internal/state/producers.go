@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -92,11 +93,6 @@ func (p *producer) expects(mark wire.Producer) bool {
 // isLatest reports whether the mark is that of the last batch saved.
 func (p *producer) isLatest(mark wire.Producer) bool {
 	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
-}
-
-// holdsOnly reports whether all that is saved in this epoch is a number 0 with these contents and times.
-func (p *producer) holdsOnly(batch wire.Batch, digest wire.Digest) bool {
-	return p.counts[1] == 0 && p.opening == fingerprint(batch, digest)
 }
 
 // hasUndatedBatch reports whether the window holds a batch from a version that kept no times, so that newest is no bound.
@@ -253,8 +249,8 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
-	// A client renumbers a number 0 that was refused. If its row expired meanwhile, a late copy of that may have been saved.
-	mayFollowItsCopy := mark.ID <= p.doubts.highestID && sender.holdsOnly(part.Batch, request.Digest)
+	// A client renumbers a batch that was refused, but a late copy from a dead connection may have been saved since.
+	mayFollowItsCopy := slices.Contains(sender.digests[:], request.Digest)
 	renumbered := (sender.doubted || mayFollowItsCopy) && mark.Epoch > sender.epoch && mark.Sequence == 0
 	if mayBeForgotten || renumbered {
 		if refusal := p.screen(request, &sender); refusal != nil {
