@@ -44,10 +44,14 @@ type queue struct {
 	count       int
 	bytes       int
 	frontBytes  int // In all users' front lines.
+	turnedAway  map[origin]refusals
 }
 
 func newQueue(turnBytes int) queue {
-	return queue{turnBytes: turnBytes, sparseBytes: sparseTurns * turnBytes, users: make(map[string]*userQueue)}
+	return queue{
+		turnBytes: turnBytes, sparseBytes: sparseTurns * turnBytes,
+		users: make(map[string]*userQueue), turnedAway: make(map[origin]refusals),
+	}
 }
 
 // userOf is empty without security. It is also empty for the coordinator's writes, which must stay in one order, and for
@@ -79,7 +83,41 @@ func (q *queue) hasRoom(w write, limit int) bool {
 	return u.lines[w.origin] == nil && q.bytes < limit+limit/4
 }
 
+// refusals is an unbroken run of one connection's writes that found no room.
+type refusals struct{ first, last time.Duration }
+
+const (
+	// starvedAfter is how long a connection is refused before it may use the room that is kept for the starved.
+	starvedAfter = time.Second
+	// maxTurnedAway bounds the memory that refused connections take.
+	maxTurnedAway = 4096
+)
+
+// admits is hasRoom, with a last reserve for a connection that has long had every write refused. Clients that retry at once
+// take each place as it comes free, so one that backs off might never find any. The reserve ends short of the room for users
+// who have little, so that many connections cannot take that.
+func (q *queue) admits(w write, limit int) bool {
+	if q.hasRoom(w, limit) {
+		return true
+	}
+	run, known := q.turnedAway[w.origin]
+	if !known || w.arrivedAt-run.last > starvedAfter {
+		run.first = w.arrivedAt
+	}
+	run.last = w.arrivedAt
+	if !known && len(q.turnedAway) == maxTurnedAway {
+		clear(q.turnedAway) // Those that are still trying begin their wait again.
+	}
+	q.turnedAway[w.origin] = run
+	u := q.users[userOf(w.request)]
+	hasBacklog := u != nil && u.lines[w.origin] != nil
+	return run.last-run.first >= starvedAfter && !hasBacklog && q.bytes < limit+limit/4+limit/8
+}
+
 func (q *queue) push(w write) {
+	if len(q.turnedAway) > 0 {
+		delete(q.turnedAway, w.origin)
+	}
 	name := userOf(w.request)
 	u := q.users[name]
 	if u == nil {

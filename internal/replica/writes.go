@@ -120,7 +120,7 @@ func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
 		return
 	}
-	if !waiting.hasRoom(w, r.config.Limits.QueueBytes) {
+	if !waiting.admits(w, r.config.Limits.QueueBytes) {
 		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 		return
 	}

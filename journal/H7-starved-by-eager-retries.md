@@ -1,0 +1,19 @@
+# H7: a client that backs off never found room in a full queue
+
+**How it showed.** Seed 1811 with `--kafka` at `1bff446` broke promise 5. The leader was elected after 1.6 s and committed all the
+time, but for the other 3.4 s it answered `busy` to every try to open the probe's client.
+
+**Cause.** A full queue keeps some room for connections that have no line of their own. Small writes wait in the shared front line,
+so the Kafka clients' connections qualified too. They retry at once, and took each place as it came free. The probe backed off to ten
+tries a second, and each met a full queue.
+
+**Fix.** A connection that has had every write refused for a second, and has no line of its own, may put one write in a further eighth
+of the queue's limit. That ends short of the room for users who have little. No wait is shortened, and a queue that refuses nobody
+for a second behaves as before.
+
+**Tests.** The scenario `starved-by-eager-retries`, which fails without the fix, and `TestAConnectionThatIsAlwaysRefusedGetsRoomInTheEnd`.
+The fix changes the seed's run before the outage, so it was also tried switched on in the seed's last term
+alone. The run was then the same until 11.8 s, and appends resumed after 2.9 s.
+
+**Cost.** A node remembers up to 4,096 refused connections. With more than that it forgets them, and they may get no help. A light writer
+can still wait long for its turn in the queue, so the README's row on overload stays.
