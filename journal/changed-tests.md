@@ -515,3 +515,8 @@ The floor of 16 KiB on a small write changes only the simulator's queues, so it 
 Seed 1664 failed at 9f309c5. A proxy lost a write, and then its clock ran at a tenth of the speed for 4.5 s. While a run lasts, the check gives a node 5 s by its own clock. At the end it counted true time,
 which no node with such a clock can keep, and so the verdict depended on how soon the run ended. That proxy answers after 5.2 s, which is about 1.2 s by its clock. The last check now lets the run go on until the node's own clock
 has counted the same 5 s, and fails if there is still no answer. For a true clock nothing changes. The scenario is `slow-clock-holds-a-lost-write`.
+
+## An exact copy under a new epoch
+
+`TestBatchesInFlightAtAnUpgradeAreNotSavedTwice` showed that a doubt had ended by having the batch that was just saved accepted again, under the next epoch. That is the double of
+[W12](W12-late-copy-of-a-renumbered-batch.md). It now expects "unchecked" for that copy, and shows the end of the doubt with other contents under the same time and epoch.

@@ -69,7 +69,8 @@ func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
 	l = l.succeeded()
 	l.expect(wire.Unchecked, batch(2))
 	l.expect(wire.OK, persisting(batch(5), wire.Persistence{PastDoubts: true}))
-	l.expect(wire.OK, batch(6))
+	l.expect(wire.Unchecked, batch(6)) // It may be the one that was just saved.
+	l.expect(wire.OK, produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 6}, wire.Record{Value: []byte("other"), Time: 1}))
 }
 
 // The older version kept nothing of a forgotten producer but the highest such ID.
