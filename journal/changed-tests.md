@@ -362,8 +362,8 @@ and now does that itself. Its assertions are the same.
 | `TestDefaultFranzGoOutlastsADeathJustAfterARefresh` | Unmarked, and moved among the tests for Linux. | The watchdog fixes it. Its fault and limit are as they were. |
 | `TestAPurgedProducersExactCopyIsNotTakenForARetry` | Marked `Sometimes`. | The copy is now noticed when the client stays on its connection, which depends on the broker that it asks. |
 | the four above | | An independent review agrees. None has an easier fault or limit, and the second asks more than it did. |
-| `TestStreamsThatAreNeverTriedAgainHoldUpNoOther` | Its five failures are of different batches. | Five tries of one batch must no longer count as five: that saved a retry twice. Not yet checked independently. |
-| `TestAProducerThatIsTurnedAwayComesToBeBelieved` | For a retry it expects `Doubted`, where it expected no flags. | The leader now tells the retry, by its contents. `TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` covers both halves. Not yet checked independently. |
+| `TestStreamsThatAreNeverTriedAgainHoldUpNoOther` | Its five failures are of different batches. | Five tries of one batch must no longer count as five: that saved a retry twice. [Checked below](#the-review-before-the-last-pass). |
+| `TestAProducerThatIsTurnedAwayComesToBeBelieved` | For a retry it expects `Doubted`, where it expected no flags. | The leader now tells the retry, by its contents. `TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` covers both halves. [Checked below](#the-review-before-the-last-pass). |
 | the round `producers` | It no longer excuses a double under N32. | Stricter. |
 
 ## Two foundings
@@ -520,3 +520,20 @@ has counted the same 5 s, and fails if there is still no answer. For a true cloc
 
 `TestBatchesInFlightAtAnUpgradeAreNotSavedTwice` showed that a doubt had ended by having the batch that was just saved accepted again, under the next epoch. That is the double of
 [W12](W12-late-copy-of-a-renumbered-batch.md). It now expects "unchecked" for that copy, and shows the end of the doubt with other contents under the same time and epoch.
+
+## The review before the last pass
+
+An independent review read these changes. It wrote none of them. **One test was eased, and one was narrowed.**
+
+| change | verdict |
+| --- | --- |
+| `TestClientKafkaJS`: at most 2,000 messages in a send | **Eased.** A fault test failed, and its client's requests were changed while the server was not. The feed, faults and limits are the same, and the quadratic time is the client's own. But no test now sends a whole backlog at once, so promise 5 is shown for fewer kafkajs programs than before. The test still fails when starved. |
+| `TestAnotherSeededClusterDoesNotStopThisOne` | **Narrowed,** with reason. Its old impostor stood for two things. An unrelated cluster is still tried, against a replica with no leader, which is harder. A rehearsal is now harmless only if it was made with `--rehearsal`: without that it is a real restore, and P53 demands that it stop the old cluster. To count calls is fair, since a replica that acted on one would still exit. |
+| `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader` | Stricter, by one impostor. The sleep is needless now, since a successor with a leader is obeyed at once, and the last step shows that the claim can stop the replica. |
+| The check of steadiness, in `sim/steady.go` | Fair: the check was wrong. It excuses one more case, which needs strict recovery, an outsider, and a member that was shutting down and has come back Unproven. Begun a moment later, the same wait was already excused, and with less asked: now appends must resume within 5 s of the healing. It does not check that this wait was what held the append up. |
+| `TestStreamsThatAreNeverTriedAgainHoldUpNoOther` | Fair. Its old input, one batch five times, asked for the double that W2 is about. The assertions on stuck streams and on memory are the same. |
+| `TestAProducerThatIsTurnedAwayComesToBeBelieved` | Fair. It no longer shows alone that a retry is not believed, since the leader now decides that. `TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes` shows it from the door to the log, 15 times over. |
+| The round `producers` | Stricter. Every double breaks P4, and every offset is checked. |
+| `TestAnOldSegmentIsComparedWithAReplicasCopyBeforeThatIsDropped` | Fair. The old staging now keeps the segment, so the drop would not happen. The new one has the same edit, a drop before the segment's turn, and the same assertions. |
+| The unmasking of `reuse-name-unsynced` | Fair, by reading; its seed was not replayed. It is weaker evidence than it was, since three defences are now off, and the simulator does not catch the bug as it is. `TestAFileIsRecycledOnlyOnceItsPresentNameIsDurable` does. |
+| The plan `proxy-with-a-slow-clock`: seed 37 for 2, and `expect appends to resume` | Fair. The plan is new, is expected to fail, and excuses nothing that passed before. Without that step it asked for an append within 3 s of the rescue, where promise 5 gives 5 s. The new seed was chosen to show the bug, not to hide it. |
