@@ -523,11 +523,11 @@ has counted the same 5 s, and fails if there is still no answer. For a true cloc
 
 ## The review before the last pass
 
-An independent review read these changes. It wrote none of them. **One test was eased, and one was narrowed.**
+An independent review read these changes. It wrote none of them. **One test was eased, and has been put back. One was narrowed.**
 
 | change | verdict |
 | --- | --- |
-| `TestClientKafkaJS`: at most 2,000 messages in a send | **Eased.** A fault test failed, and its client's requests were changed while the server was not. The feed, faults and limits are the same, and the quadratic time is the client's own. But no test now sends a whole backlog at once, so promise 5 is shown for fewer kafkajs programs than before. The test still fails when starved. |
+| `TestClientKafkaJS`: at most 2,000 messages in a send | **Eased.** A fault test failed, and its client's requests were changed while the server was not. The feed, faults and limits are the same, and the quadratic time is the client's own. But no test then sent a whole backlog at once, and it still failed when starved. The example is again that of 373dcb2. |
 | `TestAnotherSeededClusterDoesNotStopThisOne` | **Narrowed,** with reason. Its old impostor stood for two things. An unrelated cluster is still tried, against a replica with no leader, which is harder. A rehearsal is now harmless only if it was made with `--rehearsal`: without that it is a real restore, and P53 demands that it stop the old cluster. To count calls is fair, since a replica that acted on one would still exit. |
 | `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader` | Stricter, by one impostor. The sleep is needless now, since a successor with a leader is obeyed at once, and the last step shows that the claim can stop the replica. |
 | The check of steadiness, in `sim/steady.go` | Fair: the check was wrong. It excuses one more case, which needs strict recovery, an outsider, and a member that was shutting down and has come back Unproven. Begun a moment later, the same wait was already excused, and with less asked: now appends must resume within 5 s of the healing. It does not check that this wait was what held the append up. |
