@@ -538,3 +538,4 @@ An independent review read these changes. It wrote none of them. **One test was 
 | The unmasking of `reuse-name-unsynced` | Fair, by reading; its seed was not replayed. It is weaker evidence than it was, since three defences are now off, and the simulator does not catch the bug as it is. `TestAFileIsRecycledOnlyOnceItsPresentNameIsDurable` does. |
 | The plan `proxy-with-a-slow-clock`: seed 37 for 2, and `expect appends to resume` | Fair. The plan is new, is expected to fail, and excuses nothing that passed before. Without that step it asked for an append within 3 s of the rescue, where promise 5 gives 5 s. The new seed was chosen to show the bug, not to hide it. |
 | The last check of answers, in `sim/answers.go` (seed 1664) | Fair: the check was wrong, though the new one is looser for a clock that ran slow. docs/simulator.md already gave a node 5 s of its own time, and so does the check during a run. A true or fast clock gets no more time, and a write that is never answered still fails. A leader with a slow clock, which only this check judges, gets the same allowance. |
+| `TestBatchesInFlightAtAnUpgradeAreNotSavedTwice` | Fair. Its old last step asked for a second save of the same contents and time. That must now fail as unknown, and the end of the doubt is still shown. |
