@@ -13,3 +13,15 @@ control socket.
 **Test.** `TestListenWaitsForTheWatchdogOfAKilledReplica` in internal/host/watchdog.
 
 **Cost.** A Kafka port that another program really has is reported 3 s later.
+
+## An address that is spelled otherwise
+
+**How it showed.** By reading, and then in a test. A watchdog that outlives its replica is asked for the port at a socket that is named after the configured address. A restart with
+`localhost` or `0.0.0.0` in place of `127.0.0.1` asked at another name, and failed after 3 s.
+
+**Fix.** If the port is still in use after half a second, the replica asks every watchdog that holds that port, for whatever host.
+
+**Tests.** `TestAPortIsReclaimedHoweverItsAddressWasSpelled` fails without it. `TestAWatchdogAtAnotherPortIsLeftAlone`.
+
+**Cost.** Such a restart can end the forwarding for another killed replica that had the same port on another address of the machine.
+The programs of 373dcb2 and before ask no watchdog, but they refuse this program's directory anyway.

@@ -24,6 +24,10 @@ const sendTimeout = 2 * time.Second
 // portPatience is how long a replica that is starting waits for its Kafka port.
 const portPatience = 3 * time.Second
 
+// ownBellPatience is how long it asks only the watchdog of the very same address. The last run may have spelled its host
+// otherwise, or listened on all hosts. But a watchdog at another host may also be another replica's, which is better left alone.
+const ownBellPatience = 500 * time.Millisecond
+
 // Network starts a watchdog for each listener. The watchdog ends when the listener is closed, or soon after this process.
 type Network struct {
 	socket.TCP
@@ -50,12 +54,17 @@ func (n Network) Listen(address string) (net.Listener, error) {
 // listenOnceFree waits for a port that is in use. A killed replica's watchdog has a copy of its listener until it has
 // noticed the death and been asked to go, and a supervisor may be quicker than that.
 func listenOnceFree(address string, patience time.Duration) (net.Listener, error) {
-	for deadline := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
 		listener, err := socket.TCP{}.Listen(address)
-		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > patience {
 			return listener, err
 		}
-		reclaim(address)
+		ring(bellOf(address))
+		if time.Since(began) > ownBellPatience {
+			for _, name := range bellsAtPortOf(address) {
+				ring(name)
+			}
+		}
 	}
 }
 

@@ -3,9 +3,12 @@ package watchdog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -124,4 +127,40 @@ func TestListenWaitsForTheWatchdogOfAKilledReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 	listener.Close()
+}
+
+// The test plays the watchdog of a killed replica, which has the port until its bell is rung.
+func TestAPortIsReclaimedHoweverItsAddressWasSpelled(t *testing.T) {
+	for _, host := range []string{"localhost", "0.0.0.0"} {
+		old := listen(t)
+		_, port, _ := net.SplitHostPort(old.Addr().String())
+		bell, err := net.Listen("unix", bellOf(old.Addr().String()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer bell.Close()
+		go func() {
+			bell.Accept()
+			old.Close()
+		}()
+		listener, err := listenOnceFree(net.JoinHostPort(host, port), time.Minute)
+		if err != nil {
+			t.Fatalf("as %q: %v", host, err)
+		}
+		listener.Close()
+	}
+}
+
+func TestAWatchdogAtAnotherPortIsLeftAlone(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:1", "127.0.0.1:11"} {
+		address = fmt.Sprint(os.Getpid(), ".", address)
+		bell, err := net.Listen("unix", bellOf(address))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer bell.Close()
+		if found := slices.Contains(bellsAtPortOf(":1"), bellOf(address)); found != strings.HasSuffix(address, ":1") {
+			t.Errorf("the bell of %s is taken for one at port 1: %t", address, found)
+		}
+	}
 }

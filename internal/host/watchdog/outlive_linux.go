@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,11 +22,23 @@ const addressVariable = "TIDELINE_WATCHED_ADDRESS"
 // the port it belongs to the network, and vanishes with its process. A stranger who rings it only ends the forwarding.
 func bellOf(address string) string { return "@tideline-watchdog " + address }
 
-// reclaim ends any watchdog that has outlived an earlier replica at the address.
-func reclaim(address string) {
-	if bell, err := net.DialTimeout("unix", bellOf(address), time.Second); err == nil {
+// ring ends the watchdog that has this bell, if there is one.
+func ring(name string) {
+	if bell, err := net.DialTimeout("unix", name, time.Second); err == nil {
 		bell.Close()
 	}
+}
+
+// bellsAtPortOf lists the bells of all watchdogs that hold an address's port, for whatever host.
+func bellsAtPortOf(address string) (names []string) {
+	_, port, _ := net.SplitHostPort(address)
+	sockets, _ := os.ReadFile("/proc/net/unix") // Each line ends with a socket's name.
+	for line := range strings.SplitSeq(string(sockets), "\n") {
+		if _, held, isBell := strings.Cut(line, bellOf("")); isBell && strings.HasSuffix(held, ":"+port) {
+			names = append(names, bellOf(held))
+		}
+	}
+	return names
 }
 
 // outlive forwards the clients of a replica that was killed, until they can have moved or another replica wants the port.
