@@ -21,10 +21,15 @@ const (
 
 	// memoryBytes is for all bodies together. A body is charged for its copies: as it came, parsed, as a batch and as
 	// a message. The first freeBytes are not charged, so that large requests cannot shut small ones out.
-	memoryBytes  = 512 << 20
+	//
+	// Beside a user that holds all it may, another may have half of what is left. That must be enough for the largest body.
+	memoryBytes  = userMemoryBytes + 2*largestCharge
 	freeBytes    = 64 << 10
 	bodyCopies   = 4
 	bytesPerItem = 512
+
+	// largestCharge is that of the longest body, with the most lines, and a key that is repeated on each.
+	largestCharge = bodyCopies*(maxBodyBytes+wire.MaxAppendBytes) + maxItems*bytesPerItem
 
 	// refusalPause delays the refusal of a request for want of memory. Its body has been read for nothing, and a client that
 	// sends it again at once would otherwise keep a processor and the collector busy for each of its connections.

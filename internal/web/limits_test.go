@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -233,4 +234,38 @@ func TestWhileMemoryIsShortAUserMayHoldLessAndIsRefusedSlowly(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheLargestBodyFitsBesideAUserThatHoldsAllItMay(t *testing.T) {
+	d := newDoor(Options{Hub: hubWith(func(*session.Limits) {})})
+	for d.shareOf("mallory").memory.take(1 << 20) {
+	}
+	v := newVisit(d, httptest.NewRecorder(), httptest.NewRequest("POST", "/", strings.NewReader(strings.Repeat("x", maxBodyBytes-1))))
+	v.share = d.shareOf("alice")
+	_, err := v.body()
+	if err = errors.Join(err, v.holdItems(maxItems), v.hold(bodyCopies*wire.MaxAppendBytes)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWhileMemoryIsShortAUserMayHaveFewerHeadersArriving(t *testing.T) {
+	short := false
+	payer := newDoor(Options{Hub: hubWith(func(limits *session.Limits) { limits.Short = func() bool { return short } })}).shareOf("mallory")
+	admitted := func() (count int) {
+		for ; ; count++ {
+			meter := &headerMeter{payer: payer}
+			defer meter.reset(true, nil)
+			if meter.count(maxHeaderBytes) != nil {
+				return count
+			}
+		}
+	}
+	usual := admitted()
+	short = true
+	if got := admitted(); got == 0 || got > usual/session.ShortDivisor {
+		t.Errorf("%d of the largest were let in, and %d with memory to spare", got, usual)
+	}
+	if short = false; admitted() != usual {
+		t.Error("some of the charge was kept")
+	}
 }

@@ -9,12 +9,15 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tideline/internal/fair"
+	"tideline/internal/transport/session"
 )
 
 const (
 	// One user may have this much of maxVisits and of memoryBytes, and less when others hold some.
 	userVisits      = maxVisits * 3 / 4
-	userMemoryBytes = memoryBytes / 2
+	userMemoryBytes = 256 << 20
+	// soleMemoryBytes is for the one user that there is without security.
+	soleMemoryBytes = 2 * userMemoryBytes
 
 	// userHeaderBytes bounds the headers that a user has arriving, beyond freeHeaderBytes on each connection. Tiny headers
 	// take headerFactor times their length once parsed.
@@ -29,9 +32,10 @@ var errHeaders = errors.New("this user has too many large headers arriving")
 type share struct {
 	visits, memory holding
 	headers        *semaphore.Weighted
+	isShort        func() bool // Of memory.
 }
 
-// shareOf gives the whole door to the empty name, since without security there is no other user to keep room for.
+// shareOf gives more to the empty name, since without security there is no other user to keep room for.
 func (d *door) shareOf(user string) *share {
 	if known, found := d.shares.Load(user); found {
 		return known.(*share)
@@ -40,10 +44,11 @@ func (d *door) shareOf(user string) *share {
 		visits:  holding{of: &d.visits, pool: fair.Pool{Size: maxVisits, Quota: userVisits}},
 		memory:  holding{of: &d.memory, pool: fair.Pool{Size: memoryBytes, Quota: userMemoryBytes}},
 		headers: semaphore.NewWeighted(userHeaderBytes),
+		isShort: func() bool { return d.Hub != nil && d.Hub.IsShort() },
 	}
 	if user == "" {
 		fresh.visits.pool.Quota = maxVisits
-		fresh.memory.pool.Quota = memoryBytes
+		fresh.memory.pool.Quota = soleMemoryBytes
 	}
 	known, _ := d.shares.LoadOrStore(user, fresh)
 	return known.(*share)
@@ -104,8 +109,12 @@ func (m *headerMeter) count(bytes int) error {
 	if m.handling || m.payer == nil {
 		return nil
 	}
+	chargeable := max(0, m.bytes+int64(bytes)-max(m.bytes, freeHeaderBytes))
 	m.bytes += int64(bytes)
-	more := headerFactor*max(0, m.bytes-freeHeaderBytes) - m.charged
+	more := headerFactor * chargeable
+	if m.payer.isShort() {
+		more *= session.ShortDivisor // Which leaves the user that part of its allowance.
+	}
 	if more > 0 && !m.payer.headers.TryAcquire(more) {
 		return errHeaders
 	}
