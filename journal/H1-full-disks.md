@@ -55,3 +55,16 @@ them, a smaller one is protected only as a minority is.
 
 **Review.** An independent review found that this rule hid a leader's hung disk. An append larger than a file waited for the leader to widen one, so nothing was sealed, no flush was late,
 and the leader went on answering probes. It now answers none while a majority has widened and it has not. The scenario `hung-leader-and-an-oversized-append` failed under 20 seeds of 20 before.
+
+## What is left
+
+Both were found by reading, and now have tests that are expected to fail.
+
+**Smaller files** (`TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles`). The leader's segments overrun such a follower's files, so it has reserved less than its pulse seems to say.
+A burst then takes the room for the cure. A fix would put the size of the files in each pulse, and have the leader end segments by the smallest.
+
+**A quiet log** (`TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet`). A follower with no room takes no frames, so only a snapshot can tell it what is archived. It gets one once it has fallen
+out of the leader's cache, and that is stretched for its sake.
+
+One fix was tried and undone: the follower asked for a snapshot after 30 s without room. That passed the test. But with a backlog of more segments than it had freed, it took the backlog from the cache and the snapshot at once.
+The frames found no room, the snapshot's manifest waited behind them, and `Store.dropAhead` cannot drop beyond the saved checkpoint. So it stayed full however busy the log became, which was worse.

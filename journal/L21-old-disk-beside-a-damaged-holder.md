@@ -21,3 +21,11 @@ the grace period, and a strict one [needs the operator](../docs/runbook.md#entri
 
 **Review.** An independent review found promise 5 unaffected by default, since an unconfirmed election never counted a Lost voter. The strict stop cannot be avoided without the loss: with five voters it is the same
 to every replica as two whole machines rolled back beside the lost disk. It does mean that under strict recovery one emptied disk can need the operator, if its anchor or a sighting outlives it.
+
+## The stop is an open bug
+
+It breaks P18, so it has tests that are expected to fail. `TestStrictRecoveryResumesWithoutAFrameThatOnlyALostDiskHad` is the case above, which no fix can reach.
+
+`TestALostVoterAcceptsALogWithAllThatItEverHeld` shows a needless one, which was first found by reading. A sighting pairs the leader's term with the follower's match. While a new leader brings a
+follower level, that match lies before the term's first frame, so the sighting outranks every log of the earlier term. If that frame then reaches no disk, and the follower's is lost, it refuses logs that have all it ever held.
+The sighting needs that term, to show that a disk has forgotten a vote. A fix would add the frame's own term to each sighting, in pulses and in the manifest, and is not built.

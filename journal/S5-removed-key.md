@@ -36,3 +36,10 @@ after a theft. Two stolen keys can also speak for each other. `TestARemovedRepli
 **Review.** An independent review found that a thief who accused the others was not outvoted by two of them: its word cancelled that of each in favour of the other. One pulse thus kept a restarted replica out
 of a bare majority for the rest of its run. A replica that all the others accuse, two at least, now has no say. The third case of `TestARemovedReplicaGainsNothingBySpeakingFirst` fails without that.
 So two stolen keys can silence a single true peer, which they could already do by speaking first.
+
+## A cluster that has shrunk to two
+
+A lost voter that still has a log waits for a second peer, and two voters have none. If it was rolled back, that costs nothing: one intact disk of two is no majority, so the cluster stops
+anyway, as it does if the directory is emptied (`TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost`). But one that is only damaged could count in an election by all. If the damage hides the removal,
+and its config still lists the removed replica, it never heeds its peer. To believe that peer's word of the removal would let a thief say the same, so it waits for the operator to correct the config.
+`TestADamagedVoterOfAClusterThatShrankToTwoRejoins` shows the remedy, and is expected to fail without it.

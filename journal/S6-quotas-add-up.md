@@ -35,8 +35,24 @@ decision, if its conditions and sequence number were checked again afterwards. T
 `TestOneUserCannotMakeAnotherWaitASecond` is expected to fail now and then.
 
 The ceiling is not a proof either. A follower that lags while the state is near its quota can make the leader keep four times that state in frames.
+That is meant, since it would otherwise be behind again by the time that its snapshot arrived. `TestTheFramesThatAreKeptForAFollowerAreBounded` holds the leader to it.
 
 **Review.** An independent review found that the ceiling could make the collector run without pause. It left a fifth of what was live as room, but the gaps between
 live objects count against Go's limit too: with 1,201 MiB live and a fifth of a state freed here and there, the heap's goal was 1,201 MiB. The room is now counted
 beyond those gaps (`TestGapsBetweenLiveObjectsLeaveRoomForGarbage`). The review also found [a produce that expanded without bound](12-produce-expands-without-bound.md).
-One more cost: while another user holds its whole share of the memory for HTTP bodies, a body that is charged over 128 MiB (one with over 131,000 lines or JSON values can be) is refused as busy.
+
+## Two gaps at the HTTP door
+
+Both were found by reading, and each test failed before its fix.
+
+| how it showed | fix | test | cost |
+| --- | --- | --- | --- |
+| While one user held its whole share of the memory for bodies, another's body that was charged over 128 MiB was refused as busy. | The pool has room for the largest body beside one whole share. | `TestTheLargestBodyFitsBesideAUserThatHoldsAllItMay` | Several users together may hold 704 MiB, and not 512. One may hold no more than before. |
+| A user's 128 MiB for headers did not shrink while memory was short. | It falls to a quarter, as the other quotas do. | `TestWhileMemoryIsShortAUserMayHaveFewerHeadersArriving` | Then only four of the largest headers can arrive at once. |
+
+The first 64 KiB of each request stay free, so that large requests cannot shut small ones out. The number of requests bounds those.
+
+## What has no quota
+
+`TestOneUserCannotFillTheDisks` and `TestTenUsersCannotTakeAllConnections` are expected to fail. The first needs a count of each user's bytes in the state, and a rule for what
+retention gives back. In the second each greedy user leaves two fifths of what was free, so ten leave nothing. To keep a place for every user, a door would have to close another's connection.

@@ -5,3 +5,12 @@ func (r *Replica) LoosePointers(stream string) int {
 	tree := r.state.Stream(stream)
 	return tree.Loose()
 }
+
+// CachedBytes is how much of the log is in memory.
+func (r *Replica) CachedBytes() int {
+	log := r.node.Log()
+	return log.BytesBetween(log.CacheStart(), log.Last().End)
+}
+
+// CheckpointBytes is the size of the state when it was last saved.
+func (r *Replica) CheckpointBytes() int { return int(r.store.Manifest().Checkpoint.Length) }

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
+	"tideline/internal/upkeep"
 	"tideline/internal/wire"
 )
 
@@ -23,12 +25,15 @@ type cramped struct {
 	archive *disk.Archive
 }
 
-func newCramped(t *testing.T) *cramped {
+func newCramped(t *testing.T) *cramped { return newCrampedWith(t, func(*replica.Config) {}) }
+
+func newCrampedWith(t *testing.T, change func(*replica.Config)) *cramped {
 	c := &cramped{T: t, archive: disk.NewArchive(1)}
 	for i := range 3 {
 		config := configFor(wire.NodeID(i + 1))
 		config.HasArchive, config.RetainBytes = true, 2*crampedSegment
 		config.Limits.SegmentBytes, config.Limits.FrameBytes, config.Limits.CacheBytes = crampedSegment, wire.BlockBytes, crampedSegment
+		change(&config)
 		c.disks = append(c.disks, disk.New(uint64(i)))
 		check(t, replica.Found(c.disks[i], config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
 		check(t, c.Start(config, store.Devices{Disk: c.disks[i], Archive: c.archive}))
@@ -249,5 +254,89 @@ func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
 		} else if !c.resumes() {
 			t.Errorf("behind %d bytes, appends did not resume once the archive was mended", before)
 		}
+	}
+}
+
+// The leader takes the followers' files to be as large as its own, and so seals frames that they have no room for.
+func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCrampedWith(t, func(config *replica.Config) {
+		if config.Node != 1 {
+			config.Limits.SegmentBytes /= 4
+		}
+	})
+	if c.leader().Node != 1 {
+		t.Fatal("the replica with the large files does not lead")
+	}
+	c.fill(1, 2)
+	for range 40 {
+		c.Members[0].Submit(lockstep.Append("", 0, "s", make([]byte, crampedSegment/8)))
+	}
+	check(t, c.Wait(5*time.Second))
+	c.archive.Before = nil
+	check(t, c.Wait(time.Minute))
+	if follower := c.Members[1].Status(); follower.DiskFull {
+		bug.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+	}
+}
+
+// The follower has no room for the record of what is archived, and is not so far behind as to be sent a snapshot.
+func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
+	index := int(c.leader().Node) % 3
+	c.fill(index)
+	c.growTo(9, crampedSegment/2)
+	if !c.resumes() {
+		t.Fatal("a majority has room, and takes no append")
+	}
+	if follower := c.Members[index].Status(); follower.DiskFull {
+		bug.Errorf("it keeps the segments from %d, and the leader those from %d", follower.FirstLocal, c.leader().FirstLocal)
+	}
+	c.growTo(32, 0)
+	check(t, c.Wait(time.Minute))
+	if follower := c.Members[index].Status(); follower.DiskFull {
+		t.Errorf("it has fallen out of the cache, and still keeps the segments from %d", follower.FirstLocal)
+	}
+}
+
+// Alice has appended nothing, and is refused for what mallory has.
+func TestOneUserCannotFillTheDisks(t *testing.T) {
+	bug := knownbug.Expect(t, "S6")
+	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.RetainBytes = false, 0 })
+	for _, directory := range c.disks {
+		directory.Capacity = directory.Used() + 4*crampedSegment
+	}
+	appendAs := func(user string, bytes int) wire.Code {
+		request := lockstep.Append("", 0, user, make([]byte, bytes))
+		request.Owner = user
+		return c.try(request)
+	}
+	for appendAs("mallory", wire.BlockBytes) == wire.OK {
+	}
+	if code := appendAs("alice", 0); code == wire.DiskFull {
+		bug.Errorf("another user's append gave %v", code)
+	} else if code != wire.OK {
+		t.Errorf("another user's append gave %v", code)
+	}
+}
+
+// A full follower stays in touch and takes nothing, so it needs every frame from there on.
+func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
+	const usual, unsettled = upkeep.CacheStretch * crampedSegment, crampedSegment / 4
+	c := newCramped(t)
+	for i := range 300 {
+		c.try(lockstep.Append("", 0, fmt.Sprintf("%0200d", i), nil))
+	}
+	check(t, c.Wait(30*time.Second))
+	leader := c.Members[c.leader().Node-1]
+	c.fill(int(c.leader().Node) % 3)
+	most := 0
+	for range 200 {
+		c.append(crampedSegment / 8)
+		most = max(most, leader.CachedBytes())
+	}
+	if bound := usual + 4*leader.CheckpointBytes(); most <= usual+unsettled || most > bound+unsettled {
+		t.Errorf("the leader kept %d bytes, and should keep from %d to %d", most, usual, bound)
 	}
 }

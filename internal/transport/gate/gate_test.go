@@ -2,11 +2,14 @@ package gate
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tideline/internal/knownbug"
 )
 
 // pipes is a listener at which somebody is always waiting.
@@ -130,6 +133,24 @@ func TestTwoUsersCannotTakeAllConnections(t *testing.T) {
 		for range 5 {
 			expect(t, admits("alice"), "two users leave some of "+name)
 		}
+	}
+}
+
+// The sizes are a fiftieth of the defaults, with which it takes about ten users.
+func TestTenUsersCannotTakeAllConnections(t *testing.T) {
+	bug := knownbug.Expect(t, "S6")
+	accept := start(Options{Connections: 400, PerUser: 240})
+	admits := func(user string) bool {
+		server, _ := accept()
+		t.Cleanup(func() { server.Close() })
+		return AdmitUser(server, user) == nil
+	}
+	for greedy := range 10 {
+		for admits(fmt.Sprint("mallory ", greedy)) {
+		}
+	}
+	if !admits("alice") {
+		bug.Errorf("a user with no connection is refused")
 	}
 }
 

@@ -1,0 +1,55 @@
+package raft
+
+import (
+	"testing"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/wire"
+)
+
+// Two disks of three are intact, and have every committed frame. But it looks just like TestStrictRecoveryHeedsADamagedHolder.
+func TestStrictRecoveryResumesWithoutAFrameThatOnlyALostDiskHad(t *testing.T) {
+	bug := knownbug.Expect(t, "L21")
+	for _, mode := range []string{"", "strict"} {
+		c := &cluster{t: t}
+		c.run("cluster 3 " + mode + "; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3; heal")
+		c.run("damage 1; start 2 3; wait 2s; stand 2; wait 2s; stand 2; wait 2s")
+		switch {
+		case c.machine("2").Accepting():
+		case mode == "strict":
+			bug.Errorf("nobody is elected")
+		default:
+			t.Errorf("%s\nnobody is elected by default either", &c.output)
+		}
+	}
+}
+
+// A sighting pairs the leader's term with the follower's match, which may lie before that term's first frame.
+func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
+	bug := knownbug.Expect(t, "L21")
+	c := &cluster{t: t}
+	c.run("cluster 3 strict; elect 1; wait 100ms; partition 1 2; propose 1; heal")
+	held := c.machine("2").log.Last()
+	// 2 is elected and brings 3 level. It will lose power before its own first frame has reached any disk.
+	c.intercept = func(envelope *wire.Envelope) {
+		if ballot, isBallot := envelope.Body.(*wire.Ballot); isBallot && !ballot.Trial {
+			c.machine("2").disk.stalled = true
+		}
+		if message, isFrames := envelope.Body.(*wire.Replicate); isFrames && envelope.From == 1 ||
+			isFrames && len(message.Frames) > 0 && message.After == held {
+			return
+		}
+		c.deliver(envelope)
+	}
+	c.run("handover 1 2; wait 200ms")
+	c.intercept = nil
+	if c.machine("2").Role() != wire.Leader {
+		t.Fatalf("%s\n2 does not lead", &c.output)
+	}
+	c.run("kill 2; lose; wipe 3; start 2; wait 2s; stand 1; wait 2s; stand 1; wait 2s")
+	if candidate := c.machine("1"); !candidate.log.Passes(held) {
+		t.Fatalf("%s\n1 lacks some of what 3 held", &c.output)
+	} else if !candidate.Accepting() {
+		bug.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").furthestHeld())
+	}
+}

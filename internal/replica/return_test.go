@@ -1,0 +1,89 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// One intact disk of two is no majority, so replica 2 cannot show that nothing was committed without it.
+func TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		s := newProofSite(t)
+		s.anchored = true
+		s.restart(0)
+		image := s.disks[0].Image()
+		s.removeLast()
+		if s.disks[0].RollBack(image); isEmptied {
+			s.disks[0].Wipe()
+		}
+		if s.rejoinsWith(1, 2) {
+			t.Errorf("emptied %t: it counts again", isEmptied)
+		}
+	}
+}
+
+// The damage hides the removal from replica 1. It waits for 3 to confirm that 2 is a member, since 2 might be the one that was removed.
+func TestADamagedVoterOfAClusterThatShrankToTwoRejoins(t *testing.T) {
+	bug := knownbug.Expect(t, "S5")
+	for _, listed := range [][]wire.NodeID{{1, 2}, {1, 2, 3}} {
+		s := newProofSite(t)
+		s.anchored = true
+		s.restart(0)
+		before := s.Members[0].Status().Commit
+		s.removeLast()
+		s.disks[0].FlipBit(store.SegmentName(before.Segment()), before.Within()+wire.StampBytes+20, 0)
+		switch {
+		case s.rejoinsWith(listed...):
+		case len(listed) == 3:
+			bug.Errorf("it does not rejoin while its config lists the removed replica")
+		default:
+			t.Error("it does not rejoin, though its config is up to date")
+		}
+	}
+}
+
+// rejoinsWith restarts replica 1 with a config that lists these members, and reports whether it comes to count.
+func (s *proofSite) rejoinsWith(listed ...wire.NodeID) bool {
+	config := configFor(1)
+	config.Seeds, config.Anchor = listed, new(s.Members[0].Anchor())
+	s.Members = s.Members[1:]
+	check(s.t, s.Start(config, store.Devices{Disk: s.disks[0]}))
+	restarted := s.Members[len(s.Members)-1]
+	if restarted.Status().Standing != wire.Lost {
+		s.t.Fatal("the harm was not noticed")
+	}
+	check(s.t, s.Wait(15*time.Second))
+	return restarted.Status().Standing == wire.Proven
+}
+
+// The relay knows only replica 3, which has been removed. So it depends on the leader's calls.
+func TestARelayIsFoundHoweverLongItWasAway(t *testing.T) {
+	bug := knownbug.Expect(t, "H16")
+	for _, days := range []time.Duration{29, 31} {
+		s := newProofSite(t)
+		s.restart(0)
+		s.removeLast()
+		s.Members = nil
+		for i, directory := range s.disks {
+			config := configFor(wire.NodeID(i + 1))
+			config.Relays = []wire.RelaySeen{{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}}
+			check(t, s.Start(config, store.Devices{Disk: directory}))
+		}
+		relay := configFor(wire.FirstRelay)
+		relay.Seeds = []wire.NodeID{3}
+		check(t, s.Start(relay, store.Devices{Disk: disk.New(4)}))
+		check(t, s.Wait(10*time.Second))
+		switch {
+		case s.Members[2].Status().Standing == wire.Proven:
+		case days > 30:
+			bug.Errorf("after %d days it is not found", days)
+		default:
+			t.Errorf("after %d days it is not found", days)
+		}
+	}
+}
