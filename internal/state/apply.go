@@ -104,9 +104,6 @@ func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
 
 func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew func(stream string)) {
 	a := &s.applying
-	if !saving.IsV1() {
-		s.accounts.list[anonymous].forgotten.merge(s.inheritedDoubts())
-	}
 	for _, part := range parts {
 		batch := part.Batch
 		s.arriving = append(s.arriving, ownedBatch{StreamBatch: part, owner: saving.Owner, digest: saving.Digest, first: a.next})

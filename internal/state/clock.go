@@ -20,9 +20,6 @@ func (c *clock) tick(date int64) {
 	c.age, c.date = c.age+min(max(date-c.date, 0), longestTick), date
 }
 
-// isUnborn reports whether birth is yet to be set, so that every append so far is from before version 3 of the state.
-func (c *clock) isUnborn() bool { return c.birth == 0 && c.date > c.age }
-
 // searchTime is the time by which a search of the whole log finds a batch. The index holds the latest time so far, so one
 // writer with a wrong clock or unit could otherwise make every later search start at its entry. Such a batch counts as of
 // when it was saved. It is not refused, because then a leader with a wrong clock would stop all appends.

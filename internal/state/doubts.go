@@ -12,10 +12,11 @@ import "tideline/internal/wire"
 type doubts struct {
 	highestID uint64                      // Summary.Forgotten, with what is planned.
 	planned   map[string]forgottenBatches // By user: what this leader has planned to forget.
+	owesBound bool                        // This leader has yet to plan a wire.BoundForgotten.
 }
 
-func newDoubts(highestID uint64) doubts {
-	return doubts{highestID: highestID, planned: make(map[string]forgottenBatches)}
+func newDoubts(s *State) doubts {
+	return doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.awaitsBound}
 }
 
 // forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
@@ -47,21 +48,21 @@ func (f *forgottenBatches) merge(other forgottenBatches) {
 	f.misdatedID = max(f.misdatedID, other.misdatedID)
 }
 
-// inheritedDoubts bounds the batches that version 2 of the state had forgotten, of which it kept neither times nor users.
-// They were sent before now. The first append of a later version moves this bound to the anonymous account, so that it is
-// the same at every replica, wherever in the log that was upgraded.
-func (s *State) inheritedDoubts() forgottenBatches {
-	if s.Forgotten == 0 || !s.clock.isUnborn() {
-		return forgottenBatches{}
+// boundForgotten puts in doubt, for every user, all batches that are dated up to now. It is for a state of an older version.
+// Version 2 kept neither the times nor the users of what it forgot, and version 3 does not show whether it came from version 2.
+//
+// It is done when such a state is read, which makes it safe at once. But replicas read their states at different frames, so
+// the first leader has them all do it again at one frame: see wire.BoundForgotten.
+func (s *State) boundForgotten() {
+	if s.Forgotten > 0 {
+		s.accounts.list[anonymous].forgotten.merge(forgottenBatches{until: max(s.clock.date, 1)})
 	}
-	return forgottenBatches{until: s.clock.date}
 }
 
 // forgottenOf bounds all the forgotten batches that may be a user's.
 func (p *Planner) forgottenOf(user string) forgottenBatches {
 	accounts := &p.state.accounts
 	forgotten := p.doubts.planned[user]
-	forgotten.merge(p.state.inheritedDoubts())
 	forgotten.merge(accounts.list[anonymous].forgotten)
 	if id, exists := accounts.byUser[user]; exists {
 		forgotten.merge(accounts.list[id].forgotten)

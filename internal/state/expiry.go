@@ -25,6 +25,10 @@ func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
 		maxBytes -= wire.EstimateSize(command)
 		return maxBytes > 0
 	}
+	if p.doubts.owesBound {
+		p.doubts.owesBound = false
+		plan(new(wire.BoundForgotten)) // It goes first, so that what this version forgets does not count as inherited.
+	}
 	sweep(&p.state.clients, &p.clientCursor, p.expiryRule(issuedCount, p.limits.IssuedClients), expirable[client]{
 		describe: func(c *row[client]) (accountID, int64, bool) {
 			return c.value.account, c.value.usedAt, wire.IsIssued(c.name)

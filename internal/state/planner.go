@@ -69,7 +69,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
 		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
-		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state.Forgotten),
+		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
 		reserved: newReservations(),
 		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}

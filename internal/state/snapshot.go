@@ -65,6 +65,10 @@ func Decode(data []byte) (*State, error) {
 	if err := wire.Unmarshal(data[headerBytes:], decoded{s, version}); err != nil {
 		return nil, fmt.Errorf("%w: the state does not parse", err)
 	}
+	if version < 4 {
+		s.boundForgotten()
+		s.awaitsBound = true
+	}
 	return s, nil
 }
 

@@ -64,6 +64,7 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
+	awaitsBound     bool // It was read from an older version, and no wire.BoundForgotten has followed. This is not saved.
 }
 
 // client is what the log remembers of a client ID.
@@ -246,6 +247,9 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.forgetProducer(command)
 	case *wire.DoubtProducer:
 		s.doubtProducer(command)
+	case *wire.BoundForgotten:
+		s.boundForgotten()
+		s.awaitsBound = false
 	case *wire.Unconfirmed:
 		s.Unconfirmed++
 	case *wire.Archived:

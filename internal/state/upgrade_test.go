@@ -1,10 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -73,14 +73,12 @@ func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
 	l.expect(wire.OK, produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 6}, wire.Record{Value: []byte("other"), Time: 1}))
 }
 
-// The older version kept nothing of a forgotten producer but the highest such ID.
+// The older version kept nothing of a forgotten producer but the highest such ID. In the fixture it has forgotten ann's.
 func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
-	old, err := Decode(readFixture(t, "v2-end.state"))
+	old, err := Decode(readFixture(t, "v2-forgotten.state"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	old.Forgotten = 1
-	old.clock.date += 1 << 40 // The fixture's clock began at 0.
 	upgradedAt := old.clock.date
 	batch := func(mark wire.Producer, time int64) *wire.AppendRequest {
 		return persisting(produceTo("t#1", "bob", mark, wire.Record{Time: time}), wire.Persistence{KeepsTimes: true})
@@ -97,25 +95,53 @@ func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
 	l.expect(wire.OK, batch(wire.Producer{ID: 1}, l.date-1))
 }
 
-// 373dcb2 set the clock's birth at its first append, and kept no bound on what a6f969f had forgotten.
+// To make this fixture, 373dcb2 read the one above and saved an append. It kept no bound on what a6f969f had forgotten.
 func TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice(t *testing.T) {
-	bug := knownbug.Expect(t, "W2")
-	old, err := Decode(readFixture(t, "v2-end.state"))
+	old, err := Decode(readFixture(t, "v3-forgotten.state"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	old.Forgotten = 1
-	old.clock.date += 1 << 40 // The fixture's clock began at 0.
-	sentAt := old.clock.date - 1
-	old.clock.birth = old.clock.date - old.clock.age // As in a checkpoint that 373dcb2 wrote after an append.
+	batch := func(time int64) *wire.AppendRequest {
+		return persisting(produceTo("t", "ann", wire.Producer{ID: 1}, wire.Record{Time: time}), wire.Persistence{KeepsTimes: true})
+	}
+	sentAt := old.clock.date - 1000
+	newLeader(t, reloaded(t, old), roomyLimits()).expect(wire.Unchecked, batch(sentAt))
 
-	l := newLeader(t, reloaded(t, old), roomyLimits())
-	retry := produceTo("t#1", "bob", wire.Producer{ID: 1}, wire.Record{Time: sentAt})
-	switch result := l.decide(persisting(retry, wire.Persistence{KeepsTimes: true})); result.Code {
-	case wire.Unchecked:
-	case wire.OK:
-		bug.Errorf("the retry of a forgotten batch was saved")
-	default:
-		t.Errorf("got %v (%s)", result.Code, result.Detail)
+	l := newLeader(t, old, roomyLimits())
+	l.expect(wire.Unchecked, batch(sentAt))
+	l.pass(1000)
+	newAt := l.date
+	l = l.succeeded()
+	l.pass(1000)
+	l.expect(wire.Unchecked, batch(sentAt))
+	l.expect(wire.OK, batch(newAt)) // A later leader does not move the bound.
+}
+
+// Two replicas may upload one state to the archive, and the log records the hash of only one copy.
+func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
+	early, err := Decode(readFixture(t, "v2-forgotten.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	late, err := Decode(readFixture(t, "v3-forgotten.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	replay := newLeader(t, early, roomyLimits())
+	replay.date = late.clock.date
+	replay.expect(wire.OK, appendTo("s", "", 0, wire.Record{}))
+	replay.commit()
+
+	for _, bounds := range []int{1, 0} { // Only the first leader writes one.
+		l := newLeader(t, late, roomyLimits())
+		l.date += 1000
+		l.commands = append(l.planner.Expiries(64<<10), l.planner.Expiries(64<<10)...)
+		if len(l.commands) != bounds {
+			t.Errorf("the leader planned %d commands, not %d", len(l.commands), bounds)
+		}
+		early.Apply(l.commit(), func(string) {})
+		if !bytes.Equal(early.Freeze().EncodeCanonical(), late.Freeze().EncodeCanonical()) {
+			t.Errorf("the states differ, with accounts %v and %v", early.accounts.list, late.accounts.list)
+		}
 	}
 }

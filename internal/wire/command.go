@@ -22,6 +22,7 @@ const (
 	tagChangeGroupV1
 	tagForgetProducer
 	tagDoubtProducer
+	tagBoundForgotten
 )
 
 // These replace the V1 commands, which lack the user and the digest. Those are still read, but no longer written.
@@ -83,6 +84,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(ForgetProducer)
 		case tagDoubtProducer:
 			return new(DoubtProducer)
+		case tagBoundForgotten:
+			return new(BoundForgotten)
 		}
 		return nil
 	})
@@ -181,6 +184,7 @@ func (*SetTopic) commandTag() uint8       { return tagSetTopic }
 func (*ChangeGroup) commandTag() uint8    { return tagChangeGroup }
 func (*ForgetProducer) commandTag() uint8 { return tagForgetProducer }
 func (*DoubtProducer) commandTag() uint8  { return tagDoubtProducer }
+func (*BoundForgotten) commandTag() uint8 { return tagBoundForgotten }
 
 func (a *Append) Fields(c *Codec) {
 	c.Text(&a.Client)

@@ -43,6 +43,12 @@ type DoubtProducer ForgetProducer
 
 func (d *DoubtProducer) Fields(c *Codec) { (*ForgetProducer)(d).Fields(c) }
 
+// BoundForgotten is the command that records that all which older versions forgot of producers was sent before its frame's date.
+// It is written after an upgrade.
+type BoundForgotten struct{}
+
+func (*BoundForgotten) Fields(*Codec) {}
+
 // ProducerWindow is how many batches a Kafka producer may have in flight to one partition.
 const ProducerWindow = 5
 
