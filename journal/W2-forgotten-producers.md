@@ -28,9 +28,14 @@ a forgotten one, and whose user has had something forgotten. kafkajs has one bat
 `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` and `TestAnOldProducerStillOpensAPartition` show the two halves. It costs such a producer, once it is a day old,
 at a new partition what it already paid at an idle one: one failed send for kafkajs, and five for aiokafka. So it does one that was given an old spare ID.
 
-**What a6f969f had forgotten** left no times, so any retry passed for new. The date of the first append after the upgrade now bounds all
-of that, for every user (`inheritedDoubts`, `TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice`). No format changes. An old producer's first batch
-to a partition fails as unknown if it is dated before the upgrade.
+**What a6f969f had forgotten** left no times, so any retry passed for new. The date of the upgrade now bounds all of that, for every user (`boundForgotten`,
+`TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice`). A first fix took the date from the first append after the upgrade, and so missed a state that 373dcb2 had written since
+(`TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice`). Such a state does not show which version forgot, so now any older state that has forgotten something gets the bound as it is read.
+Replicas read theirs at different frames, and the archive needs equal states. So the first leader writes one new command, `BoundForgotten`, which moves the bound to its own date everywhere
+(`TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree`). Both tests failed before, on states that the two releases wrote.
+
+An old producer's first batch to a partition fails as unknown if it is dated before the upgrade. The bound is by the leader's clock, so it misses a batch that was dated after the upgrade and sent before it.
+If the leader's state was saved in the new format before the command was written, none is. The bounds then differ, and each is safe.
 
 **Tests.** `TestWhatIsInUseIsNeverForgottenToMakeRoom`, `TestAForgottenProducerIsNeitherDoubledNorStuck`,
 `TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate
@@ -55,8 +60,19 @@ That has a price. A forgotten kafkajs producer whose application sends the *same
 spare it that and be safe: those requests are the very ones of a producer whose batch was saved before it was forgotten. One that sends other records in between, or whose client gives them
 a new number, is sending a new batch, which may be a double of its own making.
 
-**Still open.** Two cases were found by reading, and tests now show both. No fix has been tried for either.
-- In a checkpoint that 373dcb2 wrote after an append the clock has its birth, so `inheritedDoubts` gives no bound, and a retry of what a6f969f forgot passes for new
-  (`TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice`, which sets those fields by hand).
-- The door tells batches apart by their marks as well as their contents, so one batch under five epochs counts as five, and is saved at the sixth
-  (`TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch`).
+**One batch under five epochs** counted as five, and was saved at the sixth. An application does that if it gives franz-go a failed record again, since the record keeps its timestamp.
+While the log answers that it has no row for the producer (`Result.NoRow`), the door now counts the same records with the same times once, and never vouches for them
+(`TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch`, which failed at the sixth try). The flag shares a byte with another in version 7 of the messages.
+A producer that is remembered is counted as before, so that one which sends equal batches goes on (`TestExactCopiesOfSeveralBatchesAreNotTakenForRetries`).
+What its application sends again after an error is a new batch. The [review of W12](W12-late-copy-of-a-renumbered-batch.md#the-second-review) put three more limits on the count.
+
+## Who can still be stuck
+
+Each of these is told "unknown" every time, and goes on as a new producer. A test shows each.
+
+- kafkajs that is given the same records again (`TestAForgottenKafkaJSProducerCanSendTheSameRecordsAgain`), and any client that sends only one batch over and over, with
+  timestamps from before it was forgotten (`TestAForgottenProducerCanGoOnSendingEqualBatches`). Take two runs. In one the forgotten batch was this very batch, and its answer was lost. In the other it was
+  another with the same date, or an equal one that was acknowledged. The state is the same in both, and so are all later requests. To save one of them doubles a batch in the first run, and to save none
+  stops the producer in the second. To search the log would tell a different batch from this one, if retention has kept it, and that is not built. Nothing tells an equal one.
+- One whose records are dated no later than what was forgotten, and that reconnects or pauses for five minutes before five batches have failed
+  (`TestAForgottenProducerThatBackdatesCanGoOnThoughItSeldomWrites`). A count across connections was the first design, and it doubled a batch, as told above.

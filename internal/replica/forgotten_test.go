@@ -121,7 +121,6 @@ func TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes(t *testing.T) {
 }
 
 func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
-	bug := knownbug.Expect(t, "W2")
 	f := newForgetful(t, 9)
 	date := f.Now()
 	if code := f.send(0, "once", date); code != protocol.None {
@@ -130,8 +129,75 @@ func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
 	f.idle()
 	for try := range 3 * wire.ProducerWindow {
 		if f.epoch++; f.send(0, "once", date) == protocol.None {
-			bug.Errorf("the batch was saved again at try %d", try+1)
+			t.Fatalf("the batch was saved again at try %d", try+1)
+		}
+	}
+	for earlier := range time.Duration(wire.ProducerWindow - 1) {
+		f.epoch++
+		f.send(0, "once", date-(earlier+1)*time.Millisecond) // The same contents under another date are another batch.
+	}
+	if f.epoch++; f.send(0, "once", date) == protocol.None {
+		t.Fatal("the batch was saved again once four others had failed")
+	}
+	if f.epoch++; f.send(0, "new", date) != protocol.None {
+		t.Error("the producer's sixth batch is not saved")
+	}
+}
+
+// The requests are those of the test above, but each batch is a new one with the same contents and date.
+func TestAForgottenProducerCanGoOnSendingEqualBatches(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	f := newForgetful(t, 9)
+	date := f.Now()
+	if code := f.send(0, "ping", date); code != protocol.None {
+		t.Fatalf("the batch got code %d", code)
+	}
+	f.idle()
+	for range 3 * wire.ProducerWindow {
+		if f.epoch++; f.send(0, "ping", date) == protocol.None {
 			return
 		}
+	}
+	bug.Errorf("%d batches failed", 3*wire.ProducerWindow)
+	if f.epoch++; f.send(0, "ping", f.Now()) != protocol.None {
+		t.Error("a batch with the present date failed")
+	}
+}
+
+// Failures count only on one connection, and clients close one that is idle.
+func TestAForgottenProducerThatBackdatesCanGoOnThoughItSeldomWrites(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	f := newForgetful(t, 9)
+	date := f.Now()
+	if code := f.send(0, "old", date); code != protocol.None {
+		t.Fatalf("the batch got code %d", code)
+	}
+	f.idle()
+	for batch := range 3 * wire.ProducerWindow {
+		f.door = broker.New(broker.Config{Node: 1})
+		f.door.Flush(0) // Its greeting.
+		if f.epoch++; f.send(0, fmt.Sprint(batch), date) == protocol.None {
+			return
+		}
+	}
+	bug.Errorf("%d different batches failed", 3*wire.ProducerWindow)
+}
+
+// The requests are those of TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes, but these records were never saved.
+func TestAForgottenKafkaJSProducerCanSendTheSameRecordsAgain(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	f := newForgetful(t, 7)
+	if code := f.send(0, "old", f.Now()); code != protocol.None {
+		t.Fatalf("the batch got code %d", code)
+	}
+	f.idle()
+	for range 3 * wire.ProducerWindow {
+		if f.send(1, "new", f.Now()) == protocol.None {
+			return
+		}
+	}
+	bug.Errorf("records that are not in the log failed %d times", 3*wire.ProducerWindow)
+	if code := f.send(1, "other", f.Now()); code != protocol.None {
+		t.Errorf("other records got code %d", code)
 	}
 }

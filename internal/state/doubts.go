@@ -39,8 +39,8 @@ func (f *forgottenBatches) add(id uint64, row *producer, now int64) {
 	}
 }
 
-func (f forgottenBatches) mayInclude(id uint64, batch wire.Batch) bool {
-	return batch.MaxTime() <= f.until || id <= f.misdatedID
+func (f forgottenBatches) mayInclude(id uint64, time int64) bool {
+	return time <= f.until || id <= f.misdatedID
 }
 
 func (f *forgottenBatches) merge(other forgottenBatches) {
@@ -84,15 +84,24 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if shown.Doubted == request.Digest {
 		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
 	}
-	mayBeSaved := batch.MaxTime() <= sender.newest || sender.hasUndatedBatch()
+	if sender.known() && sender.epoch > shown.DoubtedSince {
+		shown.PastDoubts = false // A batch has been saved since, which may be this one.
+	}
+	time := batch.MaxTime()
+	if shown.Rebatches {
+		time = batch.FirstTime() // New records may have joined those that are saved.
+	}
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch()
 	if !sender.known() {
 		forgotten := p.forgottenOf(user)
-		mayBeSaved = forgotten.mayInclude(mark.ID, batch) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
+		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
 	}
 	switch stream := request.Batches[0].Stream; {
 	case mayBeSaved && !shown.PastDoubts:
-		return new(refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
-			"this batch may be in it or not, and nothing was added", mark.ID, stream))
+		result := refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
+			"this batch may be in it or not, and nothing was added", mark.ID, stream)
+		result.NoRow = !sender.known()
+		return &result
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
 		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))

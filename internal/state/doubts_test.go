@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -157,6 +158,61 @@ func TestALateCopyOfARenumberedBatchIsNotSavedBehindAnother(t *testing.T) {
 		if renumbered := l.decide(send(1, 0, "behind")); late.Code == wire.OK && renumbered.Code == wire.OK {
 			t.Errorf("a %s producer's batch was saved under both epochs", c.name)
 		}
+	}
+}
+
+// librdkafka times records out one by one. What is left of a batch goes into another, with any records behind it.
+func TestWhatIsLeftOfABatchIsNotSavedAgainInAnother(t *testing.T) {
+	send := func(epoch uint16, sequence uint32, times ...int64) *wire.AppendRequest {
+		var records []wire.Record
+		for _, time := range times {
+			records = append(records, wire.Record{Value: fmt.Append(nil, time), Time: time})
+		}
+		request := persisting(batchOf(0, 0, "", 0), wire.Persistence{KeepsTimes: true, Rebatches: true})
+		request.Batches[0].Batch = wire.NewBatch(records...)
+		request.Batches[0].Batch.Mark(wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence})
+		return request
+	}
+	for _, idle := range []int64{0, 2 * testIdle} {
+		l := producing(t, 1)
+		l.expect(wire.OK, send(0, 1, 10, 11))
+		l.commit()
+		l.pass(idle)
+		l.expect(wire.Unchecked, send(1, 0, 11))
+		l.expect(wire.Unchecked, send(1, 0, 11, 12))
+		l.expect(wire.OK, send(2, 0, 13))
+	}
+}
+
+func TestFailuresVouchForNothingThatWasSavedSince(t *testing.T) {
+	l := producing(t, 1)
+	l.pass(2 * testIdle)
+	l.expect(wire.OK, persisting(batchOf(6, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 1}))
+	l.expect(wire.Unchecked, persisting(batchOf(7, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 1}))
+	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 7}))
+}
+
+// A node that was frozen can hand on requests after any time. These were sent before their batches were saved by a retry.
+func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	keepsTimes := wire.Persistence{KeepsTimes: true}
+	l := producing(t, 0)
+	l.expect(wire.OK, persisting(batchOf(1, 0, "renumbered", 50), keepsTimes))
+	l.commit()
+	l.pass(2 * testIdle)
+	l.decide(persisting(batchOf(0, 0, "given up", 100), keepsTimes))
+	if l.decide(persisting(batchOf(0, 1, "renumbered", 50), keepsTimes)).Code == wire.OK {
+		bug.Errorf("a batch was saved again behind one with a later date")
+	}
+
+	vouched := wire.Persistence{KeepsTimes: true, PastDoubts: true, DoubtedSince: 1}
+	l = producing(t, 1)
+	l.pass(2 * testIdle)
+	l.expect(wire.OK, persisting(batchOf(6, 0, "sixth", 0), vouched))
+	l.commit()
+	l.pass(2 * testIdle)
+	if l.decide(persisting(batchOf(6, 0, "sixth", 0), vouched)).Code == wire.OK {
+		bug.Errorf("a batch that followed five failures was saved again")
 	}
 }
 

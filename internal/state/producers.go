@@ -250,7 +250,9 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
 	// A client renumbers a batch that was refused, but a late copy from a dead connection may have been saved since.
-	mayFollowItsCopy := slices.Contains(sender.digests[:], request.Digest)
+	// The digests cannot rule that out if one is missing, or if the client has put the records into another batch.
+	mayFollowItsCopy := slices.Contains(sender.digests[:], request.Digest) || sender.hasUndatedBatch() ||
+		sender.known() && request.Persistence.Rebatches
 	renumbered := (sender.doubted || mayFollowItsCopy) && mark.Epoch > sender.epoch && mark.Sequence == 0
 	if mayBeForgotten || renumbered {
 		if refusal := p.screen(request, &sender); refusal != nil {

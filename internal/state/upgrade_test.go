@@ -73,6 +73,15 @@ func TestBatchesInFlightAtAnUpgradeAreNotSavedTwice(t *testing.T) {
 	l.expect(wire.OK, produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 6}, wire.Record{Value: []byte("other"), Time: 1}))
 }
 
+// The older version may have saved a late copy of a batch that it had refused, and it kept no digest to show that.
+func TestABatchThatIsRenumberedAcrossAnUpgradeIsNotSavedTwice(t *testing.T) {
+	old, err := Decode(readFixture(t, "v2-end.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	newLeader(t, old, roomyLimits()).expect(wire.Unchecked, produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{}))
+}
+
 // The older version kept nothing of a forgotten producer but the highest such ID. In the fixture it has forgotten ann's.
 func TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice(t *testing.T) {
 	old, err := Decode(readFixture(t, "v2-forgotten.state"))

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"tideline/internal/compression"
@@ -125,6 +126,14 @@ func (b Batch) Offset() Offset { return Offset(binary.BigEndian.Uint64(b)) }
 // Count is the number of records.
 func (b Batch) Count() int { return int(binary.BigEndian.Uint32(b[batchCountAt:])) }
 
+// FirstTime is what the records' times are relative to. Clients give it the time of the first.
+func (b Batch) FirstTime() int64 { return int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:])) }
+
+// RecordsChecksum covers the records and their times. It stays the same when a producer renumbers the batch.
+func (b Batch) RecordsChecksum() uint32 {
+	return crc32.Update(Checksum(b[batchFirstTimeAt:batchMaxTimeAt]), castagnoli, b[BatchHeaderBytes:])
+}
+
 // MaxTime is the latest of the records' times.
 func (b Batch) MaxTime() int64 { return int64(binary.BigEndian.Uint64(b[batchMaxTimeAt:])) }
 
@@ -205,7 +214,7 @@ func (b Batch) expand(decompress func(compression.Codec, []byte) ([]byte, error)
 	if err != nil {
 		return Expanded{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Expanded{records, count, int64(binary.BigEndian.Uint64(b[batchFirstTimeAt:]))}, nil
+	return Expanded{records, count, b.FirstTime()}, nil
 }
 
 // Size is the length of the records, with their framing.

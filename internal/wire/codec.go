@@ -129,6 +129,21 @@ func (c *Codec) Bool(field *bool) {
 	}
 }
 
+// BoolPair codes two flags in one byte.
+func (c *Codec) BoolPair(low, high *bool) {
+	var value uint8
+	if *low {
+		value |= 1
+	}
+	if *high {
+		value |= 2
+	}
+	if Uint(c, &value); c.decoding {
+		c.Require(value <= 3)
+		*low, *high = value&1 != 0, value&2 != 0
+	}
+}
+
 // Count codes how many things follow. Each takes at least a byte, which bounds what a hostile count can allocate.
 func (c *Codec) Count(count int) int {
 	value := uint32(count)

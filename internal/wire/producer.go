@@ -56,6 +56,9 @@ const ProducerWindow = 5
 type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
 	PastDoubts bool
+	// DoubtedSince is the epoch of the first of those failures. They say nothing of what was saved under a later one.
+	// It is sent only with PastDoubts.
+	DoubtedSince uint16
 	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
 	KeepsNumbers bool
 	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch
@@ -68,6 +71,8 @@ type Persistence struct {
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
 	HeardOpening bool
+	// Rebatches says that it is librdkafka, which may put the records of a batch into other batches when it raises its epoch.
+	Rebatches bool
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
 	Doubted Digest

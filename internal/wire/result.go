@@ -92,6 +92,7 @@ type Result struct {
 	Offset   Offset   // Of that same entry.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
+	NoRow    bool     // With Unchecked: the log remembers nothing of what this Kafka producer sent to the stream.
 	Client   string   // A newly issued client ID.
 	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See Persistence.Doubted.
 	Stream   string
@@ -115,7 +116,7 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
-	c.Bool(&r.Repeat)
+	c.BoolPair(&r.Repeat, &r.NoRow)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)

@@ -203,7 +203,12 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.Bool(&r.Persistence.ReusesNumbers)
 		c.Bool(&r.Persistence.KeepsTimes)
 		c.Bool(&r.Persistence.OpensAlone)
-		c.Bool(&r.Persistence.HeardOpening)
+		c.BoolPair(&r.Persistence.HeardOpening, &r.Persistence.Rebatches)
+		if r.Persistence.PastDoubts {
+			Uint(c, &r.Persistence.DoubtedSince)
+		} else if c.decoding {
+			r.Persistence.DoubtedSince = 0
+		}
 		if r.Persistence.PastDoubts || r.Persistence.KeepsNumbers {
 			r.Persistence.Doubted.Fields(c)
 		} else if c.decoding {

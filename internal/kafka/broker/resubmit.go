@@ -28,6 +28,7 @@ type submission struct {
 	idempotent  bool
 	checksum    uint32
 	contents    wire.Digest      // As the log reported them, if it turned the batch away.
+	forgotten   bool             // The log turned it away because it has forgotten the producer.
 	persistence wire.Persistence // As of its arrival.
 	then        func(protocol.Code, *wire.Result)
 
@@ -48,6 +49,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.persistence = c.streaks.persistence(s)
 		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
 		s.persistence.OpensAlone = c.library == franzGo
+		s.persistence.Rebatches = c.library == librdkafka
 		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
 	}
 	c.submit(s)
@@ -77,7 +79,7 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	case s.inDoubt:
 		result.Repeat = false // The client sent it once.
 	}
-	s.contents = result.Digest
+	s.contents, s.forgotten = result.Digest, result.NoRow
 	c.streaks.note(code, s)
 	if s.persistence.OpensAlone && s.idempotent {
 		c.openings.note(code, s.sentBatch)

@@ -3,10 +3,15 @@ package broker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/wire"
 )
+
+// countLapses is less than the time for which a producer must be idle to be forgotten. After so long a silence it may have had a
+// batch saved on another connection and forgotten since, of which its earlier failures say nothing.
+const countLapses = 5 * time.Minute
 
 // streaks has, by stream, the run of batches that the log has turned away because it no longer knows their producer.
 //
@@ -29,20 +34,34 @@ type streak struct {
 	first     wire.Producer // Of the first batch in the latest epoch.
 	inEpoch   turnedAway    // In that epoch.
 	unchecked turnedAway    // Those that were told that they may be in the log.
+	failedAt  time.Duration // When the latest of those arrived.
 }
 
 // turnedAway is the first few different batches that failed. A retry counts for nothing, even if it is dated anew.
 type turnedAway []doubtedBatch
 
 type doubtedBatch struct {
-	mark     wire.Producer
-	contents wire.Digest
+	mark      wire.Producer
+	contents  wire.Digest
+	records   uint32 // See wire.Batch.RecordsChecksum.
+	forgotten bool
 }
 
-func (t *turnedAway) add(sent *submission) {
-	if batch := (doubtedBatch{sent.mark, sent.contents}); !t.isFull() && !slices.Contains(*t, batch) {
+func (t *turnedAway) add(batch doubtedBatch) {
+	if !t.isFull() {
 		*t = append(*t, batch)
 	}
+}
+
+// hasTry reports whether a batch with these contents has failed under this mark.
+func (t *turnedAway) hasTry(of doubtedBatch) bool {
+	return slices.ContainsFunc(*t, func(b doubtedBatch) bool { return b.mark == of.mark && b.contents == of.contents })
+}
+
+// hasRecords reports whether the same records with the same times have failed, under any mark, because their producer was
+// forgotten. If it is remembered they count again: stock clients do not resend what has failed, and may send equal batches.
+func (t *turnedAway) hasRecords(records uint32) bool {
+	return slices.ContainsFunc(*t, func(b doubtedBatch) bool { return b.forgotten && b.records == records })
 }
 
 func (t *turnedAway) isFull() bool { return len(*t) == wire.ProducerWindow }
@@ -58,7 +77,8 @@ func (t *turnedAway) firstUnder(mark wire.Producer) wire.Digest {
 }
 
 func (s *streaks) note(code protocol.Code, sent *submission) {
-	if code == protocol.None {
+	if code == protocol.None || code == protocol.RequestTimedOut {
+		// A batch that timed out may be saved, and the failures before it must not vouch for its retry.
 		delete(s.byStream, sent.stream)
 	}
 	final := []protocol.Code{
@@ -85,10 +105,24 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 	if run.first.Epoch != sent.mark.Epoch {
 		run.first, run.inEpoch = sent.mark, nil
 	}
+	batch := doubtedBatch{sent.mark, sent.contents, sent.batch.RecordsChecksum(), sent.forgotten}
 	if code == protocol.UnknownServerError {
-		run.unchecked.add(sent)
+		run.countUnchecked(batch, sent)
 	}
-	run.inEpoch.add(sent)
+	if !run.inEpoch.hasTry(batch) {
+		run.inEpoch.add(batch)
+	}
+}
+
+func (run *streak) countUnchecked(batch doubtedBatch, sent *submission) {
+	run.failedAt = sent.at
+	if run.unchecked.hasTry(batch) || run.unchecked.hasRecords(batch.records) {
+		return
+	}
+	if sent.persistence.PastDoubts && run.unchecked.isFull() {
+		run.unchecked = nil // The log did not believe the count, since a batch has been saved after it began.
+	}
+	run.unchecked.add(batch)
 }
 
 // persistence takes in a batch that has just arrived.
@@ -101,7 +135,12 @@ func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
 	if run == nil || run.first.ID != next.mark.ID {
 		return shown
 	}
-	shown.PastDoubts = run.unchecked.isFull()
+	if next.at-run.failedAt >= countLapses {
+		run.unchecked = nil
+	}
+	if run.unchecked.isFull() && !run.unchecked.hasRecords(next.batch.RecordsChecksum()) {
+		shown.PastDoubts, shown.DoubtedSince = true, run.unchecked[0].mark.Epoch
+	}
 	if run.first.Epoch == next.mark.Epoch {
 		// kafkajs gives the number of a batch that failed to the next one.
 		shown.KeepsNumbers = run.inEpoch.isFull() || next.mark == run.first

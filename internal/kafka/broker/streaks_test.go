@@ -12,7 +12,7 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 	batch := func(epoch uint16, sequence, checksum uint32) *submission {
 		mark := wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence}
 		return &submission{sentBatch: sentBatch{stream: "t", mark: mark}, idempotent: true, checksum: checksum,
-			contents: wire.Digest(checksum)}
+			contents: wire.Digest(checksum), batch: wire.NewBatch(wire.Record{Time: int64(checksum)})}
 	}
 	var s streaks
 	expect := func(when string, next *submission, want wire.Persistence) {
@@ -44,10 +44,35 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 	expect("Java's sixth", batch(5, 0, 5), wire.Persistence{PastDoubts: true})
 }
 
+func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
+	batch := func(epoch uint16) *submission {
+		return &submission{sentBatch: sentBatch{stream: "t", mark: wire.Producer{ID: 1, Epoch: epoch}}, idempotent: true,
+			contents: 1, batch: wire.NewBatch(wire.Record{Time: int64(epoch)})}
+	}
+	for name, befalls := range map[string]func(s *streaks, sixth, seventh *submission){
+		"a timeout":       func(s *streaks, sixth, _ *submission) { s.note(protocol.RequestTimedOut, sixth) },
+		"the log's doubt": func(s *streaks, sixth, _ *submission) { s.note(protocol.UnknownServerError, sixth) },
+		"a long silence":  func(_ *streaks, _, seventh *submission) { seventh.at = countLapses },
+	} {
+		var s streaks
+		for epoch := range uint16(wire.ProducerWindow) {
+			s.note(protocol.UnknownServerError, batch(1+epoch))
+		}
+		sixth, seventh := batch(6), batch(7)
+		if sixth.persistence = s.persistence(sixth); sixth.persistence != (wire.Persistence{PastDoubts: true, DoubtedSince: 1}) {
+			t.Fatalf("the sixth batch shows %+v", sixth.persistence)
+		}
+		if befalls(&s, sixth, seventh); s.persistence(seventh).PastDoubts {
+			t.Errorf("the count outlasts %s", name)
+		}
+	}
+}
+
 func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
 	var s streaks
 	batch := func(stream int) *submission {
-		return &submission{sentBatch: sentBatch{stream: strconv.Itoa(stream), mark: wire.Producer{ID: 1}}, idempotent: true}
+		return &submission{sentBatch: sentBatch{stream: strconv.Itoa(stream), mark: wire.Producer{ID: 1}}, idempotent: true,
+			batch: wire.NewBatch(wire.Record{})}
 	}
 	for stream := range 2 * maxDoubts {
 		s.note(protocol.UnknownServerError, batch(stream))
@@ -55,7 +80,7 @@ func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
 	for _, stream := range []int{0, 3 * maxDoubts} {
 		for contents := range wire.Digest(wire.ProducerWindow) {
 			sent := batch(stream)
-			sent.contents = contents
+			sent.contents, sent.batch = contents, wire.NewBatch(wire.Record{Value: []byte{byte(contents)}})
 			s.note(protocol.UnknownServerError, sent)
 		}
 		if !s.persistence(batch(stream)).PastDoubts || len(s.byStream) > maxDoubts {
