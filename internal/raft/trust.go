@@ -21,6 +21,8 @@ type surroundings struct {
 	lossRate health.LossRate
 	// losslessAt is when the link to the leader last lost no more packets than the leader's other links.
 	losslessAt time.Duration
+	// disksSlowAt is when the majority's flushes were last taking verySlowFlush or more, or 0.
+	disksSlowAt time.Duration
 }
 
 // survey works out the surroundings, and the timers that suit them. Two replicas that are far away or have slow disks
@@ -49,6 +51,9 @@ func (n *Node) survey() {
 	last := min(majority(len(n.log.seats)), len(roundTrips)) - 1
 	n.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
+	}
+	if n.baseline.Sync >= verySlowFlush {
+		n.disksSlowAt = n.now
 	}
 	n.replaceable = !n.Conditions.DiskFull && !n.expectsSnapshot() && n.majorityAmong(n.canAcknowledge)
 	n.timers = n.config.Timers(n.baseline.RoundTrip)
@@ -254,14 +259,4 @@ func (n *Node) leaderGone(id wire.NodeID) {
 	if f, following := n.role.(*follower); following && f.leader == id {
 		f.gone = true
 	}
-}
-
-// diskIsHung excuses a late flush while every other disk in touch is about as slow. A flush is three syncs in a row, so
-// disks that are merely slow can all be late at once, and then nobody would stand or vote.
-func (n *Node) diskIsHung() bool {
-	if !n.Conditions.DiskHung {
-		return false
-	}
-	isQuicker := func(p *peer) bool { return n.inTouch(p) && 2*time.Duration(p.pulse.SyncTime) < n.Conditions.SyncTime }
-	return slices.ContainsFunc(n.peers, isQuicker) || !n.majorityInTouch()
 }

@@ -80,7 +80,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 // need only be as good as this log was a moment ago. The election stops the logs growing, and if it fails, the best of them
 // wins the next.
 func (n *Node) wouldSupport(candidate *peer, request *wire.VoteRequest) bool {
-	if n.ballotUnsent() {
+	if n.ballotUnsent() || n.electionAwaitsDisks() {
 		return false
 	}
 	keptUp := n.Leader() != 0 && request.Last.Compare(n.pulsedLast[0]) >= 0
