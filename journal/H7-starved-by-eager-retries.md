@@ -17,3 +17,11 @@ alone. The run was then the same until 11.8 s, and appends resumed after 2.9 s.
 
 **Cost.** A node remembers up to 4,096 refused connections. With more than that it forgets them, and they may get no help. A light writer
 can still wait long for its turn in the queue, so the README's row on overload stays.
+
+**Review.** An independent review found no way to reorder a connection's writes, since the reserve changes only what is admitted, nor to pass the bounds on memory. It starved a connection in two ways, each for as long as it tried:
+
+- Eager connections are starved too, once there are more of them than the queue serves in a second. They then filled the reserve, and took each place in that. Now half of it opens after a second, and the rest as the wait grows,
+  so whoever has waited longest finds room. That wait is as long as the eager ones' own, which has no bound.
+- A client that paused for over a second between tries, as Kafka's may, began its wait again each time. The pause may now be 6 s.
+
+`TestAConnectionThatBacksOffIsNotStarvedByTheStarved` failed in both ways before. A client that makes a new connection for each try still gets no help.

@@ -89,6 +89,8 @@ type refusals struct{ first, last time.Duration }
 const (
 	// starvedAfter is how long a connection is refused before it may use the room that is kept for the starved.
 	starvedAfter = time.Second
+	// longestBackoff is the longest pause between two refusals of one run.
+	longestBackoff = 6 * time.Second
 	// maxTurnedAway bounds the memory that refused connections take.
 	maxTurnedAway = 4096
 )
@@ -101,7 +103,7 @@ func (q *queue) admits(w write, limit int) bool {
 		return true
 	}
 	run, known := q.turnedAway[w.origin]
-	if !known || w.arrivedAt-run.last > starvedAfter {
+	if !known || w.arrivedAt-run.last > longestBackoff {
 		run.first = w.arrivedAt
 	}
 	run.last = w.arrivedAt
@@ -111,7 +113,14 @@ func (q *queue) admits(w write, limit int) bool {
 	q.turnedAway[w.origin] = run
 	u := q.users[userOf(w.request)]
 	hasBacklog := u != nil && u.lines[w.origin] != nil
-	return run.last-run.first >= starvedAfter && !hasBacklog && q.bytes < limit+limit/4+limit/8
+	waited := run.last - run.first
+	if waited < starvedAfter || hasBacklog {
+		return false
+	}
+	// Eager clients can be starved too, and would fill the reserve. So it opens with the wait, and whoever has waited longest finds room.
+	reserve := limit / 8
+	stillClosed := reserve / 2 * int(starvedAfter.Milliseconds()) / int(waited.Milliseconds())
+	return q.bytes < limit+limit/4+reserve-stillClosed
 }
 
 func (q *queue) push(w write) {

@@ -46,3 +46,36 @@ func TestAConnectionThatIsAlwaysRefusedGetsRoomInTheEnd(t *testing.T) {
 		t.Errorf("%d refused connections are remembered", len(q.turnedAway))
 	}
 }
+
+// The queue serves 100 writes a second, and each eager connection tries again before every one of them.
+func TestAConnectionThatBacksOffIsNotStarvedByTheStarved(t *testing.T) {
+	const turnBytes, limit, size, step, begins = 1000, 100_000, 100, 10 * time.Millisecond, 10 * time.Second
+	for _, load := range []struct {
+		eager   int
+		backoff time.Duration
+	}{{eager: 200, backoff: 100 * time.Millisecond}, {eager: 20, backoff: 1200 * time.Millisecond}} {
+		q := newQueue(turnBytes)
+		try := func(connection int, now time.Duration) bool {
+			w := queuedBy("", Connection(connection), size, 0)
+			w.arrivedAt = now
+			admitted := q.admits(w, limit)
+			if admitted {
+				q.push(w)
+			}
+			return admitted
+		}
+		for try(0, 0) {
+		}
+		admitted := false
+		for now := time.Duration(0); now < begins+5*time.Second && !admitted; now += step {
+			q.pop(q.next(admitsUpTo(limit)))
+			for i := range load.eager {
+				try(1+(i+int(now/step))%load.eager, now)
+			}
+			admitted = now >= begins && now%load.backoff == 0 && try(1+load.eager, now)
+		}
+		if !admitted {
+			t.Errorf("with %+v it found no room in 5 s", load)
+		}
+	}
+}
