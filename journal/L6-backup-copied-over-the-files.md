@@ -50,5 +50,5 @@ passed for hung, and refused to stand or vote. A disk is now hung only beside on
 | with the third sync | 0 | 1 | 1 | 16 |
 | now | 0 | 1 | 1 | 4 |
 
-What is left is split votes, and is open (`TestALeaderIsElectedOnVerySlowDisks`). Letting a candidate wait as long as the majority's syncs take was tried, and was no better.
+What was left [has since been fixed](H7-elections-on-very-slow-disks.md).
 By reading, the rule above helps only in part: a peer that has been idle for 0.5 s reports no time for a sync, and so passes for quicker.

@@ -5,16 +5,23 @@ import (
 	"time"
 )
 
-// The timers of an election suit disks that save a vote in a fraction of a second. These rules apply only when no majority's do.
+// The timers of an election suit disks that save a vote in a fraction of a second. These rules apply only when a majority's are much slower.
 
 const (
-	// verySlowFlush is several times VoteTimeout.
+	// verySlowFlush is over twice VoteTimeout in one data centre.
 	verySlowFlush = 700 * time.Millisecond
 	// stragglerWait is how long the last flushes of an election get, once most are over. Promise 5 loses it if the disks recover just then.
 	stragglerWait = 700 * time.Millisecond
 	// idleDiskMemory is how long a disk that has had nothing to write is taken to be as slow as the majority's were.
 	idleDiskMemory = 5 * time.Second
 )
+
+// noteSlowDisks takes the times of the flushes in touch, in rising order. A slow minority must never hold up the rest.
+func (n *Node) noteSlowDisks(syncs []time.Duration) {
+	if at := len(syncs) - majority(len(n.log.seats)); at >= 0 && syncs[at] >= verySlowFlush {
+		n.disksSlowAt = n.now
+	}
+}
 
 func (n *Node) disksWereSlowWithin(span time.Duration) bool {
 	return n.disksSlowAt != 0 && n.now-n.disksSlowAt < span

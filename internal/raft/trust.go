@@ -21,7 +21,7 @@ type surroundings struct {
 	lossRate health.LossRate
 	// losslessAt is when the link to the leader last lost no more packets than the leader's other links.
 	losslessAt time.Duration
-	// disksSlowAt is when the majority's flushes were last taking verySlowFlush or more, or 0.
+	// disksSlowAt is when a majority's flushes were last taking verySlowFlush or more, or 0.
 	disksSlowAt time.Duration
 }
 
@@ -52,9 +52,7 @@ func (n *Node) survey() {
 	n.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
 	}
-	if n.baseline.Sync >= verySlowFlush {
-		n.disksSlowAt = n.now
-	}
+	n.noteSlowDisks(syncs)
 	n.replaceable = !n.Conditions.DiskFull && !n.expectsSnapshot() && n.majorityAmong(n.canAcknowledge)
 	n.timers = n.config.Timers(n.baseline.RoundTrip)
 
