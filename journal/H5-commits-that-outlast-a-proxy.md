@@ -15,5 +15,19 @@ On real processes the 100 s were not reproduced: at 700 ms, with a lighter load,
 
 **Cost.** The first try is still wasted. While the disks are that slow, such clients write to the leader even if it has asked them to use proxies. No format changed.
 
-**Still open.** A client that cannot reach the leader (`TestAClientThatReachesOnlyProxiesOutlastsSlowCommits`). The HTTP door uses only its own node, so by reading it is such a client.
-A cure would have a proxy wait for over five seconds, or a retry take over its original's place. Neither was tried.
+## A client that cannot reach the leader
+
+That includes every HTTP client at another node. It still had no success in 60 s, in all of 24 seeds.
+
+**Cause.** A retry was decided like a new write, so its answer waited for a whole commit of other clients' writes, although its original had long been saved.
+
+**Fix.** A replica whose own state has the answer now treats the request as a linearizable read, which waits for no queue and no disk (`replica/recalls.go`). That covers a retry of a saved append, and the question
+of a named ID's last number. A new ID needs a commit, but any will do: the proxy keeps those that came too late, and hands each out once, to the same user (`proxy/late_ids.go`).
+To answer from the state at once, as for Kafka, was tried first. The simulator rightly refused that, since the ID may have been retired.
+
+**Tests.** `TestAClientThatReachesOnlyProxiesOutlastsSlowCommits` (now none of the 24 fails), `TestOnlyATrueAndCurrentRetryIsCalledSaved` and `TestALateIDGoesToOneRequestOfItsOwnUser`.
+
+**Cost.** A look-up for each append while commits are that slow. Requests that wait for such a read may take a quarter of the queue's limit again. If the read is overdue they go the usual way, 0.6 s late.
+
+**Still open.** An append with no number cannot be sent again, so it ends as unknown (`TestAnUnnumberedAppendOutlastsASlowCommit`). So may an operator's request, or the retirement of an ID.
+A cure would have a proxy wait for over five seconds.

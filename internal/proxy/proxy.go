@@ -53,6 +53,8 @@ type Proxy[Ticket any] struct {
 	queuedSince time.Duration
 	syncTime    time.Duration
 
+	late lateIDs
+
 	commitsWaiting   bool
 	commitsWaitUntil time.Duration
 
@@ -67,6 +69,7 @@ type forwarded[Ticket any] struct {
 	ticket   Ticket
 	flight   flow.Flight
 	answered bool
+	opensID  bool
 }
 
 // New makes a proxy that calls answer once for each write.
@@ -101,6 +104,7 @@ func (p *Proxy[Ticket]) Redirect(now time.Duration, to Run, oldIsAlive bool) boo
 	p.failingAt = 0
 	p.lostAt = 0
 	p.timedOut.id = 0
+	p.late = lateIDs{}
 	p.window = p.config.newWindow()
 	return true
 }
@@ -141,7 +145,9 @@ func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, write wire.Bundled
 	write.Request.Routing().ID = p.firstID + wire.RequestID(len(p.inFlight))
 	flight := p.window.Begin(now)
 	p.window.Add(&flight, bytes)
-	p.inFlight = append(p.inFlight, forwarded[Ticket]{ticket: ticket, flight: flight})
+	client, isAboutID := write.Request.(*wire.ClientRequest)
+	opensID := isAboutID && client.Action == wire.OpenID
+	p.inFlight = append(p.inFlight, forwarded[Ticket]{ticket: ticket, flight: flight, opensID: opensID})
 	p.open = append(p.open, write)
 	p.openBytes += bytes
 }

@@ -24,6 +24,7 @@ func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Resu
 			p.window.MeasureLate(now - p.timedOut.sentAt)
 			p.timedOut.id = 0
 		}
+		p.late.receive(now, &result)
 		if result.ID < p.firstID || result.ID-p.firstID >= wire.RequestID(len(p.inFlight)) {
 			continue
 		}
@@ -68,6 +69,9 @@ func (p *Proxy[Ticket]) Expire(now time.Duration) {
 		}
 		p.lostAt = now
 		p.watchForLateResult(now, oldest.SentAt)
+		if p.inFlight[0].opensID && p.CommitsOutlastIt() {
+			p.late.await(p.firstID)
+		}
 		p.giveUpOldest("the leader has not answered the node that took the write", p.overlongCommit())
 	}
 }
@@ -108,6 +112,9 @@ func (p *Proxy[Ticket]) overlongCommit() time.Duration {
 	}
 	return 4 * p.syncTime
 }
+
+// CommitsOutlastIt reports whether the disks alone may make a commit longer than any write is waited for.
+func (p *Proxy[Ticket]) CommitsOutlastIt() bool { return p.overlongCommit() != 0 }
 
 // NoteQueued says how long the write that is being added has waited at this node.
 func (p *Proxy[Ticket]) NoteQueued(now, waited time.Duration) {

@@ -38,7 +38,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 	switch request := message.(type) {
 	case wire.Write:
-		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) {
+		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recall(s, from, request) {
 			r.enqueue(from, request, nil)
 		}
 	case *wire.ReadRequest:

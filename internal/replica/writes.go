@@ -18,6 +18,7 @@ type writes struct {
 	queue   queue
 	bundles proxy.Dedup
 	latency latency
+	recalls recalls
 	offload proxy.Offload
 
 	planner   *state.Planner // Nil unless this replica has led and committed in term.
@@ -43,7 +44,9 @@ type writes struct {
 	repeatsRead raft.ReadTicket
 }
 
-func (w *writes) idle() bool { return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 }
+func (w *writes) idle() bool {
+	return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
+}
 
 // maxWriteBytes is more than any valid write's sizeOf. A write of that size still fits in a frame, and in a message that
 // passes it on to the leader.
@@ -111,7 +114,6 @@ func (r *Replica) newTicket(from origin, request wire.Write) ticket {
 
 func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID) {
 	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request), bundle: bundle}
-	waiting := &r.writes.queue
 	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
 		r.answer(w, *appending.Check())
 		return
@@ -120,6 +122,11 @@ func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID
 		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
 		return
 	}
+	r.admit(w)
+}
+
+func (r *Replica) admit(w write) {
+	waiting := &r.writes.queue
 	if !waiting.admits(w, r.config.Limits.QueueBytes) {
 		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
 		return
@@ -190,6 +197,7 @@ func (r *Replica) advanceWrites() {
 	w := &r.writes
 	r.finishRounds()
 	r.answerRepeats()
+	r.answerRecalls()
 	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
 		r.abandonRounds()
 	}

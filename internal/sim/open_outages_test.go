@@ -56,18 +56,6 @@ wait 3s
 expect 5 appends`)
 }
 
-// A vote takes longer to save than candidates are spaced apart, so the votes are split again and again.
-func TestALeaderIsElectedOnVerySlowDisks(t *testing.T) {
-	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Expected, `
-set append-pause 10ms
-expect 20 appends
-expect all to be proven
-slow the disk of all by 800ms
-cut leader from others
-expect a new leader within 15s`)
-}
-
 // replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
 func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
 	t.Helper()

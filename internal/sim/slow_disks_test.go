@@ -3,8 +3,6 @@ package sim_test
 import (
 	"testing"
 
-	"tideline/internal/knownbug"
-	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/sweep"
 )
@@ -62,9 +60,32 @@ func TestAnAppendIsSavedThoughEveryCommitOutlastsAProxysPatience(t *testing.T) {
 	mustPass(t, options)
 }
 
+func mustPassSeeds(t *testing.T, last uint64, script string) {
+	t.Helper()
+	written, err := plan.Parse(script)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if testing.Short() {
+		last = 0
+	}
+	mustPass(t, sweep.Options{Last: last, Plan: written.WithSeed, Workers: 1})
+}
+
 // Only the leader waits for such a commit, and this client cannot reach it.
 func TestAClientThatReachesOnlyProxiesOutlastsSlowCommits(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H5"), 1, failure.Expected,
-		commitsOutlastProxies+"cut leader from clients\nexpect an append within 60s")
+	mustPassSeeds(t, 1, commitsOutlastProxies+"cut leader from clients\nexpect an append within 60s")
+}
+
+// A vote takes longer to save than candidates are spaced apart, so each once undid the election of the one before.
+func TestALeaderIsElectedOnVerySlowDisks(t *testing.T) {
+	t.Parallel()
+	mustPassSeeds(t, 5, `
+set append-pause 10ms
+expect 20 appends
+expect all to be proven
+slow the disk of all by 800ms
+cut leader from others
+expect a new leader within 15s`)
 }

@@ -297,6 +297,32 @@ func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
 	return s.Recall(retry.Client, retry.Sequence)
 }
 
+// HoldsRetry reports whether this very append is saved under a client ID that is still in use, and if so gives its result.
+func (s *State) HoldsRetry(retry *wire.Append) (result wire.Result, held bool) {
+	if c := s.clients.get(retry.Client); c == nil || c.retired || retry.Sequence > c.last {
+		return result, false
+	}
+	result = s.AnswerRetry(retry)
+	return result, result.Code == wire.OK
+}
+
+// IsUnused reports whether a client ID is open, and has saved nothing.
+func (s *State) IsUnused(id string) bool {
+	c := s.clients.get(id)
+	return c != nil && !c.retired && c.last == 0
+}
+
+// LastSequence is the last committed number of a named client ID, unless that is retired or not allowed.
+func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
+	if wire.CheckName(id) != nil || wire.IsIssued(id) {
+		return 0, false
+	}
+	if c := s.clients.get(id); c != nil {
+		return c.last, !c.retired
+	}
+	return 0, true
+}
+
 func (s *State) findSaved(id string, sequence wire.Sequence) (original saved, remembered bool) {
 	c := s.clients.get(id)
 	if c == nil || sequence > c.last || c.last-sequence >= wire.Sequence(len(c.results)) {

@@ -16,14 +16,20 @@ const (
 	roundTime = time.Millisecond
 	// patience is virtual, and only ends a wait that would never end.
 	patience = 10 * time.Minute
-	// connection is the one client's, on every replica.
-	connection replica.Connection = 1
 )
 
 // Cluster is some running replicas. Its zero value has none.
 type Cluster struct {
 	Members []*Member
-	now     time.Duration
+	// Transit is added to the time that a message takes between replicas.
+	Transit   time.Duration
+	inTransit []parcel
+	now       time.Duration
+}
+
+type parcel struct {
+	envelope *wire.Envelope
+	dueAt    time.Duration
 }
 
 // Member is a replica with one client.
@@ -33,6 +39,8 @@ type Member struct {
 	devices store.Devices
 	inbox   []replica.Event
 	replies []wire.Message
+
+	connection replica.Connection
 }
 
 // Start recovers a replica and adds it.
@@ -42,13 +50,19 @@ func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
 		return err
 	}
 	m := &Member{Replica: opened, id: config.Node, devices: devices}
-	m.send(&wire.Hello{Version: wire.ProtocolVersion})
+	m.Connect()
 	c.Members = append(c.Members, m)
 	return nil
 }
 
+// Connect gives the client a new connection.
+func (m *Member) Connect() {
+	m.connection++
+	m.send(&wire.Hello{Version: wire.ProtocolVersion})
+}
+
 func (m *Member) send(message wire.Message) {
-	m.inbox = append(m.inbox, replica.FromClient{Connection: connection, Message: message})
+	m.inbox = append(m.inbox, replica.FromClient{Connection: m.connection, Message: message})
 }
 
 // Submit sends a write without waiting. Its result will be among the Results.
@@ -82,17 +96,24 @@ func (c *Cluster) round() error {
 			m.inbox = append(m.inbox, replica.JobDone{Job: job})
 		}
 		for _, envelope := range effects.ToPeers {
-			for _, to := range c.Members {
-				if to.id == envelope.To {
-					to.inbox = append(to.inbox, replica.FromPeer{Envelope: envelope})
-				}
-			}
+			c.inTransit = append(c.inTransit, parcel{envelope, c.now + c.Transit})
 		}
+		c.deliver()
 		for _, reply := range effects.ToClients {
 			m.replies = append(m.replies, reply.Message)
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) deliver() {
+	for ; len(c.inTransit) > 0 && c.inTransit[0].dueAt <= c.now; c.inTransit = c.inTransit[1:] {
+		for _, to := range c.Members {
+			if envelope := c.inTransit[0].envelope; to.id == envelope.To {
+				to.inbox = append(to.inbox, replica.FromPeer{Envelope: envelope})
+			}
+		}
+	}
 }
 
 // Now is the virtual time.

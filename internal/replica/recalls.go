@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/raft"
+	"tideline/internal/wire"
+)
+
+// An HTTP client gives a try up after a fixed time, and so does a proxy. The retry would wait behind every write that has come since,
+// and be given up in its turn. While that takes too long, the client would never hear that anything was saved.
+//
+// So a node that already has the answer treats the retry as a linearizable read, which waits for no queue and no disk.
+
+// recalls are the writes that are waiting for such a read, the oldest first.
+type recalls struct {
+	waiting []recall
+	bytes   int
+}
+
+type recall struct {
+	write
+	read   raft.ReadTicket
+	lateID string // For a request to open an ID. See proxy.TakeLateID.
+}
+
+// recall reports whether it has taken the request. The look-up is made only where writes are slow: for young connections, such
+// as HTTP's, or for all while commits outlast proxies.
+func (r *Replica) recall(s *session, from origin, request wire.Write) bool {
+	const youth, slowWrite = time.Second, 125 * time.Millisecond
+	list := &r.writes.recalls
+	if !r.mayRecall() || list.bytes >= r.config.Limits.QueueBytes/4 {
+		return false
+	}
+	lateID, known := "", false
+	switch request := request.(type) {
+	case *wire.AppendRequest:
+		worthLooking := r.now-s.openedAt <= youth && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt()
+		if worthLooking && request.Client != "" && !request.ToTopic && request.Check() == nil {
+			_, known = r.state.HoldsRetry(&request.Append)
+		}
+	case *wire.ClientRequest:
+		if request.Action == wire.OpenID {
+			lateID, known = r.proxying.TakeLateID(r.now, request.Owner)
+		} else if request.Action == wire.LastSequence && r.proxying.CommitsOutlastIt() {
+			_, known = r.state.LastSequence(request.Client)
+		}
+	}
+	if known {
+		w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
+		list.waiting = append(list.waiting, recall{write: w, read: r.node.BeginRead(), lateID: lateID})
+		list.bytes += w.size
+	}
+	return known
+}
+
+func (r *Replica) mayRecall() bool {
+	return r.node.Standing() == wire.Proven && r.node.Leader() != 0 && r.leaving == nil
+}
+
+// answerRecalls sends a write the usual way if its read is overdue, or has changed the answer. It may then have been overtaken,
+// which does no harm: a retry of a saved append adds nothing, and nothing follows a request about an ID until that is answered.
+func (r *Replica) answerRecalls() {
+	list := &r.writes.recalls
+	for len(list.waiting) > 0 {
+		first := list.waiting[0]
+		result, known := r.recalledResult(&first)
+		if !known && r.mayRecall() && r.now-first.arrivedAt < r.config.Timing.ProxyTimeout {
+			return
+		}
+		list.waiting[0], list.waiting = recall{}, list.waiting[1:]
+		list.bytes -= first.size
+		if known {
+			result.LeaderTime, result.UseProxy = r.now-first.arrivedAt, r.wantsProxies()
+			result.ID = first.id
+			r.send(first.origin.connection, &result) // Not by deliver, since it does not show that writes are being saved.
+		} else {
+			r.admit(first.write)
+		}
+	}
+}
+
+func (r *Replica) recalledResult(waiting *recall) (result wire.Result, known bool) {
+	if waiting.read > r.writes.readsSeen {
+		return result, false
+	}
+	if r.catchUp(); r.lags() {
+		return result, false
+	}
+	if request, isAppend := waiting.request.(*wire.AppendRequest); isAppend {
+		return r.state.HoldsRetry(&request.Append)
+	}
+	if waiting.lateID != "" {
+		return wire.Result{Client: waiting.lateID}, r.state.IsUnused(waiting.lateID)
+	}
+	result.Sequence, known = r.state.LastSequence(waiting.request.(*wire.ClientRequest).Client)
+	return result, known
+}
