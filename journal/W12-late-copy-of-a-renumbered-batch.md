@@ -27,22 +27,24 @@ Without the rule 1 seed in 13 doubles a batch. With it none was acknowledged wit
 
 - **Five failures vouched for ever.** The sixth batch was saved and timed out. Its retry under a new epoch passed on the same count, as it could on a connection that the client had left and come back to. The model found this.
   Now the log believes a count only if it has saved nothing under an epoch later than that of the first failure (`Persistence.DoubtedSince`), and the door then counts anew. The door also starts again after a timeout,
-  and after five minutes of silence, in which a batch can have been saved elsewhere and forgotten. `TestFailuresVouchForNothingThatWasSavedSince`, `TestFiveFailuresDoNotVouchForEver`.
+  and after five minutes of silence, in which a batch can have been saved elsewhere and forgotten. And the log believes no count for
+  more than five minutes of its own age, lest the request itself be that late (`Persistence.DoubtedAt`).
+  `TestFailuresVouchForNothingThatWasSavedSince`, `TestFiveFailuresDoNotVouchForEver`, `TestFailuresVouchForNoRequestThatComesMinutesLater`.
 - **A row from a6f969f has no digests,** so a batch that was renumbered across the upgrade matched none. Such a row now doubts every new epoch. `TestABatchThatIsRenumberedAcrossAnUpgradeIsNotSavedTwice`.
 - **Another batch with the same records** has another digest. librdkafka times out single records, so what is left of a batch can come again with others. Its new epochs are now judged by the time of their first record alone
   (`Persistence.Rebatches`, `TestWhatIsLeftOfABatchIsNotSavedAgainInAnother`). This is shown in the planner, and not with the real client. Another client that rebatches is not covered.
 
 Each of these tests fails without its fix, and the model now passes 60,000 seeds.
 
-**Cost.** Two fields in version 7 of the messages. Up to five batches fail as unknown when a producer from before the upgrade first raises its epoch, or when librdkafka does with records that are dated no later than its saved ones.
+**Cost.** Three fields in version 7 of the messages. Up to five batches fail as unknown when a producer from before the upgrade first raises its epoch, or when librdkafka does with records that are dated no later than its saved ones.
 A forgotten producer that backdates must have its five failures without a timeout or a long pause.
 
 ## Still open
 
-The model also doubled a batch with a request that was older than the expiry of its producer's row (`TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`), and now leaves out those two cases.
-The batch was saved by a retry and forgotten, and then its old copy came. Its date usually gives it away. It does not if the copy carries the door's word that five had failed, or if it follows a late batch
+The model also doubled a batch with a request that was older than the expiry of its producer's row (`TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`), and now leaves that case out.
+The batch was saved by a retry and forgotten, and then its old copy came. Its date usually gives it away. It does not if the copy follows a late batch
 that the client had given up, and whose later date opens a new row.
 
-Both are byte for byte what a live producer sends. To doubt every backdated batch behind a new row would stop the second, but would fail a healthy producer of mixed dates again after each new epoch, so that was not built.
+The two are byte for byte what a live producer sends. To doubt every backdated batch behind a new row would stop that, but would fail a healthy producer of mixed dates again after each new epoch, so that was not built.
 A fix must bound a request's age. One would be for the door to send the age of the log at which it took the request, and for the leader to refuse one that is older than a row can be. That has not been tried,
 and would not cover bytes that waited unread in a frozen node's socket.

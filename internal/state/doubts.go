@@ -76,6 +76,11 @@ func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
 	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
 }
 
+// vouchMinutes is how long a door's count of failures is believed. No row expires sooner: see PressedIdleDivisor.
+const vouchMinutes = 5
+
+func (p *Planner) ageInMinutes() wire.Sequence { return wire.Sequence(p.state.clock.age / 60_000) }
+
 // screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
 func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
 	batch, user := request.Batches[0].Batch, request.Owner
@@ -86,6 +91,9 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	}
 	if sender.known() && sender.epoch > shown.DoubtedSince {
 		shown.PastDoubts = false // A batch has been saved since, which may be this one.
+	}
+	if p.ageInMinutes() >= shown.DoubtedAt+vouchMinutes {
+		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
 	}
 	time := batch.MaxTime()
 	if shown.Rebatches {

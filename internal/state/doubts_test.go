@@ -192,7 +192,7 @@ func TestFailuresVouchForNothingThatWasSavedSince(t *testing.T) {
 	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), wire.Persistence{PastDoubts: true, DoubtedSince: 7}))
 }
 
-// A node that was frozen can hand on requests after any time. These were sent before their batches were saved by a retry.
+// A node that was frozen can hand on requests after any time. These were sent before the batch was renumbered.
 func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
 	bug := knownbug.Expect(t, "W12")
 	keepsTimes := wire.Persistence{KeepsTimes: true}
@@ -204,16 +204,21 @@ func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
 	if l.decide(persisting(batchOf(0, 1, "renumbered", 50), keepsTimes)).Code == wire.OK {
 		bug.Errorf("a batch was saved again behind one with a later date")
 	}
+}
 
-	vouched := wire.Persistence{KeepsTimes: true, PastDoubts: true, DoubtedSince: 1}
-	l = producing(t, 1)
+func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {
+	l := producing(t, 1)
 	l.pass(2 * testIdle)
-	l.expect(wire.OK, persisting(batchOf(6, 0, "sixth", 0), vouched))
-	l.commit()
-	l.pass(2 * testIdle)
-	if l.decide(persisting(batchOf(6, 0, "sixth", 0), vouched)).Code == wire.OK {
-		bug.Errorf("a batch that followed five failures was saved again")
+	vouched := func() wire.Persistence {
+		fifth := l.expect(wire.Unchecked, batchOf(5, 0, "fifth", 0))
+		return wire.Persistence{PastDoubts: true, DoubtedSince: 1, DoubtedAt: fifth.Sequence}
 	}
+	shown := vouched()
+	l.expect(wire.OK, persisting(batchOf(6, 0, "sixth", 0), shown))
+	l.commit()
+	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
+	l.expect(wire.Unchecked, persisting(batchOf(6, 0, "sixth", 0), shown))
+	l.expect(wire.OK, persisting(batchOf(12, 0, "new", 0), vouched()))
 }
 
 // When one partition of a send fails, kafkajs takes back the numbers of all, and so reuses some that are saved.

@@ -57,8 +57,9 @@ type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
 	PastDoubts bool
 	// DoubtedSince is the epoch of the first of those failures. They say nothing of what was saved under a later one.
-	// It is sent only with PastDoubts.
 	DoubtedSince uint16
+	// DoubtedAt is the log's age in minutes at the last of them. These two are sent only with PastDoubts.
+	DoubtedAt Sequence
 	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
 	KeepsNumbers bool
 	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch

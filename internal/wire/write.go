@@ -206,8 +206,9 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.BoolPair(&r.Persistence.HeardOpening, &r.Persistence.Rebatches)
 		if r.Persistence.PastDoubts {
 			Uint(c, &r.Persistence.DoubtedSince)
+			Uint(c, &r.Persistence.DoubtedAt)
 		} else if c.decoding {
-			r.Persistence.DoubtedSince = 0
+			r.Persistence.DoubtedSince, r.Persistence.DoubtedAt = 0, 0
 		}
 		if r.Persistence.PastDoubts || r.Persistence.KeepsNumbers {
 			r.Persistence.Doubted.Fields(c)

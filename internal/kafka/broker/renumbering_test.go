@@ -143,7 +143,8 @@ func (s *story) commit(decision state.Decision) {
 	}
 }
 
-// forget lets a long time pass. It spares the two kinds of late request that TestARequestThatOutlastsItsProducersRowIsNotSavedTwice shows.
+// forget lets a long time pass. It drops a backdating producer's late requests, for which see
+// TestARequestThatOutlastsItsProducersRowIsNotSavedTwice, and those with a vouch: this log ages too little to outlive one.
 func (s *story) forget() {
 	if len(s.live.forwarded) > 0 {
 		return

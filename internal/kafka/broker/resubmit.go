@@ -29,6 +29,7 @@ type submission struct {
 	checksum    uint32
 	contents    wire.Digest      // As the log reported them, if it turned the batch away.
 	forgotten   bool             // The log turned it away because it has forgotten the producer.
+	logAge      wire.Sequence    // In minutes, when it did.
 	persistence wire.Persistence // As of its arrival.
 	then        func(protocol.Code, *wire.Result)
 
@@ -79,7 +80,7 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	case s.inDoubt:
 		result.Repeat = false // The client sent it once.
 	}
-	s.contents, s.forgotten = result.Digest, result.NoRow
+	s.contents, s.forgotten, s.logAge = result.Digest, result.NoRow, result.Sequence
 	c.streaks.note(code, s)
 	if s.persistence.OpensAlone && s.idempotent {
 		c.openings.note(code, s.sentBatch)

@@ -35,6 +35,7 @@ type streak struct {
 	inEpoch   turnedAway    // In that epoch.
 	unchecked turnedAway    // Those that were told that they may be in the log.
 	failedAt  time.Duration // When the latest of those arrived.
+	logAge    wire.Sequence // In minutes, when that one failed.
 }
 
 // turnedAway is the first few different batches that failed. A retry counts for nothing, even if it is dated anew.
@@ -115,12 +116,12 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 }
 
 func (run *streak) countUnchecked(batch doubtedBatch, sent *submission) {
-	run.failedAt = sent.at
+	run.failedAt, run.logAge = sent.at, sent.logAge
 	if run.unchecked.hasTry(batch) || run.unchecked.hasRecords(batch.records) {
 		return
 	}
 	if sent.persistence.PastDoubts && run.unchecked.isFull() {
-		run.unchecked = nil // The log did not believe the count, since a batch has been saved after it began.
+		run.unchecked = nil // The log did not believe the count, since a batch may have been saved after it began.
 	}
 	run.unchecked.add(batch)
 }
@@ -139,7 +140,8 @@ func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
 		run.unchecked = nil
 	}
 	if run.unchecked.isFull() && !run.unchecked.hasRecords(next.batch.RecordsChecksum()) {
-		shown.PastDoubts, shown.DoubtedSince = true, run.unchecked[0].mark.Epoch
+		shown.PastDoubts = true
+		shown.DoubtedSince, shown.DoubtedAt = run.unchecked[0].mark.Epoch, run.logAge
 	}
 	if run.first.Epoch == next.mark.Epoch {
 		// kafkajs gives the number of a batch that failed to the next one.

@@ -47,7 +47,7 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
 	batch := func(epoch uint16) *submission {
 		return &submission{sentBatch: sentBatch{stream: "t", mark: wire.Producer{ID: 1, Epoch: epoch}}, idempotent: true,
-			contents: 1, batch: wire.NewBatch(wire.Record{Time: int64(epoch)})}
+			logAge: wire.Sequence(epoch), contents: 1, batch: wire.NewBatch(wire.Record{Time: int64(epoch)})}
 	}
 	for name, befalls := range map[string]func(s *streaks, sixth, seventh *submission){
 		"a timeout":       func(s *streaks, sixth, _ *submission) { s.note(protocol.RequestTimedOut, sixth) },
@@ -59,7 +59,8 @@ func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
 			s.note(protocol.UnknownServerError, batch(1+epoch))
 		}
 		sixth, seventh := batch(6), batch(7)
-		if sixth.persistence = s.persistence(sixth); sixth.persistence != (wire.Persistence{PastDoubts: true, DoubtedSince: 1}) {
+		sixth.persistence = s.persistence(sixth)
+		if sixth.persistence != (wire.Persistence{PastDoubts: true, DoubtedSince: 1, DoubtedAt: 5}) {
 			t.Fatalf("the sixth batch shows %+v", sixth.persistence)
 		}
 		if befalls(&s, sixth, seventh); s.persistence(seventh).PastDoubts {
