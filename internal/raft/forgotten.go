@@ -20,10 +20,10 @@ func (n *Node) furthestHeld() wire.Mark {
 	return slices.MaxFunc(marks, wire.Mark.Compare)
 }
 
-// heldMoreThan reports whether this replica is a Lost voter that has held a better log than one which ends here.
+// heldMoreThan reports whether this replica is Lost, and has held a better log than one which ends here. It does not matter if
+// what is left of its log calls it a learner: its promotion may be among the frames that it has lost.
 func (n *Node) heldMoreThan(last wire.Mark) bool {
-	self, _ := n.log.Membership().Find(n.config.ID)
-	return n.hard.Standing == wire.Lost && !self.Learner && n.furthestHeld().Compare(last) > 0
+	return n.hard.Standing == wire.Lost && n.furthestHeld().Compare(last) > 0
 }
 
 // reportForgottenFrames tells the operator why strict recovery elects nobody, although every voter is there.
@@ -34,7 +34,9 @@ func (n *Node) reportForgottenFrames() {
 	}
 	mayYetWin := func(p *peer) bool {
 		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.pulse.Last)
-		return n.log.Membership().IsVoter(p.id) && (!n.inTouch(p) || isGoodEnough)
+		// What is left of this log may list voters that have since been removed.
+		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.pulse.Removed, p.id) })
+		return n.log.Membership().IsVoter(p.id) && !isRemoved && (!n.inTouch(p) || isGoodEnough)
 	}
 	if !n.config.StrictRecovery || slices.ContainsFunc(n.peers, mayYetWin) {
 		return

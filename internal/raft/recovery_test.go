@@ -126,3 +126,23 @@ func TestADiskIsHungOnlyBesideAQuickerOne(t *testing.T) {
 		}
 	}
 }
+
+// 4 takes the place of 2, and saves a frame with 1. 1 is then rolled back whole. The disk of 4 goes back to when it was a
+// learner, but its anchor does not.
+func TestStrictRecoveryHeedsAHolderThatHasForgottenItsPromotion(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3 strict; elect 1; wait 100ms; add 1 4 2; gap 4; start 4; wait 1s; image 4; fill 4; wait 1s")
+	if voters := c.machine("3").log.Membership().Voters(); !slices.Equal(voters, []wire.NodeID{1, 3, 4}) {
+		t.Fatalf("%s\nthe voters are %v", &c.output, voters)
+	}
+	c.run("image 1; partition 1 4; propose 1; wait 100ms; kill 1 4; heal")
+	n4 := c.machine("4")
+	n4.imagedAnchor = n4.anchor
+	c.run("rollback 1 4; wait 2s; stand 3; wait 2s; stand 3; wait 200ms")
+	if c.machine("3").Role() == wire.Leader {
+		t.Fatalf("%s\na log without a committed frame won an election", &c.output)
+	}
+	if !strings.Contains(c.output.String(), "n4: "+string(notice.FramesForgotten)) {
+		t.Errorf("%s\nthe operator is not told why", &c.output)
+	}
+}
