@@ -40,6 +40,9 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		return nil, ErrRemoved
 	}
 	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
+	if config.Cluster.IsRehearsal() {
+		r.jobs.ConfineTo(config.Cluster)
+	}
 	random := rand.New(rand.NewPCG(seed[0], seed[1]))
 	recovered, err := store.Recover(disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
 	if err != nil {

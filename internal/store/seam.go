@@ -103,7 +103,10 @@ type Job struct {
 }
 
 // Jobs collects the jobs that the replica wants started.
-type Jobs struct{ started []*Job }
+type Jobs struct {
+	started    []*Job
+	confinedTo wire.ClusterID // See rehearsal.go.
+}
 
 // Start asks for run to be called elsewhere, and then for finish to be called here with its results.
 func Start[T any](jobs *Jobs, kind JobKind, run func(Devices) (T, error), finish func(T, error)) {
@@ -112,9 +115,10 @@ func Start[T any](jobs *Jobs, kind JobKind, run func(Devices) (T, error), finish
 		result T
 		err    error
 	}{}
+	confinedTo := jobs.confinedTo
 	job.Job = Job{
 		Kind:   kind,
-		Run:    func(devices Devices) { job.result, job.err = run(devices) },
+		Run:    func(devices Devices) { job.result, job.err = run(confine(devices, confinedTo)) },
 		Finish: func() { finish(job.result, job.err) },
 	}
 	jobs.started = append(jobs.started, &job.Job)
