@@ -111,8 +111,9 @@ func Vouch(settings config.Config) (string, error) {
 	if survey == nil || survey.Manifest.Cluster != settings.Cluster || survey.Manifest.Node != settings.ID {
 		return "", fmt.Errorf("%s does not hold this replica's log", settings.DataDir)
 	}
-	hard := survey.Manifest.Hard.Restarted(survey.Last)
-	if hard.Standing == wire.Lost || file.Found.Accuses(hard, survey.Last) {
+	restarted := survey.Manifest
+	restarted.Hard, restarted.Floor = restarted.Hard.Restarted(survey.Last), survey.Last
+	if restarted.Hard.Standing == wire.Lost || file.Found.Accuses(&restarted) {
 		return "", errors.New("this disk is known to have lost something, so nobody can vouch for it. Start enough intact " +
 			"replicas to rebuild it, or see 'A lost majority' in the runbook")
 	}

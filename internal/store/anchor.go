@@ -3,9 +3,9 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tideline/internal/notice"
-	"tideline/internal/raft"
 	"tideline/internal/wire"
 )
 
@@ -56,12 +56,11 @@ func (a Anchor) Holding(frame wire.Mark) Anchor {
 	return a
 }
 
-// Accuses reports whether a disk has lost something, given its restarted hard state and where its log ends. Only a leader of a
-// later term can have taken the anchor's frame out of the log. Positions alone would not tell: an old disk may have a longer
-// tail, which the anchor's leader then cut off.
-func (a Anchor) Accuses(hard raft.HardState, last wire.Mark) bool {
-	lacks := func(frame wire.Mark) bool { return hard.Term <= frame.Term && frame.Compare(last) > 0 }
-	return lacks(a.Reached) || lacks(a.Held) || a.Reached.Compare(hard.Reached) > 0
+// Accuses reports whether a disk has lost something, given its restarted manifest. An intact disk has held the anchor's frame,
+// though a later leader may have cut it off. A later term alone is no sign of that, since an old disk can have one too.
+// Nor would positions alone tell: an old disk may have a longer tail, which the anchor's leader then cut off.
+func (a Anchor) Accuses(m *Manifest) bool {
+	return a.Furthest().Compare(m.furthestHeld()) > 0 || a.Reached.Compare(m.Hard.Reached) > 0
 }
 
 // Furthest is the last frame that the replica is known to have acknowledged.
@@ -93,10 +92,10 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 	anchor.ID = cmp.Or(anchor.ID, freshID)
 	switch {
 	case m.Hard.Standing == wire.Lost:
-		if anchor.Accuses(m.Hard, m.lastHeld()) || m.AnchorID != anchor.ID {
+		if anchor.Accuses(m) || m.AnchorID != anchor.ID {
 			m.Hard.Held = wire.Mark{} // It may be old as well as damaged.
 		}
-	case anchor.Accuses(m.Hard, m.Floor):
+	case anchor.Accuses(m):
 		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it holds the log to %v, but its anchor is at %v; "+
 			"it will not vote or answer readers until it is rebuilt", m.Floor, anchor.Furthest())
 		m.Hard.Standing = wire.Lost
@@ -115,7 +114,7 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 // Nothing proves who wrote that, so the verdict is as for a missing anchor: it is reached anew at each start.
 func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 	m := &r.Manifest
-	if !other.Removed && !other.Accuses(m.Hard, m.lastHeld()) {
+	if !other.Removed && !other.Accuses(m) {
 		return
 	}
 	m.Hard.Held = wire.Mark{}
@@ -128,12 +127,9 @@ func (r *Recovered) CheckOtherAnchor(other Anchor, board *notice.Board) {
 	r.newAnchorID = m.AnchorID
 }
 
-// lastHeld is the furthest that a damaged log is known to have reached. It may have grown again since the damage.
-func (m *Manifest) lastHeld() wire.Mark {
-	if m.Floor.Compare(m.Hard.Held) > 0 {
-		return m.Floor
-	}
-	return m.Hard.Held
+// furthestHeld is the furthest that the log is known to have reached, before any cut or damage, or since.
+func (m *Manifest) furthestHeld() wire.Mark {
+	return slices.MaxFunc([]wire.Mark{m.Floor, m.CutFrom, m.Hard.Held}, wire.Mark.Compare)
 }
 
 // Standing is the one that the replica starts with.

@@ -33,9 +33,45 @@ func TestWhatAnAnchorMakesOfADisk(t *testing.T) {
 	} {
 		hard := raft.HardState{Term: row.term, Standing: wire.Proven}.Restarted(row.last)
 		recovered := store.Recovered{Manifest: store.Manifest{Hard: hard, Floor: row.last, AnchorID: row.named}}
+		if row.term > acknowledged.Term {
+			recovered.Manifest.CutFrom = acknowledged
+		}
 		recovered.CheckAnchor(row.anchor, 7, new(notice.Board))
 		if got := recovered.Standing(); got != row.want {
 			t.Errorf("a disk %s is %v", name, got)
 		}
+	}
+}
+
+// A disk can have a later term than a frame that it never held. It may have run for a while without its anchor. Or it was
+// imaged in a term that nobody else heard of, and the replica was rebuilt before the image came back.
+func TestOnlyACutExcusesADiskThatLacksItsAnchorsFrame(t *testing.T) {
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.append(1)
+	r.drain()
+	image := r.disk.Image()
+	r.append(1)
+	r.drain()
+	anchor := store.Anchor{Held: lastOf(r.log)}
+	standing := func() wire.Standing {
+		recovered := r.open()
+		recovered.CheckAnchor(anchor, 7, &r.board)
+		return recovered.Standing()
+	}
+
+	r.enterTerm()
+	r.truncate(1)
+	r.drain()
+	if got := standing(); got != wire.Unproven {
+		t.Errorf("a disk whose log a later leader has cut is %v", got)
+	}
+
+	r.disk.RollBack(image)
+	r.open()
+	r.enterTerm()
+	r.drain()
+	if got := standing(); got != wire.Lost {
+		t.Errorf("a disk that never had the frame is %v", got)
 	}
 }

@@ -44,6 +44,7 @@ func largestManifest() *Manifest {
 		m.Sightings = append(m.Sightings, wire.Sighting{Node: math.MaxUint32, Reached: mark})
 	}
 	m.JoinedAt = most
+	m.CutFrom = mark
 	m.KeyGeneration = math.MaxUint32
 	m.Skipped = m.Missing[:MaxSkipped]
 	m.Evidence = wire.Outline{Last: mark, Commit: mark}

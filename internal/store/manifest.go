@@ -63,6 +63,8 @@ type Manifest struct {
 	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
 	Cut    uint64
 	Commit wire.Position // Committed, and not beyond Floor.
+	// CutFrom is the furthest that the log had reached before any cut. See Anchor.Accuses.
+	CutFrom wire.Mark
 
 	Checkpoint Checkpoint
 	JoinedAt   wire.Position // Where the latest snapshot that replaced the log ends, or 0.
@@ -97,7 +99,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.List(c, (*[]Range)(&m.Missing))
 	// Version 2 ends here.
 	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || m.KeyGeneration != 0 || m.Proof != "" || m.AnchorID != 0 ||
-		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{}
+		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{} || m.CutFrom != wire.Mark{}
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
 	}
@@ -111,6 +113,14 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		wire.Uint(c, &m.AnchorID)
 		wire.Uint(c, &m.GenerationFile)
 		m.Hard.Held.Fields(c)
+	}
+	// Version 3 ends here.
+	wasCut := m.CutFrom != wire.Mark{}
+	if c.Decoding() {
+		wasCut = len(c.Rest()) > 0
+	}
+	if wasCut {
+		m.CutFrom.Fields(c)
 	}
 }
 
@@ -181,12 +191,16 @@ func parseManifest(block []byte) (*Manifest, error) {
 		binary.LittleEndian.Uint32(block[8:]) != wire.Checksum(block[12:length]) {
 		return nil, wire.ErrMalformed
 	}
-	if version := binary.LittleEndian.Uint32(block[12:]); version < oldestVersion || version > Version {
+	version := binary.LittleEndian.Uint32(block[12:])
+	if version < oldestVersion || version > Version {
 		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: Version}
 	}
 	m := new(Manifest)
 	if wire.Unmarshal(block[manifestHeaderBytes:length], m) != nil {
 		return nil, errForeignManifest
+	}
+	if version < 4 && m.Hard.Term > 0 { // It did not record its cuts, and may have dropped any frame of an earlier term.
+		m.CutFrom = wire.Mark{Term: m.Hard.Term - 1, End: ^wire.Position(0)}
 	}
 	return m, nil
 }

@@ -131,6 +131,9 @@ func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 }
 
 func (s *Store) restartAt(end wire.Mark, kept wire.Position) {
+	if s.end.Compare(end) > 0 && s.end.Compare(s.manifest.CutFrom) > 0 {
+		s.manifest.CutFrom = s.end
+	}
 	s.end, s.durable, s.ceiling = end, min(s.durable, kept), min(s.ceiling, kept)
 	s.awaited = s.queueManifest(true)
 }

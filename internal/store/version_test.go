@@ -47,3 +47,21 @@ func TestAWholeManifestWithUnknownFieldsIsRefusedAndNotTakenForNone(t *testing.T
 		t.Errorf("got %+v, %v", m, err)
 	}
 }
+
+// 373dcb2 may have stopped just after a leader of term 6 cut off a frame that is in its anchor.
+func TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm(t *testing.T) {
+	old := &Manifest{Floor: wire.Mark{Term: 4, End: 100}}
+	old.Hard.Term = 6
+	block := blockOf(old)
+	binary.LittleEndian.PutUint32(block[12:], 3)
+	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:binary.LittleEndian.Uint32(block[16:])]))
+	m, err := parseManifest(block)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for term, want := range map[wire.Term]bool{5: false, 6: true} {
+		if got := (Anchor{Held: wire.Mark{Term: term, End: 800}}).Accuses(m); got != want {
+			t.Errorf("an anchor of term %d accuses it: %t", term, got)
+		}
+	}
+}
