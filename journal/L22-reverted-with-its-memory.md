@@ -32,6 +32,34 @@ A reverted replica does not read the archive's copy of its anchor.
 
 That costs about five bytes in each of those messages, in protocol 7, and one round trip to a majority before a returning follower is sent frames.
 
-**Still open.** A replica that holds such frames unawares, and is next sent a snapshot, compares no digest, and fills its gap with them: `TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot`.
-That is a reverted leader which restarts before it hears any peer, or a follower whose frames were sent before the leader heard of its silence and came after the pulses. Nor do votes and loans compare digests.
-It is not proved unfixable. Erasing the tail at every snapshot was ruled out, since that may be one of a majority's copies. The fill should take the tail from a peer, and from its own disk only as a last resort, across restarts too.
+## Snapshots, votes and loans
+
+**How it showed.** A replica can hold such frames unawares: a reverted leader that restarts before it hears any peer, or a follower whose frames were sent before the leader heard of its silence.
+Four paths still went by marks alone.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| It was sent a snapshot, filled the gap from its own disk, and kept another frame than its peers. | The frames are in doubt: see below. | `TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot` |
+| A snapshot that ended within its log committed its frames where they lay. | The snapshot's digest is compared, and the replica stops as forked. | `TestASnapshotCommitsNoOtherFrameUnderItsMark` |
+| It borrowed the next frames of the true log. A leader compares only the last digest, so nothing would have shown the one beneath. | A loan carries the digest of the frame that it follows. | `TestALoanExtendsNoLogWithAnotherFrame` |
+| It was elected with the votes of the committed frame's holders, under strict recovery too. | A ballot carries the voter's last digest. If that differs, it is a refusal, and the election cannot end unconfirmed. | `TestAVoteByMarksElectsNoLogWithAnotherFrame` |
+
+**Frames in doubt** (`upkeep/doubt.go`). The manifest records the range from the replica's commit position to the snapshot's end. A frame there that the live log wrote is neither
+confirmed nor served, and the fill takes a peer's or the archive's. It is never erased, since it may be the last copy. It is believed, one frame at a time, once every peer in touch has looked and has no other,
+and the archive has none. That needs every voter's answer or, after five rounds and not under strict recovery, a majority's
+(`TestTheLastCopyOfAFrameIsKeptBeneathASnapshot`, `TestAFrameInDoubtIsNotBelievedAgainstAnother`). The index has digests too, but only of frames with entries, and its blocks may lie in the same gap.
+
+At first the manifest kept one range for all snapshots, and every peer had to answer in the same round. Seed 3023, with many snapshots and one fetch served at a time, then
+took over 20 minutes to fill its gaps. Now each snapshot has its own range, and answers are kept.
+
+Each of these rules was undone in turn, and its test seen to fail.
+
+**Cost.** After a snapshot, the uncommitted tail is fetched again, and the rest of its segment with it. `Ballot`, `Loan` and `Fetched` have new fields, in protocol 7, and the manifest two, in directory 4.
+Under strict recovery, a last copy that is in doubt cannot be read while a voter is down.
+
+## What is left
+
+- Without strict recovery, a wrong frame is believed if a majority has answered and no holder of the committed one is in reach. Those replicas have the same disks and messages
+  as if it were the last copy, which promise 1 obliges them to serve. That is [L13](L13-unwitnessed-rollback.md) (`TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach`).
+- If two logs differ under one mark, and nobody knows either frame to be committed, there may be no leader until the operator chooses (`TestAppendsResumeBesideAFrameUnderAReusedMark`).
+  That breaks promise 5. Before, either log could win, and an acknowledged frame could be lost.

@@ -35,9 +35,7 @@ It is a third sync, and cannot run beside the second. A name that became durable
 | Harrowgate's append p99 | under 12 ms | 15.3 ms |
 | Harrowgate's delivery p99 | under 29 ms | 31.9 ms |
 
-A volume's snapshot takes the name back too, and so is a rollback, which the anchor catches. The anchor is also the only defence while a file system is so full that it refuses a
-rename but still takes writes. To wait for the rename there would block the record that frees the room.
-That is open: with no anchor such a disk comes back as not Lost, without a frame that it acknowledged (`TestABackupIsNoticedThoughNothingCouldBeRenamed`).
+A volume's snapshot takes the name back too, and so is a rollback, which the anchor catches.
 
 Three replicas that `a6f969f` had founded, on ext4, XFS and btrfs, were upgraded and had their power cut six times under appends, three times with full disks. None was accused, and all 2,012 entries were there.
 
@@ -52,3 +50,22 @@ passed for hung, and refused to stand or vote. A disk is now hung only beside on
 
 What was left [has since been fixed](H7-elections-on-very-slow-disks.md).
 By reading, the rule above helps only in part: a peer that has been idle for 0.5 s reports no time for a sync, and so passes for quicker.
+
+## Too full to rename
+
+**How it showed.** A file system can refuse a rename and still take writes. The log went on, since to wait would block the record that frees the room.
+A backup that was then restored with its anchor came back as intact, without a frame that the replica had acknowledged.
+
+**Fix** (`store/generation.go`). Deleting a file needs no room, and no copy takes that back either. So the flush amends the manifest to say that it has no generation file, and deletes
+the file, before anything is acknowledged. Every earlier backup names a file that is gone, and is Lost. Each later flush tries to make a new one.
+
+A backup from within that time cannot be noticed. Only finitely many files can be deleted, and whatever else such a disk can do, a copy undoes. So after enough flushes two of its states differ only in bytes
+that a restore puts back. To call such a disk Lost would stop a cluster whose full replicas restart together. It gets no benefit of the doubt instead: until a leader admits it, however often it
+restarts, it takes part in no unconfirmed election. An election by all is safe whatever two disks hold.
+
+**Tests.** `TestABackupIsNoticedThoughNothingCouldBeRenamed`, `TestABackupFromWhenNothingCouldBeRenamedStaysInDoubtUntilItIsAdmitted` and `TestADiskThatMayBeABackupGetsNoBenefitOfTheDoubt` fail without it.
+The first two also need a vote and a frame to be saved meanwhile. `TestGivingUpTheGenerationFileAccusesNoIntactDisk` and `TestAFileThatWasBeingGivenUpIsNoSignOfACopy` cut the power at every step.
+The simulator does not draw the fault, and no real file system was brought to it.
+
+**Cost.** Two flags in the manifest, in directory 4, and three more syncs in each flush while it lasts. If a majority stops in that state, it resumes only with every voter there, or after `tideline vouch`, even
+if room has been made since. A file system that refuses the deletion too stops its replica.

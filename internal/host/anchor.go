@@ -10,6 +10,7 @@ import (
 
 	"tideline/internal/config"
 	"tideline/internal/host/anchor"
+	"tideline/internal/host/disk"
 	"tideline/internal/replica"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -83,8 +84,12 @@ func InspectAnchor(settings config.Config) (Anchoring, error) {
 }
 
 // Vouch gives a stopped replica's directory an anchor in place of one that is missing, and returns the anchor's path.
+// It also lifts the doubt on a disk that was too full to rename a file.
 func Vouch(settings config.Config) (string, error) {
-	directory, err := openExisting(settings.DataDir)
+	if _, err := os.Stat(settings.DataDir); err != nil {
+		return "", err
+	}
+	directory, err := disk.Open(settings.DataDir, true)
 	if err != nil {
 		return "", err
 	}
@@ -116,6 +121,9 @@ func Vouch(settings config.Config) (string, error) {
 	if restarted.Hard.Standing == wire.Lost || file.Found.Accuses(&restarted) {
 		return "", errors.New("this disk is known to have lost something, so nobody can vouch for it. Start enough intact " +
 			"replicas to rebuild it, or see 'A lost majority' in the runbook")
+	}
+	if err := survey.LiftDoubt(directory); err != nil {
+		return "", err
 	}
 	return file.Name(), file.Save(survey.Manifest.Vouch(file.Found))
 }

@@ -42,6 +42,7 @@ const (
 	DiskDamaged      Name = "recovery.damaged"
 	DiskRolledBack   Name = "recovery.rolled-back"
 	AnchorMissing    Name = "recovery.anchor-missing"
+	DiskUnnamed      Name = "recovery.may-be-a-backup"
 	MembersAwaited   Name = "recovery.awaiting-members"
 	HistoryForked    Name = "recovery.forked"
 	HolderAwaited    Name = "recovery.awaiting-holder"
@@ -84,7 +85,7 @@ const (
 
 // Alarms lists the names that report lost or missing entries, or a configuration that could lose some. A sweep need not reach them.
 func Alarms() []Name {
-	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck}
+	return []Name{HistoryForked, HolderAwaited, FramesForgotten, MembersAwaited, KeysDiffer, FillStuck, DiskUnnamed}
 }
 
 // All lists every other name.

@@ -90,12 +90,17 @@ func (n *Node) hasProvenMajority() bool {
 func (n *Node) lend(to *peer, after wire.Mark) {
 	isCached := after.End >= n.log.base.End && after.End < n.log.Last().End
 	if isCached && n.log.Passes(after) && n.Role() != wire.Leader {
-		n.send(to, &wire.Loan{Frames: n.log.batch(after.End, n.log.Last().End, n.config.MessageBytes)})
+		frames := n.log.batch(after.End, n.log.Last().End, n.config.MessageBytes)
+		n.send(to, &wire.Loan{AfterDigest: n.log.digestEnding(after.End), Frames: frames})
 	}
 }
 
 func (n *Node) takeLoan(from *peer, loan *wire.Loan) {
-	if !n.mayBorrow() || n.now >= n.borrowingEnd(from) {
+	if !n.mayBorrow() || n.now >= n.borrowingEnd(from) || len(loan.Frames) == 0 {
+		return
+	}
+	// Frames that extend another log would hide the difference for good, since a leader compares only the last digest.
+	if _, found := n.findReusedMark(wire.Tip{Mark: loan.Frames[0].After(), Digest: loan.AfterDigest}, loan.Frames); found {
 		return
 	}
 	for _, frame := range loan.Frames {

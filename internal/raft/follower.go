@@ -131,7 +131,7 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 		}
 		return
 	}
-	if reused, found := f.findReusedMark(message); found {
+	if reused, found := f.findReusedMark(wire.Tip{Mark: message.After, Digest: message.AfterDigest}, message.Frames); found {
 		f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit(), Reused: reused})
 		return
 	}
@@ -271,6 +271,9 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 		n.commitByEvidence()
 	}
 	switch commit := n.log.Commit(); {
+	case n.log.hasOtherFrameAt(wire.Tip{Mark: base.Mark, Digest: base.Digest}):
+		n.expelled = &wire.Expel{}
+		return false
 	case n.log.Passes(base.Mark):
 		n.board.Trace(notice.SnapshotNotNeeded)
 	case !base.History.Passes(commit, base.Mark.End) || n.Role() == wire.Leader:

@@ -75,6 +75,11 @@ func (l *Log) commitTip() wire.Tip {
 	return wire.Tip{Mark: l.commit, Digest: l.digestEnding(l.commit.End)}
 }
 
+// lastTip identifies the whole log.
+func (l *Log) lastTip() wire.Tip {
+	return wire.Tip{Mark: l.Last(), Digest: l.digestEnding(l.Last().End)}
+}
+
 // contradicts reports whether the committed part of the log reaches as far as another committed log's tip, and differs
 // from it. Then the two histories have forked.
 func (l *Log) contradicts(tip wire.Tip) bool {
@@ -83,6 +88,9 @@ func (l *Log) contradicts(tip wire.Tip) bool {
 	}
 	return !l.Passes(tip.Mark) || l.differsAt(tip)
 }
+
+// hasOtherFrameAt reports whether the log passes through a tip's mark, and yet has some other frame there. See reverted.go.
+func (l *Log) hasOtherFrameAt(tip wire.Tip) bool { return l.Passes(tip.Mark) && l.differsAt(tip) }
 
 // differsAt reports whether the log, which passes through a tip's mark, has some other frame there.
 func (l *Log) differsAt(tip wire.Tip) bool {

@@ -32,6 +32,8 @@ type Config struct {
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
 	Anchored wire.Mark
+	// MayBeOld says that the disk could not have noticed a backup being copied over it.
+	MayBeOld bool
 	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
 	ProofKey      wire.ProofKey
 	Proof         wire.CommitProof

@@ -17,6 +17,7 @@ type poll struct {
 	earlierBackers []wire.Backer // As the voters tell of them. See runs.go.
 	learners       []wire.NodeID // Those that a mandate by all still waits for.
 	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
+	isContested    bool          // A voter has another frame than the candidate, under the same mark. See reverted.go.
 	startedAt      time.Duration
 	isWon          bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
 	heldAt         time.Duration // When it began to wait for sound voters, or 0.
@@ -36,7 +37,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 	if request.Trial {
 		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
 	}
-	if n.isUselessToBetOn() {
+	if n.isUselessToBetOn() || n.isUnsafeToBetOn() {
 		own.waitedAt = never
 	}
 	p := &poll{
@@ -110,12 +111,17 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 	switch {
 	case p.answered(from):
 	case p.log.Membership().IsVoter(from):
+		granted := ballot.Granted
+		if granted && standing != wire.Lost && p.mayLackFrameOf(ballot.Last) {
+			granted, p.isContested = false, true
+			p.reportContest(from, ballot.Last)
+		}
 		p.votes = append(p.votes, vote{
 			from: from, boot: envelope.FromBoot, standing: standing,
-			granted: ballot.Granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
+			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
 		})
 		p.addBackers(ballot.Backers)
-		if ballot.Granted && standing != wire.Lost {
+		if granted && standing != wire.Lost {
 			p.unheld = intersect(p.unheld, ballot.Lacks)
 		}
 	case ballot.Granted:
@@ -134,7 +140,7 @@ func (p *poll) tally(votes []vote) mandate {
 	}
 	lacksFrames := len(p.unheld) > 0
 	mayReuseTerm := !p.isTrial && !p.leapt
-	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm) {
+	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm || p.isContested) {
 		return noMandate
 	}
 	return won

@@ -124,18 +124,33 @@ func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
 	})
 }
 
-// findReusedMark looks in a message, whose After this log passes, for a frame that is not this log's own of the same term.
-func (n *Node) findReusedMark(message *wire.Replicate) (reused wire.Mark, found bool) {
-	if message.AfterDigest != 0 && n.log.differsAt(wire.Tip{Mark: message.After, Digest: message.AfterDigest}) {
-		return message.After, true
+// findReusedMark looks among some frames, and the one that they follow, for one that is not this log's own of the same term.
+func (n *Node) findReusedMark(after wire.Tip, frames []wire.Frame) (reused wire.Mark, found bool) {
+	if after.Digest != 0 && n.log.hasOtherFrameAt(after) {
+		return after.Mark, true
 	}
-	for _, frame := range message.Frames {
+	for _, frame := range frames {
 		own := n.log.FrameAt(frame.Start())
 		if own != nil && own.Term() == frame.Term() && own.Digest() != frame.Digest() {
 			return frame.Mark(), true
 		}
 	}
 	return wire.Mark{}, false
+}
+
+// mayLackFrameOf reports whether a voter's log ends in another frame than this log has under that mark. The voter granted its
+// vote by the marks alone, and its frame may be the committed one, unless this log's is known to be.
+func (n *Node) mayLackFrameOf(voter wire.Tip) bool {
+	return voter.End > n.log.Commit().End && n.log.hasOtherFrameAt(voter)
+}
+
+func (n *Node) reportContest(voter wire.NodeID, tip wire.Tip) {
+	if n.now < n.nextHolderAlarmAt {
+		return
+	}
+	n.nextHolderAlarmAt = n.now + alarmInterval
+	n.board.Warn(notice.HolderAwaited, "replica %d has another frame than this one at %v, and either may be committed. The leader "+
+		"of that term was reverted with its memory: see 'Two frames under one mark' in the runbook", voter, tip.Mark)
 }
 
 // reusedMarkIn finds, in a follower's answer, a mark of this log where that follower has another frame.

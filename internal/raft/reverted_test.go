@@ -175,20 +175,79 @@ func TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne(t *testing.T) {
 	}
 }
 
-// The same, but the others are so far ahead that it gets a snapshot. No digest is compared then, and the frame would fill its own gap.
-func TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot(t *testing.T) {
-	bug := knownbug.Expect(t, "L22")
+// withReusedMark leaves 1 restarted, with another frame than 2 and 3 have under one mark. They have not heard that theirs is committed.
+func withReusedMark(t *testing.T) *cluster {
 	c := &cluster{t: t}
-	revert := c.snapshot("cluster 3; elect 1; wait 100ms", "1")
-	c.run("propose 1; wait 200ms; kill 1; wait 1s; stand 2; partition 2 3")
+	revert := c.snapshot("cluster 5 strict; elect 1; wait 100ms", "1")
+	c.run("partition 1 2 3; lose Heartbeat Pulse; propose 1; kill 1; lose; partition 2 3 4 5; wait 1s")
 	revert(false)
-	old, leader := c.machine("1"), c.machine("2")
-	old.Conditions.Wall = int64(time.Hour)
+	c.machine("1").Conditions.Wall = int64(time.Hour)
 	c.run("propose 1; start 1")
-	last := leader.log.Last()
-	base := Base{Mark: last, Entries: leader.log.entries(), History: leader.log.history, Membership: leader.log.membership}
-	shared := old.log.SharedWith(base.History, last.End)
-	if old.Join(base, last.Term) && shared >= c.committed[1].End() && len(old.disk.erased) == 0 {
-		bug.Errorf("it keeps its own frame as the committed one")
+	return c
+}
+
+func TestAVoteByMarksElectsNoLogWithAnotherFrame(t *testing.T) {
+	for _, recovery := range []string{"strict", "lenient"} {
+		t.Run(recovery, func(t *testing.T) {
+			c := withReusedMark(t)
+			c.run(recovery + " 1 2 3 4 5; start 1 2 3 4 5; heal; wait 4s; stand 1; wait 1s")
+			if n1 := c.machine("1"); n1.Node == nil || n1.log.Last().End > c.committed[1].End() {
+				t.Errorf("%s\n1 was elected with another frame than the committed one", &c.output)
+			}
+			if !strings.Contains(c.output.String(), string(notice.HolderAwaited)) {
+				t.Errorf("%s\nthe operator is not told", &c.output)
+			}
+		})
+	}
+}
+
+func TestAppendsResumeBesideAFrameUnderAReusedMark(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c := withReusedMark(t)
+	c.run("lenient 1 2 3 4 5; start 1 2 3 4 5; heal; wait 2s; stand 2; wait 1s; stand 3; wait 1s; stand 4; wait 1s")
+	if !slices.ContainsFunc(c.machines, (*machine).Accepting) {
+		bug.Errorf("four intact replicas are connected, and nobody leads")
+	}
+}
+
+func TestALoanExtendsNoLogWithAnotherFrame(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "1")
+	c.run("lose Pulse; propose 1; stall 1; propose 1; kill 1 3; lose; partition 2; start 2")
+	revert(false)
+	c.machine("1").Conditions.Wall = int64(time.Hour)
+	c.run("propose 1; start 1; heal; wait 3s")
+	if frames := c.machine("1").disk.asked.frames; len(frames) > 2 && !slices.Equal(frames[1], c.committed[1]) {
+		t.Errorf("%s\n1 has put a lent frame on top of another than the lender's", &c.output)
+	}
+}
+
+// The frames that the snapshot covers would be committed where they lie.
+func TestASnapshotCommitsNoOtherFrameUnderItsMark(t *testing.T) {
+	c := withReusedMark(t)
+	old, holder := c.machine("1"), c.machine("2").log
+	tip := holder.lastTip()
+	old.Join(Base{Mark: tip.Mark, Digest: tip.Digest, History: holder.history, Membership: holder.membership}, tip.Term)
+	if old.Expelled() == nil {
+		t.Error("it takes its own frame for the snapshot's last")
+	}
+}
+
+// 1 and 2 commit a frame. 2 comes back from a backup that nothing could notice, and knows that much.
+func TestADiskThatMayBeABackupGetsNoBenefitOfTheDoubt(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; wait 100ms; partition 1 2; image 2; propose 1; kill 1; rollback 2; start 3")
+	c.machine("2").config.MayBeOld = true
+	c.run("heal; wait 4s; stand 2; wait 2s; stand 3; wait 2s")
+	if c.machine("2").Accepting() || c.machine("3").Accepting() {
+		t.Fatalf("%s\nthey resumed without a committed frame", &c.output)
+	}
+	c.run("start 1 3")
+	for _, m := range c.machines {
+		m.config.MayBeOld = true
+	}
+	c.run("wait 2s; stand 1; wait 2s")
+	if !slices.ContainsFunc(c.machines, (*machine).Accepting) {
+		t.Errorf("%s\nevery voter is there, and nobody leads", &c.output)
 	}
 }

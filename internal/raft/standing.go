@@ -113,7 +113,7 @@ const never = time.Duration(math.MaxInt64 / 2)
 
 // waitEnd is when this replica gives up on hearing of a better log than the candidate's.
 func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
-	if n.config.StrictRecovery || n.isUselessToBetOn() {
+	if n.config.StrictRecovery || n.isUselessToBetOn() || n.isUnsafeToBetOn() {
 		return never
 	}
 	graceEnd := n.quorateSince + n.timers.Grace
@@ -128,6 +128,9 @@ func (n *Node) waitEnd(candidate wire.NodeID, log *wire.Outline) time.Duration {
 func (n *Node) isUselessToBetOn() bool {
 	return n.hard.Standing == wire.Unproven && n.Conditions.DiskFull && !n.storage.HasRoom(n.log.Last().End)
 }
+
+// isUnsafeToBetOn reports whether this replica gets no benefit of the doubt. It still counts in an election by all.
+func (n *Node) isUnsafeToBetOn() bool { return n.hard.Standing == wire.Unproven && n.config.MayBeOld }
 
 // betterLogWaitEnd is until when a replica with a better log, which has been heard lately, has its turn to stand. It is 0 if
 // there is none. All such share one wait in a stall, from when they could first win. One that comes late has a shorter wait

@@ -37,6 +37,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 		ballot.Backers = n.backers
+		ballot.Last = n.log.lastTip()
 		n.noteBackers(request)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
@@ -59,6 +60,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 		ballot.Backers = n.backers
+		ballot.Last = n.log.lastTip()
 	}
 
 	waitLeft := max(waitEnd-n.now, 0)

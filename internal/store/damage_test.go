@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/notice"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -167,7 +166,7 @@ func checkFill(t *testing.T, unreadable bool) {
 	}
 	r.must(store.Fill(r.disk, r.store.Manifest().Key, frames, segmentBytes))
 	r.disk.LoseUnsynced()
-	if reached, err := store.Confirm(r.disk, r.lacking(whole), whole, segmentBytes); reached != whole.To || err != nil {
+	if reached, _, err := store.Confirm(r.disk, r.lacking(whole), whole, segmentBytes); reached != whole.To || err != nil {
 		t.Errorf("after the repair the segment holds to %v: %v", reached, err)
 	}
 }
@@ -187,7 +186,7 @@ func TestAForgeryInAGapIsNotTheLogs(t *testing.T) {
 	if frames, err := store.OnDisk(r.disk).Frames(historyOf(r.log), gap, segmentBytes); len(frames) != 1 {
 		t.Fatalf("the forgery is not good enough to test anything: %v", err)
 	}
-	if reached, err := store.Confirm(r.disk, r.lacking(gap), gap, segmentBytes); reached != gap.From || err != nil {
+	if reached, _, err := store.Confirm(r.disk, r.lacking(gap), gap, segmentBytes); reached != gap.From || err != nil {
 		t.Errorf("the gap was taken to be filled to %v: %v", reached, err)
 	}
 }
@@ -198,7 +197,7 @@ func TestFillSealsAgainWhatAnotherKeySealed(t *testing.T) {
 	whole := store.WholeSegment(0)
 	holdings := store.Holdings{History: historyOf(r.log), Key: r.store.Manifest().Key + 1, Missing: store.Ranges{whole}}
 	r.must(store.Fill(r.disk, holdings.Key, r.log[:3], segmentBytes))
-	if reached, err := store.Confirm(r.disk, holdings, whole, segmentBytes); reached != whole.To || err != nil {
+	if reached, _, err := store.Confirm(r.disk, holdings, whole, segmentBytes); reached != whole.To || err != nil {
 		t.Errorf("the segment holds to %v: %v", reached, err)
 	}
 }
@@ -292,36 +291,6 @@ func TestABackupFromJustBeforeAPowerCutIsNoticed(t *testing.T) {
 	}
 }
 
-// tooFullToRename still takes writes to the blocks that its files have.
-type tooFullToRename struct{ store.Disk }
-
-func (tooFullToRename) Rename(string, string) error { return store.ErrNoSpace }
-
-// The rig has no anchor, which is as if that were restored too.
-func TestABackupIsNoticedThoughNothingCouldBeRenamed(t *testing.T) {
-	bug := knownbug.Expect(t, "L6")
-	r := newRig(t, 1)
-	r.enterTerm()
-	r.append(1)
-	r.drain()
-	backup := r.disk.Image()
-	r.append(1)
-	for range 10 {
-		r.now += time.Second
-		r.store.Advance(r.now)
-		for _, job := range r.jobs.Take() {
-			job.Run(store.Devices{Disk: tooFullToRename{r.disk}})
-			job.Finish()
-			r.notePromises()
-		}
-	}
-	r.disk.LoseUnsynced()
-	r.disk.CopyOver(backup, false)
-	if m := r.open().Manifest; m.Hard.Standing != wire.Lost && m.Floor.End < lastOf(r.promised).End {
-		bug.Errorf("the disk came back %v without a frame that it had acknowledged", m.Hard.Standing)
-	}
-}
-
 // makeOld leaves the directory as an older version would: with no generation file, and a manifest that names none.
 func makeOld(r *rig) {
 	r.must(store.ForgetGenerationFile(r.disk))
@@ -395,7 +364,7 @@ func TestErasedFramesFillNoGap(t *testing.T) {
 		gap := store.Range{From: frame.Start(), To: frame.End()}
 		holdings := r.lacking(gap)
 		holdings.History = history
-		if reached, err := store.Confirm(r.disk, holdings, gap, segmentBytes); reached != gap.From || err != nil {
+		if reached, _, err := store.Confirm(r.disk, holdings, gap, segmentBytes); reached != gap.From || err != nil {
 			t.Errorf("the gap was taken to be filled to %v: %v", reached, err)
 		}
 	}

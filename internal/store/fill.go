@@ -42,14 +42,15 @@ func Fill(disk Disk, key Key, frames []wire.Frame, segmentBytes int) error {
 	return disk.Sync(name)
 }
 
-// Confirm checks how much of the start of a range the disk already holds, and makes that much durable.
-func Confirm(disk Disk, holdings Holdings, within Range, maxBytes int) (wire.Position, error) {
+// Confirm checks how much of the start of a range the disk already holds, and makes that much durable. If a frame that
+// is in doubt comes next, it says which.
+func Confirm(disk Disk, holdings Holdings, within Range, maxBytes int) (reached wire.Position, doubted wire.Tip, err error) {
 	if err := SyncIfPresent(disk, SegmentName(within.From.Segment())); err != nil {
-		return within.From, err
+		return within.From, doubted, err
 	}
-	frames, _ := holdings.Frames(disk, within, maxBytes) // Trouble just means that the disk holds no more.
+	frames, doubted, _ := holdings.Frames(disk, within, maxBytes) // Trouble just means that the disk holds no more.
 	if len(frames) == 0 {
-		return within.From, nil
+		return within.From, doubted, nil
 	}
-	return frames[len(frames)-1].End(), disk.SyncDirectory()
+	return frames[len(frames)-1].End(), doubted, disk.SyncDirectory()
 }

@@ -12,7 +12,7 @@ type flush struct {
 	salt         uint64
 	key          Key
 	generation   uint64 // Of the manifest on disk.
-	named        generationFile
+	named        naming
 	prepared     segments
 	segmentBytes int
 	written      *Manifest // The last that this flush has written.
@@ -46,21 +46,31 @@ func (f *flush) anchor(devices Devices) (wait func() error) {
 
 // saveName gives the generation file the name of the manifest on disk, durably.
 func (f *flush) saveName(disk Disk) error {
-	named, err := f.named.advance(disk, f.generation)
-	if err != nil || named == f.named {
+	if f.written == nil {
+		return nil
+	}
+	return f.named.follow(disk, f.written)
+}
+
+// writeManifest takes a copy, since only the flush knows which generation file there is.
+func (f *flush) writeManifest(disk Disk, m Manifest) error {
+	if err := f.named.ensureFile(disk); err != nil {
 		return err
 	}
-	f.named = named
-	return disk.SyncDirectory()
+	f.named.recordIn(&m)
+	if err := m.write(disk); err != nil {
+		return err
+	}
+	f.generation, f.written = m.Generation, &m
+	return nil
 }
 
 func (f *flush) writeAll(devices Devices) (done int, err error) {
 	for done < len(f.operations) {
 		if m := f.operations[done].manifest; m != nil {
-			if err := m.write(devices.Disk); err != nil {
+			if err := f.writeManifest(devices.Disk, *m); err != nil {
 				return done, err
 			}
-			f.generation, f.written = m.Generation, m
 			done++
 			continue
 		}

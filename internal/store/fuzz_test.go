@@ -44,7 +44,9 @@ func largestManifest() *Manifest {
 		m.Sightings = append(m.Sightings, wire.Sighting{Node: math.MaxUint32, Reached: mark})
 	}
 	m.JoinedAt = most
+	m.Key, m.AnchorID, m.GenerationFile, m.Hard.Held = most, most, most, mark
 	m.CutFrom = mark
+	m.Doubted, m.SureTo = m.Missing[:MaxDoubted], most
 	m.KeyGeneration = math.MaxUint32
 	m.Skipped = m.Missing[:MaxSkipped]
 	m.Evidence = wire.Outline{Last: mark, Commit: mark}

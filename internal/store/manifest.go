@@ -48,6 +48,10 @@ type Manifest struct {
 	Key        Key    // Unlike the salt, it never changes.
 	// GenerationFile is the identity of the file that is named for the generation, or 0. See generation.go.
 	GenerationFile uint64
+	// Unnamed says that there was no room for that file, or for its new name. So a backup of this manifest would go unnoticed.
+	Unnamed bool
+	// MayBeOld says that the replica has started from such a manifest, and has not been admitted since.
+	MayBeOld bool
 
 	AnchorID uint64 // Of the anchor that follows this disk, or 0 if none has yet.
 
@@ -71,6 +75,20 @@ type Manifest struct {
 	First      wire.Segment  // The segments before this are dropped.
 	Missing    Ranges
 	Skipped    Ranges // What snapshots have skipped, of that.
+	// Doubted is, for each snapshot that replaced the log, the part beneath it that this disk did not know to be committed. A leader
+	// that was reverted with its memory seals two frames under one mark, so a term does not prove a frame there.
+	Doubted Ranges
+	// SureTo is how far the disk's frames were known to be committed before damage cut its log short.
+	SureTo wire.Position
+}
+
+// noteDamage keeps what the commit position says of the frames that lie behind the damage.
+func (m *Manifest) noteDamage() {
+	sure := m.Commit
+	if len(m.Doubted) > 0 {
+		sure = min(sure, m.Doubted[0].From)
+	}
+	m.SureTo = max(m.SureTo, sure)
 }
 
 // EnterKeyGeneration forgets the evidence of any other generation, which may have been forged with its key.
@@ -98,8 +116,9 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
 	// Version 2 ends here.
+	hasNewest := m.CutFrom != wire.Mark{} || len(m.Doubted) > 0 || m.SureTo != 0 || m.Unnamed || m.MayBeOld
 	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || m.KeyGeneration != 0 || m.Proof != "" || m.AnchorID != 0 ||
-		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{} || m.CutFrom != wire.Mark{}
+		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{} || hasNewest
 	if c.Decoding() {
 		hasMore = len(c.Rest()) > 0
 	}
@@ -115,28 +134,51 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		m.Hard.Held.Fields(c)
 	}
 	// Version 3 ends here.
-	wasCut := m.CutFrom != wire.Mark{}
 	if c.Decoding() {
-		wasCut = len(c.Rest()) > 0
+		hasNewest = len(c.Rest()) > 0
 	}
-	if wasCut {
+	if hasNewest {
+		wire.List(c, (*[]Range)(&m.Doubted))
+		wire.Uint(c, &m.SureTo)
+		c.Bool(&m.Unnamed)
+		c.Bool(&m.MayBeOld)
 		m.CutFrom.Fields(c)
 	}
 }
 
-func (m *Manifest) write(disk Disk) error {
+func (m *Manifest) block() []byte {
 	block := wire.Marshal(make([]byte, manifestHeaderBytes, wire.BlockBytes), m)
 	assert.That(len(block) <= wire.BlockBytes, "the manifest fits in a block")
 	copy(block, manifestMagic)
 	binary.LittleEndian.PutUint32(block[12:], Version)
 	binary.LittleEndian.PutUint32(block[16:], uint32(len(block)))
 	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:]))
+	return block[:wire.BlockBytes]
+}
+
+func (m *Manifest) write(disk Disk) error {
+	block := m.block()
 	for at := int64(m.Generation % 2); at < manifestBlocks; at += 2 {
-		if err := disk.Write(manifestName, at*wire.BlockBytes, block[:wire.BlockBytes]); err != nil {
+		if err := disk.Write(manifestName, at*wire.BlockBytes, block); err != nil {
 			return err
 		}
 	}
 	return disk.Sync(manifestName)
+}
+
+// amend rewrites the generation that is on disk. It syncs one copy at a time, so that a power loss leaves the other whole.
+func (m *Manifest) amend(disk Disk) error {
+	block := m.block()
+	first := int64(m.Generation & 1)
+	for _, at := range []int64{first, first + 2} {
+		if err := disk.Write(manifestName, at*wire.BlockBytes, block); err != nil {
+			return err
+		}
+		if err := disk.Sync(manifestName); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // create writes the first manifest that a file holds, or the first since the file was copied.

@@ -12,6 +12,9 @@ const MaxRanges = 64
 // MaxSkipped does too. Beyond it the oldest gaps are forgotten, since joining them could make an intact majority wait.
 const MaxSkipped = 8
 
+// MaxDoubted does too. Beyond it the last ranges are joined, which only has more frames checked with the peers.
+const MaxDoubted = 8
+
 // Range is the frames from one frame boundary to another.
 type Range struct{ From, To wire.Position }
 

@@ -28,8 +28,8 @@ type Recovered struct {
 	Unreadable error
 	Former     Checkpoint
 
-	newAnchorID    uint64 // Not 0 if the anchor that the manifest names is missing, or another accuses the disk.
-	generationFile generationFile
+	newAnchorID uint64 // Not 0 if the anchor that the manifest names is missing, or another accuses the disk.
+	named       naming
 }
 
 // Recover finds out what a directory holds and how far it can be trusted, and saves that verdict before anything else
@@ -60,8 +60,8 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		if err != nil {
 			return nil, err
 		}
-		file, err := m.saveWithGenerationFile(disk, stale, m.create)
-		return &Recovered{Manifest: m, generationFile: file}, err
+		named, err := m.saveWithGenerationFile(disk, stale, m.create)
+		return &Recovered{Manifest: m, named: named}, err
 	}
 
 	m := survey.Manifest
@@ -70,6 +70,10 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 			"cluster %v. %s", m.Node, m.Cluster, owner.Node, owner.Cluster, adviceFor(owner, m.Cluster))
 	}
 	m.Generation++
+	m.MayBeOld = m.MayBeOld || m.Unnamed
+	if survey.Damage != nil {
+		m.noteDamage()
+	}
 	m.Salt, m.Key = cmp.Or(m.Salt, salt), cmp.Or(m.Key, Key(salt)) // A directory is founded without them.
 	m.Floor, m.Cut, m.Commit, m.Hard = survey.Last, m.Generation, survey.Commit, survey.hardState()
 	m.Missing = m.Missing.Without(Range{m.Commit, ^wire.Position(0)})
@@ -87,7 +91,7 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		m.Hard.Standing, m.Salt = wire.Lost, salt
 		return &Recovered{
 			Manifest: m, State: survey.State, Frames: survey.Frames, Unreadable: survey.Damage, Former: survey.checkpoint,
-			Segments: survey.segments, generationFile: survey.generationFiles.own,
+			Segments: survey.segments, named: survey.generationFiles.naming(&m),
 		}, nil
 	case survey.Damage != nil:
 		board.Warn(notice.DiskDamaged, "%v; this replica will not vote or answer readers until it is repaired", survey.Damage)
@@ -96,10 +100,14 @@ func Recover(disk Disk, owner Owner, salt uint64, board *notice.Board) (*Recover
 		if survey.Torn {
 			board.Info(notice.TornTailCut, "cut off an unsynced tail after %v", survey.Last)
 		}
+		if m.MayBeOld {
+			board.Warn(notice.DiskUnnamed, "this disk was too full to rename a file, so it cannot be told from a backup of "+
+				"that time; it counts only once a leader admits it, or every voter is heard. See 'A full disk' in the runbook")
+		}
 		save = m.write
 	}
-	file, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
-	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, generationFile: file}, err
+	named, err := m.saveWithGenerationFile(disk, survey.generationFiles, save)
+	return &Recovered{Manifest: m, State: survey.State, Frames: survey.Frames, Segments: survey.segments, named: named}, err
 }
 
 // adviceFor is what to do about a directory that is not the owner's. After a disaster it may have the only copy of the log.
@@ -118,7 +126,7 @@ func (s *Survey) hardState() raft.HardState {
 		return m.Hard.Restarted(s.Last)
 	}
 	// Only a generation file shows that the manifest is the latest, and that its floor is above all that was acknowledged.
-	isLatest := !s.Copied && s.generationFiles.own != 0 && !errors.Is(s.Damage, ErrUnreadable)
+	isLatest := !s.Copied && s.generationFiles.own != 0 && !m.MayBeOld && !errors.Is(s.Damage, ErrUnreadable)
 	hadForgotten := m.Hard.Standing == wire.Lost && m.Hard.Held == wire.Mark{}
 	if !isLatest || hadForgotten || s.Last.End >= m.Floor.End {
 		hard := m.Hard.Restarted(s.Last)

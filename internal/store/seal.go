@@ -32,11 +32,29 @@ type Holdings struct {
 	History wire.History
 	Key     Key
 	Missing Ranges
+	Doubted Ranges // See Manifest.Doubted.
 }
 
-// Frames is Medium.Frames for the disk. In a range that is listed as missing, a frame must also bear the seal.
-func (h Holdings) Frames(disk Disk, within Range, maxBytes int) ([]wire.Frame, error) {
-	return OnDisk(disk).collect(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
-		return h.History.Holds(frame) && (!h.Missing.Overlaps(Range{frame.Start(), frame.End()}) || h.Key.sealed(slot, frame))
+// Frames is Medium.Frames for the disk. In a range that is listed as missing, a frame must also bear the seal. It stops
+// at a frame that is in doubt as it does at damage, and says which that is.
+func (h Holdings) Frames(disk Disk, within Range, maxBytes int) (frames []wire.Frame, doubted wire.Tip, err error) {
+	frames, err = OnDisk(disk).collect(within, maxBytes, func(frame wire.Frame, slot []byte) bool {
+		place := Range{frame.Start(), frame.End()}
+		switch {
+		case !h.History.Holds(frame):
+			return false
+		case !h.Missing.Overlaps(place):
+			return true
+		case !h.Key.sealed(slot, frame):
+			return false
+		case h.Doubted.Overlaps(place) && !wasFilledIn(slot):
+			doubted = frame.Tip()
+			return false
+		}
+		return true
 	})
+	return frames, doubted, err
 }
+
+// wasFilledIn reports whether a slot has no stamp. Only committed frames are written so.
+func wasFilledIn(slot []byte) bool { return binary.LittleEndian.Uint64(slot) == 0 }

@@ -61,7 +61,7 @@ type Store struct {
 	space
 	provisional
 	reuse reuse
-	named generationFile
+	named naming
 }
 
 // operation is a frame to append, a manifest to write, or frames to set aside or to erase.
@@ -77,7 +77,7 @@ func New(recovered *Recovered, limits Limits, jobs *Jobs, board *notice.Board) *
 	m := recovered.Manifest
 	s := &Store{limits: limits, jobs: jobs, board: board, manifest: m, saved: m, latest: &m, end: m.Floor, durable: m.Floor.End}
 	s.newAnchorID = recovered.newAnchorID
-	s.named = recovered.generationFile
+	s.named = recovered.named
 	if s.doubt = recovered.Unreadable; s.Provisional() {
 		s.saved.Generation, s.saved.Checkpoint, s.queue = m.Generation-1, recovered.Former, []operation{{manifest: &m}}
 	}
@@ -91,6 +91,7 @@ func (s *Store) SaveState(hard raft.HardState) {
 		hard.Standing = s.saveWithoutAnchor(hard.Standing)
 	}
 	s.manifest.Hard = hard
+	s.manifest.MayBeOld = s.manifest.MayBeOld && hard.Standing != wire.Proven
 	s.awaited = s.queueManifest(false)
 }
 
@@ -119,9 +120,12 @@ func (s *Store) Erase(frames []wire.Frame) {
 }
 
 // Join queues the switch to a checkpoint that lies beyond the log. What follows the log's committed part is then missing,
-// though up to shared it is on the disk, and has only to be verified.
+// though up to shared it seems to be on the disk.
 func (s *Store) Join(checkpoint Checkpoint, committed, shared wire.Position) {
 	m := &s.manifest
+	if !s.limits.NeverAcknowledges { // A relay is sent only committed frames.
+		m.Doubted = m.Doubted.With(Range{max(committed, m.SureTo), checkpoint.Mark.End}).bounded(MaxDoubted)
+	}
 	m.Skipped = m.Skipped.With(Range{min(shared, s.durable), checkpoint.Mark.End})
 	m.Skipped = m.Skipped[max(0, len(m.Skipped)-MaxSkipped):]
 	m.Checkpoint, m.Commit = checkpoint, checkpoint.Mark.End
@@ -150,6 +154,13 @@ func (s *Store) SetMissing(missing Ranges) {
 	s.manifest.Missing = missing.Without(Range{To: s.manifest.First.Start()}).bounded(s.limits.MissingRanges)
 	isFilled := func(skipped Range) bool { return !s.manifest.Missing.Overlaps(skipped) }
 	s.manifest.Skipped = slices.DeleteFunc(slices.Clone(s.manifest.Skipped), isFilled)
+	s.manifest.Doubted = slices.DeleteFunc(slices.Clone(s.manifest.Doubted), isFilled)
+}
+
+// NoteFilled takes a range that now holds the committed frames off those that are missing or in doubt.
+func (s *Store) NoteFilled(filled Range) {
+	s.manifest.Doubted = s.manifest.Doubted.Without(filled).bounded(MaxDoubted)
+	s.SetMissing(s.manifest.Missing.Without(filled))
 }
 
 // SaveProof queues a relay's proof, ahead of any later frame. It uses a manifest that is waiting already if there is one,

@@ -58,7 +58,7 @@ func TakeSurvey(disk Disk) (*Survey, error) {
 	}
 	s.segments = segmentsAmong(names)
 	s.generationFiles, err = generationFilesAmong(names, disk, m.GenerationFile)
-	s.Copied = identity != m.Identity || s.generationFiles.showCopy(generation)
+	s.Copied = identity != m.Identity || s.generationFiles.showCopy(m, generation)
 	return s, err
 }
 

@@ -53,7 +53,7 @@ func TestFramesThatConfirmFindsAreDurable(t *testing.T) {
 	frames := r.seal(1, 1)
 	r.must(store.Fill(neverSyncs{r.disk}, 5, frames, segmentBytes))
 	holdings := store.Holdings{History: historyOf(r.log), Key: 5}
-	reached, err := store.Confirm(r.disk, holdings, store.Range{To: lastOf(frames).End}, segmentBytes)
+	reached, _, err := store.Confirm(r.disk, holdings, store.Range{To: lastOf(frames).End}, segmentBytes)
 	if err != nil || reached != lastOf(frames).End {
 		t.Fatalf("it confirmed up to %v: %v", reached, err)
 	}

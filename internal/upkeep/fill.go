@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -50,12 +51,17 @@ type filler struct {
 	askedAt   time.Duration
 	resumeAt  time.Duration
 	archive   *store.ArchiveReader // Set while a job reads the archive.
+	doubt     doubt
 }
 
 // source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.
 type source = wire.NodeID
 
-const archiveSource source = 0
+const (
+	archiveSource source = 0
+	// lastResort stands for a frame on the replica's own disk that is in doubt. See doubt.go.
+	lastResort source = math.MaxUint32
+)
 
 // reportDamage lists the rest of a segment as missing, from a frame boundary on.
 func (u *Upkeep) reportDamage(from wire.Position) {
@@ -164,7 +170,9 @@ func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
 }
 
 func (u *Upkeep) nextSource(w *filler) {
-	if w.sources[0] == u.config.Node && len(w.sources) > 1 {
+	if w.sources[0] == u.config.Node && w.doubt.exists() {
+		w.sources = append(w.sources, lastResort)
+	} else if w.sources[0] == u.config.Node && len(w.sources) > 1 {
 		u.examineRest(w)
 	}
 	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
@@ -183,9 +191,12 @@ func (u *Upkeep) step(w *filler) {
 	switch from := w.sources[0]; {
 	case from == u.config.Node:
 		holdings := u.holdings()
-		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (wire.Position, error) {
-			return store.Confirm(devices.Disk, holdings, rest, stepBytes)
+		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
+			result.reached, result.doubted, err = store.Confirm(devices.Disk, holdings, rest, stepBytes)
+			return result, err
 		})
+	case from == lastResort:
+		u.takeDoubted(w)
 	case u.filling.allowance <= 0:
 	case from == archiveSource:
 		u.filling.allowance -= int64(stepBytes)
@@ -220,6 +231,7 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 		u.filling.allowance -= int64(frames[i].SlotBytes())
 	}
 	if len(frames) == 0 {
+		w.doubt.hear(from, fetched)
 		u.nextSource(w)
 		return
 	}
@@ -231,19 +243,25 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
 	assert.That(w.rest.To <= u.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
 	from, key, fileBytes := w.rest.From, u.Store.Manifest().Key, u.config.FileBytes
-	u.startFilling(w, origin, func(devices store.Devices) (wire.Position, error) {
+	u.startFilling(w, origin, func(devices store.Devices) (filled, error) {
 		frames := get(devices)
 		if len(frames) == 0 {
-			return from, nil
+			return filled{reached: from}, nil
 		}
-		return frames[len(frames)-1].End(), store.Fill(devices.Disk, key, frames, fileBytes)
+		return filled{reached: frames[len(frames)-1].End()}, store.Fill(devices.Disk, key, frames, fileBytes)
 	})
 }
 
-// startFilling runs a job that returns how far the filler's range is now durable.
-func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (wire.Position, error)) {
+// filled is the outcome of one step.
+type filled struct {
+	reached wire.Position // The filler's range is now durable up to here.
+	doubted wire.Tip      // The frame that the disk has there, if the step looked and it is in doubt.
+}
+
+func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (filled, error)) {
 	w.busy = true
-	store.Start(u.Jobs, store.JobFill, run, func(reached wire.Position, err error) {
+	store.Start(u.Jobs, store.JobFill, run, func(result filled, err error) {
+		reached, from := result.reached, w.sources[0]
 		w.busy = false
 		if w.archive != nil {
 			u.keepHashObjects(w.archive.Fetched)
@@ -253,34 +271,47 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 		case !u.Store.Check(err):
 			w.resumeAt = u.now + u.config.Retry
 		case reached == w.rest.From:
+			if from == u.config.Node {
+				w.doubt.turnTo(result.doubted)
+			}
 			u.nextSource(w)
 		default:
 			u.Board.Trace(origin)
-			u.Store.SetMissing(u.missing().Without(store.Range{From: w.rest.From, To: reached}))
+			u.Store.NoteFilled(store.Range{From: w.rest.From, To: reached})
 			w.rest.From, w.stuck = reached, false
 			w.failures, w.unfoundTo = 0, 0
+			w.doubt.turnTo(wire.Tip{})
+			if from == lastResort {
+				w.sources = nil // A peer may have the next frame.
+			}
 		}
 	})
 }
 
-// serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing.
+// serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing, unless it is in doubt.
 func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
 	busy := u.filling.serving >= u.config.ServedFetches || to.IsRelay() && 2*u.filling.serving >= u.config.ServedFetches
-	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First || busy {
+	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First {
+		u.Node.Send(to, &wire.Fetched{From: fetch.From, Searched: true, Doubted: u.unsettledAt(fetch.From)})
+		return
+	}
+	if busy {
 		u.Node.Send(to, &wire.Fetched{From: fetch.From})
 		return
 	}
 	u.filling.serving++
 	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
-	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) ([]wire.Frame, error) {
-		return holdings.Frames(devices.Disk, wanted, maxBytes)
-	}, func(frames []wire.Frame, err error) {
+	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) (answer *wire.Fetched, err error) {
+		answer = &wire.Fetched{From: fetch.From, Searched: true}
+		answer.Frames, answer.Doubted, err = holdings.Frames(devices.Disk, wanted, maxBytes)
+		return answer, err
+	}, func(answer *wire.Fetched, err error) {
 		u.filling.serving--
-		u.Node.Send(to, &wire.Fetched{From: fetch.From, Frames: frames})
+		u.Node.Send(to, answer)
 		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
 		// scrub finds real damage soon enough.
-		at := endOf(frames, wanted.From)
+		at := endOf(answer.Frames, wanted.From)
 		if errors.Is(err, store.ErrDamaged) && !to.IsRelay() {
 			u.reportDamageUnlessGap(at, holdings.Missing)
 		}
@@ -288,7 +319,8 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 }
 
 func (u *Upkeep) holdings() store.Holdings {
-	return store.Holdings{History: u.State.History, Key: u.Store.Manifest().Key, Missing: u.lacking()}
+	m := u.Store.Manifest()
+	return store.Holdings{History: u.State.History, Key: m.Key, Missing: u.lacking(), Doubted: m.Doubted}
 }
 
 func endOf(frames []wire.Frame, start wire.Position) wire.Position {

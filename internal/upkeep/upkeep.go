@@ -32,6 +32,8 @@ type Config struct {
 	HasArchive  bool
 	RetainBytes int64
 	DeleteOld   bool
+	// StrictRecovery waits for every voter's word on a frame that is in doubt. See doubt.go.
+	StrictRecovery bool
 
 	SegmentBytes    int
 	FileBytes       int // What a segment's file is allocated at.

@@ -123,6 +123,8 @@ type Ballot struct {
 	// In an election by all, its grant is then a vote and not an abstention.
 	Remembers bool
 	Backers   []Backer // Of the elections that the voter has taken part in, and has no frame from.
+	// Last is, if it is granted, the end of the voter's log. Only the candidate can tell whether it has another frame there.
+	Last Tip
 }
 
 // Backer is a run that was not Proven, and may count in a term because it helped to elect the leader.
@@ -271,6 +273,7 @@ func (b *Ballot) Fields(c *Codec) {
 	List(c, &b.Lacks)
 	c.Bool(&b.Remembers)
 	List(c, &b.Backers)
+	b.Last.Fields(c)
 }
 
 func (b *Backer) Fields(c *Codec) {

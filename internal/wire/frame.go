@@ -165,6 +165,9 @@ func (f Frame) After() Mark { return Mark{Term: Term(f.number(framePreviousTermA
 // Mark is the log that ends with the frame.
 func (f Frame) Mark() Mark { return Mark{Term: f.Term(), End: f.End()} }
 
+// Tip is the frame's mark and its digest.
+func (f Frame) Tip() Tip { return Tip{Mark: f.Mark(), Digest: f.Digest()} }
+
 // Commit is a position at or before Start that was committed when the frame was sealed.
 func (f Frame) Commit() Position { return Position(f.number(frameCommitAt)) }
 

@@ -4,7 +4,10 @@ package wire
 type Borrow struct{ After Mark }
 
 // Loan answers a Borrow. Its frames may or may not be committed.
-type Loan struct{ Frames []Frame }
+type Loan struct {
+	AfterDigest uint32 // Of the frame before the first, or 0 if that is not known.
+	Frames      []Frame
+}
 
 const tagBorrow, tagLoan = 50, 51
 
@@ -12,4 +15,8 @@ func (*Borrow) bodyTag() uint8 { return tagBorrow }
 func (*Loan) bodyTag() uint8   { return tagLoan }
 
 func (b *Borrow) Fields(c *Codec) { b.After.Fields(c) }
-func (l *Loan) Fields(c *Codec)   { Each(c, &l.Frames, codeFrame) }
+
+func (l *Loan) Fields(c *Codec) {
+	Uint(c, &l.AfterDigest)
+	Each(c, &l.Frames, codeFrame)
+}

@@ -27,6 +27,10 @@ type Fetch struct {
 type Fetched struct {
 	From   Position
 	Frames []Frame
+	// Searched says, in an answer with no frames, that the sender has looked, and was not just too busy.
+	Searched bool
+	// Doubted is then the frame that it has there and does not know to be committed, if any.
+	Doubted Tip
 }
 
 // ArchiveOrder asks a replica to copy a sealed segment to the archive and verify the copy.
@@ -61,6 +65,8 @@ func (f *Fetch) Fields(c *Codec) {
 func (f *Fetched) Fields(c *Codec) {
 	Uint(c, &f.From)
 	Each(c, &f.Frames, codeFrame)
+	c.Bool(&f.Searched)
+	f.Doubted.Fields(c)
 }
 
 func (o *ArchiveOrder) Fields(c *Codec) { Uint(c, &o.Segment) }

@@ -1,0 +1,88 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+
+	"tideline/internal/notice"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A snapshot leaves on the disk whatever frames the replica did not know to be committed. Their terms are all that the snapshot
+// can confirm, and a leader that was reverted with its memory seals two frames under one mark. So such a frame is in doubt. It is
+// served to nobody, and the fill takes a peer's or the archive's in its place.
+//
+// It may also be the last copy of the committed frame. So it is never erased, and is believed once the others have looked and
+// have neither a sure copy nor a different one. A majority of intact disks has the committed frame, which must then be this.
+
+// doubt is a filler's inquiry into the frame that its own disk has at the start of its range.
+type doubt struct {
+	frame       wire.Tip      // Zero if there is none.
+	agreed      []wire.NodeID // The peers that have looked, and had no other frame to offer.
+	isContested bool          // Some peer has had another frame of that term there.
+	rounds      int           // How often it has come to the last resort, for any frame of the range.
+}
+
+func (d *doubt) exists() bool { return d.frame != wire.Tip{} }
+
+// turnTo keeps the answers so far if it is the same frame, since the peers may never all be free in one round.
+func (d *doubt) turnTo(frame wire.Tip) {
+	if frame != d.frame {
+		*d = doubt{frame: frame, rounds: d.rounds}
+	}
+}
+
+// hear takes an answer that had no frame to fill in.
+func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
+	switch other := fetched.Doubted; {
+	case !d.exists() || !fetched.Searched:
+	case other.Term == d.frame.Term && other != d.frame:
+		d.isContested = true
+	case !slices.Contains(d.agreed, from):
+		d.agreed = append(d.agreed, from)
+	}
+}
+
+// mayBelieve reports whether the others have had their say. Without every voter's, it rests on the majority that is there.
+func (u *Upkeep) mayBelieve(d *doubt) bool {
+	isUnheard := func(id wire.NodeID) bool { return id != u.config.Node && !slices.Contains(d.agreed, id) }
+	if d.isContested || slices.ContainsFunc(u.Node.InTouch(), isUnheard) {
+		return false
+	}
+	voters := u.Node.Log().Membership().Voters()
+	heard := len(slices.DeleteFunc(slices.Clone(voters), isUnheard))
+	hasWaited := d.rounds >= searchRounds && !u.config.StrictRecovery
+	return heard == len(voters) || hasWaited && 2*heard > len(voters)
+}
+
+// takeDoubted fills in the one frame that is in doubt, if nothing speaks against it. An archive that does not answer may have another.
+func (u *Upkeep) takeDoubted(w *filler) {
+	w.doubt.rounds++
+	holdings, reader, id := u.holdings(), u.archiveReader(), u.State.ArchiveID
+	slot := store.Range{From: w.rest.From, To: w.doubt.frame.End}
+	isArchived := slot.From.Segment() < u.State.Archived
+	if !w.doubt.exists() || !u.mayBelieve(&w.doubt) || isArchived && (!u.config.HasArchive || id == 0) {
+		u.nextSource(w)
+		return
+	}
+	holdings.Doubted = nil
+	u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
+		if isArchived {
+			frames, err := identified(devices.Archive, id, reader.Medium(devices.Archive)).Frames(holdings.History, slot, 1)
+			if len(frames) > 0 || !errors.Is(err, store.ErrDamaged) {
+				return filled{reached: slot.From}, nil
+			}
+		}
+		result.reached, _, err = store.Confirm(devices.Disk, holdings, slot, 1)
+		return result, err
+	})
+}
+
+// unsettledAt is the frame that starts at a position of the live log, or else zero.
+func (u *Upkeep) unsettledAt(start wire.Position) wire.Tip {
+	if frame := u.Node.Log().FrameAt(start); frame != nil && frame.Start() == start {
+		return frame.Tip()
+	}
+	return wire.Tip{}
+}
