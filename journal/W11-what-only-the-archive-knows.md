@@ -25,6 +25,33 @@ The first costs a commit and another read before each such drop, and 70 bytes of
 every hash takes a frame of their reserve. The second costs a round trip for each segment, and a replica that is in touch but far behind delays the hashing. Clusters of a6f969f and 373dcb2 were killed under load and upgraded, with
 appends and a crash during the hashing. Edits of four old segments were then refused. Both old programs refused the directories, and changed no file.
 
+## A consistent rewrite, with every disk lost
+
+**How it showed.** A forger ran a cluster of his own under the same ID, and put its archive in place of the real one. `restore` kept his log, and found nothing wrong.
+`force-restart` did the same with whatever lay beyond the survivors' own log.
+
+**Cause.** The hashes form a chain whose last links were only in the archive.
+
+**Fix.** With security, a replica signs each segment and state that it uploads, with its TLS key. The signature carries the certificate, so the operator needs only `ca.crt`, and
+there is no new secret. A replay already knows which objects no later frame vouches for: the last few segments, and perhaps the state that it started from. Each of those must be
+signed, or be the same as a survivor's copy (`rescue/signatures.go`). Otherwise no seed is written.
+
+| the threat | what meets it |
+| --- | --- |
+| The signatures are stripped. | Whether they are required follows from the operator's config, and from nothing in the archive. `--despite-damage` does not waive them. |
+| The archive is of an earlier release, or older than security. | `--trust-unsigned` restores it as before. A few signed segments later the chain covers it. |
+| A certificate was renewed, or has expired. | The signature has its own, which is judged as of its last valid day. |
+| The authority was replaced. | The operator adds the former one to the file, for as long as the newest segments are from its time. |
+| A relay, or another cluster under the same authority, signs. | The certificate must name a replica of this cluster or of a forebear. |
+| Another cluster's true archive is passed off as a forebear's. | Forebears count only if a survivor, or a state that this cluster signed, names them. |
+| A TLS client gets a replica to sign for it. | A statement begins with more fixed bytes than a handshake lets the client choose. |
+
+**Tests.** `TestRestoreNoticesAnArchiveThatWasRewrittenConsistently` and the others in `rescue/signatures_test.go` and `security/signature_test.go`. On real processes,
+`TestARestoreKeepsUnsignedObjectsOnlyOnTheOperatorsWord`.
+
+**Cost.** With security, one more object of about 1 KB for each segment and state, which is written and read back. Earlier releases ignore it. A flag, which a secure cluster of an
+earlier release now needs for its restore. The log, the state and the messages are unchanged.
+
 ## What no check can tell
 
 **An edit from before the hash.** In run A a client appends X, and an editor later makes it Y in the archive, with the same CRC-32C. In run B the client appends Y. a6f969f kept
@@ -33,15 +60,15 @@ The same holds for an edit between the upgrade and the segment's turn, if the se
 This assumes that no copy is in reach. A replica that is out of touch at the segment's turn is not waited for, and one with only a part of the segment is not asked for that.
 `TestAnEditFromBeforeASegmentHadAHashIsNotServed` shows it, and is expected to fail.
 
-**A consistent rewrite, with every disk lost.** In run A the cluster writes log L, loses its disks, and a forger replaces the archive with that of his own cluster, which
-has the same ID and wrote log M. In run B the real cluster wrote M. `restore` is given the archive and the cluster's ID, and they are the same in both runs. B must restore M, so A does.
-`TestRestoreNoticesAnArchiveThatWasRewrittenConsistently` shows it, and is expected to fail. If any disk survives, `force-restart` holds the archive against its hashes.
+**The newest segments are deleted.** In run A the cluster archives segments up to 20 and loses its disks, and an editor puts the archive back as it was at 10. In run B the archive
+took no more after 10, and the cluster went on to 20. Every object and signature is the same in both, and so is any anchor or witness that survives. B must restore 10 segments, so A does.
+What is kept is a true prefix, and the command prints where it ends. `TestRestoreNoticesThatTheNewestSegmentsWereDeleted` is expected to fail.
 
-The second proof assumes that the forger can write and delete every object, that he knows all that the cluster's program knows from its config, and that `restore` is given nothing else.
-It is not a proof against a different `restore`. These are the things that could survive outside the archive:
+**What was never signed is rewritten.** In run A the cluster writes log L, loses its disks, and a forger replaces the archive with that of his own cluster, which
+has the same ID and wrote log M. In run B the real cluster wrote M. `restore` is given the archive and the config, and they are the same in both runs. B must restore M, so A does.
+Only a secret that the forger lacks breaks that likeness, and it must have been used before the loss. An earlier release used none. A cluster without security has none that outlives its machines, and to give it one
+is to turn security on. An anchor or a witness holds terms and positions, which the forger can keep, and no hash of any content.
+`TestRestoreNoticesAnUnsignedArchiveThatWasRewrittenConsistently` is expected to fail.
 
-| what survives | what it could show |
-| --- | --- |
-| An anchor, or a client's witness | Terms and positions, and no hash of any content. The forger can read those from the true archive and keep them. |
-| A digest that the operator noted | The log up to that moment. What was archived later can still be rewritten, by the same two runs, and the newest segments are the ones at issue. |
-| A signing key, kept apart from both the disks and the archive | Every rewrite, though not the deletion of the newest segments. It is a new secret to configure, rotate and lose, and **has not been tried**. |
+The same two runs show that the thief of a replica's key can forge an archive for as long as its authority is trusted. And if an editor destroys a segment together with its page of hashes,
+the command reports that the older hashes are lost. `--despite-damage` then takes those segments on their CRCs, as it says.

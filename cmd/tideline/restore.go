@@ -24,6 +24,10 @@ Give it a config with the dead cluster's ID and the new cluster's [[members]]. I
 the archive. It says what is kept and what is lost, writes a seed for a cluster with a new ID, and prints the next steps.
 docs/runbook.md has the whole procedure.`
 
+var errUnsigned = errors.New("no seed was written, because the unsigned objects may be forged: put back their true versions, " +
+	"or move them away and lose their entries. If the authority has been replaced, add the former one to security.ca. Add " +
+	"--trust-unsigned only if you know that they were archived by a release that did not sign, or without security")
+
 func newRestoreCommand() *cobra.Command {
 	return withSeed(&cobra.Command{
 		Use:   "restore --config FILE --seed FILE",
@@ -87,6 +91,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	var options host.Rescue
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
+	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
 	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
 		salvage, err := find(settings, options)
@@ -94,6 +99,10 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 			return err
 		}
 		describeLoss(command.OutOrStdout(), salvage, options)
+		describeSignatures(command.OutOrStdout(), salvage, settings)
+		if len(salvage.Unsigned) > 0 && !*trustUnsigned {
+			return errUnsigned
+		}
 		if err := salvage.CheckHoldersStay(settings.WireMembers()); err != nil {
 			return err
 		}
@@ -160,6 +169,15 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	}
 	if salvage.Stranded > 0 {
 		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)
+	}
+}
+
+func describeSignatures(out io.Writer, salvage *rescue.Salvage, settings config.Config) {
+	if settings.Security == nil && salvage.TakesArchivesWord() {
+		fmt.Fprintln(out, "TRUSTED  is whoever could write to the archive. With no [security] in the config, no signature is checked.")
+	}
+	for _, object := range salvage.Unsigned {
+		fmt.Fprintf(out, "UNSIGNED %s\n", object)
 	}
 }
 

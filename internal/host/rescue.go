@@ -10,6 +10,7 @@ import (
 	"tideline/internal/host/archive"
 	"tideline/internal/host/disk"
 	"tideline/internal/rescue"
+	"tideline/internal/security"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -67,7 +68,22 @@ func SalvageArchive(settings config.Config, options Rescue) (*rescue.Salvage, er
 	if err == nil && options.ReadArchive {
 		err = salvage.ReadArchive(shared)
 	}
-	return salvage, err
+	if err != nil {
+		return nil, err
+	}
+	return salvage, checkSignatures(salvage, settings)
+}
+
+// checkSignatures goes by the operator's config alone. What the archive says of its own signing could be forged.
+func checkSignatures(salvage *rescue.Salvage, settings config.Config) error {
+	if settings.Security == nil || !salvage.TakesArchivesWord() {
+		return nil
+	}
+	authorities, err := security.ReadAuthorities(settings.Security.CA)
+	if err != nil {
+		return fmt.Errorf("the authority is needed to check the archive's signatures: %w", err)
+	}
+	return salvage.CheckSignatures(authorities.Verify)
 }
 
 // SalvageSurvivors is rescue.FromSurvivors for the configured replica and other directories. None may be in use.
@@ -89,7 +105,10 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	if err == nil && options.ReadArchive && shared != nil {
 		err = salvage.ReadArchive(shared)
 	}
-	return salvage, err
+	if err != nil {
+		return nil, err
+	}
+	return salvage, checkSignatures(salvage, settings)
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.

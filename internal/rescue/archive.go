@@ -24,6 +24,8 @@ type shelf struct {
 	names   []string
 	// lineage is a history that says which cluster each segment is filed under.
 	lineage wire.History
+	// lineageFrom is the state that it was taken from, if any.
+	lineageFrom hashed
 
 	// rejectedStates and limit are what earlier attempts at a replay have found to be edited or invalid: the states
 	// that must not be started from, and the segment before which the log must end.
@@ -119,10 +121,10 @@ func (s *shelf) learnLineage(cluster wire.ClusterID) error {
 		if !strings.HasPrefix(name, cluster.String()) || !strings.HasSuffix(name, store.StateSuffix) {
 			continue
 		}
-		if found, _, err := s.readState(name); err != nil {
+		if found, hash, err := s.readState(name); err != nil {
 			return err
 		} else if found != nil {
-			s.lineage = found.History
+			s.lineage, s.lineageFrom = found.History, hashed{name, hash}
 			break
 		}
 	}

@@ -175,19 +175,11 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 		if s.has(name) {
 			continue
 		}
-		var frames []wire.Frame
-		whole := store.WholeSegment(segment)
-		reached, err := walk(survivors, whole, func(found copyOf) bool {
-			if !log.History.Holds(found.frame) {
-				return false
-			}
-			frames = append(frames, found.frame)
-			return true
-		})
+		frames, err := wholeSegment(survivors, log.History, segment)
 		if err != nil {
 			return err
 		}
-		if reached < whole.To {
+		if frames == nil {
 			continue
 		}
 		upload := store.Upload{Segment: segment, History: log.History, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
@@ -197,6 +189,22 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 		salvage.PutBack++
 	}
 	return nil
+}
+
+// wholeSegment returns no frames unless the survivors have all of the segment between them.
+func wholeSegment(survivors []survivor, history wire.History, segment wire.Segment) (frames []wire.Frame, err error) {
+	whole := store.WholeSegment(segment)
+	reached, err := walk(survivors, whole, func(found copyOf) bool {
+		if !history.Holds(found.frame) {
+			return false
+		}
+		frames = append(frames, found.frame)
+		return true
+	})
+	if err != nil || reached < whole.To {
+		return nil, err
+	}
+	return frames, nil
 }
 
 // findHoles goes by the listing alone. To read everything is the work of ReadArchive, or of the new cluster's scrub.

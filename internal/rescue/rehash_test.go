@@ -120,8 +120,9 @@ func TestAForcedRestartTakesNoNewHashOnTheArchivesWord(t *testing.T) {
 	}
 }
 
-// The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one.
-func TestRestoreNoticesAnArchiveThatWasRewrittenConsistently(t *testing.T) {
+// The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one. That has no
+// security, so it signed nothing.
+func TestRestoreNoticesAnUnsignedArchiveThatWasRewrittenConsistently(t *testing.T) {
 	bug := knownbug.Expect(t, "W11")
 	s := newSite(t, disk.NewArchive(1), 40)
 	s.die(0, 1, 2, 3, 4)

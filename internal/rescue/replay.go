@@ -17,8 +17,8 @@ var errStartAgain = errors.New("the replay took in something bad, and must start
 // replay is one attempt to rebuild the state from the archive.
 //
 // Every segment that it reads is hashed, and compared with the hash that a later segment records for it. The last few
-// have no such record, and are compared with their own block lists. Older segments are not read: the state has their
-// hashes, and the new cluster checks them whenever it reads them.
+// have no such record, and are compared with their own block lists, and with their signatures if there is security. Older
+// segments are not read: the state has their hashes, and the new cluster checks them whenever it reads them.
 type replay struct {
 	*shelf
 	salvage *Salvage
@@ -27,6 +27,8 @@ type replay struct {
 	startName string
 	startHash wire.Hash
 	startEnd  wire.Position
+	// startIsRecorded says that a later frame has been found to hold its hash.
+	startIsRecorded bool
 
 	// unrecorded is the hashes of the segments that have been read, and that the log has not yet recorded as archived.
 	unrecorded map[wire.Segment]wire.Hash
@@ -43,6 +45,10 @@ func (s *shelf) attempt(cluster wire.ClusterID) (*Salvage, error) {
 	}
 	if err := r.applySegments(); err != nil {
 		return nil, err
+	}
+	r.salvage.roots = roots{shelf: s, segments: r.unrecorded}
+	if !r.startIsRecorded {
+		r.salvage.roots.state = hashed{r.startName, r.startHash}
 	}
 	return r.salvage, r.recordSegmentsBefore(r.salvage.State.Mark.End.Segment())
 }
@@ -163,6 +169,7 @@ func (r *replay) check(record *wire.ArchivedSegment) error {
 		r.damage = append(r.damage, r.startName+" does not match the hash in the log, so it was edited; it was not used")
 		return errStartAgain
 	}
+	r.startIsRecorded = r.startIsRecorded || isAboutStart
 	found, wasRead := r.unrecorded[record.Segment]
 	if wasRead && found != record.Hash {
 		return r.rejectSegment(record.Segment, "does not match the hash in the log, so it was edited")

@@ -27,7 +27,10 @@ type Salvage struct {
 	Stranded int
 	// PutBack is how many segments were absent from the archive, and have been uploaded again from a survivor.
 	PutBack int
+	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
+	Unsigned []string
 
+	roots    roots
 	commit   wire.Position // How far its own frames and disk say that it is committed.
 	setAside []wire.NodeID
 	holders  []holder

@@ -28,6 +28,7 @@ type site struct {
 	archive *disk.Archive // Nil if there is none.
 	values  [][]byte      // What the log should hold.
 	adjust  func(*replica.Config)
+	signer  func(wire.ClusterID, wire.NodeID) store.Signer // Nil without security.
 }
 
 func must(t *testing.T, err error) {
@@ -70,7 +71,11 @@ func (s *site) start(which ...int) {
 		if s.adjust != nil {
 			s.adjust(&config)
 		}
-		must(s.T, s.Start(config, s.devices(i)))
+		devices := s.devices(i)
+		if s.signer != nil {
+			devices.Signer = s.signer(s.id, config.Node)
+		}
+		must(s.T, s.Start(config, devices))
 	}
 }
 

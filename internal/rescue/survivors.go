@@ -57,7 +57,8 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}
-	return best, errors.Join(err, best.findGaps(survivors), best.findStranded(survivors, wreck.SetAside))
+	return best, errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors),
+		best.findStranded(survivors, wreck.SetAside))
 }
 
 // longestLog also returns the archive's shelf, unless the archive could not be used.
@@ -77,14 +78,15 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	if archived != nil {
 		archiveErr = w.checkHashes(archived.State, start)
 	}
+	var taken roots
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
-		start, sources = archived.State, append(sources, archived.Source)
+		start, sources, taken = archived.State, append(sources, archived.Source), archived.roots
 	}
 	best, err := followEach(survivors, start.Freeze().Encode())
 	if err != nil {
 		return nil, nil, err
 	}
-	best.Cluster, best.Source = w.Cluster, strings.Join(sources, " and ")
+	best.Cluster, best.Source, best.roots = w.Cluster, strings.Join(sources, " and "), taken
 	if archiveErr == nil && archived != nil {
 		archiveErr = w.checkHashes(archived.State, best.State)
 	}
@@ -95,6 +97,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 		if archived.State.Archived > log.Archived {
 			log.Archived = archived.State.Archived
 			log.Hashes.Tree = archived.State.Hashes.Tree
+			best.roots = archived.roots
 		}
 	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
 	case archiveErr != nil:

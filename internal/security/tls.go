@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"time"
 
 	"tideline/internal/config"
 	"tideline/internal/wire"
@@ -42,11 +43,15 @@ func (i Identity) verify(chain []*x509.Certificate, authorities *x509.CertPool, 
 }
 
 func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
+	return verifyChainAt(time.Now(), chain, authorities, usage)
+}
+
+func verifyChainAt(at time.Time, chain []*x509.Certificate, authorities *x509.CertPool, usage x509.ExtKeyUsage) error {
 	if len(chain) == 0 {
 		return errors.New("there is no certificate")
 	}
 	options := x509.VerifyOptions{
-		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: at,
 	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)

@@ -122,11 +122,19 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	record.Hash = wire.HashOf(list)
 
 	// The segment goes last, so that a restore which finds it also finds what goes with it.
-	var objects []object
+	objects, err := signaturesOf(devices.Signer, ArchiveName(u.History, u.Segment), record.Hash)
+	if err != nil {
+		return record, nil, err
+	}
 	if u.State != nil {
 		record.StateHash = wire.HashOf(u.State)
 		record.StateEnd = u.StateEnd
 		name := StateName(u.History.ReignEnding(u.StateEnd).Cluster, (u.StateEnd - 1).Segment())
+		signatures, err := signaturesOf(devices.Signer, name, record.StateHash)
+		if err != nil {
+			return record, nil, err
+		}
+		objects = append(objects, signatures...)
 		objects = append(objects, object{name, Parts{u.State}})
 	}
 	objects = append(objects, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})

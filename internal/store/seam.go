@@ -62,6 +62,7 @@ type Archive interface {
 type Devices struct {
 	Disk    Disk
 	Archive Archive // Nil if the cluster has none.
+	Signer  Signer  // Nil without security.
 	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
 	Together func(count int, task func(int))
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced. The function that it returns waits for that.

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"fmt"
+
+	"tideline/internal/wire"
+)
+
+// SignatureSuffix ends the name of every signature in the archive.
+const SignatureSuffix = ".signature"
+
+// Signer signs with a replica's key, which those who can write to the archive do not have. A restore then needs no disk
+// to tell the cluster's objects from a forger's.
+type Signer interface {
+	// SignerName tells this replica from all others that may share the archive. It is a part of an object's name.
+	SignerName() string
+	Sign(statement []byte) (signature []byte, err error)
+}
+
+// Statement is what is signed for a segment or a state, given the hash that the log would record for it.
+// The same key signs TLS handshakes, whose first 32 bytes a client can choose. So the fixed beginning is longer than 64.
+func Statement(name string, hash wire.Hash) []byte {
+	return fmt.Appendf(nil, "Tideline archive signature, version 1. This replica uploaded the object %s, with the hash %x.\n", name, hash[:])
+}
+
+// signaturesOf has none without a signer. Each replica's have names of their own, so that two uploads never undo each other.
+func signaturesOf(signer Signer, name string, hash wire.Hash) ([]object, error) {
+	if signer == nil {
+		return nil, nil
+	}
+	signature, err := signer.Sign(Statement(name, hash))
+	if err != nil {
+		return nil, fmt.Errorf("could not sign %s: %w", name, err)
+	}
+	return []object{{name + "." + signer.SignerName() + SignatureSuffix, Parts{signature}}}, nil
+}
