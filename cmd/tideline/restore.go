@@ -8,6 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -125,7 +128,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		if err != nil {
 			return err
 		}
-		describeNextSteps(command.OutOrStdout(), *path, seed, settings)
+		describeNextSteps(command.OutOrStdout(), *path, seed, salvage.State.History, settings)
 		return nil
 	})
 }
@@ -181,7 +184,7 @@ func describeSignatures(out io.Writer, salvage *rescue.Salvage, settings config.
 	}
 }
 
-func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, settings config.Config) {
+func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, history wire.History, settings config.Config) {
 	if seed.Cluster.IsRehearsal() {
 		fmt.Fprintf(out, "\nThis is a rehearsal. It will stop no replica of cluster %v, so never use it in that one's place.\n", seed.Dead)
 	} else {
@@ -195,6 +198,13 @@ func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, settings c
 	var certify string
 	if settings.Security != nil {
 		certify = ", and give it a certificate for that ID with 'tideline certify'"
+	}
+	if settings.Security != nil && !seed.Cluster.IsRehearsal() {
+		var quoted []string
+		for _, dead := range slices.Compact(append(history.Forebears(seed.Cluster), seed.Dead)) {
+			quoted = append(quoted, strconv.Quote(dead.String()))
+		}
+		certify = fmt.Sprintf(", and forebears = [%s] in its [security]%s", strings.Join(quoted, ", "), certify)
 	}
 	fmt.Fprintf(out, `
 and on each of them:

@@ -119,10 +119,6 @@ func NewClusterID() (id wire.ClusterID) {
 	return id
 }
 
-// A seeded ID ends with the last four digits of the dead cluster's. A certificate names the ID, so the authority vouches for that
-// descent too, and the key of an unrelated cluster cannot claim it.
-const familyMask = 0xffff
-
 // NewSeededID draws the ID of a history that carries on from a dead one.
 // What carries on from a rehearsal is one too, since it has the live cluster's history as well.
 func NewSeededID(dead wire.ClusterID) (id wire.ClusterID) {
@@ -130,8 +126,7 @@ func NewSeededID(dead wire.ClusterID) (id wire.ClusterID) {
 		return NewRehearsalID()
 	}
 	for id == 0 || id.IsRehearsal() {
-		random := NewClusterID() % (1 << prefixShift) &^ familyMask
-		id = seededPrefix<<prefixShift | random | dead&familyMask
+		id = seededPrefix<<prefixShift | NewClusterID()%(1<<prefixShift)
 	}
 	return id
 }
@@ -139,10 +134,8 @@ func NewSeededID(dead wire.ClusterID) (id wire.ClusterID) {
 // NewRehearsalID draws the ID of a copy of a cluster that lives on.
 func NewRehearsalID() wire.ClusterID { return wire.RehearsalPrefix | NewClusterID()%(1<<32) }
 
-// MaySucceed reports whether an ID has the form of one that carries on from a cluster, at any remove.
-func MaySucceed(id, dead wire.ClusterID) bool {
-	return id != dead && IsSeeded(id) && !id.IsRehearsal() && id&familyMask == dead&familyMask
-}
+// IsSuccessor reports whether an ID has the form of one that takes a dead cluster's place.
+func IsSuccessor(id wire.ClusterID) bool { return IsSeeded(id) && !id.IsRehearsal() }
 
 // IsSeeded reports whether the ID has the form of NewSeededID's.
 func IsSeeded(id wire.ClusterID) bool { return id>>prefixShift == seededPrefix }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"tideline/internal/wire"
 )
 
 // Security names the files that turn on TLS and users at every port. A replica notices when they change.
@@ -15,6 +17,9 @@ type Security struct {
 	Users string `toml:"users"`
 	// Names are more hosts for the certify command to put in the certificate, such as a load balancer's.
 	Names []string `toml:"names,omitempty"`
+	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate,
+	// whose key can then stop no other cluster.
+	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
 }
 
 // Limits apply to each door by itself.

@@ -72,7 +72,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 		return err
 	}
 	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
-		"secure", machine.keyring != nil)
+		"secure", machine.keyring != nil, "forebears", core.Forebears())
 
 	if settings.Insecure {
 		log.Warn("insecure = true: anyone who can reach this replica can read, write and ruin the log")

@@ -46,6 +46,10 @@ func NewAuthority(dir string) error {
 // Certify has the authority in a directory write a new key and certificate where a replica's configuration says that
 // they are. Other replicas look at the certificate's Identity, and clients at its hosts.
 func Certify(dir string, settings config.Config) error {
+	if config.IsSuccessor(settings.Cluster) && !settings.ID.IsRelay() && len(settings.Security.Forebears) == 0 {
+		return fmt.Errorf("cluster %v began from a seed, so its [security] needs forebears = [...], with the IDs of the dead clusters "+
+			"that it carries on from. The command that made the seed printed them, and each replica logs them as it starts", settings.Cluster)
+	}
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile))
 	if err != nil {
 		return fmt.Errorf("the authority in %s: %w", dir, err)
@@ -56,6 +60,9 @@ func Certify(dir string, settings config.Config) error {
 		URIs:        []*url.URL{Identity{settings.Cluster, settings.ID}.URI()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, dead := range settings.Security.Forebears {
+		template.URIs = append(template.URIs, forebearURI(dead))
 	}
 	hosts := slices.Concat(settings.Hosts(), settings.Security.Names)
 	slices.Sort(hosts)

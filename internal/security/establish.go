@@ -32,7 +32,11 @@ func Establish(dir string) error {
 
 // Enrol writes a replica's configuration, key and certificate into an established directory, as name.toml and so on.
 func Enrol(dir, name string, settings config.Config) error {
-	settings.Security = &config.Security{CA: AuthorityFile, Cert: name + ".crt", Key: name + ".key", Users: UsersFile}
+	files := config.Security{CA: AuthorityFile, Cert: name + ".crt", Key: name + ".key", Users: UsersFile}
+	if settings.Security != nil {
+		files.Forebears = settings.Security.Forebears
+	}
+	settings.Security = &files
 	path := filepath.Join(dir, name+".toml")
 	if err := settings.Save(path); err != nil {
 		return err

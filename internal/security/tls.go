@@ -144,13 +144,34 @@ func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
 // checkSuccessor says why a certificate's holder cannot be a replica of a cluster that carries on from this one, if it cannot.
 // The same authority may also certify relays, other clusters, and services that are none of ours.
 func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
+	// One that names no forebear may be a true successor's, since earlier releases named none. To doubt it would leave a dead
+	// history taking appends, which is worse than a false stop.
+	stated := forebearsOf(certificate)
+	mayDescend := len(stated) == 0 || slices.Contains(stated, forebearURI(k.self.Cluster).String())
 	for _, named := range identitiesOf(certificate) {
-		mayBeLater := config.MaySucceed(named.Cluster, k.self.Cluster) && !slices.Contains(forebears, named.Cluster)
-		if mayBeLater && !named.Node.IsRelay() {
+		mayBeLater := config.IsSuccessor(named.Cluster) && named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
+		if mayDescend && mayBeLater && !named.Node.IsRelay() {
 			return nil
 		}
 	}
 	return fmt.Errorf("the certificate is for %v, which is no replica of a cluster that carries on from this one", certificate.URIs)
+}
+
+const forebearPath = "/successor"
+
+// forebearURI is the name by which the authority vouches that a certificate's cluster carries on from a dead one.
+func forebearURI(dead wire.ClusterID) *url.URL {
+	return &url.URL{Scheme: "tideline", Host: dead.String(), Path: forebearPath}
+}
+
+// forebearsOf lists a certificate's names of that kind.
+func forebearsOf(certificate *x509.Certificate) (names []string) {
+	for _, uri := range certificate.URIs {
+		if uri.Scheme == "tideline" && uri.Path == forebearPath {
+			names = append(names, uri.String())
+		}
+	}
+	return names
 }
 
 // identitiesOf lists the replicas and relays that a certificate names.

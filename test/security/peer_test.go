@@ -14,7 +14,6 @@ import (
 
 	"tideline/client"
 	"tideline/internal/config"
-	"tideline/internal/knownbug"
 	"tideline/internal/local/localtest"
 	"tideline/internal/replica"
 	"tideline/internal/security"
@@ -86,6 +85,12 @@ func TestAReplicaOfADeadClusterIsToldSo(t *testing.T) {
 	survivor, leftover, seed := c.Node(1), c.Node(2), filepath.Join(t.TempDir(), "new.seed")
 	said := succeed(t, nil, "force-restart", "--config", survivor.ConfigPath, "--seed", seed, "--may-lose-acknowledged-appends")
 	localtest.Must(t, survivor.Config.Cluster.UnmarshalText([]byte(regexp.MustCompile(`5eed\w+`).FindString(said))))
+	survivor.Config.Security.Forebears = []wire.ClusterID{leftover.Config.Cluster + 1}
+	localtest.Must(t, survivor.Config.Save(survivor.ConfigPath))
+	if code, _, said := run(t, nil, "", "found", "--config", survivor.ConfigPath, "--seed", seed); code != 1 || !strings.Contains(said, "forebears") {
+		t.Fatalf("with the wrong forebear, found ended with %d:\n%s", code, said)
+	}
+	localtest.Must(t, config.Decode([]byte(regexp.MustCompile(`forebears = \[.*?\]`).FindString(said)), survivor.Config.Security))
 	localtest.Must(t, survivor.Config.Save(survivor.ConfigPath))
 	succeed(t, nil, "certify", "--config", survivor.ConfigPath)
 	succeed(t, nil, "found", "--config", survivor.ConfigPath, "--seed", seed)
@@ -215,8 +220,8 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 	sibling, unrelated, rehearsal, successor := c.files(), c.files(), c.files(), c.files()
 	rehearsal.ID = wire.RehearsalPrefix | rehearsal.ID%(1<<32)
 	sibling.ID ^= 1 << 20
-	unrelated.ID = config.NewSeededID(unrelated.ID + 1)
-	successor.ID = config.NewSeededID(successor.ID)
+	unrelated.ID, unrelated.Forebears = config.NewSeededID(sibling.ID), []wire.ClusterID{sibling.ID}
+	successor.ID, successor.Forebears = config.NewSeededID(successor.ID), []wire.ClusterID{successor.ID}
 	settings.Store(sibling.Keyring(3).ForDoors())
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
@@ -246,18 +251,16 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
 }
 
-// An earlier release drew all of a seeded ID but its first four digits at random.
+// An earlier release named no forebear in a certificate.
 func TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear(t *testing.T) {
-	bug := knownbug.Expect(t, "S2")
 	c := startCluster(t)
 	c.Node(2).Kill()
 	c.Node(3).Kill()
 	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
 	defer listener.Close()
 	successor := c.files()
-	successor.ID = config.NewSeededID(successor.ID + 1)
-	settings := successor.Keyring(3).ForDoors()
-	var calls atomic.Int32
+	successor.ID, successor.Forebears = config.NewSeededID(successor.ID), []wire.ClusterID{successor.ID}
+	settings := successor.KeyringOfAnEarlierRelease(3).ForDoors()
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
 			connection := tls.Server(accepted, settings)
@@ -265,13 +268,9 @@ func TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear(t *testing.T) {
 				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
 			}
 			connection.Close()
-			calls.Add(1)
 		}
 	}()
-	c.eventually("the claim is acted on or ignored", func() bool { return !c.Node(1).Running() || calls.Load() > 20 })
-	if c.Node(1).Running() {
-		bug.Errorf("the dead cluster's replica goes on")
-	}
+	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
 }
 
 func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
