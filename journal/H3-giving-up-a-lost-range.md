@@ -41,5 +41,12 @@ A forced restart takes no exception on the archive's word alone.
 **Tests.** `TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped`, `TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp` (which fails without the `Rehash`),
 and `TestAForcedRestartTakesNoNewHashOnTheArchivesWord`.
 
-**Cost.** The formats that [W11](W11-what-only-the-archive-knows.md) changes. If the segment's list and page are lost too, the old hash cannot be found, and the rest stays on the
-replica. A forced restart then starts the hashes afresh.
+**Cost.** The formats that [W11](W11-what-only-the-archive-knows.md) changes.
+
+## When its hashes are lost too
+
+If the segment's list and page are lost too, nothing gives its old hash, so the page cannot be computed again. None of its 64 segments can then be checked in the archive, and a replica
+drops no copy that it cannot check there. `TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped` is expected to fail. It also shows the way out: a forced restart starts the hashes afresh.
+
+A fix would record new hashes for the whole page, and for any segment that no replica has, it would take the archive's word. An editor could bring that about by deleting three objects, so it
+needs the operator's consent, which `force-restart --despite-damage` asks for and `give-up` does not. It is not built.

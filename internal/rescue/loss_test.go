@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/hashtree"
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/state"
@@ -195,5 +197,38 @@ func TestASegmentThatWasArchivedAndThenPartlyGivenUpIsDropped(t *testing.T) {
 				t.Errorf("a read of entry %d gave %q and %v", i, got, err)
 			}
 		}
+	}
+}
+
+// Segment 2 lies beneath a finished page. With its object, its block list and that page all lost, nothing gives its old hash.
+func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
+	bug := knownbug.Expect(t, "H3")
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.append(300)
+	s.die(1, 2, 3, 4)
+	frames := s.framesOf(0)
+	s.harm(0, frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == 2 })+1])
+	s.archive.Remove(s.objectOf(2))
+	salvage := s.fromSurvivor(0)
+	for level := range 2 { // Only now, or the forced restart would notice, and start the hashes afresh.
+		s.archive.Remove(store.HashesName(salvage.State.History, hashtree.Above(2, level)))
+	}
+	s.adjust = nil
+	s.startDespiteDamage(salvage)
+	must(t, s.Wait(20*time.Second))
+	s.giveUp(s.Members[0].Status().Unfound)
+	must(t, s.Wait(20*time.Second))
+	if first := s.Members[0].Status().FirstLocal; first <= 2 {
+		bug.Errorf("the survivor keeps the segments from %d", first)
+	}
+
+	// Another forced restart is the way out.
+	s.die()
+	s.startDespiteDamage(s.fromSurvivor(0))
+	must(t, s.Wait(20*time.Second))
+	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
+		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
 	}
 }
