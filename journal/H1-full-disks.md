@@ -50,18 +50,27 @@ the spare checkpoint file is not free. To hold frames back from such a follower 
 `TestAFollowerThatTookFramesWithoutRoomIsCured` and `TestADropOvertakesFramesThatFoundNoRoom` fail without the overtaking.
 
 **Cost.** Three fields in `Pulse` (messages 7). At most two segments of writes are sealed for each round trip to a majority. An append larger than a segment waits for a round
-trip and an allocation, and so do the writes behind it. If it is refused, those are too. The leader takes every replica's files to be as large as its own, so while `segment_mb` differs between
-them, a smaller one is protected only as a minority is.
+trip and an allocation, and so do the writes behind it. If it is refused, those are too.
 
 **Review.** An independent review found that this rule hid a leader's hung disk. An append larger than a file waited for the leader to widen one, so nothing was sealed, no flush was late,
 and the leader went on answering probes. It now answers none while a majority has widened and it has not. The scenario `hung-leader-and-an-oversized-append` failed under 20 seeds of 20 before.
 
+## Followers with smaller files
+
+**How it showed.** By reading, and then in a test. While `segment_mb` differed, the leader's segments overran a follower's files, so that had reserved less than its pulse seemed to say.
+A burst then took the room for the cure.
+
+**Fix.** Each pulse gives the size of the sender's files. A follower allocates its own at the leader's size if that is larger, and is full for as long as it cannot. The leader counts no room in smaller files,
+for appends or for groups. To end segments by the smallest size instead would have left most of each larger file unused, and filled those disks.
+
+**Tests.** `TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles` failed before. `TestALeaderWithLargerFilesLeavesFullFollowersTheirReserve` fails without either of the leader's two rules.
+
+**Cost.** Four bytes in `Pulse` (messages 7), which its five flags pay for by sharing one. Such a follower's reserve is two of the leader's files, and a new leader's first write waits for those to be allocated.
+If a majority cannot grow its files, the cure has only the rest of the current one: at least 512 KiB, for records of 4 KiB.
+
 ## What is left
 
-Both were found by reading, and now have tests that are expected to fail.
-
-**Smaller files** (`TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles`). The leader's segments overrun such a follower's files, so it has reserved less than its pulse seems to say.
-A burst then takes the room for the cure. A fix would put the size of the files in each pulse, and have the leader end segments by the smallest.
+It was found by reading, and has a test that is expected to fail.
 
 **A quiet log** (`TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet`). A follower with no room takes no frames, so only a snapshot can tell it what is archived. It gets one once it has fallen
 out of the leader's cache, and that is stretched for its sake.

@@ -1,6 +1,10 @@
 package raft
 
-import "tideline/internal/wire"
+import (
+	"slices"
+
+	"tideline/internal/wire"
+)
 
 // Only a record in the log can free a full disk, and a majority must write it. So a leader seals a write only where its own
 // disk and those of a majority have reserved room for it, and for a whole segment besides. It cannot wait to hear that they
@@ -25,7 +29,7 @@ func (n *Node) RoomForWrites() int {
 func (l *leader) largestFrameIn(room wire.Room) int64 {
 	end, fileBytes := l.log.Last().End, int64(l.config.FileBytes)
 	switch {
-	case room.Before <= end.Segment()+1:
+	case room.Before <= end.Segment()+1 || l.isTooSmall(room):
 		return 0
 	case room.Before == end.Segment()+2:
 		return max(0, fileBytes-end.Within())
@@ -33,6 +37,26 @@ func (l *leader) largestFrameIn(room wire.Room) int64 {
 		return max(fileBytes, room.Widened.Within()-end.Within())
 	}
 	return fileBytes
+}
+
+// isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.
+func (n *Node) isTooSmall(room wire.Room) bool {
+	return room.FileBytes != 0 && int(room.FileBytes) < n.config.FileBytes
+}
+
+// OutgrowsFiles reports whether files that are too small for this replica's segments stand between it and a majority.
+func (n *Node) OutgrowsFiles() bool {
+	isShort := func(p *peer) bool { return n.isTooSmall(p.pulse.Room) }
+	isFit := func(p *peer) bool { return !isShort(p) && n.log.Membership().IsVoter(p.id) }
+	return slices.ContainsFunc(n.peers, isShort) && !n.majorityAmong(isFit)
+}
+
+// LeadersFileBytes is the size of the files of the leader that this node follows, or 0.
+func (n *Node) LeadersFileBytes() int {
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
+		return int(p.pulse.Room.FileBytes)
+	}
+	return 0
 }
 
 // AskForRoom has every disk widen the current segment for a frame of this size, if no ordinary file would hold it.

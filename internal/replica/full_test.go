@@ -257,9 +257,8 @@ func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
 	}
 }
 
-// The leader takes the followers' files to be as large as its own, and so seals frames that they have no room for.
+// The leader's segments would overrun files of the followers' own size.
 func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
 	c := newCrampedWith(t, func(config *replica.Config) {
 		if config.Node != 1 {
 			config.Limits.SegmentBytes /= 4
@@ -276,7 +275,39 @@ func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
 	c.archive.Before = nil
 	check(t, c.Wait(time.Minute))
 	if follower := c.Members[1].Status(); follower.DiskFull {
-		bug.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+		t.Errorf("the archive is mended, and a full follower still keeps the segments from %d", follower.FirstLocal)
+	}
+	c.Members[0].Results() // Of the burst.
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+// The followers cannot grow their files for the new leader, so neither appends nor groups may use the little room that those have.
+func TestALeaderWithLargerFilesLeavesFullFollowersTheirReserve(t *testing.T) {
+	c := newCrampedWith(t, func(config *replica.Config) {
+		if config.Node != 3 {
+			config.Limits.SegmentBytes /= 4
+		}
+	})
+	c.growTo(40, 0)
+	check(t, c.Wait(30*time.Second)) // For checkpoints.
+	c.fill(0, 1)
+	if code := c.try(&wire.HandoverRequest{To: 3}); code != wire.OK {
+		t.Fatalf("the handover gave %v", code)
+	}
+	for range 40 {
+		c.Members[2].Submit(lockstep.Append("", 0, "s", make([]byte, crampedSegment/8)))
+	}
+	check(t, c.Wait(5*time.Second))
+	for range 40 {
+		change := wire.ChangeGroup{Name: "g", Group: wire.Group{Roster: []byte("r")}}
+		c.Members[2].Submit(&wire.GroupRequest{Term: c.leader().Term, ChangeGroup: change})
+		check(t, c.Wait(100*time.Millisecond))
+	}
+	c.Members[2].Results()
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
 	}
 }
 

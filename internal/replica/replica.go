@@ -184,6 +184,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		}
 		r.advanceLeaving()
 		r.store.Widen(r.node.WantedRoom())
+		r.store.MatchFiles(r.node.LeadersFileBytes())
 		r.store.Advance(r.now)
 		r.checkHalt()
 	}

@@ -280,7 +280,8 @@ func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
 		limit = r.config.Limits.SegmentBytes * 7 / 8
 	}
 	end := r.node.Log().Last().End
-	return r.store.HasRoom(end) && int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
+	fits := int(end.Within())+frameBytes+wire.EstimateSize(change) <= limit
+	return fits && r.store.HasRoom(end) && !r.node.OutgrowsFiles()
 }
 
 // decide returns a write's decision, and whether it must be held for its round rather than being answered elsewhere.

@@ -75,7 +75,7 @@ func (s *Store) removeDropped() {
 	}
 	s.reuse.starved = false
 	s.reuse.busy = true
-	fileBytes := s.limits.SegmentBytes
+	fileBytes := s.fileBytes()
 	Start(s.jobs, JobRemove, func(devices Devices) (wire.Segment, error) {
 		return first, removeBefore(devices.Disk, first, segments{current + 1, current + 1 + wanted}, fileBytes)
 	}, func(removed wire.Segment, err error) {

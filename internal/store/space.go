@@ -22,6 +22,8 @@ type space struct {
 	full      bool
 	// wanted is how far one segment's file should reach, beyond the usual size, and widened how far one is known to.
 	wanted, widened wire.Position
+	// leadersFileBytes is how large the leader's files are, and grownTo how large the prepared ones are, if that is beyond the usual size.
+	leadersFileBytes, grownTo int
 }
 
 // segments is a run of segments.
@@ -46,7 +48,19 @@ func (s *Store) sparesReady() bool {
 func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() + 1) }
 
 // Room is what the disk is known to have reserved.
-func (s *Store) Room() wire.Room { return wire.Room{Before: s.prepared.before, Widened: s.widened} }
+func (s *Store) Room() wire.Room {
+	return wire.Room{Before: s.prepared.before, Widened: s.widened, FileBytes: uint32(s.fileBytes())}
+}
+
+// fileBytes is the size at which segments are allocated.
+func (s *Store) fileBytes() int { return max(s.limits.SegmentBytes, s.grownTo) }
+
+// MatchFiles asks for files at least as large as the leader's, or of the usual size if that is 0. The leader decides where
+// segments end, so smaller files would not hold them. The disk is full for as long as it cannot.
+func (s *Store) MatchFiles(leadersBytes int) {
+	s.leadersFileBytes = leadersBytes
+	s.grownTo = min(s.grownTo, leadersBytes)
+}
 
 // Widen asks for the file of a segment to reach a position, or for nothing if that is 0. The disk is full for as long as it cannot.
 func (s *Store) Widen(to wire.Position) { s.wanted = to }
@@ -72,11 +86,14 @@ func (s *Store) prepareAhead(now time.Duration) {
 	if current < run.from || current > run.before {
 		run = segments{current, current}
 	}
-	wanted := s.wanted
+	wanted, larger := s.wanted, s.leadersFileBytes
 	isWideEnough := wanted <= s.end.End || wanted.Segment() == s.widened.Segment() && wanted <= s.widened
 	switch {
+	case larger > s.fileBytes():
+		// The spare files are then too small to count, and are allocated again.
+		s.allocate(now, current, larger, func() { s.grownTo, s.prepared = larger, segments{current, current + 1} })
 	case run.before <= current+spareSegments:
-		s.allocate(now, run.before, s.limits.SegmentBytes, func() { s.prepared = segments{run.from, run.before + 1} })
+		s.allocate(now, run.before, s.fileBytes(), func() { s.prepared = segments{run.from, run.before + 1} })
 	case !isWideEnough:
 		s.allocate(now, wanted.Segment(), int(wanted.Within()), func() { s.widened = wanted })
 	default:

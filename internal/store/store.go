@@ -320,7 +320,7 @@ func (s *Store) startFlush(now time.Duration) {
 	}
 	f := &flush{
 		operations: s.queue, salt: s.manifest.Salt, key: s.manifest.Key, generation: s.saved.Generation,
-		prepared: s.prepared, segmentBytes: s.limits.SegmentBytes, named: s.named,
+		prepared: s.prepared, segmentBytes: s.fileBytes(), named: s.named,
 	}
 	if s.retryAt == 0 {
 		s.flushingSince = now

@@ -144,6 +144,33 @@ func (c *Codec) BoolPair(low, high *bool) {
 	}
 }
 
+// Flags codes up to seven flags in one byte, the first in its lowest bit.
+func (c *Codec) Flags(fields ...*bool) {
+	var value uint8
+	for bit, field := range fields {
+		if *field {
+			value |= 1 << bit
+		}
+	}
+	if Uint(c, &value); c.decoding {
+		c.Require(value>>len(fields) == 0)
+		for bit, field := range fields {
+			*field = value&(1<<bit) != 0
+		}
+	}
+}
+
+// Fixed32 codes a number as four bytes, in little-endian.
+func (c *Codec) Fixed32(field *uint32) {
+	if !c.decoding {
+		c.data = binary.LittleEndian.AppendUint32(c.data, *field)
+	} else if data := c.take(4); c.failed {
+		*field = 0
+	} else {
+		*field = binary.LittleEndian.Uint32(data)
+	}
+}
+
 // Count codes how many things follow. Each takes at least a byte, which bounds what a hostile count can allocate.
 func (c *Codec) Count(count int) int {
 	value := uint32(count)

@@ -47,6 +47,8 @@ type Pulse struct {
 type Room struct {
 	Before  Segment  // The files are allocated from the end of the log up to this segment.
 	Widened Position // The file of this segment reaches so far, for a frame that is larger than an ordinary file.
+	// FileBytes is the size of each of those files. A follower's grow to the leader's, whose segments they must hold.
+	FileBytes uint32
 }
 
 // Outline is enough of a log to rank it against another.
@@ -228,20 +230,17 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.LossRate)
 	Uint(c, &p.SyncTime)
 	Uint(c, &p.Distrusts)
-	c.Bool(&p.HearsYou)
-	c.Bool(&p.Leads)
-	c.Bool(&p.DiskFull)
+	c.Flags(&p.HearsYou, &p.Leads, &p.DiskFull, &p.SeesRoom, &p.AtSnapshot)
 	Uint(c, &p.Room.Before)
 	Uint(c, &p.Room.Widened)
+	c.Fixed32(&p.Room.FileBytes)
 	Uint(c, &p.WantedRoom)
-	c.Bool(&p.SeesRoom)
 	List(c, &p.Sightings)
 	Each(c, &p.Removed, Uint)
 	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)
 	Uint(c, &p.CacheStart)
 	Uint(c, &p.StateBytes)
-	c.Bool(&p.AtSnapshot)
 	Uint(c, &p.SnapshotAfter)
 	Uint(c, &p.SnapshotFrom)
 	p.Evidence.Fields(c)
