@@ -13,8 +13,10 @@ import (
 
 const (
 	callPause = time.Second
-	// relayMemory is how long a relay may stay away before it is taken to be gone for good.
-	relayMemory = 30 * 24 * time.Hour
+	// A relay that has been away for longAbsence is probably retired, and its address may be a stranger's.
+	// It is called on only for the first rareCallsFor of each rareCallsEvery.
+	longAbsence                  = 30 * 24 * time.Hour
+	rareCallsFor, rareCallsEvery = 5 * time.Second, time.Minute
 	// pulsesPerRelayList keeps the list out of most pulses, since it can be long.
 	pulsesPerRelayList = 16
 	// relaySavePause is how often the list is saved though no address has changed, so that its ages stay about right.
@@ -85,7 +87,7 @@ func (n *Node) rememberedRelays() (list []wire.RelaySeen) {
 func (n *Node) hearOfRelays(list []wire.RelaySeen) {
 	for _, relay := range list {
 		// A second is added for the journey, or news that goes back and forth would never age.
-		if ago := relay.Ago + time.Second; relay.ID.IsRelay() && ago < relayMemory {
+		if ago := relay.Ago + time.Second; relay.ID.IsRelay() {
 			n.rememberRelay(rememberedRelay{id: relay.ID, peer: relay.Peer, seenAt: n.now - ago})
 		}
 	}
@@ -97,8 +99,9 @@ func (n *Node) AbsentRelays() (absent []wire.Member) {
 	if n.Role() != wire.Leader || len(n.Removed()) == 0 {
 		return nil
 	}
+	callsOnAll := n.now%rareCallsEvery < rareCallsFor
 	for _, relay := range n.recall.remembered {
-		if n.visitor(relay.id) == nil && n.now-relay.seenAt < relayMemory {
+		if n.visitor(relay.id) == nil && (callsOnAll || n.now-relay.seenAt < longAbsence) {
 			absent = append(absent, wire.Member{ID: relay.id, Peer: relay.peer})
 		}
 	}

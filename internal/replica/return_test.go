@@ -61,29 +61,37 @@ func (s *proofSite) rejoinsWith(listed ...wire.NodeID) bool {
 	return restarted.Status().Standing == wire.Proven
 }
 
-// The relay knows only replica 3, which has been removed. So it depends on the leader's calls.
 func TestARelayIsFoundHoweverLongItWasAway(t *testing.T) {
-	bug := knownbug.Expect(t, "H16")
-	for _, days := range []time.Duration{29, 31} {
-		s := newProofSite(t)
-		s.restart(0)
-		s.removeLast()
-		s.Members = nil
-		for i, directory := range s.disks {
-			config := configFor(wire.NodeID(i + 1))
-			config.Relays = []wire.RelaySeen{{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}}
-			check(t, s.Start(config, store.Devices{Disk: directory}))
-		}
-		relay := configFor(wire.FirstRelay)
-		relay.Seeds = []wire.NodeID{3}
-		check(t, s.Start(relay, store.Devices{Disk: disk.New(4)}))
-		check(t, s.Wait(10*time.Second))
-		switch {
-		case s.Members[2].Status().Standing == wire.Proven:
-		case days > 30:
-			bug.Errorf("after %d days it is not found", days)
-		default:
+	for days, patience := range map[time.Duration]time.Duration{29: 10 * time.Second, 31: time.Minute, 3000: time.Minute} {
+		if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}, patience) {
 			t.Errorf("after %d days it is not found", days)
 		}
 	}
+}
+
+// Messages here go by ID, so the address that the replicas remember is given to another relay.
+func TestARelayIsFoundThoughItMovedWhileItWasAway(t *testing.T) {
+	bug := knownbug.Expect(t, "H16")
+	if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay + 1, Peer: "relay:1"}, time.Minute) {
+		bug.Errorf("it is not found")
+	}
+}
+
+// isOrphanFound starts a relay that knows only replica 3, which has been removed. So it depends on the leader's calls.
+func isOrphanFound(t *testing.T, remembered wire.RelaySeen, patience time.Duration) bool {
+	s := newProofSite(t)
+	s.restart(0)
+	s.removeLast()
+	s.Members = nil
+	for i, directory := range s.disks {
+		config := configFor(wire.NodeID(i + 1))
+		config.Relays = []wire.RelaySeen{remembered}
+		check(t, s.Start(config, store.Devices{Disk: directory}))
+	}
+	check(t, s.Wait(10*time.Second))
+	relay := configFor(wire.FirstRelay)
+	relay.Seeds = []wire.NodeID{3}
+	check(t, s.Start(relay, store.Devices{Disk: disk.New(4)}))
+	check(t, s.Wait(patience))
+	return s.Members[2].Status().Standing == wire.Proven
 }
