@@ -25,3 +25,5 @@ control socket.
 
 **Cost.** Such a restart can end the forwarding for another killed replica that had the same port on another address of the machine.
 The programs of 373dcb2 and before ask no watchdog, but they refuse this program's directory anyway.
+
+**Review.** An independent review found one more spelling: a config may give the port with leading zeros, and ports were compared as text. They are now compared as numbers. The first test's last case failed before.

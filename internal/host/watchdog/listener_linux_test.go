@@ -131,7 +131,7 @@ func TestListenWaitsForTheWatchdogOfAKilledReplica(t *testing.T) {
 
 // The test plays the watchdog of a killed replica, which has the port until its bell is rung.
 func TestAPortIsReclaimedHoweverItsAddressWasSpelled(t *testing.T) {
-	for _, host := range []string{"localhost", "0.0.0.0"} {
+	for _, before := range []string{"localhost:", "0.0.0.0:", "127.0.0.1:0"} { // The port's digits follow.
 		old := listen(t)
 		_, port, _ := net.SplitHostPort(old.Addr().String())
 		bell, err := net.Listen("unix", bellOf(old.Addr().String()))
@@ -143,9 +143,9 @@ func TestAPortIsReclaimedHoweverItsAddressWasSpelled(t *testing.T) {
 			bell.Accept()
 			old.Close()
 		}()
-		listener, err := listenOnceFree(net.JoinHostPort(host, port), time.Minute)
+		listener, err := listenOnceFree(before+port, time.Minute)
 		if err != nil {
-			t.Fatalf("as %q: %v", host, err)
+			t.Fatalf("as %q: %v", before+port, err)
 		}
 		listener.Close()
 	}

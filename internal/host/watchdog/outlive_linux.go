@@ -31,14 +31,19 @@ func ring(name string) {
 
 // bellsAtPortOf lists the bells of all watchdogs that hold an address's port, for whatever host.
 func bellsAtPortOf(address string) (names []string) {
-	_, port, _ := net.SplitHostPort(address)
 	sockets, _ := os.ReadFile("/proc/net/unix") // Each line ends with a socket's name.
 	for line := range strings.SplitSeq(string(sockets), "\n") {
-		if _, held, isBell := strings.Cut(line, bellOf("")); isBell && strings.HasSuffix(held, ":"+port) {
+		if _, held, isBell := strings.Cut(line, bellOf("")); isBell && portOf(held) == portOf(address) {
 			names = append(names, bellOf(held))
 		}
 	}
 	return names
+}
+
+// portOf drops leading zeros, which a config may have.
+func portOf(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return strings.TrimLeft(port, "0")
 }
 
 // outlive forwards the clients of a replica that was killed, until they can have moved or another replica wants the port.
