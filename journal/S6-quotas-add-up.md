@@ -34,9 +34,6 @@ leader decides one wide append (0.2 to 0.6 s under this load), and then while th
 decision, if its conditions and sequence number were checked again afterwards. That touches what is saved, and was not attempted.
 `TestOneUserCannotMakeAnotherWaitASecond` is expected to fail now and then.
 
-The ceiling is not a proof either. A follower that lags while the state is near its quota can make the leader keep four times that state in frames.
-That is meant, since it would otherwise be behind again by the time that its snapshot arrived. `TestTheFramesThatAreKeptForAFollowerAreBounded` holds the leader to it.
-
 **Review.** An independent review found that the ceiling could make the collector run without pause. It left a fifth of what was live as room, but the gaps between
 live objects count against Go's limit too: with 1,201 MiB live and a fifth of a state freed here and there, the heap's goal was 1,201 MiB. The room is now counted
 beyond those gaps (`TestGapsBetweenLiveObjectsLeaveRoomForGarbage`). The review also found [a produce that expanded without bound](12-produce-expands-without-bound.md).
@@ -51,6 +48,17 @@ Both were found by reading, and each test failed before its fix.
 | A user's 128 MiB for headers did not shrink while memory was short. | It falls to a quarter, as the other quotas do. | `TestWhileMemoryIsShortAUserMayHaveFewerHeadersArriving` | Then only four of the largest headers can arrive at once. |
 
 The first 64 KiB of each request stay free, so that large requests cannot shut small ones out. The number of requests bounds those.
+
+**Review.** An independent review found no fault in either. The largest charge is 224 MiB, which is just what `fair.Pool` allows beside a whole share. A change of shortness in the middle of a request
+gives back what was charged, and no more.
+
+## The ceiling can be passed
+
+A follower that lags while the state is near its quota can make the leader keep 192 MiB and four times that state in frames (`TestTheFramesThatAreKeptForAFollowerAreBounded`). With the state itself and the
+collector's room that is over the ceiling, before any request. One user's small HTTP requests add 192 MiB, which do not shrink, and make it over 1.5 GiB.
+
+The documents briefly called the ceiling a goal. An independent review took that for a weaker promise, and made it an open bug again: `TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling` is expected to fail.
+To keep fewer frames was not tried. The follower would then be behind again by the time that its snapshot arrived, which could cost promise 5.
 
 ## What has no quota
 

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/host/heap"
 	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/upkeep"
 	"tideline/internal/wire"
@@ -352,9 +354,9 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 	}
 }
 
-// A full follower stays in touch and takes nothing, so it needs every frame from there on.
-func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
-	const usual, unsettled = upkeep.CacheStretch * crampedSegment, crampedSegment / 4
+// keptForAFollower is the most frames that a leader keeps, and the size of its state. A full follower stays in touch and
+// takes nothing, so it needs every frame from there on.
+func keptForAFollower(t *testing.T) (most, stateBytes int) {
 	c := newCramped(t)
 	for i := range 300 {
 		c.try(lockstep.Append("", 0, fmt.Sprintf("%0200d", i), nil))
@@ -362,12 +364,31 @@ func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
 	check(t, c.Wait(30*time.Second))
 	leader := c.Members[c.leader().Node-1]
 	c.fill(int(c.leader().Node) % 3)
-	most := 0
 	for range 200 {
 		c.append(crampedSegment / 8)
 		most = max(most, leader.CachedBytes())
 	}
-	if bound := usual + 4*leader.CheckpointBytes(); most <= usual+unsettled || most > bound+unsettled {
+	return most, leader.CheckpointBytes()
+}
+
+func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
+	const usual, unsettled = upkeep.CacheStretch * crampedSegment, crampedSegment / 4
+	most, stateBytes := keptForAFollower(t)
+	if bound := usual + 4*stateBytes; most <= usual+unsettled || most > bound+unsettled {
 		t.Errorf("the leader kept %d bytes, and should keep from %d to %d", most, usual, bound)
+	}
+}
+
+// A run at full size would take gigabytes, so this measures what is kept for each byte of a small state, and scales that.
+func TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling(t *testing.T) {
+	bug := knownbug.Expect(t, "S6")
+	most, stateBytes := keptForAFollower(t)
+	perStateByte := float64(most-upkeep.CacheStretch*crampedSegment) / float64(stateBytes)
+	largestState := float64(state.DefaultQuotas().TotalBytes)
+	frames := float64(upkeep.CacheStretch*replica.DefaultLimits().CacheBytes) + perStateByte*largestState
+	const smallRequests = 3072 * 64 << 10 // What one user may have at the HTTP door, however short memory is.
+	// The collector lets the heap grow by at least a fifth of what is live.
+	if needed := (frames + largestState + smallRequests) * 6 / 5; needed > heap.UsualCeiling {
+		bug.Errorf("the largest state, its frames and one user need %.0f MiB, and the ceiling is %d", needed/(1<<20), heap.UsualCeiling>>20)
 	}
 }
