@@ -98,6 +98,7 @@ type Caller struct {
 
 	writer  bool // It has had something to write, so it cares who leads.
 	route   route
+	reigns  reigns
 	appends appends
 	errands []*Call // Writes other than appends.
 

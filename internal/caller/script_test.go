@@ -22,6 +22,7 @@ import (
 //	up|down|silent|cut N                          changes what replicas do, or breaks their connections
 //	view N [term= leader= latency= cluster= ...]  changes what they say
 //	news N                                        has them say it unasked
+//	pinged N SPAN                                 says how long its latest ping took
 //	append|read|handover|status CALL [timeout=]   submits a call
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
 //	trickle CALL SPAN                             keeps the request or the answer of its latest try on the way, for so long
@@ -123,6 +124,8 @@ func (s *script) run(verb, subject, object string) {
 		})
 	case "trickle":
 		s.trickle(subject, object)
+	case "pinged":
+		s.caller.connectedTo(nodesIn(subject)[0]).roundTrip, _ = time.ParseDuration(object)
 	case "members":
 		status := &wire.Status{ID: s.tries[subject].id, Members: make([]wire.Member, s.number("count", 0))}
 		s.caller.Received(s.now, s.tries[subject].link, status)

@@ -141,7 +141,7 @@ func (c *Caller) fasterNode(condition condition) *peer {
 		if c.keepsOffLeader(p) {
 			return false
 		}
-		if condition == slow && c.justLeft(p) {
+		if condition == slow && c.justLeft(p) || c.justDeposed(p) {
 			allJudged = false
 			return false
 		}
