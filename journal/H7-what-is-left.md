@@ -22,7 +22,7 @@ were up to two elections. The cause is only partly traced. In one writer's histo
   `--rescues` seed 5002071 at `373dcb2`, where a client keeps to a proxy with a slow clock for over 3 s. So that is open.
 
 **Distant sites on real TCP.** In the round `distant` at `373dcb2`, Kafka writers paused for 7.1 s after a power cut, and an HTTP writer for 5.2 s when the leader froze just after two
-replicas had rejoined. In the second, three leaders were elected a second apart. The cause was not traced.
+replicas had rejoined. In the second, three leaders were elected a second apart. The pauses after a power cut [have since been traced](H7-distant-doors.md), and those elections have not.
 
 **Through a relay at 150 ms** (`--rescues` 5010608). In the shrunken plan a slow outsider wins first, and a sound leader follows at 3.2 s. The relay can forward from 3.9 s, and a new client then needs
 two commits, for its ID and its append, of three round trips each. No one step is wrong, and no cure was tried.

@@ -56,6 +56,24 @@ wait 3s
 expect 5 appends`)
 }
 
+// The leader goes on replicating over half as much as before, so its followers take it for overloaded, and keep it.
+func TestALinkThatCarriesMostOfTheLoadHoldsUpNoAppend(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 2, failure.Expected, `
+set as in production
+set writers 0
+set readers 0
+set producers 10
+set entries-a-second 2500
+set entries-per-append 1
+set entry-bytes 600
+set sync-time 2ms
+expect 1 appends
+wait 2s
+throttle leader to 1000000 bytes a second
+expect 100 percent of appends to take at most 2500ms`)
+}
+
 // replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
 func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
 	t.Helper()
