@@ -191,11 +191,18 @@ func (c *Caller) candidateCount(condition condition) int {
 func (c *Caller) keepsOffLeader(p *peer) bool {
 	r := &c.route
 	stuckAtRelay := c.stuck() && r.peer.node.IsRelay()
-	if !p.leads() || !c.route.useProxy || stuckAtRelay {
+	if !p.leads() || !c.route.useProxy || stuckAtRelay || c.outOfProxies() {
 		return false
 	}
 	otherProxy := c.firstNode(func(other *peer) bool { return other != p && (c.takesWrites(other) || c.worthProbing(other)) })
 	return otherProxy != nil && c.takesWrites(r.peer)
+}
+
+// outOfProxies reports whether a stuck client has left every other follower, and has now had a write lost by this one. The leader
+// may be losing what is forwarded to it, and still save what it is sent directly.
+func (c *Caller) outOfProxies() bool {
+	isUntried := func(p *peer) bool { return !p.node.IsRelay() && !c.saidToLead(p) && c.worthProbing(p) }
+	return c.stuck() && c.route.lostWrite && c.firstNode(isUntried) == nil
 }
 
 // preferredNode returns a node that comes before the present one in this client's order, and is about as fast. That is
