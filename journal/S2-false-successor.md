@@ -42,6 +42,10 @@ and `found` refuses a list that lacks the dead cluster. A certificate that names
 **Cost.** A line in the config after a rescue with security, which a cluster that an earlier release seeded needs at its next renewal. Earlier releases ignore the new names in a certificate.
 And the old certificates of unrelated seeded clusters are heard again, as they are by 373dcb2.
 
+**Review.** An independent review found that `found` checked the config's list, and not the certificate. One that was made from another copy of the config, with the list of an earlier
+rescue, passed, and the dead cluster's replicas then never stopped. It now checks both (`TestAReplicaOfADeadClusterIsToldSo`). And an `add-host` that was refused for want of the list left its config
+behind, from which the next one copied its settings, and so was refused too (`TestAnEnrolmentThatIsRefusedLeavesNoConfig`).
+
 ## What cannot be told apart
 
 In run A, 373dcb2 restores this cluster as X, and certifies X. In run B it restores some other cluster, draws the same ID, and certifies that; a thief takes the key, and sends what X's replica sends in A.

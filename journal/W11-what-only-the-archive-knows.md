@@ -40,9 +40,9 @@ signed, or be the same as a survivor's copy (`rescue/signatures.go`). Otherwise 
 | --- | --- |
 | The signatures are stripped. | Whether they are required follows from the operator's config, and from nothing in the archive. `--despite-damage` does not waive them. |
 | The archive is of an earlier release, or older than security. | `--trust-unsigned` restores it as before. A few signed segments later the chain covers it. |
-| A certificate was renewed, or has expired. | The signature has its own, which is judged as of its last valid day. |
+| A certificate was renewed, or has expired. | The signature has its own, which is judged as of its first or last valid day. |
 | The authority was replaced. | The operator adds the former one to the file, for as long as the newest segments are from its time. |
-| A relay, or another cluster under the same authority, signs. | The certificate must name a replica of this cluster or of a forebear. |
+| A relay, or another cluster under the same authority, signs. | The certificate must name a replica of the cluster that the object is filed under, or of a successor. |
 | Another cluster's true archive is passed off as a forebear's. | Forebears count only if a survivor, or a state that this cluster signed, names them. |
 | A TLS client gets a replica to sign for it. | A statement begins with more fixed bytes than a handshake lets the client choose. |
 
@@ -51,6 +51,17 @@ signed, or be the same as a survivor's copy (`rescue/signatures.go`). Otherwise 
 
 **Cost.** With security, one more object of about 1 KB for each segment and state, which is written and read back. Earlier releases ignore it. A flag, which a secure cluster of an
 earlier release now needs for its restore. The log, the state and the messages are unchanged.
+
+**Review.** An independent review found six faults. Each has a test, in `rescue/signers_test.go` or `security/signature_test.go`, that failed before its fix.
+
+| the fault | the fix |
+| --- | --- |
+| A rehearsal with security archived nothing if its seed had a sealed segment to upload. Its signature belonged in the live cluster's folder, where it may not write. | It signs nothing there. |
+| A restore refused what a successor had uploaded for its forebear, if the successor was lost before it sealed a segment. | A certificate that names the cluster as a forebear counts. |
+| A restore refused a true state, if its replica had begun to upload a later one of the same name, and had replaced only the signature. | A signature's name has a part of the hash. An upload that keeps failing leaves 1 KB behind for each version of its state. |
+| A restore refused everything once the authority had expired, if that came before the end of the signer's certificate. | The chain's first valid day counts too. |
+| A dead cluster's key could sign for every successor. | It counts only for objects in its own folder and earlier ones. |
+| The newest segments could be deleted unnoticed, even if their block lists stayed. | A list that is further ahead than any upload can be is `DAMAGE`, with or without security. |
 
 ## What no check can tell
 

@@ -539,3 +539,14 @@ An independent review read these changes. It wrote none of them. **One test was 
 | The plan `proxy-with-a-slow-clock`: seed 37 for 2, and `expect appends to resume` | Fair. The plan is new, is expected to fail, and excuses nothing that passed before. Without that step it asked for an append within 3 s of the rescue, where promise 5 gives 5 s. The new seed was chosen to show the bug, not to hide it. |
 | The last check of answers, in `sim/answers.go` (seed 1664) | Fair: the check was wrong, though the new one is looser for a clock that ran slow. docs/simulator.md already gave a node 5 s of its own time, and so does the check during a run. A true or fast clock gets no more time, and a write that is never answered still fails. A leader with a slow clock, which only this check judges, gets the same allowance. |
 | `TestBatchesInFlightAtAnUpgradeAreNotSavedTwice` | Fair. Its old last step asked for a second save of the same contents and time. That must now fail as unknown, and the end of the doubt is still shown. |
+
+## Signatures and forebears
+
+An independent review read these changes to the tests of [W11](W11-what-only-the-archive-knows.md) and [S2](S2-false-successor.md). None was eased.
+
+| change | verdict |
+| --- | --- |
+| `TestRestoreNoticesAnArchiveThatWasRewrittenConsistently` now has security, and passes | Fair. The old test is kept unchanged, as `TestRestoreNoticesAnUnsignedArchiveThatWasRewrittenConsistently`, and is still expected to fail. The review put a part of the hash in each signature's name, so its last forger now files the true signatures under the names that are looked for. |
+| `TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear` | Stricter: its bug is fixed, and it must now pass. Its certificate names no forebear, and its ID's ending is random, as with 373dcb2. |
+| `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader` | Fair, for the certificates of this release. The unrelated cluster now differs by the forebear that it names. One that names none is heard again, which is a real loss: it is the README's row S2, and has a test that is expected to fail. |
+| `TestAReplicaOfADeadClusterIsToldSo` | Stricter. It takes the new step from what the command prints, tries a wrong list first, and has the same verdict. The review added a wrong list in the certificate alone. |

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"tideline/internal/config"
 	"tideline/internal/host/archive"
@@ -122,9 +121,8 @@ func Plant(settings config.Config, path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if s := settings.Security; s != nil && config.IsSuccessor(seed.Cluster) && len(s.Forebears) > 0 && !slices.Contains(s.Forebears, seed.Dead) {
-		return fmt.Errorf("add %q to security.forebears, and then run `tideline certify`, or that cluster's replicas will not stop "+
-			"for this one", seed.Dead)
+	if err := security.CheckForebear(settings, seed.Dead); err != nil && settings.Cluster == seed.Cluster {
+		return err
 	}
 	// A replica that has lost its disk and its anchor would otherwise vote as if it had never served.
 	used := fmt.Sprintf("%s.used-%v-%d", path, seed.Cluster, settings.ID)

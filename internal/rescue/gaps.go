@@ -223,8 +223,11 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 		}
 	}
 	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.
-	if end := s.end(); end > max(log.Archived+store.UploadsAhead, log.Mark.End.Segment()) {
+	tooFar := max(log.Archived+store.UploadsAhead, log.Mark.End.Segment())
+	if end := s.end(); end > tooFar {
 		salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, log.Archived)
+	} else if list := store.HashesName(s.lineage, hashtree.Above(tooFar, 0)); tooFar < s.limit && s.has(list) {
+		salvage.damaged("the archive has %s, so it once had segment %d, before which its log now ends", list, log.Archived)
 	}
 	return s.checkHashesAround(salvage, neighbours)
 }

@@ -14,7 +14,7 @@ import (
 // maxSignatureBytes is more than any signature takes, with its certificates.
 const maxSignatureBytes = 64 << 10
 
-// Verify says why a signature is not that of a replica of one of these clusters, if it is not.
+// Verify says why a signature is not that of a replica of one of these clusters or their successors, if it is not.
 type Verify func(statement, signature []byte, clusters []wire.ClusterID) error
 
 // hashed is an object of the archive, as it was read.
@@ -57,7 +57,7 @@ func (s *Salvage) CheckSignatures(verify Verify) error {
 	}
 	s.Unsigned = nil
 	for _, object := range s.roots.objects() {
-		flaw, err := shelf.checkSigned(object, signers, verify)
+		flaw, err := shelf.checkSigned(object, signersOf(object.name, signers), verify)
 		if err != nil {
 			return err
 		}
@@ -68,7 +68,7 @@ func (s *Salvage) CheckSignatures(verify Verify) error {
 	return nil
 }
 
-// signers is the cluster, and its forebears if the cluster itself has named them. Otherwise a forger could pass off any other
+// signers is the cluster, after its forebears if the cluster itself has named them. Otherwise a forger could pass off any other
 // cluster's true archive as a forebear's.
 func (s *shelf) signers(cluster wire.ClusterID, verify Verify) ([]wire.ClusterID, error) {
 	own := []wire.ClusterID{cluster}
@@ -77,15 +77,22 @@ func (s *shelf) signers(cluster wire.ClusterID, verify Verify) ([]wire.ClusterID
 			return own, err
 		}
 	}
-	return append(own, s.lineage.Forebears(cluster)...), nil
+	return append(s.lineage.Forebears(cluster), cluster), nil
+}
+
+// signersOf leaves out the clusters that had died before the one that an object is filed under. Their keys may be anywhere.
+func signersOf(name string, oldestFirst []wire.ClusterID) []wire.ClusterID {
+	owner := slices.IndexFunc(oldestFirst, func(cluster wire.ClusterID) bool { return strings.HasPrefix(name, cluster.String()) })
+	return oldestFirst[max(owner, 0):]
 }
 
 // checkSigned returns a flaw unless one of an object's signatures is good, and an error if the archive does not answer.
 func (s *shelf) checkSigned(object hashed, signers []wire.ClusterID, verify Verify) (flaw, err error) {
-	flaw = errors.New("it has no signature")
-	first, _ := slices.BinarySearch(s.names, object.name+".")
+	flaw = errors.New("there is no signature for these contents")
+	prefix := store.SignaturePrefix(object.name, object.hash)
+	first, _ := slices.BinarySearch(s.names, prefix)
 	for _, name := range s.names[first:] {
-		if !strings.HasPrefix(name, object.name+".") {
+		if !strings.HasPrefix(name, prefix) {
 			break
 		}
 		for range tries {

@@ -45,6 +45,18 @@ func newSecureSite(t *testing.T, entries int) (*site, securitytest.Cluster) {
 
 func isSignature(name string) bool { return strings.HasSuffix(name, store.SignatureSuffix) }
 
+// replaceSignatures keeps the name of each signature, and gives it the contents of one that another archive has for that object.
+func (s *site) replaceSignatures(from *disk.Archive) {
+	objectOf := func(signature string) []string { return strings.Split(signature, ".")[:2] }
+	for _, name := range s.archive.Names() {
+		for _, other := range from.Names() {
+			if isSignature(name) && isSignature(other) && slices.Equal(objectOf(name), objectOf(other)) {
+				must(s.T, s.archive.Put(name, from.Stored(other, 0, math.MaxInt)))
+			}
+		}
+	}
+}
+
 // The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one.
 func TestRestoreNoticesAnArchiveThatWasRewrittenConsistently(t *testing.T) {
 	s, authority := newSecureSite(t, 40)
@@ -59,7 +71,7 @@ func TestRestoreNoticesAnArchiveThatWasRewrittenConsistently(t *testing.T) {
 		"another authority's key":     stranger.Keyring(1),
 		"a relay's key":               authority.Keyring(wire.FirstRelay),
 		"another cluster's key":       sibling.Keyring(1),
-		"the real cluster's own work": nil,
+		"the real cluster's own work": stranger.Keyring(1),
 	} {
 		forged := newSite(t, disk.NewArchive(1), 0)
 		forged.signer = func(wire.ClusterID, wire.NodeID) store.Signer { return signer }
@@ -67,10 +79,8 @@ func TestRestoreNoticesAnArchiveThatWasRewrittenConsistently(t *testing.T) {
 		forged.write(&wire.ClientRequest{Action: wire.OpenID})
 		forged.append(36)
 		s.archive = forged.archive
-		for _, name := range real.Names() {
-			if strings.HasPrefix(what, "the real") && isSignature(name) {
-				must(t, s.archive.Put(name, real.Stored(name, 0, math.MaxInt)))
-			}
+		if strings.HasPrefix(what, "the real") {
+			s.replaceSignatures(real)
 		}
 		if got := s.fromArchive(); got.Damage != nil || s.unsigned(got, authority) == nil {
 			t.Errorf("signed with %s, the forgery passes, or is only damaged: %q", what, got.Damage)

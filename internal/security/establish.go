@@ -1,6 +1,8 @@
 package security
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 
 	"tideline/internal/access"
@@ -45,5 +47,8 @@ func Enrol(dir, name string, settings config.Config) error {
 	if err != nil {
 		return err
 	}
-	return Certify(dir, saved)
+	if err := Certify(dir, saved); err != nil {
+		return errors.Join(err, os.Remove(path)) // The next replica's settings would be copied from it.
+	}
+	return nil
 }

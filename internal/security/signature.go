@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/config"
 	"tideline/internal/wire"
 )
 
@@ -62,27 +63,40 @@ func ReadAuthorities(path string) (Authorities, error) {
 	return Authorities{settings.RootCAs}, nil
 }
 
-// Verify says why a signature is not that of a replica of one of these clusters, if it is not. A relay's does not count.
+// Verify says why a signature is not that of a replica of one of these clusters or their successors, if it is not.
+// A relay's does not count.
 func (a Authorities) Verify(statement, text []byte, clusters []wire.ClusterID) error {
 	signature, chain, err := parseSignature(text)
 	if err != nil {
 		return err
 	}
 	signer := chain[0]
-	// An archive outlives certificates, and nothing can show when it was signed. So one that has expired since still counts.
-	at := time.Now()
-	if at.After(signer.NotAfter) {
-		at = signer.NotAfter
-	}
-	if err := verifyChainAt(at, chain, a.pool, x509.ExtKeyUsageClientAuth); err != nil {
+	if err := a.verifyAtSomeTime(chain); err != nil {
 		return err
 	}
-	isReplica := func(named Identity) bool { return slices.Contains(clusters, named.Cluster) && !named.Node.IsRelay() }
+	// A successor uploads the segments that its forebear had sealed, and may be lost before the archive says more of it.
+	stated := forebearsOf(signer)
+	namesOne := slices.ContainsFunc(clusters, func(dead wire.ClusterID) bool { return slices.Contains(stated, forebearURI(dead).String()) })
+	isReplica := func(named Identity) bool {
+		return !named.Node.IsRelay() && (slices.Contains(clusters, named.Cluster) || namesOne && config.IsSuccessor(named.Cluster))
+	}
 	if !slices.ContainsFunc(identitiesOf(signer), isReplica) {
 		return fmt.Errorf("the signer is %v, which is no replica of %v", signer.URIs, clusters)
 	}
 	algorithm, _ := algorithmOf(signer)
 	return signer.CheckSignature(algorithm, statement, signature)
+}
+
+// An archive outlives certificates, and nothing can show when it was signed. So a chain counts if it is valid now, or was when its
+// last certificate came into force, or when the signer's ran out. Its authority may have begun later than that one, or ended sooner.
+func (a Authorities) verifyAtSomeTime(chain []*x509.Certificate) error {
+	newest := slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) })
+	for _, at := range []time.Time{newest.NotBefore, chain[0].NotAfter} {
+		if verifyChainAt(at, chain, a.pool, x509.ExtKeyUsageClientAuth) == nil {
+			return nil
+		}
+	}
+	return verifyChain(chain, a.pool, x509.ExtKeyUsageClientAuth)
 }
 
 func parseSignature(text []byte) (signature []byte, chain []*x509.Certificate, err error) {

@@ -36,6 +36,38 @@ func TestASignatureOutlivesItsCertificateAndItsAuthoritysTerm(t *testing.T) {
 	})
 }
 
+// The certificate's last valid day comes after its authority's.
+func TestASignatureOutlivesAnAuthorityThatExpiresFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const year = 365 * 24 * time.Hour
+		cluster, statement := securitytest.NewCluster(t, 7), []byte("statement")
+		time.Sleep(19 * year)
+		signature := must(cluster.Keyring(1).Sign(statement))
+		authorities := must(security.ReadAuthorities(filepath.Join(cluster.Dir, security.AuthorityFile)))
+		for range 3 {
+			time.Sleep(year * 3 / 4)
+			if err := authorities.Verify(statement, signature, []wire.ClusterID{7}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestOnlyASuccessorThatNamesAClusterSignsForIt(t *testing.T) {
+	cluster, statement := securitytest.NewCluster(t, live), []byte("statement")
+	authorities := must(security.ReadAuthorities(filepath.Join(cluster.Dir, security.AuthorityFile)))
+	passes := func(id, forebear wire.ClusterID, node wire.NodeID) bool {
+		cluster.ID, cluster.Forebears = id, []wire.ClusterID{forebear}
+		return authorities.Verify(statement, must(cluster.Keyring(node).Sign(statement)), []wire.ClusterID{live}) == nil
+	}
+	if !passes(seeded, live, 1) {
+		t.Error("a successor's signature is refused")
+	}
+	if passes(seeded, unrelated, 1) || passes(seeded, live, wire.FirstRelay) || passes(wire.RehearsalPrefix|1, live, 1) {
+		t.Error("that of another cluster's successor, a relay or a rehearsal passes")
+	}
+}
+
 // An operator's own authority may certify any key that TLS can use. One that could not sign would stop all archiving.
 func TestEveryKindOfKeySigns(t *testing.T) {
 	cluster := securitytest.NewCluster(t, 7)

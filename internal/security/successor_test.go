@@ -3,6 +3,7 @@ package security_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"path/filepath"
 	"testing"
 
 	"tideline/internal/config"
@@ -48,6 +49,17 @@ func TestASuccessorGetsNoCertificateThatNamesNoForebear(t *testing.T) {
 	settings.Cluster = seeded
 	if security.Certify(cluster.Dir, settings) == nil {
 		t.Error("it was certified, and its key could stop any cluster")
+	}
+}
+
+// The next add-host would copy the settings from that config, and be refused in turn.
+func TestAnEnrolmentThatIsRefusedLeavesNoConfig(t *testing.T) {
+	cluster := securitytest.NewCluster(t, live)
+	settings := cluster.Enrol(1)
+	settings.Cluster = seeded
+	err := security.Enrol(cluster.Dir, "refused", settings)
+	if left := must(filepath.Glob(filepath.Join(cluster.Dir, "refused*"))); err == nil || left != nil {
+		t.Errorf("it gave %v, and left %q", err, left)
 	}
 }
 

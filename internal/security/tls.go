@@ -144,13 +144,9 @@ func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
 // checkSuccessor says why a certificate's holder cannot be a replica of a cluster that carries on from this one, if it cannot.
 // The same authority may also certify relays, other clusters, and services that are none of ours.
 func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
-	// One that names no forebear may be a true successor's, since earlier releases named none. To doubt it would leave a dead
-	// history taking appends, which is worse than a false stop.
-	stated := forebearsOf(certificate)
-	mayDescend := len(stated) == 0 || slices.Contains(stated, forebearURI(k.self.Cluster).String())
 	for _, named := range identitiesOf(certificate) {
 		mayBeLater := config.IsSuccessor(named.Cluster) && named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
-		if mayDescend && mayBeLater && !named.Node.IsRelay() {
+		if mayBeLater && !named.Node.IsRelay() && mayDescend(certificate, k.self.Cluster) {
 			return nil
 		}
 	}
@@ -162,6 +158,32 @@ const forebearPath = "/successor"
 // forebearURI is the name by which the authority vouches that a certificate's cluster carries on from a dead one.
 func forebearURI(dead wire.ClusterID) *url.URL {
 	return &url.URL{Scheme: "tideline", Host: dead.String(), Path: forebearPath}
+}
+
+// CheckForebear says why the replicas of a dead cluster would not stop for the one that has these settings, if they would not.
+// The certificate may have been made from another copy of the config, so it is checked too, if it is in place yet.
+func CheckForebear(settings config.Config, dead wire.ClusterID) error {
+	if settings.Security == nil || !config.IsSuccessor(settings.Cluster) {
+		return nil
+	}
+	if listed := settings.Security.Forebears; len(listed) > 0 && !slices.Contains(listed, dead) {
+		return fmt.Errorf("add %q to security.forebears, and then run `tideline certify`, or that cluster's replicas will not stop "+
+			"for this one", dead)
+	}
+	own, err := tls.LoadX509KeyPair(settings.Security.Cert, settings.Security.Key)
+	isInPlace := err == nil && Identity{settings.Cluster, settings.ID}.IsNamedBy(own.Leaf) == nil
+	if isInPlace && !mayDescend(own.Leaf, dead) {
+		return fmt.Errorf("%s was made without %q in security.forebears. Run `tideline certify` with it, or that cluster's replicas "+
+			"will not stop for this one", settings.Security.Cert, dead)
+	}
+	return nil
+}
+
+// mayDescend reports whether a certificate names a forebear, or none. That may be a true successor's, since earlier releases
+// named none. To doubt it would leave a dead history taking appends, which is worse than a false stop.
+func mayDescend(certificate *x509.Certificate, dead wire.ClusterID) bool {
+	stated := forebearsOf(certificate)
+	return len(stated) == 0 || slices.Contains(stated, forebearURI(dead).String())
 }
 
 // forebearsOf lists a certificate's names of that kind.

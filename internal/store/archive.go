@@ -122,7 +122,7 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	record.Hash = wire.HashOf(list)
 
 	// The segment goes last, so that a restore which finds it also finds what goes with it.
-	objects, err := signaturesOf(devices.Signer, ArchiveName(u.History, u.Segment), record.Hash)
+	objects, err := signaturesOf(devices, ArchiveName(u.History, u.Segment), record.Hash)
 	if err != nil {
 		return record, nil, err
 	}
@@ -130,7 +130,7 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 		record.StateHash = wire.HashOf(u.State)
 		record.StateEnd = u.StateEnd
 		name := StateName(u.History.ReignEnding(u.StateEnd).Cluster, (u.StateEnd - 1).Segment())
-		signatures, err := signaturesOf(devices.Signer, name, record.StateHash)
+		signatures, err := signaturesOf(devices, name, record.StateHash)
 		if err != nil {
 			return record, nil, err
 		}

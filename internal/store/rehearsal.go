@@ -27,9 +27,14 @@ type confinedArchive struct {
 	cluster wire.ClusterID
 }
 
-func (a confinedArchive) Put(name string, parts ...[]byte) error {
+func mayWrite(archive Archive, name string) bool {
+	confined, isConfined := archive.(confinedArchive)
 	folder, _, _ := strings.Cut(name, "/")
-	if folder != a.cluster.String() && folder != MarkerFolder {
+	return !isConfined || folder == confined.cluster.String() || folder == MarkerFolder
+}
+
+func (a confinedArchive) Put(name string, parts ...[]byte) error {
+	if !mayWrite(a, name) {
 		return fmt.Errorf("%s is absent or different, and only the live cluster may write it, since this is a rehearsal", name)
 	}
 	return a.Archive.Put(name, parts...)

@@ -23,14 +23,21 @@ func Statement(name string, hash wire.Hash) []byte {
 	return fmt.Appendf(nil, "Tideline archive signature, version 1. This replica uploaded the object %s, with the hash %x.\n", name, hash[:])
 }
 
+// SignaturePrefix begins the names of the signatures of one version of an object. A state may be replaced by a later one,
+// whose signature goes up first, and must not undo that of the state that is still there.
+func SignaturePrefix(name string, hash wire.Hash) string {
+	return fmt.Sprintf("%s.%x.", name, hash[:4])
+}
+
 // signaturesOf has none without a signer. Each replica's have names of their own, so that two uploads never undo each other.
-func signaturesOf(signer Signer, name string, hash wire.Hash) ([]object, error) {
-	if signer == nil {
+func signaturesOf(devices Devices, name string, hash wire.Hash) ([]object, error) {
+	// A rehearsal may write nothing in the live cluster's folder. It waits for that cluster's own object.
+	if devices.Signer == nil || !mayWrite(devices.Archive, name) {
 		return nil, nil
 	}
-	signature, err := signer.Sign(Statement(name, hash))
+	signature, err := devices.Signer.Sign(Statement(name, hash))
 	if err != nil {
 		return nil, fmt.Errorf("could not sign %s: %w", name, err)
 	}
-	return []object{{name + "." + signer.SignerName() + SignatureSuffix, Parts{signature}}}, nil
+	return []object{{SignaturePrefix(name, hash) + devices.Signer.SignerName() + SignatureSuffix, Parts{signature}}}, nil
 }

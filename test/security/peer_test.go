@@ -90,8 +90,12 @@ func TestAReplicaOfADeadClusterIsToldSo(t *testing.T) {
 	if code, _, said := run(t, nil, "", "found", "--config", survivor.ConfigPath, "--seed", seed); code != 1 || !strings.Contains(said, "forebears") {
 		t.Fatalf("with the wrong forebear, found ended with %d:\n%s", code, said)
 	}
+	succeed(t, nil, "certify", "--config", survivor.ConfigPath)
 	localtest.Must(t, config.Decode([]byte(regexp.MustCompile(`forebears = \[.*?\]`).FindString(said)), survivor.Config.Security))
 	localtest.Must(t, survivor.Config.Save(survivor.ConfigPath))
+	if code, _, said := run(t, nil, "", "found", "--config", survivor.ConfigPath, "--seed", seed); code != 1 || !strings.Contains(said, "forebears") {
+		t.Fatalf("with the wrong forebear in the certificate alone, found ended with %d:\n%s", code, said)
+	}
 	succeed(t, nil, "certify", "--config", survivor.ConfigPath)
 	succeed(t, nil, "found", "--config", survivor.ConfigPath, "--seed", seed)
 	localtest.Must(t, survivor.Start())
