@@ -113,6 +113,25 @@ func TestAnUploadThatIsCutShortUnsignsNothing(t *testing.T) {
 	}
 }
 
+// The survivor's checkpoint is beyond the archive's end, so only the hashes of further segments are taken from there.
+func TestAForcedRestartNeedsSignaturesForTheHashesThatItTakes(t *testing.T) {
+	s, authority := newSecureSite(t, 10)
+	s.refuse(func(name string) bool { return strings.HasPrefix(name, s.id.String()) })
+	s.append(60)
+	s.Members = s.Members[1:]
+	s.archive.Before = nil
+	edited := s.fromArchive().State.Archived
+	must(t, s.Wait(20*time.Second))
+	s.die(1, 2, 3, 4)
+	s.removeObjects(func(name string) bool {
+		return isHashes(name) || name > s.objectOf(edited) && strings.HasPrefix(name, s.id.String())
+	})
+	s.editKeepingCRCs(edited)
+	if got := s.fromSurvivor(0); strings.Contains(got.Source, "archive") || s.unsigned(got, authority) == nil {
+		t.Errorf("from %s, the edit passes: %q", got.Source, got.Damage)
+	}
+}
+
 // Their block lists stay, as under a rule that expires large objects. A crash can leave only a few such lists.
 func TestRestoreNoticesThatOnlyTheNewestSegmentsThemselvesWereDeleted(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 40)
