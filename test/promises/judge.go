@@ -124,6 +124,7 @@ func judgeOf(h *History) *Verdict {
 		j.group()
 	}
 	j.timing()
+	j.handshakes()
 	for _, p := range h.Probes {
 		j.hold(p.Promise, p.Held, "%s", p.What)
 	}

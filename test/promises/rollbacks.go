@@ -262,7 +262,8 @@ func double(c *cluster) {
 	c.start(old)
 }
 
-// hungAnchors stops the devices that hold the anchors. A replica may take entries for one more second, and is given three.
+// hungAnchors stops the devices that hold the anchors. P61 lets a replica take entries for one more second, and gives it
+// three. P67 gives it none, so no program can keep both.
 func hungAnchors(c *cluster) {
 	hang := func(nodes ...*node) func() {
 		c.fault("hung anchor", nodes...)
@@ -277,7 +278,14 @@ func hungAnchors(c *cluster) {
 	c.inTurn(
 		func(n []*node) { c.during(hang(n[0], n[1]), func() { c.sleep(8, 8) }) },
 		func(n []*node) {
-			c.during(hang(n[:3]...), func() { c.sleep(3, 3); c.powerless("P61", func() { c.sleep(3, 3) }) })
+			c.during(hang(n[:3]...), func() {
+				c.powerless("P67", func() {
+					call := c.web().append(n[0], c.newAppend("probe", 10, "s1"), 700*time.Millisecond)
+					c.probe("P61/N42", call.Outcome == Saved, "an append waited for anchors that had only just hung: %v", call)
+					c.sleep(2.3, 2.3)
+					c.powerless("P61", func() { c.sleep(3, 3) })
+				})
+			})
 			c.long()
 		},
 	)

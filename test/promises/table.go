@@ -78,6 +78,9 @@ var rounds = []*round{
 	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: "373dcb2"},
 	{name: "upgrade-old", about: "the same from a6f969f, with the writers stopped as the runbook says", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: firstRelease},
 	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true},
+	{name: "forged-anchor", about: "the archive's copies of two and of three anchors are forged; what the files give away", play: forgedAnchors, after: secrets, settings: small, archive: true},
+	{name: "vouch", about: "three anchors are missing; the operator vouches for an intact disk, and for an old one", play: vouching, settings: small, markApart: true},
+	{name: "renewals", about: "TLS handshake messages after a login at each door, at once and a minute later", play: renewals, settings: small, secure: true, waits: true},
 	{name: "three-bits", about: "the latest entries are damaged on three disks, and all five start", play: threeBits, settings: small},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }

@@ -147,10 +147,13 @@ func otherVersions(c *cluster) {
 	c.probe("P54", c.refuses(n, "a manifest with more fields", namesTheManifest), "node %v served from a manifest that it cannot parse", n)
 	undo()
 
-	// The earlier program may use the directory if the format is still its own. Either way the present one goes on.
+	// The earlier program must refuse the directory. Whatever it does, the present one goes on.
 	c.install(earlierProgram(c.plan.earlier), n)
 	refused := c.refuses(n, "an upgraded directory, at the earlier program,", namesAVersion)
 	c.probe("P54", refused || c.plan.earlier != firstRelease, "%s served from an upgraded directory", firstRelease)
+	if c.plan.earlier != firstRelease {
+		c.probe("P72", refused, "%s served from an upgraded directory", c.plan.earlier)
+	}
 	c.install(c.program, n)
 	c.start(n)
 	c.settle()

@@ -20,10 +20,13 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`default Kafka clients;groups through elections;relays and gateways;quotas and turns;a rescue;other versions;closing a client;`+
 	`the anchor;damage to the last write;saved is only said of what is held;dropping segments;one run of a replica;`+
 	`an anchor's device hangs;a forged copy of an anchor;the upgrade from a6f969f;three damaged logs;a producer that starts again;`+
-	`renewals of TLS keys`, ";")
+	`renewals of TLS keys;the anchor covers each acknowledgement;a machine reverted with its memory;two foundings never mix;`+
+	`rehearsals and unrelated clusters;a removed replica's key;the upgrade from 373dcb2;the key of the proofs;old segments get hashes;`+
+	`the ceiling on memory;a relay that was long away;a forgotten producer's retry;a lost voter objects;giving up a part;vouching;`+
+	`slow senders and slow commits;slow leaders and long appends;modes of files;a seed repeats its run`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = []string{"P62", "P66"}
+var unreached = strings.Fields("P68 P69 P70 P71 P74 P75 P76 P78 P79 P81 P82 P84")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -50,9 +53,14 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P59", "delete-old resize unmounted", "P27"},
 	{"P60", "double", "P1 P2"},
 	{"P61", "anchors", "P5"},
+	{"P62", "forged-anchor", "P1 P2 P3 P5 P6 P18"},
 	{"P63", "upgrade-old", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
 	{"P64", "three-bits", "P1 P2 P18"},
 	{"P65", "recreate", "P1 P4"},
+	{"P67", "anchors", "P5"},
+	{"P72", "upgrade", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
+	{"P77", "producers", "P4"},
+	{"P80", "vouch", "P1 P2 P18"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.
