@@ -23,10 +23,11 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`renewals of TLS keys;the anchor covers each acknowledgement;a machine reverted with its memory;two foundings never mix;`+
 	`rehearsals and unrelated clusters;a removed replica's key;the upgrade from 373dcb2;the key of the proofs;old segments get hashes;`+
 	`the ceiling on memory;a relay that was long away;a forgotten producer's retry;a lost voter objects;giving up a part;vouching;`+
-	`slow senders and slow commits;slow leaders and long appends;modes of files;a seed repeats its run`, ";")
+	`slow senders and slow commits;slow leaders and long appends;modes of files;a seed repeats its run;a backup copied over the files;`+
+	`a reverted leader's frames;signatures in the archive;named forebears;a relay after 30 days`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P68 P69 P70 P71 P74 P75 P76 P78 P79 P81 P82 P84")
+var unreached = strings.Fields("P68 P69 P70 P71 P74 P75 P76 P78 P79 P81 P82 P84 P85 P86 P87 P88 P89")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
