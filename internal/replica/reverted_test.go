@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,8 @@ type tail struct {
 	disks  map[wire.NodeID]*disk.Disk
 	leader wire.NodeID
 	at     wire.Position // Where that frame starts.
+
+	successor wire.ClusterID // Set by a forced restart.
 }
 
 func newTail(t *testing.T, value string) *tail {
@@ -49,6 +52,7 @@ func newTail(t *testing.T, value string) *tail {
 
 func (c *tail) start(id wire.NodeID) {
 	config := configFor(id)
+	config.Cluster = cmp.Or(c.successor, config.Cluster)
 	config.StrictRecovery = c.strict
 	config.Limits.SegmentBytes, config.Limits.CacheBytes = 64*wire.BlockBytes, 1
 	check(c.t, c.Start(config, store.Devices{Disk: c.disks[id]}))

@@ -100,7 +100,8 @@ func (r *Report) checkSegment(read store.Medium, segment wire.Segment, visit fun
 	for rest.To = min(rest.To, r.Last.End); rest.From < rest.To; {
 		frames, trouble := read.Frames(r.History, rest, chunkBytes)
 		for _, frame := range frames {
-			if err := visit(frame, frame.End() <= r.Commit); err != nil {
+			committed := frame.End() <= r.Commit && !r.Manifest.Doubted.Overlaps(placeOf(frame))
+			if err := visit(frame, committed); err != nil {
 				return err
 			}
 			if found.Frames++; found.Frames == 1 {

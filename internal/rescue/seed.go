@@ -135,7 +135,7 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	if err != nil {
 		return err
 	}
-	return store.Succeed(disk, owner, s.Dead, first.Mark, s.state)
+	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state)
 }
 
 // seal writes again the frames whose seals were damaged. If a crash tears one, the seed still has it for the next try.

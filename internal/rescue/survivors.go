@@ -257,7 +257,11 @@ type copyOf struct {
 func walk(survivors []survivor, rest store.Range, accept func(copyOf) bool) (wire.Position, error) {
 	for turn, maxBytes := 0, 1; turn < len(survivors) && rest.From < rest.To; {
 		from := survivors[turn]
+		doubted := from.Doubted()
 		reached, err := from.Scan(from.disk, rest, maxBytes, func(frame wire.Frame, sealed bool) bool {
+			if doubted.Overlaps(placeOf(frame)) && isOverruled(frame, survivors) {
+				return false
+			}
 			return accept(copyOf{frame, from, sealed})
 		})
 		switch {
@@ -274,6 +278,25 @@ func walk(survivors []survivor, rest store.Range, accept func(copyOf) bool) (wir
 	}
 	return rest.From, nil
 }
+
+// isOverruled reports whether some survivor has another frame of that term there, and knows it to be committed. The leader
+// of the term was then reverted with its memory.
+func isOverruled(frame wire.Frame, survivors []survivor) (overruled bool) {
+	place := placeOf(frame)
+	for _, s := range survivors {
+		if s.Doubted().Overlaps(store.Range{From: place.From, To: place.From + 1}) {
+			continue
+		}
+		// A disk that cannot be read overrules nothing.
+		_, _ = s.Scan(s.disk, store.Range{From: place.From, To: ^wire.Position(0)}, 1, func(sure wire.Frame, _ bool) bool {
+			overruled = overruled || sure.Term() == frame.Term() && sure.Digest() != frame.Digest()
+			return false
+		})
+	}
+	return overruled
+}
+
+func placeOf(frame wire.Frame) store.Range { return store.Range{From: frame.Start(), To: frame.End()} }
 
 func unarchived(log *state.State) wire.Position { return max(log.Archived, log.Deleted).Start() }
 

@@ -10,6 +10,15 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
+// Doubted is where the disk's frames are not known to be committed, so that another disk may have others under their marks.
+func (s *Survey) Doubted() Ranges {
+	m := s.Manifest
+	if s.Damage != nil {
+		m.noteDamage()
+	}
+	return m.Doubted.With(Range{max(s.Commit, m.SureTo), ^wire.Position(0)})
+}
+
 // Scan is Medium.Scan over the frames that bear the directory's seal, or that the replica itself would believe without it.
 // Unless the log is cut short it stops at Last, since what lies beyond was never synced or has been overruled. To stop at
 // damage is no error.

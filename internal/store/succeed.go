@@ -11,12 +11,13 @@ import (
 // Succeed makes a directory one of the first of a cluster that carries on from a dead one, with the state as of a mark.
 // The directory is empty or the dead cluster's. All of the log before the mark is listed as missing, so that the
 // ordinary fill keeps what checks out here and fetches the rest. A crash leaves it wholly one cluster's or the other's.
-func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state []byte) error {
+func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state []byte) error {
 	survey, err := TakeSurvey(disk)
 	if err != nil {
 		return err
 	}
-	old := new(Manifest)
+	mark, old := last.Mark, new(Manifest)
+	var doubted Ranges
 	switch {
 	case survey == nil:
 		err = checkNoSegments(disk)
@@ -27,6 +28,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 			survey.Manifest.Cluster, dead)
 	default:
 		old = &survey.Manifest
+		doubted = survey.doubtedBeneath(last)
 	}
 	if err != nil {
 		return err
@@ -34,12 +36,21 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, mark wire.Mark, state 
 	m := &Manifest{
 		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node, Key: old.Key,
 		Hard:  raft.HardState{Term: mark.Term, Standing: wire.Unproven},
-		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}),
+		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}), Doubted: doubted,
 	}
 	if m.Checkpoint, err = old.Checkpoint.WriteNext(disk, mark, state); err != nil {
 		return err
 	}
 	return m.createFirst(disk)
+}
+
+// doubtedBeneath is what stays in doubt under a seed, which is to a survivor as a snapshot is. But the tail that the seed
+// was made from is the new cluster's log, whether or not it was committed.
+func (s *Survey) doubtedBeneath(seed wire.Tip) Ranges {
+	if count := len(s.Frames); count > 0 && s.Frames[count-1].Tip() == seed {
+		return s.Manifest.Doubted
+	}
+	return s.Doubted().Without(Range{seed.End, ^wire.Position(0)}).bounded(MaxDoubted)
 }
 
 // checkNoSegments keeps segments that have lost their manifest from being written over. The key that sealed them went

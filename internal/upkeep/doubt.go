@@ -16,6 +16,9 @@ import (
 // It may also be the last copy of the committed frame. So it is never erased, and is believed once the others have looked and
 // have neither a sure copy nor a different one. A majority of intact disks has the committed frame, which must then be this.
 
+// silentRounds is how often a peer may fail to look before it counts as out of reach. One whose disk has hung stays in touch.
+const silentRounds = 4 * searchRounds
+
 // doubt is a filler's inquiry into the frame that its own disk has at the start of its range.
 type doubt struct {
 	frame       wire.Tip      // Zero if there is none.
@@ -47,7 +50,7 @@ func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
 // mayBelieve reports whether the others have had their say. Without every voter's, it rests on the majority that is there.
 func (u *Upkeep) mayBelieve(d *doubt) bool {
 	isUnheard := func(id wire.NodeID) bool { return id != u.config.Node && !slices.Contains(d.agreed, id) }
-	if d.isContested || slices.ContainsFunc(u.Node.InTouch(), isUnheard) {
+	if d.isContested || d.rounds < silentRounds && slices.ContainsFunc(u.Node.InTouch(), isUnheard) {
 		return false
 	}
 	voters := u.Node.Log().Membership().Voters()
@@ -77,6 +80,14 @@ func (u *Upkeep) takeDoubted(w *filler) {
 		result.reached, _, err = store.Confirm(devices.Disk, holdings, slot, 1)
 		return result, err
 	})
+}
+
+// reportDoubt tells the operator, once, of a frame that a stuck filler has and may not believe.
+func (u *Upkeep) reportDoubt(w *filler) {
+	if w.failures == searchRounds {
+		u.Board.Warn(notice.FillStuck, "this disk has a frame at %v that it cannot tell to be the committed one, and no sure copy is "+
+			"in reach. Do not empty it: see 'Two frames under one mark' in the runbook", w.rest.From)
+	}
 }
 
 // unsettledAt is the frame that starts at a position of the live log, or else zero.

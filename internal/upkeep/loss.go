@@ -30,6 +30,10 @@ func (u *Upkeep) Unfound() (spans wire.Spans) {
 func (u *Upkeep) measureLoss(w *filler) {
 	rest, holdings, reader, id := w.rest, u.holdings(), u.archiveReader(), u.State.ArchiveID
 	archived := rest.From.Segment() < u.State.Archived
+	if w.doubt.exists() {
+		u.reportDoubt(w) // It may be the last copy, so it is no loss, and must not be given up.
+		return
+	}
 	if w.failures < searchRounds || w.unfoundTo != 0 || archived && (!u.config.HasArchive || id == 0) {
 		return
 	}

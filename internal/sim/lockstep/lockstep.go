@@ -35,6 +35,8 @@ type parcel struct {
 // Member is a replica with one client.
 type Member struct {
 	*replica.Replica
+	IsHung bool // No job that it starts ever ends.
+
 	id      wire.NodeID
 	devices store.Devices
 	inbox   []replica.Event
@@ -90,6 +92,9 @@ func (c *Cluster) round() error {
 		effects := m.Flush(now)
 		if effects.Halt != nil {
 			return fmt.Errorf("replica %d: %w", m.id, effects.Halt)
+		}
+		if m.IsHung {
+			effects.Jobs = nil
 		}
 		for _, job := range effects.Jobs {
 			job.Run(m.devices)

@@ -1,0 +1,147 @@
+package replica_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/rescue"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// rejoin starts the first leader, and returns as soon as a snapshot has put its frame in doubt.
+func (c *tail) rejoin() {
+	c.start(c.leader)
+	check(c.t, c.Until(func() bool {
+		status := c.member(c.leader).Status()
+		return status.MissingBytes > 0 && status.Durable >= status.Commit
+	}))
+}
+
+// forceRestart makes a seed from some disks, and founds a new cluster on those, on the first leader's, and on empty ones.
+func (c *tail) forceRestart(survivors ...wire.NodeID) {
+	c.Members = nil
+	wreck := rescue.Wreck{Cluster: forkedCluster}
+	for _, id := range survivors {
+		wreck.Disks = append(wreck.Disks, c.disks[id])
+	}
+	salvage, err := rescue.FromSurvivors(wreck)
+	check(c.t, err)
+	c.successor = forkedCluster + 1<<32
+	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
+	seed := salvage.Seed(c.successor, members)
+	for _, member := range members {
+		if member.ID != c.leader && !slices.Contains(survivors, member.ID) {
+			c.disks[member.ID].Wipe()
+		}
+		check(c.t, seed.Plant(c.disks[member.ID], store.Owner{Cluster: c.successor, Node: member.ID}, members))
+		c.start(member.ID)
+	}
+}
+
+func (c *tail) requireCommittedFrameIsRead() {
+	c.requireCommittedFrameEverywhere()
+	for _, m := range c.Members {
+		batches, err := c.Read(m, "s")
+		if err != nil || len(batches) < 2 || !bytes.Contains(batches[1].Batch, []byte("right")) {
+			c.t.Errorf("replica %d does not serve the committed entry: %v", m.Status().Node, err)
+		}
+	}
+}
+
+// This is the runbook's way out when two logs differ under one mark.
+func TestAForcedRestartKeepsNoOtherSurvivorsFrameUnderAReusedMark(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.stopAFollower()
+	c.revertLeader()
+	c.forceRestart(holder)
+	c.requireCommittedFrameIsRead()
+}
+
+func TestAForcedRestartLiftsNoDoubt(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	holder := c.Members[0].Status().Node
+	c.revertLeader()
+	c.rejoin()
+	c.forceRestart(holder)
+	c.requireCommittedFrameIsRead()
+}
+
+func TestASeedTakesAFrameThatIsKnownToBeCommittedOverOneInDoubt(t *testing.T) {
+	c := newTail(t, "right")
+	c.write("later")
+	c.write("later")
+	holder := c.Members[0].Status().Node
+	c.revertLeader()
+	c.forceRestart(c.leader, holder)
+	c.requireCommittedFrameIsRead()
+}
+
+func TestAForcedRestartKeepsALastCopyThatIsInDoubt(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	holder := c.Members[0].Status().Node
+	c.damageRunningCopies()
+	c.rejoin()
+	c.strict = true
+	c.forceRestart(holder, c.leader)
+	c.requireCommittedFrameIsRead()
+}
+
+func TestInspectCallsNoFrameInDoubtCommitted(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	c.revertLeader()
+	c.rejoin()
+	seen := false
+	_, err := rescue.Inspect(c.disks[c.leader], func(frame wire.Frame, committed bool) error {
+		if frame.Start() == c.at {
+			seen = true
+		}
+		if committed != (frame.Start() < c.at) && frame.Start() <= c.at {
+			t.Errorf("the frame at %v is shown as committed: %t", frame.Start(), committed)
+		}
+		return nil
+	})
+	if err != nil || !seen {
+		t.Errorf("the frame is not shown: %v", err)
+	}
+}
+
+// What every replica cannot find, `tideline give-up` offers to give up.
+func TestALastCopyThatIsInDoubtCannotBeGivenUp(t *testing.T) {
+	c := newTail(t, "right")
+	c.stopAFollower()
+	c.moveOn()
+	c.damageRunningCopies()
+	c.strict = true
+	c.start(c.leader)
+	check(t, c.Wait(20*time.Second))
+	if c.isWhole(c.leader) {
+		t.Fatal("the frame is no longer in doubt")
+	}
+	if unfound := c.member(c.leader).Status().Unfound; unfound.Overlaps(c.at, c.at+1) {
+		t.Errorf("the replica that has the last copy says that it cannot find %v", unfound)
+	}
+}
+
+// Such a peer goes on pulsing, and never finishes a search.
+func TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	c.damageRunningCopies()
+	for _, m := range c.Members {
+		if m.Status().Role != wire.Leader {
+			m.IsHung = true
+			break
+		}
+	}
+	c.start(c.leader)
+	check(t, c.Wait(time.Minute))
+	if !c.isWhole(c.leader) || !c.holds(c.leader, "right") {
+		t.Error("four replicas with working disks cannot read a frame that one of them has")
+	}
+}
