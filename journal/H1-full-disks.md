@@ -70,7 +70,10 @@ If a majority cannot grow its files, the cure has only the rest of the current o
 
 ## What is left
 
-It was found by reading, and has a test that is expected to fail.
+Each has a test that is expected to fail.
+
+**No room for the first checkpoint** (`TestDisksThatFillBeforeTheirFirstCheckpointAreCured`), seen on real ext4 and XFS. Only segments before the checkpoint can be dropped, and the second
+checkpoint file is first allocated when it is written. If other files have taken every block by then, a log that still has its founding checkpoint can drop nothing. No fix has been tried.
 
 **A quiet log** (`TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet`). A follower with no room takes no frames, so only a snapshot can tell it what is archived. It gets one once it has fallen
 out of the leader's cache, and that is stretched for its sake.

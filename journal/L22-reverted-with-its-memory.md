@@ -57,6 +57,19 @@ Each of these rules was undone in turn, and its test seen to fail.
 **Cost.** After a snapshot, the uncommitted tail is fetched again, and the rest of its segment with it. `Ballot`, `Loan` and `Fetched` have new fields, in protocol 7, and the manifest two, in directory 4.
 Under strict recovery, a last copy that is in doubt cannot be read while a voter is down.
 
+**Review.** A second independent review found no sound log that a digest refuses, since an unknown digest differs from none. It found five faults where frames in doubt meet the rest.
+Each test, in `replica/doubted_test.go`, failed before its fix.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| After a forced restart, which is the runbook's way out, the reverted survivor's frame was copied to every empty replica. | A survivor keeps its doubts under a seed. Its uncommitted tail is in doubt too, unless the seed ends in that very frame. | `TestAForcedRestartKeepsNoOtherSurvivorsFrameUnderAReusedMark`, `TestAForcedRestartLiftsNoDoubt` |
+| A seed made from two disks took the first one's frame, though the second knew its own to be committed. | Such a frame is passed over. | `TestASeedTakesAFrameThatIsKnownToBeCommittedOverOneInDoubt` |
+| The holder of a last copy said that it could not find it, so `give-up` would have discarded it. | A frame in doubt is no loss, and has a warning of its own. | `TestALastCopyThatIsInDoubtCannotBeGivenUp` |
+| One peer with a hung disk, which stays in touch and never looks, kept a last copy in doubt for good. | After 20 rounds it counts as out of reach. Strict recovery still waits for every voter. | `TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood` |
+| `inspect` showed a frame in doubt as committed. | It no longer does. | `TestInspectCallsNoFrameInDoubtCommitted` |
+
+By reading, no running replica archives a segment with a gap, and a restore reads only the archive. No format changed. A peer that is too busy to look for 20 rounds is passed over like a hung one.
+
 ## What is left
 
 - Without strict recovery, a wrong frame is believed if a majority has answered and no holder of the committed one is in reach. Those replicas have the same disks and messages

@@ -550,3 +550,14 @@ An independent review read these changes to the tests of [W11](W11-what-only-the
 | `TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear` | Stricter: its bug is fixed, and it must now pass. Its certificate names no forebear, and its ID's ending is random, as with 373dcb2. |
 | `TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader` | Fair, for the certificates of this release. The unrelated cluster now differs by the forebear that it names. One that names none is heard again, which is a real loss: it is the README's row S2, and has a test that is expected to fail. |
 | `TestAReplicaOfADeadClusterIsToldSo` | Stricter. It takes the new step from what the command prints, tries a wrong list first, and has the same verdict. The review added a wrong list in the certificate alone. |
+
+## Frames in doubt, and a disk too full to rename
+
+An independent review read the changes of bd6d640. None was eased.
+
+| change | verdict |
+| --- | --- |
+| `TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot`, moved to package `replica` | Stricter. The old one asked that the frame be erased, which would destroy a last copy. The new one reads what every disk ends up with, also across a restart. |
+| `TestABackupIsNoticedThoughNothingCouldBeRenamed` | Stricter. It requires Lost, after both kinds of copy and both refusals, and that the disk went on meanwhile. |
+| The largest manifest | Stricter: more fields are at their largest, and the limit is the same. |
+| `refusal-counts`, `copy-over-unnoticed`, `copy-unnoticed`, `strict-ignored` and the unmasking of `reuse-name-unsynced` | The same faults, in the new text. This is by reading: their seeds were not replayed. |

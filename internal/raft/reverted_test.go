@@ -251,3 +251,22 @@ func TestADiskThatMayBeABackupGetsNoBenefitOfTheDoubt(t *testing.T) {
 		t.Errorf("%s\nevery voter is there, and nobody leads", &c.output)
 	}
 }
+
+func TestAMajorityThatCouldRenameNothingResumes(t *testing.T) {
+	bug := knownbug.Expect(t, "L6")
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; propose 1; wait 100ms; kill 1; start 2 3")
+	c.machine("2").config.MayBeOld = true
+	c.machine("3").config.MayBeOld = true
+	c.run("wait 3s; stand 2; wait 2s")
+	if !c.machine("2").Accepting() {
+		bug.Errorf("two intact replicas of three are connected, and nobody leads")
+	}
+	c.run("start 2 3")
+	c.machine("2").config.MayBeOld = false
+	c.machine("3").config.MayBeOld = false
+	c.run("wait 3s; stand 2; wait 2s")
+	if !c.machine("2").Accepting() {
+		t.Errorf("%s\nthe operator has vouched for them, and nobody leads", &c.output)
+	}
+}

@@ -333,6 +333,23 @@ func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
 	}
 }
 
+// Nothing after the checkpoint can be dropped, and the file for the next one is first allocated when that is written.
+func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour })
+	c.fill(0, 1, 2)
+	c.growTo(7, 0)
+	if !c.resumes() {
+		bug.Errorf("appends did not resume once the archive was mended")
+	}
+	for _, directory := range c.disks {
+		directory.Capacity += 4 * wire.BlockBytes
+	}
+	if !c.resumes() {
+		t.Error("appends did not resume once there was room for a checkpoint")
+	}
+}
+
 // Alice has appended nothing, and is refused for what mallory has.
 func TestOneUserCannotFillTheDisks(t *testing.T) {
 	bug := knownbug.Expect(t, "S6")
