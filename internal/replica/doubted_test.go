@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tideline/internal/rescue"
+	"tideline/internal/sim/disk"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -144,4 +145,30 @@ func TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood(t *testing.T) {
 	if !c.isWhole(c.leader) || !c.holds(c.leader, "right") {
 		t.Error("four replicas with working disks cannot read a frame that one of them has")
 	}
+}
+
+func TestReplicasThatCouldRenameNothingResumeOnlyWithEveryVoter(t *testing.T) {
+	c := newTail(t, "right")
+	for _, directory := range c.disks {
+		directory.Before = func(o disk.Operation) error {
+			if o.Verb == disk.Rename {
+				return store.ErrNoSpace
+			}
+			return nil
+		}
+	}
+	c.write("later")
+	check(t, c.Wait(time.Second))
+	c.Members = nil
+	for id := range wire.NodeID(5) {
+		if id+1 != c.leader {
+			c.start(id + 1)
+		}
+	}
+	check(t, c.Wait(10*time.Second))
+	if leader := c.Members[0].Status().Leader; leader != 0 {
+		t.Errorf("replica %d was elected by disks that may be backups", leader)
+	}
+	c.start(c.leader)
+	c.write("last")
 }
