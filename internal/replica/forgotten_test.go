@@ -144,7 +144,40 @@ func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
 	}
 }
 
-// The requests are those of the test above, but each batch is a new one with the same contents and date.
+// One failure makes librdkafka raise its epoch in every partition. Two batches often share a millisecond, and if that failed the
+// second, it would raise the epoch again.
+func TestLibrdkafkaRaisesItsEpochWithoutFailingWhatItKnowsToBeNew(t *testing.T) {
+	f := newForgetful(t, 9)
+	connect := func() {
+		f.door = broker.New(broker.Config{Node: 1, Software: "librdkafka"})
+		f.door.Flush(0) // Its greeting.
+	}
+	connect()
+	date := f.Now()
+	for ; f.epoch < 3; f.epoch++ {
+		for sequence := range 2 {
+			if code := f.send(sequence, fmt.Sprint(f.epoch, sequence), date); code != protocol.None {
+				t.Fatalf("number %d of epoch %d got code %d", sequence, f.epoch, code)
+			}
+		}
+	}
+	first := f.door
+	connect()
+	if code := f.send(0, "on a new connection", date); code != protocol.UnknownServerError {
+		t.Errorf("a batch got code %d where nothing had been acknowledged", code)
+	}
+	f.epoch--
+	if code := f.send(2, "late", date); code != protocol.None {
+		t.Fatalf("the late copy got code %d", code)
+	}
+	f.door = first
+	f.epoch++
+	if code := f.send(0, "what is left of the late one", date); code != protocol.UnknownServerError {
+		t.Errorf("a batch got code %d behind one that was saved by way of another connection", code)
+	}
+}
+
+// The requests are those of TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch, but each batch is a new one with the same contents and date.
 func TestAForgottenProducerCanGoOnSendingEqualBatches(t *testing.T) {
 	bug := knownbug.Expect(t, "W2")
 	f := newForgetful(t, 9)

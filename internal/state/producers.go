@@ -105,6 +105,16 @@ func (p *producer) hasUndatedBatch() bool {
 	return false
 }
 
+// mayHoldCopyOf is asked of the first batch of a new epoch. A client renumbers a batch that was refused, but a late copy from a
+// dead connection may have been saved since.
+func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
+	if shown := request.Persistence; p.known() && shown.Rebatches {
+		// The digests rule nothing out, since the records may be in another batch now. But none is sent again once it is acknowledged.
+		return shown.HeardUntil != p.offsets[0]+wire.Offset(p.counts[0])
+	}
+	return slices.Contains(p.digests[:], request.Digest) || p.hasUndatedBatch()
+}
+
 func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
 	if mark.Epoch != p.epoch {
 		*p = producer{epoch: mark.Epoch, account: p.account, newest: p.newest}
@@ -249,11 +259,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: refusal(wire.Invalid, "producer ID %d was never handed out", mark.ID)}
 	}
 	mayBeForgotten := !sender.known() && mark.ID <= p.doubts.highestID
-	// A client renumbers a batch that was refused, but a late copy from a dead connection may have been saved since.
-	// The digests cannot rule that out if one is missing, or if the client has put the records into another batch.
-	mayFollowItsCopy := slices.Contains(sender.digests[:], request.Digest) || sender.hasUndatedBatch() ||
-		sender.known() && request.Persistence.Rebatches
-	renumbered := (sender.doubted || mayFollowItsCopy) && mark.Epoch > sender.epoch && mark.Sequence == 0
+	renumbered := (sender.doubted || sender.mayHoldCopyOf(request)) && mark.Epoch > sender.epoch && mark.Sequence == 0
 	if mayBeForgotten || renumbered {
 		if refusal := p.screen(request, &sender); refusal != nil {
 			return Decision{Result: *refusal}

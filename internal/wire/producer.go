@@ -74,6 +74,8 @@ type Persistence struct {
 	HeardOpening bool
 	// Rebatches says that it is librdkafka, which may put the records of a batch into other batches when it raises its epoch.
 	Rebatches bool
+	// HeardUntil is the offset up to which this very connection has acknowledged its batches, or 0. It is sent only with Rebatches.
+	HeardUntil Offset
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
 	Doubted Digest

@@ -204,6 +204,11 @@ func (r *AppendRequest) Fields(c *Codec) {
 		c.Bool(&r.Persistence.KeepsTimes)
 		c.Bool(&r.Persistence.OpensAlone)
 		c.BoolPair(&r.Persistence.HeardOpening, &r.Persistence.Rebatches)
+		if r.Persistence.Rebatches {
+			Uint(c, &r.Persistence.HeardUntil)
+		} else if c.decoding {
+			r.Persistence.HeardUntil = 0
+		}
 		if r.Persistence.PastDoubts {
 			Uint(c, &r.Persistence.DoubtedSince)
 			Uint(c, &r.Persistence.DoubtedAt)

@@ -78,6 +78,7 @@ type Conversation struct {
 	gaps        gaps
 	streaks     streaks
 	openings    openings
+	receipts    receipts
 	library     library
 	producerIDs producerIDs
 	steering    steering
@@ -136,7 +137,7 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conversation) Held() int {
-	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes()
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes() + c.receipts.bytes
 }
 
 func (c *Conversation) grow(x *exchange, bytes int) {

@@ -51,6 +51,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
 		s.persistence.OpensAlone = c.library == franzGo
 		s.persistence.Rebatches = c.library == librdkafka
+		s.persistence.HeardUntil = c.receipts.heardUntil(stream)
 		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
 	}
 	c.submit(s)
@@ -84,6 +85,9 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	c.streaks.note(code, s)
 	if s.persistence.OpensAlone && s.idempotent {
 		c.openings.note(code, s.sentBatch)
+	}
+	if s.persistence.Rebatches && s.idempotent {
+		c.receipts.note(code, s, result.Offset)
 	}
 	s.then(c.gaps.revise(code, s.sentBatch), result)
 }
