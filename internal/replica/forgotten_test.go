@@ -45,13 +45,18 @@ func newForgetful(t *testing.T, version int16) *forgetful {
 }
 
 // idle writes to another stream, since only frames age the log.
-func (f *forgetful) idle() {
-	for end := f.Now() + 3*forgetAfter; f.Now() < end; {
+func (f *forgetful) idle() { f.idleFor(3 * forgetAfter) }
+
+func (f *forgetful) idleFor(length time.Duration) {
+	for end := f.Now() + length; f.Now() < end; {
 		_, err := f.Write(lockstep.Append("", 0, "other", nil))
 		check(f.t, err)
 		check(f.t, f.Wait(100*time.Millisecond))
 	}
 }
+
+// hungUp is no code of Kafka's.
+const hungUp protocol.Code = -100
 
 func (f *forgetful) send(sequence int, value string, date time.Duration) protocol.Code {
 	batch := wire.NewBatch(wire.Record{Value: []byte(value), Time: date.Milliseconds()})
@@ -66,7 +71,11 @@ func (f *forgetful) send(sequence int, value string, date time.Duration) protoco
 	check(f.t, err)
 	results[0].ID = id
 	f.door.FromReplica(0, recoded(f.t, results[0]))
-	return f.door.Flush(0).ToClient[0].Body.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode
+	effects := f.door.Flush(0)
+	if effects.HangUp != nil {
+		return hungUp
+	}
+	return effects.ToClient[0].Body.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode
 }
 
 func recoded[M wire.Message](t *testing.T, message M) M {
@@ -141,6 +150,29 @@ func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
 	}
 	if f.epoch++; f.send(0, "new", date) != protocol.None {
 		t.Error("the producer's sixth batch is not saved")
+	}
+}
+
+// A frozen node may have read these requests or not. Either way they come on a connection from before the producer was forgotten.
+func TestOnlyANewConnectionBeginsAForgottenProducerAnew(t *testing.T) {
+	f := newForgetful(t, 9)
+	date := f.Now()
+	f.epoch = 1
+	if code := f.send(0, "renumbered", date); code != protocol.None {
+		t.Fatalf("the batch got code %d", code)
+	}
+	f.idleFor(replica.DefaultTiming().ClientIdle / state.PressedIdleDivisor)
+	f.epoch = 0
+	if code := f.send(0, "given up", date+time.Second); code != hungUp {
+		t.Errorf("a request that may be older than its producer's row got code %d", code)
+	}
+
+	f.Members[0].Connect()
+	f.door = broker.New(broker.Config{Node: 1})
+	f.door.Flush(0) // Its greeting.
+	f.epoch = 2
+	if code := f.send(0, "new", f.Now()); code != protocol.None {
+		t.Errorf("on a new connection the producer got code %d", code)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 type session struct {
 	reader   *feed.Reader
 	openedAt time.Duration
+	// logAge is in minutes, as of then. See wire.Persistence.ConnectedAt.
+	logAge wire.Sequence
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
 	// told is its latest Welcome.
@@ -29,6 +31,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
 		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
+		s.logAge = r.state.AgeInMinutes()
 		r.sessions[connection] = s
 		r.greet(connection, message)
 		return
@@ -38,6 +41,9 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	}
 	switch request := message.(type) {
 	case wire.Write:
+		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
+			appending.Persistence.ConnectedAt = s.logAge
+		}
 		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recall(s, from, request) {
 			r.enqueue(from, request, nil)
 		}

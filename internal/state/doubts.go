@@ -79,7 +79,13 @@ func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
 // vouchMinutes is how long a door's count of failures is believed. No row expires sooner: see PressedIdleDivisor.
 const vouchMinutes = 5
 
-func (p *Planner) ageInMinutes() wire.Sequence { return wire.Sequence(p.state.clock.age / 60_000) }
+// AgeInMinutes is the log's own time, by which rows expire.
+func (s *State) AgeInMinutes() wire.Sequence { return wire.Sequence(s.clock.age / 60_000) }
+
+// mayHaveExpiredSince reports whether a batch can have been saved and forgotten since the log had this age in minutes.
+func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
+	return p.state.AgeInMinutes() >= age+vouchMinutes
+}
 
 // screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
 func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
@@ -92,7 +98,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if sender.known() && sender.epoch > shown.DoubtedSince {
 		shown.PastDoubts = false // A batch has been saved since, which may be this one.
 	}
-	if p.ageInMinutes() >= shown.DoubtedAt+vouchMinutes {
+	if p.mayHaveExpiredSince(shown.DoubtedAt) {
 		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
 	}
 	time := batch.MaxTime()
@@ -100,9 +106,11 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
 	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch()
+	mayBeLate := false
 	if !sender.known() {
 		forgotten := p.forgottenOf(user)
 		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
+		mayBeLate = forgotten != forgottenBatches{} && p.mayHaveExpiredSince(shown.ConnectedAt)
 	}
 	switch stream := request.Batches[0].Stream; {
 	case mayBeSaved && !shown.PastDoubts:
@@ -113,6 +121,12 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
 		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
+	case mayBeLate && !shown.PastDoubts && !shown.KeepsNumbers:
+		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would
+		// bring the old epoch back, and copies of renumbered batches could follow. A live client sends it again on a new connection.
+		result := refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
+		result.NoRow = true
+		return &result
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -194,16 +193,24 @@ func TestFailuresVouchForNothingThatWasSavedSince(t *testing.T) {
 
 // A node that was frozen can hand on requests after any time. These were sent before the batch was renumbered.
 func TestARequestThatOutlastsItsProducersRowIsNotSavedTwice(t *testing.T) {
-	bug := knownbug.Expect(t, "W12")
 	keepsTimes := wire.Persistence{KeepsTimes: true}
 	l := producing(t, 0)
 	l.expect(wire.OK, persisting(batchOf(1, 0, "renumbered", 50), keepsTimes))
 	l.commit()
-	l.pass(2 * testIdle)
+	l.pass(24 * 60 * 60_000 / PressedIdleDivisor) // No row goes sooner.
 	l.decide(persisting(batchOf(0, 0, "given up", 100), keepsTimes))
 	if l.decide(persisting(batchOf(0, 1, "renumbered", 50), keepsTimes)).Code == wire.OK {
-		bug.Errorf("a batch was saved again behind one with a later date")
+		t.Error("a batch was saved again behind one with a later date")
 	}
+	l.expect(wire.OK, persisting(batchOf(2, 0, "new", 101), wire.Persistence{KeepsTimes: true, ConnectedAt: l.state.AgeInMinutes()}))
+}
+
+// Its failures count on one connection only, so to be sent to another would stop it.
+func TestAProducerThatKeepsItsNumbersGoesOnOverAnOldConnection(t *testing.T) {
+	l := producing(t, 1)
+	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
+	l.expect(wire.ClientRetired, batchOf(0, 1, "new", 100))
+	l.expect(wire.OK, persisting(batchOf(0, 1, "next", 101), wire.Persistence{KeepsNumbers: true}))
 }
 
 func TestFailuresVouchForNoRequestThatComesMinutesLater(t *testing.T) {

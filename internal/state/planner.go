@@ -81,7 +81,7 @@ func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
 		decision := p.produce(request, hasRoom)
 		if code := decision.Result.Code; code == wire.Unchecked || code == wire.ClientRetired {
 			decision.Result.Digest = request.Digest
-			decision.Result.Sequence = p.ageInMinutes()
+			decision.Result.Sequence = p.state.AgeInMinutes()
 		}
 		return decision
 	}

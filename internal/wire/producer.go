@@ -76,7 +76,36 @@ type Persistence struct {
 	Rebatches bool
 	// HeardUntil is the offset up to which this very connection has acknowledged its batches, or 0. It is sent only with Rebatches.
 	HeardUntil Offset
+	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it.
+	ConnectedAt Sequence
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
 	Doubted Digest
+}
+
+func (p *Persistence) code(c *Codec) {
+	if c.decoding {
+		*p = Persistence{}
+	}
+	hasAge := p.ConnectedAt != 0
+	c.Bool(&p.PastDoubts)
+	c.Bool(&p.KeepsNumbers)
+	c.Bool(&p.ReusesNumbers)
+	c.Bool(&p.KeepsTimes)
+	c.BoolPair(&p.OpensAlone, &hasAge)
+	c.BoolPair(&p.HeardOpening, &p.Rebatches)
+	if hasAge {
+		Uint(c, &p.ConnectedAt)
+		c.Require(p.ConnectedAt != 0)
+	}
+	if p.Rebatches {
+		Uint(c, &p.HeardUntil)
+	}
+	if p.PastDoubts {
+		Uint(c, &p.DoubtedSince)
+		Uint(c, &p.DoubtedAt)
+	}
+	if p.PastDoubts || p.KeepsNumbers {
+		p.Doubted.Fields(c)
+	}
 }

@@ -92,7 +92,7 @@ type Result struct {
 	Offset   Offset   // Of that same entry.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. See also Persistence.DoubtedAt.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
-	NoRow    bool     // With Unchecked: the log remembers nothing of what this Kafka producer sent to the stream.
+	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
 	Client   string   // A newly issued client ID.
 	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See Persistence.Doubted.
 	Stream   string

@@ -198,28 +198,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	List(c, &r.Conditions)
 	c.Bool(&r.ToTopic)
 	if r.ToTopic {
-		c.Bool(&r.Persistence.PastDoubts)
-		c.Bool(&r.Persistence.KeepsNumbers)
-		c.Bool(&r.Persistence.ReusesNumbers)
-		c.Bool(&r.Persistence.KeepsTimes)
-		c.Bool(&r.Persistence.OpensAlone)
-		c.BoolPair(&r.Persistence.HeardOpening, &r.Persistence.Rebatches)
-		if r.Persistence.Rebatches {
-			Uint(c, &r.Persistence.HeardUntil)
-		} else if c.decoding {
-			r.Persistence.HeardUntil = 0
-		}
-		if r.Persistence.PastDoubts {
-			Uint(c, &r.Persistence.DoubtedSince)
-			Uint(c, &r.Persistence.DoubtedAt)
-		} else if c.decoding {
-			r.Persistence.DoubtedSince, r.Persistence.DoubtedAt = 0, 0
-		}
-		if r.Persistence.PastDoubts || r.Persistence.KeepsNumbers {
-			r.Persistence.Doubted.Fields(c)
-		} else if c.decoding {
-			r.Persistence.Doubted = 0
-		}
+		r.Persistence.code(c)
 	} else if c.decoding {
 		r.Persistence = Persistence{}
 	}

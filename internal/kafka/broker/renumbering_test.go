@@ -143,8 +143,8 @@ func (s *story) commit(decision state.Decision) {
 	}
 }
 
-// forget lets a long time pass. It drops a backdating producer's late requests, for which see
-// TestARequestThatOutlastsItsProducersRowIsNotSavedTwice, and those with a vouch: this log ages too little to outlive one.
+// forget lets a long time pass. It drops a backdating producer's late requests, and those with a vouch, since this log ages
+// too little to show that they are late. See TestARequestThatOutlastsItsProducersRowIsNotSavedTwice.
 func (s *story) forget() {
 	if len(s.live.forwarded) > 0 {
 		return

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,6 +67,10 @@ func (c *Conversation) submit(s *submission) {
 }
 
 func (c *Conversation) takeResult(s *submission, result *wire.Result) {
+	if result.Code == wire.Busy && result.NoRow {
+		// No error code would make the client leave this connection. See wire.Persistence.ConnectedAt.
+		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
+	}
 	c.observeWrite(s.at, result)
 	if c.shouldResubmit(s, result.Code) {
 		c.resubmitted++

@@ -116,6 +116,9 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 }
 
 func (run *streak) countUnchecked(batch doubtedBatch, sent *submission) {
+	if sent.logAge >= run.logAge+wire.Sequence(countLapses/time.Minute) {
+		run.unchecked = nil // This node's own clock may have stood still with it.
+	}
 	run.failedAt, run.logAge = sent.at, sent.logAge
 	if run.unchecked.hasTry(batch) || run.unchecked.hasRecords(batch.records) {
 		return

@@ -52,7 +52,11 @@ func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
 	for name, befalls := range map[string]func(s *streaks, sixth, seventh *submission){
 		"a timeout":       func(s *streaks, sixth, _ *submission) { s.note(protocol.RequestTimedOut, sixth) },
 		"the log's doubt": func(s *streaks, sixth, _ *submission) { s.note(protocol.UnknownServerError, sixth) },
-		"a long silence":  func(_ *streaks, _, seventh *submission) { seventh.at = countLapses },
+		"a frozen clock": func(s *streaks, sixth, _ *submission) {
+			sixth.persistence, sixth.logAge = wire.Persistence{}, 10
+			s.note(protocol.UnknownServerError, sixth)
+		},
+		"a long silence": func(_ *streaks, _, seventh *submission) { seventh.at = countLapses },
 	} {
 		var s streaks
 		for epoch := range uint16(wire.ProducerWindow) {
