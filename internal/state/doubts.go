@@ -16,7 +16,7 @@ type doubts struct {
 }
 
 func newDoubts(s *State) doubts {
-	return doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.awaitsBound}
+	return doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.inherited.awaitsBound()}
 }
 
 // forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
@@ -48,22 +48,14 @@ func (f *forgottenBatches) merge(other forgottenBatches) {
 	f.misdatedID = max(f.misdatedID, other.misdatedID)
 }
 
-// boundForgotten puts in doubt, for every user, all batches that are dated up to now. It is for a state of an older version.
-// Version 2 kept neither the times nor the users of what it forgot, and version 3 does not show whether it came from version 2.
-//
-// It is done when such a state is read, which makes it safe at once. But replicas read their states at different frames, so
-// the first leader has them all do it again at one frame: see wire.BoundForgotten.
-func (s *State) boundForgotten() {
-	if s.Forgotten > 0 {
-		s.accounts.list[anonymous].forgotten.merge(forgottenBatches{until: max(s.clock.date, 1)})
-	}
-}
-
-// forgottenOf bounds all the forgotten batches that may be a user's.
-func (p *Planner) forgottenOf(user string) forgottenBatches {
+// forgottenOf bounds all the forgotten batches that may be those of one of a user's producers.
+func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
 	accounts := &p.state.accounts
 	forgotten := p.doubts.planned[user]
 	forgotten.merge(accounts.list[anonymous].forgotten)
+	if producerID <= p.state.inherited.highestID {
+		forgotten.merge(forgottenBatches{until: p.state.inherited.until})
+	}
 	if id, exists := accounts.byUser[user]; exists {
 		forgotten.merge(accounts.list[id].forgotten)
 	}
@@ -105,10 +97,10 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if shown.Rebatches {
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
-	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch()
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.state.inherited.rulesOut(time, p.state.clock.date)
 	mayBeLate := false
 	if !sender.known() {
-		forgotten := p.forgottenOf(user)
+		forgotten := p.forgottenOf(user, mark.ID)
 		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
 		mayBeLate = forgotten != forgottenBatches{} && p.mayHaveExpiredSince(shown.ConnectedAt)
 	}

@@ -15,7 +15,8 @@ import (
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
 //
-// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file. A state that
+// came from an older version ends with what it inherited.
 const Version = 4
 
 // oldestVersion is the oldest that is still read.
@@ -66,8 +67,7 @@ func Decode(data []byte) (*State, error) {
 		return nil, fmt.Errorf("%w: the state does not parse", err)
 	}
 	if version < 4 {
-		s.boundForgotten()
-		s.awaitsBound = true
+		s.inherit(false)
 	}
 	return s, nil
 }
@@ -81,6 +81,7 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.topics.encode(c)
 	s.producers.encode(c)
 	s.groups.encode(c)
+	s.inherited.Fields(c)
 }
 
 // decoded is a state that is being read from some version of the encoding.
@@ -102,6 +103,9 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.topics.decode(c, func(row *topic) { requireAccount(row.account) })
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
+	if s.version >= 4 {
+		s.inherited.Fields(c)
+	}
 }
 
 // convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.

@@ -43,7 +43,8 @@ type Summary struct {
 	Sizes  Sizes           // Of the latest segments.
 	Digest uint32          // Of the last frame applied, or 0 if that is not known.
 
-	clock clock
+	clock     clock
+	inherited inherited
 }
 
 // Entries is the number of entries in the log.
@@ -64,7 +65,6 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
-	awaitsBound     bool // It was read from an older version, and no wire.BoundForgotten has followed. This is not saved.
 }
 
 // client is what the log remembers of a client ID.
@@ -248,8 +248,7 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 	case *wire.DoubtProducer:
 		s.doubtProducer(command)
 	case *wire.BoundForgotten:
-		s.boundForgotten()
-		s.awaitsBound = false
+		s.inherit(true)
 	case *wire.Unconfirmed:
 		s.Unconfirmed++
 	case *wire.Archived:

@@ -154,3 +154,53 @@ func TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree(t *testing.T) {
 		}
 	}
 }
+
+// kafkajs fails for as long as it is given the same records, so it must not be doubted without cause.
+func TestAnUpgradePutsNoLaterProducerInDoubt(t *testing.T) {
+	old, err := Decode(readFixture(t, "v3-forgotten.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := roomyLimits()
+	limits.ClientIdleMillis = testIdle
+	l := newLeader(t, old, limits)
+	bobs := wire.Producer{ID: uint64(ProducerID(l.openID("bob")))}
+	anns := wire.Producer{ID: uint64(ProducerID(l.openID("ann")))}
+	l.expect(wire.OK, produceTo("t", "ann", anns, wire.Record{Time: l.date}))
+	l.pass(2 * testIdle)
+	if l.state.Forgotten < bobs.ID {
+		t.Fatal("ann's producer was not forgotten")
+	}
+	l.expect(wire.OK, produceTo("t", "bob", bobs, wire.Record{Time: l.date}))
+	l.expect(wire.OK, persisting(produceTo("t#1", "bob", bobs, wire.Record{Time: 1}), wire.Persistence{KeepsTimes: true}))
+}
+
+// Such a producer may write too seldom to fail five times in a row.
+func TestARowWithoutTimesDoubtsNoNewBatchForLong(t *testing.T) {
+	old, err := Decode(readFixture(t, "v2-end.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := func(time int64) *wire.AppendRequest {
+		return produceTo("t", "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{Time: time})
+	}
+	l := newLeader(t, old, roomyLimits())
+	upgradedAt := l.date
+	l.pass(longestTick)
+	later := l.date + wire.MaxTimeAhead
+	l.expect(wire.Unchecked, batch(later)) // Its clock may be wrong.
+	l.date = later
+	l = l.succeeded()
+	l.expect(wire.Unchecked, batch(upgradedAt+1000))
+	l.expect(wire.OK, batch(later))
+}
+
+func TestTheBoundIsStillWrittenAfterACheckpointInTheNewFormat(t *testing.T) {
+	old, err := Decode(readFixture(t, "v3-forgotten.state"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if commands := newLeader(t, reloaded(t, old), roomyLimits()).planner.Expiries(64 << 10); len(commands) != 1 {
+		t.Errorf("the leader planned %v", commands)
+	}
+}

@@ -1,0 +1,37 @@
+package state
+
+import "tideline/internal/wire"
+
+// inherited bounds the Kafka batches of which an older version of the state left no times. Version 2 kept none in its rows, and
+// neither times nor users for what it forgot. Version 3 does not show whether it came from version 2.
+//
+// It is set when such a state is read, which makes that safe at once. But replicas read their states at different frames, so
+// the first leader has them all set it again at one frame: see wire.BoundForgotten.
+type inherited struct {
+	until     int64  // The date of the upgrade, or 0 if there was none.
+	highestID uint64 // Summary.Forgotten, as of then. No later producer is in doubt on this account.
+	settled   bool   // A wire.BoundForgotten has been applied, so no frame of an older version is to come.
+}
+
+func (s *State) inherit(settled bool) {
+	s.inherited = inherited{until: max(s.inherited.until, s.clock.date, 1), highestID: s.Forgotten, settled: settled}
+}
+
+func (i inherited) awaitsBound() bool { return i.until != 0 && !i.settled }
+
+// rulesOut reports whether a batch with this time is too new to be one of those. A producer's clock may be wrong, so the present
+// must be well past the upgrade too.
+func (i inherited) rulesOut(time, now int64) bool {
+	return i.settled && min(time, now) > i.until+wire.MaxTimeAhead
+}
+
+// Fields comes last in a state, and is left out if there was no upgrade.
+func (i *inherited) Fields(c *wire.Codec) {
+	if c.Decoding() && len(c.Rest()) == 0 || !c.Decoding() && i.until == 0 {
+		return
+	}
+	wire.Int(c, &i.until)
+	wire.Uint(c, &i.highestID)
+	c.Bool(&i.settled)
+	c.Require(i.until > 0)
+}
