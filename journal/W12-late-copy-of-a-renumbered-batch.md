@@ -39,12 +39,26 @@ Each of these tests fails without its fix, and the model now passes 60,000 seeds
 **Cost.** Three fields in version 7 of the messages. Up to five batches fail as unknown when a producer from before the upgrade first raises its epoch, or when librdkafka does with records that are dated no later than its saved ones.
 A forgotten producer that backdates must have its five failures without a timeout or a long pause.
 
-## Still open
+## A request that outlasts the row
 
-The model also doubled a batch with a request that was older than the expiry of its producer's row (`TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`), and now leaves that case out.
-The batch was saved by a retry and forgotten, and then its old copy came. Its date usually gives it away. It does not if the copy follows a late batch
-that the client had given up, and whose later date opens a new row.
+The model also doubled a batch with a request that was older than the expiry of its producer's row. The batch was saved under a new epoch and forgotten, and then its old copy came.
+Its date usually gives it away. It does not if the copy follows a late batch that the client had given up, and whose later date opens a new row.
 
-The two are byte for byte what a live producer sends. To doubt every backdated batch behind a new row would stop that, but would fail a healthy producer of mixed dates again after each new epoch, so that was not built.
-A fix must bound a request's age. One would be for the door to send the age of the log at which it took the request, and for the leader to refuse one that is older than a row can be. That has not been tried,
-and would not cover bytes that waited unread in a frozen node's socket.
+The two are byte for byte what a live producer sends, so a fix must bound a request's age. The time at which the door read it would miss bytes that waited in a frozen node's socket. But no request is older than its
+connection, since a client waits for the answer to `ApiVersions`. So the door's replica marks each batch with the log's age when the connection began (`Persistence.ConnectedAt`). If that is long enough ago for a row to have expired, the batch
+opens no row for a producer that may be forgotten. The door hangs up, and a live client sends it again. A client that has been seen to keep its numbers has renumbered nothing, and a count of five failures has its own date, so those two pass.
+That count now also lapses by the log's clock, which does not stop with a frozen machine's.
+
+`TestARequestThatOutlastsItsProducersRowIsNotSavedTwice` and `TestOnlyANewConnectionBeginsAForgottenProducerAnew` fail without the fix. The model still leaves the case out, since its log ages too little.
+With minutes cut short and the case let in, it doubled a batch at seed 9,399 without the fix, and passed 30,000 seeds with it.
+
+**Cost.** A producer that is older than a forgotten one reconnects when it first writes to a partition, or comes back to one, at most once in four minutes at each node. One more field in version 7 of the messages.
+
+## The third review
+
+The rule for librdkafka had made a new outage. That client raises its epoch in every partition when a batch fails in one. The next batch of each was doubted if it began no later than the last saved, and each such failure raised the epoch again.
+A real producer on 16 partitions was given one record that was too large. With its own timestamps 46 more records failed in one run, and none in another. With timestamps in the past most records failed from then on: 74,632 in the ten seconds that were left.
+
+Now the door says how far its connection has acknowledged the stream (`Persistence.HeardUntil`, `kafka/broker/receipts.go`). If that is all that is saved, the client has nothing to send again, and its new epoch is believed.
+In one run of each of the two, only the large record then failed.
+`TestLibrdkafkaRaisesItsEpochWithoutFailingWhatItKnowsToBeNew` fails without the fix. It costs a field in version 7 of the messages, and about 100 bytes for each partition of such a connection.

@@ -28,14 +28,20 @@ a forgotten one, and whose user has had something forgotten. kafkajs has one bat
 `TestARedatedRetryOfAForgottenFirstBatchIsNotSavedTwice` and `TestAnOldProducerStillOpensAPartition` show the two halves. It costs such a producer, once it is a day old,
 at a new partition what it already paid at an idle one: one failed send for kafkajs, and five for aiokafka. So it does one that was given an old spare ID.
 
-**What a6f969f had forgotten** left no times, so any retry passed for new. The date of the upgrade now bounds all of that, for every user (`boundForgotten`,
+**What a6f969f had forgotten** left no times, so any retry passed for new. The date of the upgrade now bounds all of that, for every user (`state/inherited.go`,
 `TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice`). A first fix took the date from the first append after the upgrade, and so missed a state that 373dcb2 had written since
 (`TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice`). Such a state does not show which version forgot, so now any older state that has forgotten something gets the bound as it is read.
 Replicas read theirs at different frames, and the archive needs equal states. So the first leader writes one new command, `BoundForgotten`, which moves the bound to its own date everywhere
 (`TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree`). Both tests failed before, on states that the two releases wrote.
 
 An old producer's first batch to a partition fails as unknown if it is dated before the upgrade. The bound is by the leader's clock, so it misses a batch that was dated after the upgrade and sent before it.
-If the leader's state was saved in the new format before the command was written, none is. The bounds then differ, and each is safe.
+The bounds still differ if that leader's clock is behind the date of an old checkpoint, or if it had no checkpoint. Each is safe.
+
+**A third review** found that the bound reached too far, and too short. It applied to producers that were made after the upgrade, once any user's younger one was forgotten. So a new kafkajs producer of a user
+who had had nothing forgotten was refused at each new partition, for as long as it was given the same records. Now the bound has the highest ID that it concerns (`TestAnUpgradePutsNoLaterProducerInDoubt`).
+A checkpoint in the new format lost the need for the command (`TestTheBoundIsStillWrittenAfterACheckpointInTheNewFormat`). And a row from a6f969f doubted every batch of a new epoch, whatever its date,
+so a producer that wrote less than once in five minutes was stuck until the row expired. That now ends an hour after the upgrade (`TestARowWithoutTimesDoubtsNoNewBatchForLong`). The price is a double
+if a batch in doubt was dated over an hour ahead, and is renumbered over an hour after the upgrade. All three tests failed before. A state that was upgraded is a few bytes longer.
 
 **Tests.** `TestWhatIsInUseIsNeverForgottenToMakeRoom`, `TestAForgottenProducerIsNeitherDoubledNorStuck`,
 `TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate

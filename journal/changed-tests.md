@@ -561,3 +561,18 @@ An independent review read the changes of bd6d640. None was eased.
 | `TestABackupIsNoticedThoughNothingCouldBeRenamed` | Stricter. It requires Lost, after both kinds of copy and both refusals, and that the disk went on meanwhile. |
 | The largest manifest | Stricter: more fields are at their largest, and the limit is the same. |
 | `refusal-counts`, `copy-over-unnoticed`, `copy-unnoticed`, `strict-ignored` and the unmasking of `reuse-name-unsynced` | The same faults, in the new text. This is by reading: their seeds were not replayed. |
+
+## Forgotten producers and late copies
+
+An independent review read these changes, and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestARetryOfWhatTheOlderVersionForgotIsNotSavedTwice` | Fair. The assertions are the same. The state was edited by hand after it was read, and is now one that a6f969f wrote. |
+| `TestARetryOfWhatWasForgottenTwoVersionsAgoIsNotSavedTwice` | Stricter. It was expected to fail. It now reads a state that 373dcb2 wrote, and also asks for the refusal after a restart and a change of leader. |
+| `TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch` | Stricter. The same 15 tries must now fail, as must one after four others, and a new batch must then be saved. |
+| `streaks_test.go` | Fair. The door now reads a batch's records, so each has some, and those that stand for different batches differ. No assertion changed. |
+| `openings_test.go` | Stricter, by one client and one flag. |
+
+That review changed `TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`, which was expected to fail. Its log now ages by the least time in which a real row expires, where it aged by 2 s under a shortened limit.
+The requests are the same, and it still fails without the fix.
