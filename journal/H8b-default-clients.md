@@ -52,3 +52,7 @@ In the runs that failed, kafkajs was mostly slow with no fault too, by up to 10 
 groups a send's messages in quadratic time, anew for each try: 0.01 s of a processor for 2,000, 0.5 s for 13,000 and 7.5 s for 26,000. So each pause made the next send larger and far slower. With the client
 starved on purpose, one try spent 17 s in that function. An example that sent at most 2,000 at once was tried, and under the same load the longest was 0.9 s. In that trial the old example passed five runs and
 the new one four. Twelve more of each, side by side on four crowded cores, had four failures and pauses of up to 40 s before, and two failures and up to 6.3 s after. So that was no cure, and since it changed a fault test's workload it was undone. The test needs a machine that is not crowded, which is why `make test` runs it apart.
+
+`TestClientPython` failed once at a load average near 150, and its output was lost. It then passed 147 times on four crowded cores, with pauses of up to 4.0 s. librdkafka's own log of two pauses of 3 s showed three waits in a row,
+each for a timer that ticks once a second: 1 to 2 s to time out the request, up to 1 s until metadata named another broker, and up to 1 s more because it then left the partition without a broker and asked again.
+That leaves a second to spare, which may be what the failure lacked. Java, kafkajs and the tools of Kafka each failed in two runs of all the clients on those same starved cores, where they took three to five minutes.

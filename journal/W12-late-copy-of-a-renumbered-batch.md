@@ -51,6 +51,7 @@ That count now also lapses by the log's clock, which does not stop with a frozen
 
 `TestARequestThatOutlastsItsProducersRowIsNotSavedTwice` and `TestOnlyANewConnectionBeginsAForgottenProducerAnew` fail without the fix. The model still leaves the case out, since its log ages too little.
 With minutes cut short and the case let in, it doubled a batch at seed 9,399 without the fix, and passed 30,000 seeds with it.
+With the idle time cut to 3 s, Java and librdkafka with their defaults were hung up on, and saved each record once within half a second.
 
 **Cost.** A producer that is older than a forgotten one reconnects when it first writes to a partition, or comes back to one, at most once in four minutes at each node. One more field in version 7 of the messages.
 
