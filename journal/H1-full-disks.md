@@ -80,3 +80,5 @@ out of the leader's cache, and that is stretched for its sake.
 
 One fix was tried and undone: the follower asked for a snapshot after 30 s without room. That passed the test. But with a backlog of more segments than it had freed, it took the backlog from the cache and the snapshot at once.
 The frames found no room, the snapshot's manifest waited behind them, and `Store.dropAhead` cannot drop beyond the saved checkpoint. So it stayed full however busy the log became, which was worse.
+
+**Review of the growing of files.** An independent review read it for changes of leader, restarts and allocations in flight, and found no fault. Each test fails with its rule undone. The simulator gives all replicas one size, so only those tests drive it.

@@ -27,12 +27,12 @@ absent relay a beacon every second, and the relay visits it. The addresses are n
 
 **Test.** `TestARelayOutlivesEveryReplicaThatItKnew`.
 
-**Cost.** A list in one pulse of 16, in protocol 7. A leader dials a retired relay's address once a second for 30 days, and then for 5 s of each minute. A relay that has
+**Cost.** A list in one pulse of 16, in protocol 7. A leader dials a retired relay's address once a second, until the list of 256 needs its place. A relay that has
 moved while it was away is not found, since neither side has the other's address. Its config must then name a present replica, as a new relay's must.
 `TestARelayIsFoundThoughItMovedWhileItWasAway` shows that, and is expected to fail.
 
-At first a relay was forgotten after the 30 days, and so was orphaned again. `TestARelayIsFoundHoweverLongItWasAway` failed then. An address now leaves the list only when that is full,
-or when the relay is seen at another.
+At first a relay was forgotten after 30 days, and so was orphaned again. `TestARelayIsFoundHoweverLongItWasAway` failed then. An address now leaves the list only when that is full,
+or when the relay is seen at another. To call only once a minute after the 30 days was tried, but that missed the test's limit of 10 s, and an independent review undid it.
 
 **Review.** An independent review found the relay orphaned again if all replicas had been down at once, since the addresses were only in memory. Each replica now writes them to `relays.json`,
 in the background, when one changes and every hour. `TestARelayIsFoundAfterAllReplicasWereDownAtOnce` fails if that file is not read.

@@ -31,3 +31,17 @@ To answer from the state at once, as for Kafka, was tried first. The simulator r
 
 **Still open.** An append with no number cannot be sent again, so it ends as unknown (`TestAnUnnumberedAppendOutlastsASlowCommit`). So may an operator's request, or the retirement of an ID.
 A cure would have a proxy wait for over five seconds.
+
+## Review
+
+An independent review read the new path for a false "saved", a wrong index, other contents, another user's ID and an ID given twice, and found none. The digests are compared as on the leader, after the read, and rights are judged at the door first.
+Of 499 fresh ordinary seeds, 31 answered a retry or a question this way. None handed out a late ID, so only the plans in `sim/slow_disks_test.go` drive that.
+
+**Relays and gateways were not helped.** A relay is not told how slow the replicas' disks are, and a gateway has no state. A client that reached only one had no success in 60 s, in all of 24 runs.
+A replica now does the same for what a relay forwards, while commits outlast proxies. None of those 24 fails (`TestAClientThatReachesOnlyARelayOutlastsSlowCommits`).
+
+That alone left a gap. A relay gives up after 2.4 s and a follower after 4.6 s, and between the two nobody kept a late ID: with syncs of 350 ms, 2 of 48 runs got none. A replica now keeps an ID that is too late for the relay,
+and tells that "unknown" (`TestAClientGetsAnIDThroughARelayThatGivesUpBeforeItsUpstream`). None of 672 runs fails, with syncs from 250 to 1,500 ms. A relay whose own disk is slow would have waited longer, and now asks again.
+
+**A cost that was not listed.** While commits are that slow, a named ID's last number leaves out what the leader has placed but not committed. That is linearizable, and `LastSequence` warns of it. But a writer that restarts at once
+is likelier to meet its predecessor's last append, and be refused with a conflict.

@@ -18,3 +18,6 @@ At 1,200 ms a flush takes 3.6 s, and an undisturbed election needs up to four in
 **Test.** `TestALeaderIsElectedOnVerySlowDisks`, with the plan and seeds that failed before.
 
 **Cost.** If a majority's disks recover during such an election and a peer's does not, the next election can begin up to 1.2 s later: those 0.7 s, and the 0.5 s for which the last slow flush is reported.
+
+**Review.** An independent review found that the majority was one of disks, not of seats. Two slow voters and a joining replica were enough. After one failed election the three sound voters then granted no pre-vote for as long as those disks
+stayed slow, which broke promise 5. Seats are now counted, and `TestSlowDisksAreCountedBySeat` failed before. Stale reports did no such harm: in 450 runs in which a majority's disks recovered during an election, and two stayed slow or hung, the longest pause was 2.3 s.

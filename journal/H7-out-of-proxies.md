@@ -13,3 +13,5 @@ The followers would have replaced the leader, but each distrusts it only after l
 **Test.** The script `caller/testdata/out_of_proxies.txt`. Without the fix the client goes back to the first proxy. The seed passes too.
 
 **Cost.** In an overload in which every proxy loses writes, such clients go to the leader until their next success, which sends them back.
+
+**Review.** An independent review read the change and found no fault. The script fails with it undone.

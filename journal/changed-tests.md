@@ -576,3 +576,14 @@ An independent review read these changes, and wrote none of them.
 
 That review changed `TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`, which was expected to fail. Its log now ages by the least time in which a real row expires, where it aged by 2 s under a shortened limit.
 The requests are the same, and it still fails without the fix.
+
+## The review of the fixes to outages
+
+An independent review read these changes, and wrote none of them. **One limit was eased, and has been put back.**
+
+| change | verdict |
+| --- | --- |
+| `TestARelayIsFoundHoweverLongItWasAway`: 60 s for 10 s | **Eased,** to suit a fix that called once a minute. It is 10 s again, and the leader calls each second. The later start stays: it is harder, since the first calls of a run no longer count. |
+| `TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles` | Stricter: appends must also resume. It fails if followers do not grow their files. |
+| `TestALeaderIsElectedOnVerySlowDisks`, `TestAClientThatReachesOnlyProxiesOutlastsSlowCommits` | Fair. The plans and limits are the same, no seed was dropped, and each fails with its fix undone. |
+| `test/outages`: the round `distant` may break P33 | Fair. There P33 is only derived from P1 to P6, and a break of any of those but P5 still fails the test. The round `crowded` excuses what it did, and `slow` is new. By reading: none was run. |

@@ -42,13 +42,26 @@ func (l *lateIDs) receive(now time.Duration, result *wire.Result) {
 		return
 	}
 	l.awaited = slices.Delete(l.awaited, at, at+1)
-	if result.Code != wire.OK {
-		return
+	if result.Code == wire.OK {
+		l.keep(now, result.Client)
 	}
+}
+
+func (l *lateIDs) keep(now time.Duration, id string) {
 	if len(l.kept) == maxLateIDs {
 		l.kept = l.kept[1:]
 	}
-	l.kept = append(l.kept, lateID{result.Client, now})
+	l.kept = append(l.kept, lateID{id, now})
+}
+
+// KeepIDFromRelay is given a result that is about to go to a relay, which has waited this long for it. A relay is not told how
+// slow the disks are, and so gives up sooner than a replica. A new ID that would be wasted is kept, and the relay is not told it.
+func (p *Proxy[Ticket]) KeepIDFromRelay(now, waited time.Duration, result *wire.Result) {
+	isNewID := result.Code == wire.OK && result.Client != ""
+	if isNewID && p.CommitsOutlastIt() && waited > p.config.Timeout+longestAllowance {
+		p.late.keep(now, result.Client)
+		*result = wire.Result{Code: wire.Unknown, Detail: "the new client ID came too late"}
+	}
 }
 
 // TakeLateID returns an ID that the log has lately issued to this user, and that nobody has been told of. It never returns one twice.

@@ -37,6 +37,18 @@ func TestALateIDGoesToOneRequestOfItsOwnUser(t *testing.T) {
 	}
 }
 
+func TestAnIDGoesToARelayOrIsKeptButNeverBoth(t *testing.T) {
+	for waited, wantKept := range map[time.Duration]bool{100 * time.Millisecond: false, 4 * time.Second: true} {
+		b := newBench()
+		b.SetSyncTime(3 * time.Second)
+		result := wire.Result{Client: "~1"}
+		b.KeepIDFromRelay(b.now, waited, &result)
+		if _, kept := b.TakeLateID(b.now, ""); kept != wantKept || kept == (result.Client != "") || kept == result.Code.Saved() {
+			t.Errorf("after %v the relay is told %+v, and it is %t that the ID is kept", waited, result, kept)
+		}
+	}
+}
+
 // It cannot be sent again, so only a longer wait would help, and a proxy must answer within five seconds.
 func TestAnUnnumberedAppendOutlastsASlowCommit(t *testing.T) {
 	bug := knownbug.Expect(t, "H5")

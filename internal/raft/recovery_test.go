@@ -146,3 +146,21 @@ func TestStrictRecoveryHeedsAHolderThatHasForgottenItsPromotion(t *testing.T) {
 		t.Errorf("%s\nthe operator is not told why", &c.output)
 	}
 }
+
+// 6 is replacing 5, so they share a seat. Their disks hang, as does that of 4, and the first election fails. 1, 2 and 3 are a
+// sound majority, and must hold another.
+func TestSlowDisksAreCountedBySeat(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 5; elect 1; add 1 6 5; gap 6; start 6; wait 100ms; lose Ack; fill 6; wait 100ms")
+	for _, id := range []string{"4", "5", "6"} {
+		conditions := &c.machine(id).Conditions
+		conditions.DiskHung, conditions.SyncTime = true, 5*time.Second
+	}
+	c.run("stall 4 5 6; wait 2s; stall 3; stand 2; wait 100ms; lose Ballot; unstall 3; wait 2s; lose")
+	if voter := c.machine("3"); voter.Term() != 2 || voter.Leader() != 0 || len(voter.log.Membership().Voters()) != 6 {
+		t.Fatalf("%s\nno election has failed during the replacement", &c.output)
+	}
+	if c.run("stand 3; wait 200ms"); c.machine("3").Role() != wire.Leader {
+		t.Errorf("%s\n3 was not elected", &c.output)
+	}
+}

@@ -13,10 +13,6 @@ import (
 
 const (
 	callPause = time.Second
-	// A relay that has been away for longAbsence is probably retired, and its address may be a stranger's.
-	// It is called on only for the first rareCallsFor of each rareCallsEvery.
-	longAbsence                  = 30 * 24 * time.Hour
-	rareCallsFor, rareCallsEvery = 5 * time.Second, time.Minute
 	// pulsesPerRelayList keeps the list out of most pulses, since it can be long.
 	pulsesPerRelayList = 16
 	// relaySavePause is how often the list is saved though no address has changed, so that its ages stay about right.
@@ -99,9 +95,8 @@ func (n *Node) AbsentRelays() (absent []wire.Member) {
 	if n.Role() != wire.Leader || len(n.Removed()) == 0 {
 		return nil
 	}
-	callsOnAll := n.now%rareCallsEvery < rareCallsFor
 	for _, relay := range n.recall.remembered {
-		if n.visitor(relay.id) == nil && (callsOnAll || n.now-relay.seenAt < longAbsence) {
+		if n.visitor(relay.id) == nil {
 			absent = append(absent, wire.Member{ID: relay.id, Peer: relay.peer})
 		}
 	}

@@ -3,6 +3,8 @@ package raft
 import (
 	"slices"
 	"time"
+
+	"tideline/internal/wire"
 )
 
 // The timers of an election suit disks that save a vote in a fraction of a second. These rules apply only when a majority's are much slower.
@@ -16,11 +18,25 @@ const (
 	idleDiskMemory = 5 * time.Second
 )
 
-// noteSlowDisks takes the times of the flushes in touch, in rising order. A slow minority must never hold up the rest.
-func (n *Node) noteSlowDisks(syncs []time.Duration) {
-	if at := len(syncs) - majority(len(n.log.seats)); at >= 0 && syncs[at] >= verySlowFlush {
+// noteSlowDisks counts seats, not disks. A slow minority must never hold up the rest, even with a learner or a removed replica beside it.
+func (n *Node) noteSlowDisks() {
+	slowSeats := 0
+	for _, seat := range n.log.seats {
+		if n.flushesVerySlowly(seat[0]) || n.flushesVerySlowly(seat[1]) {
+			slowSeats++
+		}
+	}
+	if slowSeats >= majority(len(n.log.seats)) {
 		n.disksSlowAt = n.now
 	}
+}
+
+func (n *Node) flushesVerySlowly(id wire.NodeID) bool {
+	if id == n.config.ID {
+		return n.Conditions.SyncTime >= verySlowFlush
+	}
+	p := n.find(id)
+	return p != nil && n.now < p.countsUntil && !p.pulse.DiskFull && time.Duration(p.pulse.SyncTime) >= verySlowFlush
 }
 
 func (n *Node) disksWereSlowWithin(span time.Duration) bool {

@@ -52,7 +52,7 @@ func (n *Node) survey() {
 	n.baseline = health.Baseline{
 		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
 	}
-	n.noteSlowDisks(syncs)
+	n.noteSlowDisks()
 	n.replaceable = !n.Conditions.DiskFull && !n.expectsSnapshot() && n.majorityAmong(n.canAcknowledge)
 	n.timers = n.config.Timers(n.baseline.RoundTrip)
 

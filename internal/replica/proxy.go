@@ -183,7 +183,9 @@ func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward)
 			r.answer(write{ticket: r.newTicket(client, bundled.Request)}, *bundled.Refusal)
 			continue
 		}
-		r.enqueue(client, bundled.Request, copied)
+		if !r.recallForRelay(client, bundled.Request) {
+			r.enqueue(client, bundled.Request, copied)
+		}
 	}
 }
 

@@ -24,10 +24,21 @@ type recall struct {
 	lateID string // For a request to open an ID. See proxy.TakeLateID.
 }
 
-// recall reports whether it has taken the request. The look-up is made only where writes are slow: for young connections, such
-// as HTTP's, or for all while commits outlast proxies.
-func (r *Replica) recall(s *session, from origin, request wire.Write) bool {
+// recallForClient makes the look-up only where writes are slow: for young connections, such as HTTP's, or for all while commits
+// outlast proxies.
+func (r *Replica) recallForClient(s *session, from origin, request wire.Write) bool {
 	const youth, slowWrite = time.Second, 125 * time.Millisecond
+	isImpatient := r.now-s.openedAt <= youth && r.node.WriteTime() >= slowWrite
+	return r.recall(from, request, isImpatient)
+}
+
+// recallForRelay does it for a relay, which is not told how slow the replicas' disks are, and as a gateway has no state.
+func (r *Replica) recallForRelay(from origin, request wire.Write) bool {
+	return from.via.Node.IsRelay() && r.proxying.CommitsOutlastIt() && r.recall(from, request, false)
+}
+
+// recall reports whether it has taken the request.
+func (r *Replica) recall(from origin, request wire.Write, isImpatient bool) bool {
 	list := &r.writes.recalls
 	if !r.mayRecall() || list.bytes >= r.config.Limits.QueueBytes/4 {
 		return false
@@ -35,7 +46,7 @@ func (r *Replica) recall(s *session, from origin, request wire.Write) bool {
 	lateID, known := "", false
 	switch request := request.(type) {
 	case *wire.AppendRequest:
-		worthLooking := r.now-s.openedAt <= youth && r.node.WriteTime() >= slowWrite || r.proxying.CommitsOutlastIt()
+		worthLooking := isImpatient || r.proxying.CommitsOutlastIt()
 		if worthLooking && request.Client != "" && !request.ToTopic && request.Check() == nil {
 			_, known = r.state.HoldsRetry(&request.Append)
 		}
@@ -58,7 +69,7 @@ func (r *Replica) mayRecall() bool {
 	return r.node.Standing() == wire.Proven && r.node.Leader() != 0 && r.leaving == nil
 }
 
-// answerRecalls sends a write the usual way if its read is overdue, or has changed the answer. It may then have been overtaken,
+// answerRecalls sends a write the usual way if it has no answer when its read is overdue. It may then have been overtaken,
 // which does no harm: a retry of a saved append adds nothing, and nothing follows a request about an ID until that is answered.
 func (r *Replica) answerRecalls() {
 	list := &r.writes.recalls
@@ -73,7 +84,7 @@ func (r *Replica) answerRecalls() {
 		if known {
 			result.LeaderTime, result.UseProxy = r.now-first.arrivedAt, r.wantsProxies()
 			result.ID = first.id
-			r.send(first.origin.connection, &result) // Not by deliver, since it does not show that writes are being saved.
+			r.sendResult(first.origin, result) // Not by deliver, since it does not show that writes are being saved.
 		} else {
 			r.admit(first.write)
 		}

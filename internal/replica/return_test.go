@@ -62,8 +62,8 @@ func (s *proofSite) rejoinsWith(listed ...wire.NodeID) bool {
 }
 
 func TestARelayIsFoundHoweverLongItWasAway(t *testing.T) {
-	for days, patience := range map[time.Duration]time.Duration{29: 10 * time.Second, 31: time.Minute, 3000: time.Minute} {
-		if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}, patience) {
+	for _, days := range []time.Duration{29, 31, 3000} {
+		if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}, 10*time.Second) {
 			t.Errorf("after %d days it is not found", days)
 		}
 	}

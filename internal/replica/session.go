@@ -44,7 +44,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
 			appending.Persistence.ConnectedAt = s.logAge
 		}
-		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recall(s, from, request) {
+		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recallForClient(s, from, request) {
 			r.enqueue(from, request, nil)
 		}
 	case *wire.ReadRequest:

@@ -173,6 +173,9 @@ func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.memb
 
 // deliver sends a result back along the way that its write came.
 func (r *Replica) deliver(to ticket, result wire.Result) {
+	if to.origin.via.Node.IsRelay() {
+		r.proxying.KeepIDFromRelay(r.now, r.now-to.arrivedAt, &result)
+	}
 	result.ID = to.id
 	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
 		leader := r.leader()
@@ -186,10 +189,14 @@ func (r *Replica) deliver(to ticket, result wire.Result) {
 	if result.Code.Saved() || result.Code == wire.Unknown {
 		r.writes.latency.observe(r.now, r.now-to.arrivedAt)
 	}
-	if to.origin.isLocal() {
-		r.send(to.origin.connection, new(result))
+	r.sendResult(to.origin, result)
+}
+
+func (r *Replica) sendResult(to origin, result wire.Result) {
+	if to.isLocal() {
+		r.send(to.connection, new(result))
 	} else {
-		r.sendResultVia(to.origin.via, &result)
+		r.sendResultVia(to.via, &result)
 	}
 }
 

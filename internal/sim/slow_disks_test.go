@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"strings"
 	"testing"
 
 	"tideline/internal/sim/plan"
@@ -76,6 +77,27 @@ func mustPassSeeds(t *testing.T, last uint64, script string) {
 func TestAClientThatReachesOnlyProxiesOutlastsSlowCommits(t *testing.T) {
 	t.Parallel()
 	mustPassSeeds(t, 1, commitsOutlastProxies+"cut leader from clients\nexpect an append within 60s")
+}
+
+// behindARelay is commitsOutlastProxies, for clients that reach only a relay or a gateway.
+func behindARelay(setting, syncTime string) string {
+	return strings.NewReplacer(
+		"wait 1s", setting+"\nwait 3s\nrescue a majority without leader behind relays",
+		"all by 1500ms", "1,2,3,4,5 by "+syncTime,
+	).Replace(commitsOutlastProxies) + "expect an append within 60s"
+}
+
+// A relay's own disk is quick, and a gateway has no state, so the replicas must answer the retries that they forward.
+func TestAClientThatReachesOnlyARelayOutlastsSlowCommits(t *testing.T) {
+	t.Parallel()
+	mustPassSeeds(t, 1, behindARelay("set relays 1", "1500ms"))
+	mustPassSeeds(t, 1, behindARelay("set gateway true", "1500ms"))
+}
+
+// The relay gives the request for an ID up. The follower that it went through does not, and once passed every ID on in vain.
+func TestAClientGetsAnIDThroughARelayThatGivesUpBeforeItsUpstream(t *testing.T) {
+	t.Parallel()
+	mustPassSeeds(t, 5, behindARelay("set relays 1", "350ms"))
 }
 
 // A vote takes longer to save than candidates are spaced apart, so each once undid the election of the one before.
