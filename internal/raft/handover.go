@@ -93,6 +93,15 @@ func (l *leader) offerHandover(reason string) {
 	}
 }
 
+// passOnAfterDeposal has a leader that was deposed as too slow, and then elected again for its log, hand over once that log is
+// committed. If it took new writes it would again be ahead of everyone when it was next deposed, and so might win for ever.
+func (l *leader) passOnAfterDeposal() {
+	if l.caretaker && l.established() {
+		l.caretaker = false
+		l.offerHandover("it was too slow in its last term, and has now delivered its log")
+	}
+}
+
 func (l *leader) startHandover(to *progress, reason string) {
 	l.board.Info(notice.HandoverStarted, "handing term %d over to replica %d: %s", l.hard.Term, to.id, reason)
 	l.handover = &handover{to: to.id, drainAt: l.now}

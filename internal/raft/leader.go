@@ -31,10 +31,12 @@ type leader struct {
 
 	handover    *handover
 	nextOfferAt time.Duration // When it may next start a handover by itself.
+	caretaker   bool          // See passOnAfterDeposal.
 }
 
 func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l := &leader{Node: n, termStart: n.log.Last().End}
+	l.caretaker = n.tooSlowIn != 0 && n.tooSlowIn == n.log.Last().Term
 	n.monitor.Follow(n.now)
 	n.role, n.trial = l, nil
 	n.lastLed = n.hard.Term
@@ -163,6 +165,7 @@ func (l *leader) advance() {
 	if l.admissible(self) {
 		l.admit()
 	}
+	l.passOnAfterDeposal()
 	l.advanceHandover()
 	if l.Accepting() {
 		l.advanceMembership()

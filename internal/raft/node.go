@@ -88,6 +88,7 @@ type Node struct {
 	acknowledged wire.Mark
 	counted      wire.Mark
 	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
+	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
 	backers      []wire.Backer // See noteBackers.
 
 	roster

@@ -217,6 +217,7 @@ func (l *leader) stepDownIfDeposed() bool {
 		l.board.Warn(notice.LeaderLostQuorum, "giving up term %d: no majority of trusted replicas answers", l.hard.Term)
 	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
+		l.tooSlowIn = l.hard.Term
 	case l.countSeats(l.log.seats, l.justFailedToRead) >= majority(len(l.log.seats)):
 		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that a majority forwards arrive malformed", l.hard.Term)
 	default:
