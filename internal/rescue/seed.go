@@ -123,19 +123,27 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	case survey == nil:
 		err = s.checkHoldsItsPart(nil, owner.Node, first)
 	case survey.Manifest.Cluster == s.Dead:
-		from := survivor{survey, disk}
-		err = cmp.Or(s.checkNothingStranded(from, first), s.checkNoBetter(survey, first))
-		if err == nil {
-			err = s.seal(from)
-		}
-		if err == nil {
-			err = s.checkHoldsItsPart(&from, owner.Node, first)
-		}
+		err = s.prepareSurvivor(survey, disk, owner.Node, first)
 	}
 	if err != nil {
 		return err
 	}
 	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state)
+}
+
+// prepareSurvivor makes sure that a directory of the dead cluster loses nothing to the seed, and has what the seed needs of it.
+func (s *Seed) prepareSurvivor(survey *store.Survey, disk store.Disk, node wire.NodeID, first *state.State) error {
+	from, err := newSurvivor(survey, disk)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkSameFounding(from, first), s.checkNothingStranded(from, first), s.checkNoBetter(from, first)); err != nil {
+		return err
+	}
+	if err := s.seal(from); err != nil {
+		return err
+	}
+	return s.checkHoldsItsPart(&from, node, first)
 }
 
 // seal writes again the frames whose seals were damaged. If a crash tears one, the seed still has it for the next try.
@@ -178,20 +186,13 @@ func (s *Seed) isUnsealed(start wire.Position) bool {
 }
 
 // checkNoBetter protects a survivor from which the seed should have been made.
-func (s *Seed) checkNoBetter(survey *store.Survey, first *state.State) error {
-	own, err := checkpointed(survey)
-	if err != nil {
-		return err
-	}
-	for _, frame := range survey.Frames {
-		own.Apply(frame, func(string) {})
-	}
-	if !outline(own, survey.Commit).Outranks(outline(first, s.commit)) {
+func (s *Seed) checkNoBetter(from survivor, first *state.State) error {
+	if !from.own.Outranks(outline(first, s.commit)) {
 		return nil
 	}
 	return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+
 		"seed here instead, with `tideline force-restart`, or move this directory away to give up what it holds",
-		survey.Last, first.Mark)
+		from.Last, first.Mark)
 }
 
 // checkNothingStranded protects a survivor that was passed over because damage made its log look short.

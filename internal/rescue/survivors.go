@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,12 @@ type Wreck struct {
 type survivor struct {
 	*store.Survey
 	disk store.Disk
+	own  *wire.Outline
+}
+
+func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
+	own, err := outlineOf(survey)
+	return survivor{survey, disk, own}, err
 }
 
 // FromSurvivors salvages the longest log that the disks and the archive add up to.
@@ -76,7 +83,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	}
 	shelf, archived, archiveErr := w.fromArchive(start)
 	if archived != nil {
-		archiveErr = w.checkHashes(archived.State, start)
+		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start))
 	}
 	var taken roots
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
@@ -117,10 +124,14 @@ func (w Wreck) survey() (survivors []survivor, err error) {
 		case survey.Manifest.Cluster != w.Cluster:
 			return nil, fmt.Errorf("a data directory belongs to cluster %v, not %v", survey.Manifest.Cluster, w.Cluster)
 		default:
-			survivors = append(survivors, survivor{survey, disk})
+			found, err := newSurvivor(survey, disk)
+			if err != nil {
+				return nil, err
+			}
+			survivors = append(survivors, found)
 		}
 	}
-	return survivors, nil
+	return survivors, checkOneFounding(survivors)
 }
 
 func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {

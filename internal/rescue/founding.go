@@ -1,0 +1,65 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// One cluster ID can name two logs, if it was founded twice (see raft/founding.go). Their running nodes ignore each other. A rescue
+// must keep them apart too, or the longer would take the place of the one that the operator meant.
+
+// ErrOtherFounding refuses to mix two logs that were founded apart.
+var ErrOtherFounding = errors.New("the cluster was founded twice")
+
+// outlineOf is the log that one disk has by itself.
+func outlineOf(survey *store.Survey) (*wire.Outline, error) {
+	own, err := checkpointed(survey)
+	if err != nil {
+		return nil, err
+	}
+	for _, frame := range survey.Frames {
+		own.Apply(frame, func(string) {})
+	}
+	return outline(own, survey.Commit), nil
+}
+
+// foundingOf goes by what is committed, since a first leader's frames may have come to nothing.
+func foundingOf(log *wire.Outline, cluster wire.ClusterID) wire.Founding {
+	return log.Reigns.Before(log.Commit.End).Founding(cluster)
+}
+
+func checkOneFounding(survivors []survivor) error {
+	for i, one := range survivors {
+		for _, other := range survivors[:i] {
+			if cluster := one.Manifest.Cluster; foundingOf(one.own, cluster).Contradicts(foundingOf(other.own, cluster)) {
+				return fmt.Errorf("%w, and replicas %d and %d have different logs. Make the seed without one of them",
+					ErrOtherFounding, other.Manifest.Node, one.Manifest.Node)
+			}
+		}
+	}
+	return nil
+}
+
+// checkSameFounding protects a directory whose log has nothing to do with the seed's.
+func (s *Seed) checkSameFounding(from survivor, first *state.State) error {
+	if !foundingOf(from.own, s.Dead).Contradicts(foundingOf(outline(first, s.commit), s.Dead)) {
+		return nil
+	}
+	return fmt.Errorf("%w, and the data directory has the other log. Make the seed here instead, with `tideline force-restart`, "+
+		"or move this directory away", ErrOtherFounding)
+}
+
+// checkArchiveAgrees keeps the archive from overruling what a survivor knows to be committed.
+func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
+	for _, s := range survivors {
+		if s.own.HasForkedFrom(outline(archived, archived.Mark.End)) {
+			return fmt.Errorf("it holds another log than replica %d has committed, as after a second founding or a fork. To "+
+				"keep the archive's, use `tideline restore`", s.Manifest.Node)
+		}
+	}
+	return nil
+}
