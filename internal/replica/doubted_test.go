@@ -61,6 +61,18 @@ func TestAForcedRestartKeepsNoOtherSurvivorsFrameUnderAReusedMark(t *testing.T) 
 	c.requireCommittedFrameIsRead()
 }
 
+// The rest of the new cluster is up before the survivor that the seed was made from. That majority never held the committed frame.
+func TestAFrameBeneathASeedIsNotBelievedBeforeEveryVoterHasLooked(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.stopAFollower()
+	c.revertLeader()
+	c.forceRestart(holder)
+	c.stop(holder)
+	check(t, c.Wait(30*time.Second))
+	c.start(holder)
+	c.requireCommittedFrameIsRead()
+}
+
 func TestAForcedRestartLiftsNoDoubt(t *testing.T) {
 	c := newTail(t, "right")
 	c.moveOn()

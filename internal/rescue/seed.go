@@ -128,7 +128,8 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	if err != nil {
 		return err
 	}
-	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state)
+	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node })
+	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, isNeeded)
 }
 
 // prepareSurvivor makes sure that a directory of the dead cluster loses nothing to the seed, and has what the seed needs of it.

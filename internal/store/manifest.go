@@ -80,6 +80,8 @@ type Manifest struct {
 	Doubted Ranges
 	// SureTo is how far the disk's frames were known to be committed before damage cut its log short.
 	SureTo wire.Position
+	// Unneeded says that the disk had frames in doubt when it was founded from a seed, and that the seed was made without it.
+	Unneeded bool
 }
 
 // noteDamage keeps what the commit position says of the frames that lie behind the damage.
@@ -116,7 +118,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
 	// Version 2 ends here.
-	hasNewest := m.CutFrom != wire.Mark{} || len(m.Doubted) > 0 || m.SureTo != 0 || m.Unnamed || m.MayBeOld
+	hasNewest := m.CutFrom != wire.Mark{} || len(m.Doubted) > 0 || m.SureTo != 0 || m.Unnamed || m.MayBeOld || m.Unneeded
 	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || m.KeyGeneration != 0 || m.Proof != "" || m.AnchorID != 0 ||
 		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{} || hasNewest
 	if c.Decoding() {
@@ -142,6 +144,7 @@ func (m *Manifest) Fields(c *wire.Codec) {
 		wire.Uint(c, &m.SureTo)
 		c.Bool(&m.Unnamed)
 		c.Bool(&m.MayBeOld)
+		c.Bool(&m.Unneeded)
 		m.CutFrom.Fields(c)
 	}
 }

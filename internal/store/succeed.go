@@ -11,7 +11,8 @@ import (
 // Succeed makes a directory one of the first of a cluster that carries on from a dead one, with the state as of a mark.
 // The directory is empty or the dead cluster's. All of the log before the mark is listed as missing, so that the
 // ordinary fill keeps what checks out here and fetches the rest. A crash leaves it wholly one cluster's or the other's.
-func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state []byte) error {
+// isNeeded says that the seed relies on frames that were read from this directory.
+func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state []byte, isNeeded bool) error {
 	survey, err := TakeSurvey(disk)
 	if err != nil {
 		return err
@@ -37,6 +38,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state [
 		Generation: old.Generation + 1, Cluster: owner.Cluster, Node: owner.Node, Key: old.Key,
 		Hard:  raft.HardState{Term: mark.Term, Standing: wire.Unproven},
 		Floor: mark, Commit: mark.End, Missing: Ranges{}.With(Range{To: mark.End}), Doubted: doubted,
+		Unneeded: len(doubted) > 0 && !isNeeded,
 	}
 	if m.Checkpoint, err = old.Checkpoint.WriteNext(disk, mark, state); err != nil {
 		return err
