@@ -44,3 +44,6 @@ Likewise a client that knows only an ID and addresses sees the same in both runs
 **Review.** An independent review put what is left back among the known issues, with `TestFoundersThatListNoRealMemberStartNoSecondLog` and `TestACopyOfAUsedSeedStartsNoSecondLog`. It also made a seed good for one use:
 `found` leaves a mark beside the file, and refuses that replica a second time (`TestASeedFoundsEachReplicaOnlyOnce`). That stops a script or a shell's history on a machine that kept its seed. It cannot stop a fresh copy, nor a seed
 in a place that cannot be written. The cost is that a founder which loses its disk before the cluster has served needs its mark deleted. Large first terms cannot overflow Kafka's epoch, which saturates and never falls.
+
+A later review found that `found` looked only in the cluster's own folder of the archive, which is empty until a segment is sealed. Founders with other node IDs read none of
+the first cluster's anchors either. `found` now looks for those too, with one more listing (`TestACopyOfAnAnchorShowsThatAClusterIDIsInUse`). It also found that a rescue [mixed two foundings](L26-a-rescue-mixed-two-foundings.md).

@@ -76,7 +76,11 @@ const AnchorsFolder = ".anchors"
 
 // AnchorName is the name of a replica's anchor in the archive.
 func AnchorName(owner Owner) string {
-	return fmt.Sprintf("%s/%v-%d", AnchorsFolder, owner.Cluster, owner.Node)
+	return fmt.Sprintf("%s%d", anchorsPrefix(owner.Cluster), owner.Node)
+}
+
+func anchorsPrefix(cluster wire.ClusterID) string {
+	return fmt.Sprintf("%s/%v-", AnchorsFolder, cluster)
 }
 
 // CheckAnchor holds the anchor of an earlier run against the directory, and returns the anchor for this run. That must be

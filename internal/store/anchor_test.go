@@ -1,10 +1,12 @@
 package store_test
 
 import (
+	"errors"
 	"testing"
 
 	"tideline/internal/notice"
 	"tideline/internal/raft"
+	"tideline/internal/sim/disk"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -73,5 +75,19 @@ func TestOnlyACutExcusesADiskThatLacksItsAnchorsFrame(t *testing.T) {
 	r.drain()
 	if got := standing(); got != wire.Lost {
 		t.Errorf("a disk that never had the frame is %v", got)
+	}
+}
+
+// A quiet log may seal no segment for weeks. Founders with other node IDs would never read these copies.
+func TestACopyOfAnAnchorShowsThatAClusterIDIsInUse(t *testing.T) {
+	archive := disk.NewArchive(1)
+	if err := archive.Put(store.AnchorName(owner), []byte("an anchor")); err != nil {
+		t.Fatal(err)
+	}
+	if err := store.CheckArchiveUnused(archive, owner.Cluster); !errors.Is(err, store.ErrArchiveTaken) {
+		t.Errorf("founding it again gave: %v", err)
+	}
+	if err := store.CheckArchiveUnused(archive, owner.Cluster+1); err != nil {
+		t.Errorf("founding another gave: %v", err)
 	}
 }
