@@ -13,3 +13,7 @@ Or it is imaged in a term that nobody else hears of, and comes back after the re
 **Tests.** `TestOnlyACutExcusesADiskThatLacksItsAnchorsFrame`. The simulator's rehearsals check that no intact disk is accused.
 
 **Cost.** A field in the manifest, in directory 4. A manifest of 373dcb2 has no such record, so it is still excused for the terms before its own (`TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`).
+
+**Review.** An independent review saw the test fail without the fix. By reading, it found no sound disk that is accused: a cut and its record are in one manifest, a snapshot makes the same record, and damage leaves its own.
+The excuse for a manifest of 373dcb2 is carried into the manifests that follow it. So an image of a disk that was upgraded in a term which nobody else heard of is still excused, if the replica
+is then rebuilt and acknowledges frames of an earlier term. That was not staged. The simulator's own test of whether a disk is behind its anchor still excuses a later term, so only the store's test guards this fix.

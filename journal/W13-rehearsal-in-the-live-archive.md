@@ -14,3 +14,5 @@ The command that makes the seed still puts back absent segments that are committ
 **Test.** `TestARehearsalPutsNothingInTheLiveClustersArchive`.
 
 **Cost.** A rehearsal archives nothing until the live cluster has archived the segments that its seed rests on. If those differ, or it was given a copy of the archive that lacks them, it never does, and keeps its log on its disks.
+
+**Review.** An independent review saw the test fail without the fix, and found no other write of a rehearsal's replicas in the live cluster's folder. Their anchors are filed under their own ID.

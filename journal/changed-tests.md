@@ -587,3 +587,13 @@ An independent review read these changes, and wrote none of them. **One limit wa
 | `TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles` | Stricter: appends must also resume. It fails if followers do not grow their files. |
 | `TestALeaderIsElectedOnVerySlowDisks`, `TestAClientThatReachesOnlyProxiesOutlastsSlowCommits` | Fair. The plans and limits are the same, no seed was dropped, and each fails with its fix undone. |
 | `test/outages`: the round `distant` may break P33 | Fair. There P33 is only derived from P1 to P6, and a break of any of those but P5 still fails the test. The round `crowded` excuses what it did, and `slow` is new. By reading: none was run. |
+
+## The record of a cut
+
+An independent review read the changes of a1b61c8. None was eased.
+
+| change | verdict |
+| --- | --- |
+| `TestWhatAnAnchorMakesOfADisk` | Fair. One row, "cut short by a later leader", now has the record that such a cut leaves. Without it the row asked for [L25](L25-a-later-term-excused-an-old-disk.md). Every verdict is the same, and the disk with no record has a test of its own. |
+| The largest manifest | Stricter: one more field is at its largest, and the limit is the same. |
+| `anchor-ignored`, and the same edit as an unmasking | The same fault, in the new text. This is by reading: their seeds were not replayed. |
