@@ -14,7 +14,7 @@ guessed those that it did not list, such as all that an earlier release sealed. 
 
 **Cost.** Nothing is deleted while the settings differ, or while a voter has never said what its are; the leader logs
 `retention.deletion-refused`. A changed setting counts from when the leader hears of it. After an upgrade the old segments count as 1 MiB
-each, so until `retain_mb` of new log has been written a disk may hold up to twice that. A new command and fields in state format 3.
+each until the leader has [measured them](H20-old-segments-outstay-retention.md). A new command and fields in state format 3.
 
 **Review.** An independent review traced a consent that is withdrawn during an election. The new leader goes by the committed record until it hears, so
 it deletes no more than that replica had allowed. Removal and a rescue both clear the record. It found nothing to change.

@@ -219,6 +219,35 @@ func TestDeletionNeedsTheSettingsOfEveryVoter(t *testing.T) {
 	}
 }
 
+// A disk that is sized for the retention has no room for the old log beside as much again of the new.
+func TestDeletionKeepsPaceAfterAnUpgrade(t *testing.T) {
+	c := newTrio(t, nil)
+	const larger, kept = 4, 6
+	resize := func(bytes int) {
+		for i := range c.configs {
+			c.configs[i].Limits.SegmentBytes = bytes
+		}
+	}
+	resize(larger * tinySegment)
+	c.retain(kept*larger, true, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(10)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	resize(tinySegment)           // An old segment is sure to hold no more than this.
+	c.restart(0, 1, 2)
+	c.grow(10)
+	for _, m := range c.Members {
+		m.ForgetSizes()
+	}
+	for more := range wire.Segment(4) {
+		c.grow(10 + more*larger)
+		check(t, c.Wait(time.Minute))
+		if got, want := c.firstLocal(), 10-kept+more; slices.Min(got) != want || slices.Max(got) != want {
+			t.Errorf("after %d new segments the replicas keep from %v, and not %d", more*larger, got, want)
+		}
+	}
+}
+
 // A copied directory lists all of its log as missing until it is verified. It may still have the only good copy.
 func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 	shared := disk.NewArchive(1)

@@ -1,5 +1,7 @@
 package replica
 
+import "tideline/internal/state"
+
 // LoosePointers is how much of a stream's index is in memory.
 func (r *Replica) LoosePointers(stream string) int {
 	tree := r.state.Stream(stream)
@@ -14,3 +16,6 @@ func (r *Replica) CachedBytes() int {
 
 // CheckpointBytes is the size of the state when it was last saved.
 func (r *Replica) CheckpointBytes() int { return int(r.store.Manifest().Checkpoint.Length) }
+
+// ForgetSizes makes the state like one from a release that recorded no sizes of segments.
+func (r *Replica) ForgetSizes() { r.state.Sizes = state.Sizes{} }

@@ -124,7 +124,10 @@ func (s *State) finishFrame() {
 	s.Mark = frame.Mark()
 	s.History = s.History.Extend(frame)
 	s.Digest = frame.Digest()
-	s.Sizes.add(frame)
+	// Only a6f969f's frames come before any Runs. A replica that had no checkpoint would otherwise list sizes that the others lack.
+	if len(s.Runs) > 0 || len(s.Sizes.totals) > 0 {
+		s.Sizes.add(frame)
+	}
 	s.applying = applying{}
 }
 

@@ -11,9 +11,13 @@ import (
 // two replicas may upload one state, and the log records the hash of only one copy.
 //
 // Encode does not promise it. Rows of these tables are removed and their slots are reused, and a replica that has
-// restarted has closed up its free slots.
+// restarted has closed up its free slots. And a log from a6f969f has sizes only from some segment on, which 373dcb2 let differ
+// between replicas.
 func (s *Snapshot) EncodeCanonical() []byte {
 	sorted := *s
+	if s.SizedFrom() > 0 {
+		sorted.Sizes = Sizes{}
+	}
 	sorted.clients.byName = true
 	sorted.producers.byName = true
 	sorted.groups.byName = true

@@ -32,3 +32,19 @@ func TestAReplicaThatHasRestartedArchivesTheSameBytes(t *testing.T) {
 		t.Errorf("the archived state does not have the rows (%v)", err)
 	}
 }
+
+// a6f969f recorded no sizes, and under 373dcb2 each replica listed those of the segments that it replayed from its own checkpoint.
+func TestReplicasThatKnowDifferentSizesArchiveTheSameBytes(t *testing.T) {
+	encode := func(totals ...uint64) []byte {
+		s := New(wire.Membership{})
+		s.Mark.End, s.Sizes = wire.Segment(3).Start(), Sizes{totals: totals}
+		return s.Freeze().EncodeCanonical()
+	}
+	if !bytes.Equal(encode(1<<20), encode(1<<20, 2<<20)) {
+		t.Error("the states differ")
+	}
+	whole, err := Decode(encode(1<<20, 2<<20, 3<<20))
+	if err != nil || whole.SizedFrom() != 0 {
+		t.Errorf("a whole list of sizes was not kept (%v)", err)
+	}
+}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"sort"
 
 	"tideline/internal/wire"
@@ -53,9 +54,15 @@ func (s *Summary) RetainedFrom(bytes int64, usualBytes int) wire.Segment {
 	return s.segmentsBack(kept + segmentsFor(short, int64(usualBytes)))
 }
 
+// SizedFrom is the first segment whose size was recorded. Those before it were sealed by a release that recorded none.
+func (s *Summary) SizedFrom() wire.Segment {
+	return s.segmentsBack(int64(len(s.Sizes.totals)) + int64(s.Sizes.unlisted))
+}
+
 // DeletableBefore is RetainedFrom for a deletion, which must not rest on a guess. Segments that are too old to be listed
-// are taken to hold the least that they can.
-func (s *Summary) DeletableBefore(bytes int64, usualBytes int) wire.Segment {
+// are taken to hold the least that they can, unless they have been measured: measured[i] is what the i+1 segments
+// before SizedFrom hold together.
+func (s *Summary) DeletableBefore(bytes int64, usualBytes int, measured ...int64) wire.Segment {
 	kept, short := s.Sizes.cover(bytes)
 	if sizes := &s.Sizes; sizes.smallest > 0 {
 		more := min(segmentsFor(short, int64(sizes.smallest)), int64(sizes.unlisted))
@@ -63,6 +70,12 @@ func (s *Summary) DeletableBefore(bytes int64, usualBytes int) wire.Segment {
 		short -= more * int64(sizes.smallest)
 	}
 	// The rest were sealed by a release that recorded no sizes.
+	if short > 0 && len(measured) > 0 {
+		last, _ := slices.BinarySearch(measured, short)
+		last = min(last, len(measured)-1)
+		kept += int64(last) + 1
+		short -= measured[last]
+	}
 	return s.segmentsBack(kept + segmentsFor(short, min(int64(usualBytes), leastSegmentBytes)))
 }
 

@@ -22,3 +22,14 @@ func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
 		}
 	}
 }
+
+// A replica with no checkpoint replays all that a6f969f wrote. It must come to the same list as one that replays none of it.
+func TestSizesBeginWithTheFirstFrameOfALaterRelease(t *testing.T) {
+	s := New(wire.Membership{})
+	for _, commands := range [][]wire.Command{nil, nil, {&wire.Runs{{Node: 1, Boot: 1}}}, nil} {
+		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.Mark, EndsSegment: true}, commands), func(string) {})
+	}
+	if got := s.SizedFrom(); got != 2 {
+		t.Errorf("the sizes begin at segment %d, and not 2", got)
+	}
+}

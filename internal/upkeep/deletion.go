@@ -88,7 +88,7 @@ func (u *Upkeep) deletable() wire.Segment {
 	}
 	if len(keepers) == 0 && u.ownConsent().Beyond > 0 {
 		d.complainAt = 0
-		return u.State.DeletableBefore(int64(kept), u.config.SegmentBytes)
+		return u.State.DeletableBefore(int64(kept), u.config.SegmentBytes, u.measured()...)
 	}
 	if u.complaintDue(&d.complainAt) {
 		u.Board.Warn(notice.DeletionRefused, "nothing is deleted: some replicas have delete_old, but %v lack it, have an "+

@@ -10,6 +10,7 @@
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
+//     measure.go finds out for it the sizes that an earlier release did not record.
 //
 // None of it decides what is committed. It moves only committed frames, each checked against the log's history, so
 // any of it can be interrupted or repeated at any point.
@@ -76,6 +77,7 @@ type Upkeep struct {
 	adoption    adoption
 	consenting  consenting
 	deletion    deletion
+	measuring   measuring
 	dropping    dropping
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
@@ -143,6 +145,7 @@ func (u *Upkeep) Advance() {
 	u.hashEarlier()
 	u.lookForMarker()
 	u.offerConsent()
+	u.measure()
 	u.evict()
 }
 

@@ -1,0 +1,14 @@
+# H20: after an upgrade, `delete_old` kept up to twice `retain_mb`
+
+**How it showed.** An independent review upgraded three replicas from a6f969f, with `retain_mb = 24` and segments of 4 MiB. Nothing was deleted
+while the directories grew to 59 MiB. With segments of 64 MiB the pause lasts for nearly all of `retain_mb`. A disk that was sized for the
+retention fills first, and appends then stop for good, since only more of them would allow a deletion. The runbook's cure, to set `segment_mb`, did nothing here.
+
+**Cause.** a6f969f recorded no sizes of segments, and [a deletion must not guess](L3-deletion-needs-consent.md). So each old segment counted as 1 MiB.
+
+**Fix.** The leader reads those segments from its disk, newest first, and counts what it finds (`upkeep/measure.go`). A damaged one counts as far as its damage.
+
+**Test.** `TestDeletionKeepsPaceAfterAnUpgrade`, which failed before. The first case was run again, and segments were deleted as fast as they were written.
+
+**Cost.** Each replica that leads reads the old log once in each run, a chunk at a time, for as long as any of it is left. Deletion can pause for that long, and
+for as long as the leader has a gap there. No format changes.
