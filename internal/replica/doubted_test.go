@@ -8,6 +8,7 @@ import (
 
 	"tideline/internal/rescue"
 	"tideline/internal/sim/disk"
+	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -93,6 +94,35 @@ func TestASeedTakesAFrameThatIsKnownToBeCommittedOverOneInDoubt(t *testing.T) {
 	c.requireCommittedFrameIsRead()
 }
 
+// holderThatKnows lets the first leader go on, and returns a follower whose log ends in the frame, known to be committed.
+func (c *tail) holderThatKnows() wire.NodeID {
+	c.Members = append(c.Members, c.paused)
+	check(c.t, c.Wait(3*time.Second))
+	return c.Members[0].Status().Node
+}
+
+func TestASeedJoinsNoFramesOfTwoLogsUnderOneMark(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.holderThatKnows()
+	c.disks[c.leader] = newTail(t, "wrong", "after").disks[c.leader]
+	c.forceRestart(c.leader, holder)
+	c.requireCommittedFrameIsRead()
+}
+
+// The reverted leader's log is the longer, so it is the one that the runbook picks.
+func TestASeedIsNotPlantedOverAnotherFrameThatIsKnownToBeCommitted(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.holderThatKnows()
+	reverted := newTail(t, "wrong", "after").disks[c.leader]
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{reverted}})
+	check(t, err)
+	members := []wire.Member{{ID: holder}}
+	seed := salvage.Seed(forkedCluster+1<<32, members)
+	if err := seed.Plant(c.disks[holder], store.Owner{Cluster: seed.Cluster, Node: holder}, members); err == nil {
+		t.Error("a seed without the committed frame was planted over it")
+	}
+}
+
 func TestAForcedRestartKeepsALastCopyThatIsInDoubt(t *testing.T) {
 	c := newTail(t, "right")
 	c.moveOn()
@@ -121,6 +151,46 @@ func TestInspectCallsNoFrameInDoubtCommitted(t *testing.T) {
 	})
 	if err != nil || !seen {
 		t.Errorf("the frame is not shown: %v", err)
+	}
+}
+
+// A scan makes its own pointers, so no digest would keep the frame from a reader.
+func TestARebuildOfTheIndexScansNoFrameInDoubt(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	c.revertLeader()
+	c.rejoin()
+	survey, err := store.TakeSurvey(c.disks[c.leader])
+	check(t, err)
+	log, err := state.Decode(survey.State)
+	check(t, err)
+	reader := &store.Reader{
+		Devices: store.Devices{Disk: c.disks[c.leader]}, Archive: store.ArchiveReader{History: log.History},
+		Missing: survey.Manifest.Missing,
+	}
+	frames, err := store.Scanner{Reader: reader, ChunkBytes: 1 << 20}.Frames(0)
+	check(t, err)
+	if end := frames[len(frames)-1].End(); end != c.at {
+		t.Errorf("the scan reached %v, and the frame at %v is in doubt", end, c.at)
+	}
+}
+
+func TestAReaderIsNeverGivenAFrameInDoubt(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.stopAFollower()
+	c.moveOn()
+	c.damageRunningCopies()
+	c.revertLeader()
+	c.start(c.leader)
+	c.start(holder)
+	check(t, c.Wait(5*time.Second))
+	for _, streams := range [][]string{{"s"}, nil} {
+		m := c.member(c.leader)
+		m.Connect()
+		batches, err := c.Read(m, streams...)
+		if err == nil || slices.ContainsFunc(batches, func(d wire.Delivery) bool { return bytes.Contains(d.Batch, []byte("wrong")) }) {
+			t.Errorf("a read of %q gave %d batches, and %v", streams, len(batches), err)
+		}
 	}
 }
 

@@ -25,10 +25,12 @@ type tail struct {
 	leader wire.NodeID
 	at     wire.Position // Where that frame starts.
 
-	successor wire.ClusterID // Set by a forced restart.
+	paused    *lockstep.Member // The first leader, as it was when it went down.
+	successor wire.ClusterID   // Set by a forced restart.
 }
 
-func newTail(t *testing.T, value string) *tail {
+// If there is more, the leader is cut off, and seals a frame for each value.
+func newTail(t *testing.T, value string, more ...string) *tail {
 	c := &tail{t: t, disks: make(map[wire.NodeID]*disk.Disk)}
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	for _, member := range members {
@@ -41,11 +43,18 @@ func newTail(t *testing.T, value string) *tail {
 	c.leader = c.Members[0].Status().Leader
 	leader := c.member(c.leader)
 	c.at = leader.Status().Commit
-	leader.Submit(lockstep.Append("", 0, "s", []byte(value)))
-	check(t, c.Until(func() bool { return leader.Status().Durable > c.at }))
+	if len(more) > 0 {
+		c.Members = []*lockstep.Member{leader}
+	}
+	for _, value := range append([]string{value}, more...) {
+		end := leader.Status().Durable
+		leader.Submit(lockstep.Append("", 0, "s", []byte(value)))
+		check(t, c.Until(func() bool { return leader.Status().Durable > end }))
+	}
 	if leader.Status().Commit != c.at {
 		t.Fatal("the leader already knows that its frame is committed")
 	}
+	c.paused = leader
 	c.stop(c.leader)
 	return c
 }

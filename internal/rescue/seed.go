@@ -188,7 +188,15 @@ func (s *Seed) isUnsealed(start wire.Position) bool {
 
 // checkNoBetter protects a survivor from which the seed should have been made.
 func (s *Seed) checkNoBetter(from survivor, first *state.State) error {
-	if !from.own.Outranks(outline(first, s.commit)) {
+	saved, err := checkpointed(from.Survey)
+	if err != nil {
+		return err
+	}
+	isBetter := from.own.Outranks(outline(first, s.commit))
+	if start, found := from.firstOtherFrame(saved, first); found {
+		return s.checkOtherFrame(from.Survey, start, isBetter)
+	}
+	if !isBetter {
 		return nil
 	}
 	return fmt.Errorf("the data directory is a better survivor: its log reaches %v, and the seed's only %v. Make the "+

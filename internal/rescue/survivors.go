@@ -236,7 +236,7 @@ func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 	var tail []wire.Frame // Not known to be committed.
 	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
-		if frame.After() != log.Mark || frame.Cluster() != survivors[0].Manifest.Cluster {
+		if frame.After() != log.Mark || frame.Cluster() != survivors[0].Manifest.Cluster || found.from.leadsElsewhere(log) {
 			return false
 		}
 		log.Replay(frame)

@@ -199,7 +199,12 @@ func (s Scanner) Frames(from wire.Position) (frames []wire.Frame, err error) {
 		return nil, fmt.Errorf("the rest of segment %d was given up, and %w", segment, index.ErrLost)
 	}
 	if segment >= s.First && !s.Missing.Overlaps(Range{From: rest.From, To: rest.From + 1}) {
-		if frames, _ = OnDisk(s.Devices.Disk).Frames(s.Archive.History, rest, s.ChunkBytes); len(frames) > 0 {
+		// A frame in a gap may be in doubt, and a scan has no digest to check it by.
+		held := Ranges{rest}
+		for _, gap := range s.Missing {
+			held = held[:1].Without(gap)
+		}
+		if frames, _ = OnDisk(s.Devices.Disk).Frames(s.Archive.History, held[0], s.ChunkBytes); len(frames) > 0 {
 			return frames, nil
 		}
 	}

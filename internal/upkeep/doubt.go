@@ -16,7 +16,7 @@ import (
 // It may also be the last copy of the committed frame. So it is never erased, and is believed once the others have looked and
 // have neither a sure copy nor a different one. A majority of intact disks has the committed frame, which must then be this.
 
-// silentRounds is how often a peer may fail to look before it counts as out of reach. One whose disk has hung stays in touch.
+// silentRounds is how often in a row a peer may fail to look before it counts as out of reach. One whose disk has hung stays in touch.
 const silentRounds = 4 * searchRounds
 
 // doubt is a filler's inquiry into the frame that its own disk has at the start of its range.
@@ -25,6 +25,8 @@ type doubt struct {
 	agreed      []wire.NodeID // The peers that have looked, and had no other frame to offer.
 	isContested bool          // Some peer has had another frame of that term there.
 	rounds      int           // How often it has come to the last resort, for any frame of the range.
+	// lookedIn is the last of those rounds in which each peer finished a search.
+	lookedIn map[wire.NodeID]int
 }
 
 func (d *doubt) exists() bool { return d.frame != wire.Tip{} }
@@ -32,12 +34,28 @@ func (d *doubt) exists() bool { return d.frame != wire.Tip{} }
 // turnTo keeps the answers so far if it is the same frame, since the peers may never all be free in one round.
 func (d *doubt) turnTo(frame wire.Tip) {
 	if frame != d.frame {
-		*d = doubt{frame: frame, rounds: d.rounds}
+		*d = doubt{frame: frame, rounds: d.rounds, lookedIn: d.lookedIn}
 	}
+}
+
+// noteSearch records that a peer's disk works, whatever it found.
+func (d *doubt) noteSearch(from wire.NodeID) {
+	if d.lookedIn == nil {
+		d.lookedIn = map[wire.NodeID]int{}
+	}
+	d.lookedIn[from] = d.rounds
+}
+
+// awaits reports whether a peer has yet to answer for this frame, and has not been silent for too long.
+func (d *doubt) awaits(id wire.NodeID) bool {
+	return !slices.Contains(d.agreed, id) && d.rounds-d.lookedIn[id] < silentRounds
 }
 
 // hear takes an answer that had no frame to fill in.
 func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
+	if fetched.Searched {
+		d.noteSearch(from)
+	}
 	switch other := fetched.Doubted; {
 	case !d.exists() || !fetched.Searched:
 	case other.Term == d.frame.Term && other != d.frame:
@@ -50,7 +68,7 @@ func (d *doubt) hear(from wire.NodeID, fetched *wire.Fetched) {
 // mayBelieve reports whether the others have had their say. Without every voter's, it rests on the majority that is there.
 func (u *Upkeep) mayBelieve(d *doubt) bool {
 	isUnheard := func(id wire.NodeID) bool { return id != u.config.Node && !slices.Contains(d.agreed, id) }
-	if d.isContested || d.rounds < silentRounds && slices.ContainsFunc(u.Node.InTouch(), isUnheard) {
+	if d.isContested || slices.ContainsFunc(u.Node.InTouch(), d.awaits) {
 		return false
 	}
 	voters := u.Node.Log().Membership().Voters()

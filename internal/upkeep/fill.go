@@ -235,6 +235,7 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 		u.nextSource(w)
 		return
 	}
+	w.doubt.noteSearch(from)
 	u.filling.patience.answered(u.now-w.askedAt, u.config.Retry)
 	w.asked, w.resumeAt = false, 0
 	u.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
