@@ -68,12 +68,23 @@ for appends or for groups. To end segments by the smallest size instead would ha
 **Cost.** Four bytes in `Pulse` (messages 7), which its five flags pay for by sharing one. Such a follower's reserve is two of the leader's files, and a new leader's first write waits for those to be allocated.
 If a majority cannot grow its files, the cure has only the rest of the current one: at least 512 KiB, for records of 4 KiB.
 
+## No room for the first checkpoint
+
+**How it showed.** On real ext4 and XFS, retention freed nothing if other files took every block in a new log's first 10 s.
+
+**Cause.** Only segments before the checkpoint can be dropped, and the second checkpoint file was first allocated when it was written.
+
+**Fix.** `tideline found` allocates that file, with 1 MiB more than the first state needs (`store.ReserveCheckpoint`). The simulator founds its disks without it.
+
+**Tests.** `TestDisksThatFillBeforeTheirFirstCheckpointAreCured` and `TestFoundingReservesRoomForTheNextCheckpoint`. It was not tried again on a full real file system.
+
+**Cost.** 1 MiB on each founder's disk. No format changed.
+
 ## What is left
 
 Each has a test that is expected to fail.
 
-**No room for the first checkpoint** (`TestDisksThatFillBeforeTheirFirstCheckpointAreCured`), seen on real ext4 and XFS. Only segments before the checkpoint can be dropped, and the second
-checkpoint file is first allocated when it is written. If other files have taken every block by then, a log that still has its founding checkpoint can drop nothing. No fix has been tried.
+**A state that outgrows the reserve for the first checkpoint** (`TestDisksAreCuredThoughTheStateHasOutgrownItsReserve`). It must grow by over 1 MiB before that checkpoint, and other files must take every block by then.
 
 **A quiet log** (`TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet`). A follower with no room takes no frames, so only a snapshot can tell it what is archived. It gets one once it has fallen
 out of the leader's cache, and that is stretched for its sake.

@@ -70,6 +70,17 @@ Each test, in `replica/doubted_test.go`, failed before its fix.
 
 By reading, no running replica archives a segment with a gap, and a restore reads only the archive. No format changed. A peer that is too busy to look for 20 rounds is passed over like a hung one.
 
+**Review.** A third independent review found four more. Ordinary reads, and so `verify`, check each batch and frame by the index's digest, and refuse a wrong one (`TestAReaderIsNeverGivenAFrameInDoubt`).
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A seed from two disks took the committed frame, and then the reverted leader's next. The seed ended in that one's log, so its wrong frame was copied to the others. | A survivor's frames extend no log that ends in another frame than its own. | `TestASeedJoinsNoFramesOfTwoLogsUnderOneMark` |
+| A seed from the reverted leader, whose log was the longest, was planted over a survivor that knew another frame to be committed. | `found` compares digests, and refuses. | `TestASeedIsNotPlantedOverAnotherFrameThatIsKnownToBeCommitted` |
+| The scan that stands in for a lost index block read on into a gap, and would have made pointers to a frame in doubt. | It stops at a gap. | `TestARebuildOfTheIndexScansNoFrameInDoubt` |
+| By reading: the 20 rounds were counted for a whole range, so after 20 frames a peer that was busy once was passed over. | They are counted from each peer's last search. | `TestAPeerThatIsBusyOnceIsAwaitedHoweverManyFramesWereInDoubt` |
+
+A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference. A seed that is made with `--with` from both disks does not depend on that.
+
 ## What is left
 
 - Without strict recovery, a wrong frame is believed if a majority has answered and no holder of the committed one is in reach. Those replicas have the same disks and messages

@@ -26,6 +26,7 @@ import (
 	"tideline/internal/kafka"
 	"tideline/internal/kafka/broker"
 	"tideline/internal/replica"
+	"tideline/internal/store"
 	"tideline/internal/transport/session"
 	"tideline/internal/web"
 )
@@ -49,6 +50,13 @@ func Found(settings config.Config) error {
 	defer directory.Close()
 	if err := replica.Found(directory, settings.Cluster, settings.ID, settings.WireMembers()); err != nil {
 		return fmt.Errorf("%s: %w", settings.DataDir, err)
+	}
+	return reserveCheckpoint(directory, settings)
+}
+
+func reserveCheckpoint(founded store.Disk, settings config.Config) error {
+	if err := store.ReserveCheckpoint(founded); err != nil {
+		return fmt.Errorf("%s is founded, but has no room reserved for its next checkpoint: %w", settings.DataDir, err)
 	}
 	return nil
 }

@@ -142,5 +142,5 @@ func Plant(settings config.Config, path string) error {
 	if os.WriteFile(used, nil, 0o600) == nil {
 		disk.SyncPath(filepath.Dir(used))
 	}
-	return nil
+	return reserveCheckpoint(directory, settings)
 }

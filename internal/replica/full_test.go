@@ -29,7 +29,7 @@ type cramped struct {
 
 func newCramped(t *testing.T) *cramped { return newCrampedWith(t, func(*replica.Config) {}) }
 
-func newCrampedWith(t *testing.T, change func(*replica.Config)) *cramped {
+func newCrampedWith(t *testing.T, change func(*replica.Config), founded ...func(store.Disk) error) *cramped {
 	c := &cramped{T: t, archive: disk.NewArchive(1)}
 	for i := range 3 {
 		config := configFor(wire.NodeID(i + 1))
@@ -38,6 +38,9 @@ func newCrampedWith(t *testing.T, change func(*replica.Config)) *cramped {
 		change(&config)
 		c.disks = append(c.disks, disk.New(uint64(i)))
 		check(t, replica.Found(c.disks[i], config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
+		for _, step := range founded {
+			check(t, step(c.disks[i]))
+		}
 		check(t, c.Start(config, store.Devices{Disk: c.disks[i], Archive: c.archive}))
 	}
 	check(t, c.Wait(3*time.Second))
@@ -333,17 +336,37 @@ func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
 	}
 }
 
-// Nothing after the checkpoint can be dropped, and the file for the next one is first allocated when that is written.
+// Nothing after the checkpoint can be dropped, so the file for the next one must have been allocated.
 func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
-	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour })
+	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour }, store.ReserveCheckpoint)
 	c.fill(0, 1, 2)
 	c.growTo(7, 0)
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.Timing.Checkpoint, config.Limits.CheckpointBytes = time.Hour, 1<<30
+	}, store.ReserveCheckpoint)
+	for i := range store.CheckpointReserveBytes / 200 / 50 {
+		request := lockstep.Append("", 0, "s", nil)
+		for j := range 50 {
+			request.Batches = append(request.Batches, lockstep.Append("", 0, fmt.Sprintf("%0100d%0100d", j, i), nil).Batches...)
+		}
+		if code := c.try(request); code != wire.OK {
+			t.Fatalf("an append gave %v", code)
+		}
+	}
+	c.fill(0, 1, 2)
+	c.growTo(c.leader().Commit.Segment()+1, 0)
 	if !c.resumes() {
 		bug.Errorf("appends did not resume once the archive was mended")
 	}
 	for _, directory := range c.disks {
-		directory.Capacity += 4 * wire.BlockBytes
+		directory.Capacity += store.CheckpointReserveBytes / 2
 	}
 	if !c.resumes() {
 		t.Error("appends did not resume once there was room for a checkpoint")

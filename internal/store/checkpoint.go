@@ -42,6 +42,24 @@ func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoin
 	return next, disk.SyncDirectory()
 }
 
+// CheckpointReserveBytes is how much a new log's state can grow by and still be saved on a full disk.
+const CheckpointReserveBytes = 1 << 20
+
+// ReserveCheckpoint allocates the file for the next checkpoint of a directory that was just founded. Nothing can be dropped
+// until that is written, and the disk may be full by then. If it is full already, the directory does without.
+func ReserveCheckpoint(disk Disk) error {
+	m, err := readManifest(disk)
+	if m == nil {
+		return err
+	}
+	spare := Checkpoint{File: 1 - m.Checkpoint.File}
+	err = disk.Allocate(spare.name(), int64(wire.WholeBlocks(int(m.Checkpoint.Length))+CheckpointReserveBytes))
+	if err != nil && !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	return disk.SyncDirectory()
+}
+
 // Read returns the encoded state, or ErrDamaged.
 func (k Checkpoint) Read(disk Disk) ([]byte, error) {
 	if k.Length == 0 {
