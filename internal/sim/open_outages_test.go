@@ -11,6 +11,7 @@ import (
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
+	"tideline/internal/sim/scenario"
 )
 
 // missesLastStep runs a plan under its first few seeds. Only a failure of this check at the last step is the known bug.
@@ -105,6 +106,23 @@ func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
 func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "catch-up-by-repairs")
+}
+
+// The leader's frames in flight take just over 250 ms to commit, which is how long clients wait before they look for another node.
+func TestAnOrderlyShutdownMovesOnlyTheLeadersClients(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "H7")
+	written, err := scenario.Load("leader-shuts-down")
+	if err != nil {
+		t.Fatal(err)
+	}
+	switch got := sim.Run(written.WithSeed(77), nil); {
+	case got.Failure == nil:
+	case got.Failure.Check == failure.Expected && strings.Contains(written.Steps[got.Step].String(), "moves"):
+		bug.Errorf("seed 77 missed %q", written.Steps[got.Step])
+	default:
+		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
+	}
 }
 
 // The proxy's clock runs at a tenth of the speed, and so do its timeouts.

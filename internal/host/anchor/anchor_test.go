@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tideline/internal/config"
+	"tideline/internal/knownbug"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -160,6 +161,26 @@ func TestAFlushIsInTheAnchorBeforeItEnds(t *testing.T) {
 	if held := open(t, settings).Found.Held; held != flushed {
 		t.Errorf("the anchor holds %v, and the flush ended at %v", held, flushed)
 	}
+}
+
+// P61 promises this, but what was acknowledged in that second could be lost with the data disk. Safety has won.
+func TestAHungAnchorHoldsUpNoFlushForASecond(t *testing.T) {
+	bug := knownbug.Expect(t, "L23")
+	synctest.Test(t, func(t *testing.T) {
+		f := open(t, settingsIn(t))
+		const hang = 500 * time.Millisecond
+		f.syncData = func(*os.File) error {
+			time.Sleep(hang)
+			return nil
+		}
+		began := time.Now()
+		if err := f.Hold(at(9).Reached)(); err != nil {
+			t.Fatal(err)
+		}
+		if waited := time.Since(began); waited >= hang {
+			bug.Errorf("a flush waited %v for the anchor", waited)
+		}
+	})
 }
 
 func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
