@@ -63,3 +63,20 @@ A real producer on 16 partitions was given one record that was too large. With i
 Now the door says how far its connection has acknowledged the stream (`Persistence.HeardUntil`, `kafka/broker/receipts.go`). If that is all that is saved, the client has nothing to send again, and its new epoch is believed.
 In one run of each of the two, only the large record then failed.
 `TestLibrdkafkaRaisesItsEpochWithoutFailingWhatItKnowsToBeNew` fails without the fix. It costs a field in version 7 of the messages, and about 100 bytes for each partition of such a connection.
+
+## The fourth review
+
+An independent review found a loop. A connection was dated by its own node's state, and a node that is behind keeps its producers. Once a follower with a hung disk was five minutes behind,
+every new connection to it looked old, so it hung up on a forgotten producer each time. Now the refusal carries the leader's age, and the node dates later connections no earlier than that, which is
+still no later than the truth. `TestANodeThatIsBehindHangsUpOnAForgottenProducerOnlyOnce` fails without the fix. No format changes.
+
+A hang-up does not reorder: the batches behind the refused one have numbers other than 0, so they are refused too. It does end librdkafka's receipts for its other partitions, whose first batches
+of a new epoch are then judged by their times again. That is by reading.
+
+## What is left
+
+The rules rest on three habits, and `TestAClientWithOtherHabitsIsNotSavedTwice` shows a double without each. It does so in the planner, and not with real clients.
+
+- Only librdkafka puts renumbered records into other batches. To assume that of all was not tried: for librdkafka it failed most records of a producer that backdates, and the cure rests on the next habit.
+- librdkafka hangs up on a request that it gives up, so it has heard what its connection acknowledged. The door cannot see `socket.max.fails`.
+- A client waits for an answer before it produces. Otherwise its requests can wait in a connection that a frozen node has yet to accept, and are older than they look.

@@ -34,14 +34,19 @@ at a new partition what it already paid at an idle one: one failed send for kafk
 Replicas read theirs at different frames, and the archive needs equal states. So the first leader writes one new command, `BoundForgotten`, which moves the bound to its own date everywhere
 (`TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree`). Both tests failed before, on states that the two releases wrote.
 
-An old producer's first batch to a partition fails as unknown if it is dated before the upgrade. The bound is by the leader's clock, so it misses a batch that was dated after the upgrade and sent before it.
+An old producer's first batch to a partition fails as unknown if it is dated before the upgrade.
 The bounds still differ if that leader's clock is behind the date of an old checkpoint, or if it had no checkpoint. Each is safe.
 
 **A third review** found that the bound reached too far, and too short. It applied to producers that were made after the upgrade, once any user's younger one was forgotten. So a new kafkajs producer of a user
 who had had nothing forgotten was refused at each new partition, for as long as it was given the same records. Now the bound has the highest ID that it concerns (`TestAnUpgradePutsNoLaterProducerInDoubt`).
 A checkpoint in the new format lost the need for the command (`TestTheBoundIsStillWrittenAfterACheckpointInTheNewFormat`). And a row from a6f969f doubted every batch of a new epoch, whatever its date,
-so a producer that wrote less than once in five minutes was stuck until the row expired. That now ends an hour after the upgrade (`TestARowWithoutTimesDoubtsNoNewBatchForLong`). The price is a double
-if a batch in doubt was dated over an hour ahead, and is renumbered over an hour after the upgrade. All three tests failed before. A state that was upgraded is a few bytes longer.
+so a producer that wrote less than once in five minutes was stuck until the row expired. That now ends an hour after the upgrade (`TestARowWithoutTimesDoubtsNoNewBatchForLong`).
+All three tests failed before. A state that was upgraded is a few bytes longer.
+
+**A fourth review** closed two doubles that these bounds had left, both of a batch that a6f969f saved with a date after the upgrade. Its retry passed for new if its producer was forgotten, and so did
+its renumbered copy over an hour later. But the index has always kept the latest time in the log and in each stream. So a batch of a producer from before the upgrade is also in doubt if it is dated no later than
+both the log's latest time at the upgrade and its stream's now (`mayBePostdated`). `TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice` failed before in both cases. It edits those two times in states that a6f969f wrote.
+This costs nothing unless the log held an entry from the future. If it did, then until that date such a producer can fail five batches when it begins anew in a partition that has later entries than its own.
 
 **Tests.** `TestWhatIsInUseIsNeverForgottenToMakeRoom`, `TestAForgottenProducerIsNeitherDoubledNorStuck`,
 `TestAnEndedIDSaysWhichNumbersMayBeSaved`, `TestAProducerThatIsTurnedAwayComesToBeBelieved`. The simulator no longer excuses a duplicate

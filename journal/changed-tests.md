@@ -597,3 +597,12 @@ An independent review read the changes of a1b61c8. None was eased.
 | `TestWhatAnAnchorMakesOfADisk` | Fair. One row, "cut short by a later leader", now has the record that such a cut leaves. Without it the row asked for [L25](L25-a-later-term-excused-an-old-disk.md). Every verdict is the same, and the disk with no record has a test of its own. |
 | The largest manifest | Stricter: one more field is at its largest, and the limit is the same. |
 | `anchor-ignored`, and the same edit as an unmasking | The same fault, in the new text. This is by reading: their seeds were not replayed. |
+
+## Requests that outlast their producer's row
+
+An independent review read these changes, and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`: 5.6 minutes for 2 s | Fair. The idle time is no setting, so no real row goes sooner, and the old test showed a log that cannot be. It fails with the rule undone, and now also asks that a new connection gets through. |
+| `TestFiveFailuresDoNotVouchForEver`: "a frozen clock" | A new case, which had not been seen to fail. It does, alone, once the count no longer lapses by the log's clock. |

@@ -61,6 +61,9 @@ type Replica struct {
 	now     time.Duration
 
 	sessions map[Connection]*session
+	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
+	// that, or its new connections would all look old too.
+	leadersAge wire.Sequence
 
 	announced     news
 	lagAnnounceAt time.Duration

@@ -31,7 +31,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
 		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
-		s.logAge = r.state.AgeInMinutes()
+		s.logAge = max(r.state.AgeInMinutes(), r.leadersAge)
 		r.sessions[connection] = s
 		r.greet(connection, message)
 		return

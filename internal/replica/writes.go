@@ -177,6 +177,9 @@ func (r *Replica) deliver(to ticket, result wire.Result) {
 		r.proxying.KeepIDFromRelay(r.now, r.now-to.arrivedAt, &result)
 	}
 	result.ID = to.id
+	if result.Code == wire.Busy && result.NoRow {
+		r.leadersAge = max(r.leadersAge, result.Sequence)
+	}
 	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
 		leader := r.leader()
 		result.Leader, result.LeaderAddr = leader.ID, leader.Addr

@@ -104,7 +104,11 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
 		mayBeLate = forgotten != forgottenBatches{} && p.mayHaveExpiredSince(shown.ConnectedAt)
 	}
-	switch stream := request.Batches[0].Stream; {
+	stream := request.Batches[0].Stream
+	if !sender.known() || sender.hasUndatedBatch() {
+		mayBeSaved = mayBeSaved || p.state.mayBePostdated(mark.ID, stream, time)
+	}
+	switch {
 	case mayBeSaved && !shown.PastDoubts:
 		result := refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
 			"this batch may be in it or not, and nothing was added", mark.ID, stream)
@@ -117,7 +121,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would
 		// bring the old epoch back, and copies of renumbered batches could follow. A live client sends it again on a new connection.
 		result := refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
-		result.NoRow = true
+		result.NoRow, result.Sequence = true, p.state.AgeInMinutes()
 		return &result
 	}
 	return nil

@@ -10,11 +10,14 @@ import "tideline/internal/wire"
 type inherited struct {
 	until     int64  // The date of the upgrade, or 0 if there was none.
 	highestID uint64 // Summary.Forgotten, as of then. No later producer is in doubt on this account.
+	latest    int64  // The latest time of any entry as of then, which a writer's clock can have put after that date.
+	issued    uint64 // Summary.Issued, as of then.
 	settled   bool   // A wire.BoundForgotten has been applied, so no frame of an older version is to come.
 }
 
 func (s *State) inherit(settled bool) {
 	s.inherited = inherited{until: max(s.inherited.until, s.clock.date, 1), highestID: s.Forgotten, settled: settled}
+	s.inherited.latest, s.inherited.issued = s.Whole.End.Time, s.Issued
 }
 
 func (i inherited) awaitsBound() bool { return i.until != 0 && !i.settled }
@@ -25,6 +28,16 @@ func (i inherited) rulesOut(time, now int64) bool {
 	return i.settled && min(time, now) > i.until+wire.MaxTimeAhead
 }
 
+// mayBePostdated reports whether a batch may be one that was saved before the upgrade, although it is dated after it. The index
+// has always kept the latest time in each stream, so this doubts nobody unless the stream has an entry that is dated as late.
+func (s *State) mayBePostdated(producerID uint64, stream string, time int64) bool {
+	if i := s.inherited; producerID > i.issued || time <= i.until || time > i.latest {
+		return false
+	}
+	_, head, exists := s.streamHead(stream)
+	return exists && time <= head.End.Time
+}
+
 // Fields comes last in a state, and is left out if there was no upgrade.
 func (i *inherited) Fields(c *wire.Codec) {
 	if c.Decoding() && len(c.Rest()) == 0 || !c.Decoding() && i.until == 0 {
@@ -32,6 +45,8 @@ func (i *inherited) Fields(c *wire.Codec) {
 	}
 	wire.Int(c, &i.until)
 	wire.Uint(c, &i.highestID)
+	wire.Int(c, &i.latest)
+	wire.Uint(c, &i.issued)
 	c.Bool(&i.settled)
 	c.Require(i.until > 0)
 }

@@ -204,3 +204,28 @@ func TestTheBoundIsStillWrittenAfterACheckpointInTheNewFormat(t *testing.T) {
 		t.Errorf("the leader planned %v", commands)
 	}
 }
+
+// A producer's clock may be ahead by any time. The older version kept no times for its producers, but its index did.
+func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
+	for _, fixture := range []string{"v2-end.state", "v2-forgotten.state"} {
+		old, err := Decode(readFixture(t, fixture))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ahead := old.clock.date + 2*wire.MaxTimeAhead
+		old.streams.edit("t").End.Time, old.Whole.End.Time = ahead, max(old.Whole.End.Time, ahead) // As if its last batch had that date.
+		old.inherit(false)
+		batch := func(stream string, time int64) *wire.AppendRequest {
+			request := produceTo(stream, "ann", wire.Producer{ID: 1, Epoch: 1}, wire.Record{Time: time})
+			return persisting(request, wire.Persistence{KeepsTimes: true})
+		}
+		l := newLeader(t, old, roomyLimits())
+		l.expect(wire.Unchecked, batch("t", ahead))
+		l.pass(longestTick)
+		l.date = ahead + 1
+		l = l.succeeded()
+		l.expect(wire.Unchecked, batch("t", ahead))
+		l.expect(wire.OK, batch("t#1", ahead))
+		l.expect(wire.OK, batch("t", ahead+1))
+	}
+}
