@@ -45,3 +45,7 @@ and tells that "unknown" (`TestAClientGetsAnIDThroughARelayThatGivesUpBeforeItsU
 
 **A cost that was not listed.** While commits are that slow, a named ID's last number leaves out what the leader has placed but not committed. That is linearizable, and `LastSequence` warns of it. But a writer that restarts at once
 is likelier to meet its predecessor's last append, and be refused with a conflict.
+
+**A second review,** of the part for relays, found no false "saved" and no ID given twice. A relay's writes are judged by its vouchers before this path, their digests are computed again, and a late ID goes only to its own user.
+It found one fault. A request that waited here in vain went to the queue with no check of its size. So a request for an ID, padded to 16 MB, got past the limit that makes a write fit in a frame and in a forwarded message.
+It is now refused as too large (`TestALateIDLetsNoOversizedRequestIn`, which failed before).

@@ -13,3 +13,7 @@ It does so once, and only to a Proven voter that keeps up. No wait for a better 
 **Test.** The script `raft/testdata/handover_after_a_deposal.txt`. In the seed, the same run now hands over at 15.14 s, and the append is saved at 15.5 s.
 
 **Cost.** One handover, even if the leader has recovered meanwhile. No format changed.
+
+**Review.** An independent review broke no promise with it, but found that the handover can cost a second election. A leader that has recovered cannot tell which follower would fail as leader,
+so it may hand over to a broken one, which must then be replaced. In plans aimed at that, with one or both of the two outsiders hidden from clients, distant, or slow in disk or clock, the longest pause grew by up to 1.5 s.
+In the worst of them, where two sound voters also restart, it went from 1.3 s to 2.6 s. No aimed run broke promise 5 or steadiness. Nor did `--rescues --seeds 1..900`, whose longest pause is 3,959 ms before and after.

@@ -606,3 +606,15 @@ An independent review read these changes, and wrote none of them.
 | --- | --- |
 | `TestARequestThatOutlastsItsProducersRowIsNotSavedTwice`: 5.6 minutes for 2 s | Fair. The idle time is no setting, so no real row goes sooner, and the old test showed a log that cannot be. It fails with the rule undone, and now also asks that a new connection gets through. |
 | `TestFiveFailuresDoNotVouchForEver`: "a frozen clock" | A new case, which had not been seen to fail. It does, alone, once the count no longer lapses by the log's clock. |
+
+## What the last reviews changed
+
+Another independent review read these changes, and wrote none of them. None was eased.
+
+| change | verdict |
+| --- | --- |
+| `TestAReplicaOfADeadClusterIsToldSo`: a wrong list in the certificate alone | Stricter. One more refusal is required, and every earlier step and verdict stays. |
+| The last forger of `TestRestoreNoticesAnArchiveThatWasRewrittenConsistently` | As strict. Under their old names the true signatures would no longer be looked at. It fails, for this forger alone, if the hash is left out of what is signed. |
+| `TestARelayIsFoundHoweverLongItWasAway`: 10 s again | Stricter, and the first limit. It fails at 31 and 3,000 days if the leader calls once a minute. |
+| `test/promises`, the round `anchors` | Stricter. The 3 s that were not judged now count against P67. P61's stretch begins no later, and is as long. The part of P61 that P67 contradicts is now probed, and reported as broken under N42. By reading: it was not run. |
+| `test/promises`, the rounds `upgrade` and `access` | Stricter, by one probe each: 373dcb2 must refuse an upgraded directory, and the file of users must hold no password. By reading. |

@@ -1,6 +1,11 @@
 package replica
 
-import "tideline/internal/state"
+import (
+	"time"
+
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
 
 // LoosePointers is how much of a stream's index is in memory.
 func (r *Replica) LoosePointers(stream string) int {
@@ -19,3 +24,9 @@ func (r *Replica) CheckpointBytes() int { return int(r.store.Manifest().Checkpoi
 
 // ForgetSizes makes the state like one from a release that recorded no sizes of segments.
 func (r *Replica) ForgetSizes() { r.state.Sizes = state.Sizes{} }
+
+// KeepLateID gives the replica an ID as if that had come too late for a relay.
+func (r *Replica) KeepLateID(id string) {
+	r.proxying.SetSyncTime(time.Minute)
+	r.proxying.KeepIDFromRelay(r.now, time.Minute, &wire.Result{Client: id})
+}

@@ -57,12 +57,14 @@ func (r *Replica) recall(from origin, request wire.Write, isImpatient bool) bool
 			_, known = r.state.LastSequence(request.Client)
 		}
 	}
-	if known {
-		w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
-		list.waiting = append(list.waiting, recall{write: w, read: r.node.BeginRead(), lateID: lateID})
-		list.bytes += w.size
+	// What is not answered here goes straight to the queue, so one that is too large is left for enqueue to refuse.
+	if !known || sizeOf(request) > maxWriteBytes {
+		return false
 	}
-	return known
+	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request)}
+	list.waiting = append(list.waiting, recall{write: w, read: r.node.BeginRead(), lateID: lateID})
+	list.bytes += w.size
+	return true
 }
 
 func (r *Replica) mayRecall() bool {

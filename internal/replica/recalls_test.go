@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -69,5 +70,19 @@ func TestOnlyATrueAndCurrentRetryIsCalledSaved(t *testing.T) {
 	check(t, c.Until(func() bool { return len(leader.Results()) > 0 }))
 	if result := tryOnce(t, c, follower, "one"); result != nil && result.Code.Saved() {
 		t.Error("a follower that had yet to hear that the ID was retired called the retry saved")
+	}
+}
+
+// A request that waits for a late ID goes to the queue if it gets none, and a follower could not pass one of this size on.
+func TestALateIDLetsNoOversizedRequestIn(t *testing.T) {
+	s := newProofSite(t)
+	s.restart(0)
+	for _, m := range s.Members {
+		m.KeepLateID("~1")
+	}
+	results, err := s.Write(&wire.ClientRequest{Action: wire.OpenID, Client: strings.Repeat("x", wire.MaxMessageBytes-64)})
+	check(t, err)
+	if results[0].Code != wire.TooLarge {
+		t.Errorf("it is answered with %v", results[0].Code)
 	}
 }
