@@ -12,8 +12,16 @@ Or it is imaged in a term that nobody else hears of, and comes back after the re
 
 **Tests.** `TestOnlyACutExcusesADiskThatLacksItsAnchorsFrame`. The simulator's rehearsals check that no intact disk is accused.
 
-**Cost.** A field in the manifest, in directory 4. A manifest of 373dcb2 has no such record, so it is still excused for the terms before its own (`TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`).
+**Cost.** A field in the manifest, in directory 4.
 
 **Review.** An independent review saw the test fail without the fix. By reading, it found no sound disk that is accused: a cut and its record are in one manifest, a snapshot makes the same record, and damage leaves its own.
-The excuse for a manifest of 373dcb2 is carried into the manifests that follow it. So an image of a disk that was upgraded in a term which nobody else heard of is still excused, if the replica
-is then rebuilt and acknowledges frames of an earlier term. That was not staged. The simulator's own test of whether a disk is behind its anchor still excuses a later term, so only the store's test guards this fix.
+The simulator's own test of whether a disk is behind its anchor still excuses a later term, so only the store's test guards this fix.
+
+## Manifests of 373dcb2
+
+Those have no record of a cut. At first one was excused for every term before its own, and the excuse was carried into the manifests that followed. So an image from a term which nobody else heard of
+passed for intact, if the replica was then rebuilt and acknowledged frames of an earlier term. A second review showed that (`TestALaterTermExcusesNoManifestOfVersion3`), and removed the excuse.
+To drop it only after the upgrade would have left the images that were made before.
+
+The cost is the other disk with the same manifest and anchor: an intact one that 373dcb2 stopped between a cut and the frames that replace what was cut. It now counts as lost, and is rebuilt.
+That is an open bug (`TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`).

@@ -597,6 +597,7 @@ An independent review read the changes of a1b61c8. None was eased.
 | `TestWhatAnAnchorMakesOfADisk` | Fair. One row, "cut short by a later leader", now has the record that such a cut leaves. Without it the row asked for [L25](L25-a-later-term-excused-an-old-disk.md). Every verdict is the same, and the disk with no record has a test of its own. |
 | The largest manifest | Stricter: one more field is at its largest, and the limit is the same. |
 | `anchor-ignored`, and the same edit as an unmasking | The same fault, in the new text. This is by reading: their seeds were not replayed. |
+| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`, in a later change | Now expected to fail. It asked that a manifest be believed which an old disk can have too ([L25](L25-a-later-term-excused-an-old-disk.md#manifests-of-373dcb2)). Its other verdict is in `TestALaterTermExcusesNoManifestOfVersion3`. Nobody but its author has checked this change. |
 
 ## Requests that outlast their producer's row
 

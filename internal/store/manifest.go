@@ -67,7 +67,8 @@ type Manifest struct {
 	// Cut is the last generation that shortened the log. Beyond Floor, slots stamped before it are leftovers.
 	Cut    uint64
 	Commit wire.Position // Committed, and not beyond Floor.
-	// CutFrom is the furthest that the log had reached before any cut. See Anchor.Accuses.
+	// CutFrom is the furthest that the log had reached before any cut. See Anchor.Accuses. Version 3 lacks it, and gets no
+	// benefit of the doubt: an old disk that is believed can lose entries, and an intact one that is not is only rebuilt.
 	CutFrom wire.Mark
 
 	Checkpoint Checkpoint
@@ -80,7 +81,8 @@ type Manifest struct {
 	Doubted Ranges
 	// SureTo is how far the disk's frames were known to be committed before damage cut its log short.
 	SureTo wire.Position
-	// Unneeded says that the disk had frames in doubt when it was founded from a seed, and that the seed was made without it.
+	// Unneeded says that the disk had frames in doubt when it was founded from a seed, and that the seed does not vouch for
+	// them: it was made without this disk, or another survivor had a different frame under one of their marks.
 	Unneeded bool
 }
 
@@ -243,9 +245,6 @@ func parseManifest(block []byte) (*Manifest, error) {
 	m := new(Manifest)
 	if wire.Unmarshal(block[manifestHeaderBytes:length], m) != nil {
 		return nil, errForeignManifest
-	}
-	if version < 4 && m.Hard.Term > 0 { // It did not record its cuts, and may have dropped any frame of an earlier term.
-		m.CutFrom = wire.Mark{Term: m.Hard.Term - 1, End: ^wire.Position(0)}
 	}
 	return m, nil
 }
