@@ -14,3 +14,6 @@ Survivors of two foundings make no seed together, and a seed is not planted over
 **Tests.** `TestAForcedRestartDoesNotTakeAnotherFoundingsArchive` and `TestSurvivorsOfTwoFoundingsAreKeptApart`.
 
 **Cost.** The command applies each survivor's frames since its checkpoint once more. After a fork the operator must choose between the archive and a survivor of the other side.
+
+**Review.** An independent review found that a survivor with a damaged checkpoint still took the other founding's archive, 80 entries for its 30, and reported nothing. The checkpoint's mark in its manifest is now
+held against the archive too (`TestASurvivorWithADamagedCheckpointTakesNoOtherFoundingsArchive`). Three rescues in a row, from survivors of different ages, are not refused (`TestAClusterThatWasRescuedBeforeIsOneFounding`).

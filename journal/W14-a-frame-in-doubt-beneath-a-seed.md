@@ -10,8 +10,12 @@ Their reads of the acknowledged entry failed, even once that survivor was up.
 
 **Fix** (`upkeep/doubt.go`). A survivor that the seed was made without records that. Its doubted frames of the dead cluster wait for every voter's answer.
 At first every survivor's did. `TestForcedRestartGivesUpWholeEntriesOnlyIntoAFile` then failed: the seed's own survivor had lost its checkpoint, so all its frames were in doubt, and a voter was down.
-So a reverted replica's disk that is given to `force-restart --with` is still believed by a majority's word. The runbook says to keep another's log.
 
 **Test.** `TestAFrameBeneathASeedIsNotBelievedBeforeEveryVoterHasLooked`.
 
 **Cost.** A field in the manifest, in directory 4. If such a frame is the last copy, it cannot be read while a voter of the new cluster is down, as under strict recovery.
+
+**Review.** An independent review gave the reverted disk to `force-restart` beside a true one. The seed needed it for earlier frames, so its wrong frame spread to four replicas as before (`TestASurvivorThatAnotherContradictsWaitsForEveryVoter`).
+The salvage now compares each frame that it keeps with what the other survivors have in doubt there. One that differs is named in the seed, and waits for every voter too. Survivors that agree wait no longer than before.
+If neither knew its frame to be committed, the first disk's was kept in silence. That is now reported as damage (`TestAForcedRestartReportsTwoFramesThatNobodyKnowsToBeCommitted`).
+The cost is one more read of those frames, and a last field in the seed, which is written only if some survivor was contradicted.

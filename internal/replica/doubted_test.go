@@ -254,3 +254,29 @@ func TestReplicasThatCouldRenameNothingResumeOnlyWithEveryVoter(t *testing.T) {
 	c.start(c.leader)
 	c.write("last")
 }
+
+// The seed needs the reverted disk for its earlier frames, and takes the contested one from a survivor that is the last to start.
+func TestASurvivorThatAnotherContradictsWaitsForEveryVoter(t *testing.T) {
+	c := newTail(t, "right")
+	c.write("later")
+	c.write("later")
+	holder := c.Members[0].Status().Node
+	c.revertLeader()
+	c.forceRestart(c.leader, holder)
+	c.stop(holder)
+	check(t, c.Wait(30*time.Second))
+	c.start(holder)
+	c.requireCommittedFrameIsRead()
+}
+
+// Whichever frame the seed took, the other may be the one that was acknowledged.
+func TestAForcedRestartReportsTwoFramesThatNobodyKnowsToBeCommitted(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.stopAFollower()
+	c.revertLeader()
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader], c.disks[holder]}})
+	check(t, err)
+	if len(salvage.Damage) != 1 {
+		t.Errorf("the damage is %q", salvage.Damage)
+	}
+}

@@ -56,7 +56,9 @@ func (s *Seed) checkSameFounding(from survivor, first *state.State) error {
 // checkArchiveAgrees keeps the archive from overruling what a survivor knows to be committed.
 func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
 	for _, s := range survivors {
-		if s.own.HasForkedFrom(outline(archived, archived.Mark.End)) {
+		theirs, checkpoint := outline(archived, archived.Mark.End), s.CheckpointMark()
+		// That mark is all that a survivor with a damaged checkpoint knows to be committed.
+		if s.own.HasForkedFrom(theirs) || checkpoint.End <= archived.Mark.End && theirs.Lacks(checkpoint) {
 			return fmt.Errorf("it holds another log than replica %d has committed, as after a second founding or a fork. To "+
 				"keep the archive's, use `tideline restore`", s.Manifest.Node)
 		}

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,5 +49,38 @@ func TestSurvivorsOfTwoFoundingsAreKeptApart(t *testing.T) {
 		if err := other.plant(seed, 1); !errors.Is(err, ErrOtherFounding) {
 			t.Errorf("planting over the other log gave: %v", err)
 		}
+	}
+}
+
+// Its manifest still says where the checkpoint was, and that was committed.
+func TestASurvivorWithADamagedCheckpointTakesNoOtherFoundingsArchive(t *testing.T) {
+	first := newSite(t, disk.NewArchive(1), 80)
+	second := foundAgain(t, first, time.Millisecond, 30)
+	second.die()
+	second.archive = first.archive
+	for _, name := range second.disks[0].Names() {
+		if strings.HasPrefix(name, "checkpoint") && second.disks[0].Size(name) > 0 {
+			second.disks[0].FlipBit(name, 1, 0)
+		}
+	}
+	salvage := second.fromSurvivor(0)
+	if kept := salvage.State.Entries(); kept > 30 || len(salvage.Damage) == 0 {
+		t.Errorf("%d entries are kept from %s, with damage %q", kept, salvage.Source, salvage.Damage)
+	}
+}
+
+// Each rescue reads an archive that holds all its forebears, and plants over survivors of different ages.
+func TestAClusterThatWasRescuedBeforeIsOneFounding(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	for _, entries := range []int{0, 20, 1} {
+		s.Members = s.Members[:4]
+		s.append(entries)
+		s.die()
+		salvage, err := FromSurvivors(Wreck{Cluster: s.id, Disks: []store.Disk{s.disks[4], s.disks[0]}, Archive: s.archive})
+		must(t, err)
+		if len(salvage.Damage) > 0 || int(salvage.State.Entries()) != len(s.values) {
+			t.Fatalf("%d of %d entries are kept, with damage %q", salvage.State.Entries(), len(s.values), salvage.Damage)
+		}
+		s.carryOn(salvage)
 	}
 }

@@ -52,6 +52,23 @@ func (s *Salvage) need(found copyOf) {
 	}
 }
 
+// compare looks for another frame under the mark of one that is kept, which a leader that was reverted with its memory leaves.
+func (s *Salvage) compare(kept copyOf, survivors []survivor) {
+	place, node := placeOf(kept.frame), kept.from.Manifest.Node
+	for _, other := range survivors {
+		rival := other.Manifest.Node
+		if rival == node || slices.Contains(s.contradicted, rival) || !other.doubts(place.From) || !other.hasRivalOf(kept.frame) {
+			continue
+		}
+		s.contradicted = append(s.contradicted, rival)
+		if kept.from.doubts(place.From) {
+			s.contradicted = append(s.contradicted, node)
+			s.damaged("replicas %d and %d have different frames of one term at %v, and neither knows its own to be committed. Make "+
+				"the seed without the one that was reverted: see 'Two frames under one mark' in the runbook", node, rival, place.From)
+		}
+	}
+}
+
 // gap is a part of the log in which no frame is whole.
 type gap struct {
 	store.Range
@@ -111,6 +128,7 @@ func (s *Salvage) findGaps(survivors []survivor) (err error) {
 			}
 			finder.add(found.frame)
 			s.need(found)
+			s.compare(found, survivors)
 			return true
 		})
 		if err != nil {

@@ -35,6 +35,8 @@ type Salvage struct {
 	setAside []wire.NodeID
 	holders  []holder
 	unsealed []wire.Frame // Whole and needed, but with a damaged seal.
+	// contradicted is the survivors that have a frame in doubt where another has a different one of the same term.
+	contradicted []wire.NodeID
 }
 
 // IsSetAside reports whether the stranded entries were handed over to be kept.

@@ -52,6 +52,8 @@ type Seed struct {
 	holders  []holder
 	// unsealed is the frames that a survivor has with a damaged seal. The new cluster would take them for leftovers.
 	unsealed [][]byte
+	// contradicted is the survivors whose frames in doubt the new cluster must not believe on a majority's word.
+	contradicted []wire.NodeID
 }
 
 // Fields lists the seed's fields for a codec.
@@ -64,6 +66,9 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
 	wire.List(c, &s.holders)
 	wire.Each(c, &s.unsealed, (*wire.Codec).Bytes)
+	if len(s.contradicted) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+		wire.Each(c, &s.contradicted, wire.Uint[wire.NodeID])
+	}
 }
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
@@ -71,7 +76,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
 	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
-		commit: s.commit, setAside: s.setAside, holders: s.holders,
+		commit: s.commit, setAside: s.setAside, holders: s.holders, contradicted: s.contradicted,
 	}
 	for _, frame := range s.unsealed {
 		seed.unsealed = append(seed.unsealed, frame)
@@ -128,7 +133,8 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	if err != nil {
 		return err
 	}
-	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node })
+	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node }) &&
+		!slices.Contains(s.contradicted, owner.Node)
 	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, isNeeded)
 }
 

@@ -292,19 +292,21 @@ func walk(survivors []survivor, rest store.Range, accept func(copyOf) bool) (wir
 
 // isOverruled reports whether some survivor has another frame of that term there, and knows it to be committed. The leader
 // of the term was then reverted with its memory.
-func isOverruled(frame wire.Frame, survivors []survivor) (overruled bool) {
-	place := placeOf(frame)
-	for _, s := range survivors {
-		if s.Doubted().Overlaps(store.Range{From: place.From, To: place.From + 1}) {
-			continue
-		}
-		// A disk that cannot be read overrules nothing.
-		_, _ = s.Scan(s.disk, store.Range{From: place.From, To: ^wire.Position(0)}, 1, func(sure wire.Frame, _ bool) bool {
-			overruled = overruled || sure.Term() == frame.Term() && sure.Digest() != frame.Digest()
-			return false
-		})
-	}
-	return overruled
+func isOverruled(frame wire.Frame, survivors []survivor) bool {
+	return slices.ContainsFunc(survivors, func(s survivor) bool { return !s.doubts(frame.Start()) && s.hasRivalOf(frame) })
+}
+
+func (s survivor) doubts(at wire.Position) bool {
+	return s.Doubted().Overlaps(store.Range{From: at, To: at + 1})
+}
+
+// hasRivalOf reports whether the disk has another frame of that term there. A disk that cannot be read has none.
+func (s survivor) hasRivalOf(frame wire.Frame) (has bool) {
+	_, _ = s.Scan(s.disk, store.Range{From: frame.Start(), To: ^wire.Position(0)}, 1, func(own wire.Frame, _ bool) bool {
+		has = own.Term() == frame.Term() && own.Digest() != frame.Digest()
+		return false
+	})
+	return has
 }
 
 func placeOf(frame wire.Frame) store.Range { return store.Range{From: frame.Start(), To: frame.End()} }

@@ -10,6 +10,9 @@ import (
 // has ended its log at the damage, and only its standing still tells of that.
 func (s *Survey) CutShort() bool { return s.Damage != nil || s.Manifest.Hard.Standing == wire.Lost }
 
+// CheckpointMark is where the manifest's checkpoint ends, even if that cannot be read.
+func (s *Survey) CheckpointMark() wire.Mark { return s.checkpoint.Mark }
+
 // Doubted is where the disk's frames are not known to be committed, so that another disk may have others under their marks.
 func (s *Survey) Doubted() Ranges {
 	m := s.Manifest

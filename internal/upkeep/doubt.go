@@ -73,8 +73,8 @@ func (u *Upkeep) mayBelieve(d *doubt) bool {
 	}
 	voters := u.Node.Log().Membership().Voters()
 	heard := len(slices.DeleteFunc(slices.Clone(voters), isUnheard))
-	// No majority of this cluster ever held a frame that came with its seed. If the seed was made without this disk, then some
-	// other survivor has the true one, and may be the last to start.
+	// No majority of this cluster ever held a frame that came with its seed. If the seed does not vouch for this disk, then
+	// some other survivor has the true one, and may be the last to start.
 	m := u.Store.Manifest()
 	mayBeOnOneDisk := m.Unneeded && u.State.History.ReignEnding(d.frame.End).Cluster != m.Cluster
 	hasWaited := d.rounds >= searchRounds && !u.config.StrictRecovery && !mayBeOnOneDisk
