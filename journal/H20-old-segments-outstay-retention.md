@@ -12,3 +12,7 @@ retention fills first, and appends then stop for good, since only more of them w
 
 **Cost.** Each replica that leads reads the old log once in each run, a chunk at a time, for as long as any of it is left. Deletion can pause for that long, and
 for as long as the leader has a gap there. No format changes.
+
+**Review.** An independent review found no way to delete too much: only frames that the history holds are counted, each once, and the totals are
+set aside if a snapshot brings another list. A segment that was damaged or unreadable when it was measured counts short until that leader restarts, even if it
+is repaired, so more is kept. `TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion` shows that deletion goes on past it.

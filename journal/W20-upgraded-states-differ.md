@@ -12,3 +12,8 @@ that does not reach back to the log's start.
 
 **Cost.** After a restore of a log that a6f969f began, retention takes the older segments to have the present size. And one difference is left: a replica that came to 373dcb2
 with no checkpoint beyond the first segment, beside others that had one, has a whole list and archives it.
+
+**Review.** An independent review found no new difference. A restore hashes a state's bytes as they are in the archive, so what 373dcb2 wrote still matches.
+The difference that is left is shown by `TestAReplicaWithAWholeListOfSizesArchivesTheSameBytes`, which is expected to fail. That replica's state looks like one
+of a log that 373dcb2 began. To leave the sizes out of all those would cure it, but a cluster restored from one would then guess them, and could overfill
+its disks if `segment_mb` had been lowered. That is worse than a longer replay.

@@ -77,6 +77,9 @@ func (n *Node) expireEvidence() {
 
 // reportMissingHolder tells the operator why a connected majority elects nobody.
 func (n *Node) reportMissingHolder() {
+	if n.config.ID.IsRelay() {
+		return // It elects nobody, though beside a sole voter it counts itself a majority.
+	}
 	stalled := n.now-n.stalledSince > n.timers.Grace
 	if !stalled || n.now < n.nextHolderAlarmAt {
 		return

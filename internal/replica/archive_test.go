@@ -264,3 +264,31 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	c.expectDroppedAreIn(shared, 5)
 }
+
+// An old segment that is damaged on every disk may count for less than it holds, but never for more.
+func TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion(t *testing.T) {
+	c := newTrio(t, nil)
+	const larger, kept = 4, 6
+	for i := range c.configs {
+		c.configs[i].Limits.SegmentBytes = larger * tinySegment
+	}
+	c.retain(kept*larger, true, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(10)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	for i, directory := range c.disks {
+		c.configs[i].Limits.SegmentBytes = tinySegment
+		directory.FlipBit(store.SegmentName(8), 2*tinySegment+50, 0)
+	}
+	c.restart(0, 1, 2)
+	c.grow(10)
+	for _, m := range c.Members {
+		m.ForgetSizes()
+	}
+	for more := range wire.Segment(4) {
+		c.grow(10 + more*larger)
+		if got, most := c.firstLocal(), 10-kept+more; slices.Max(got) > most || slices.Min(got) < most-1 {
+			t.Errorf("after %d new segments the replicas keep from %v, and not %d or the one before", more*larger, got, most)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -36,6 +37,7 @@ type parcel struct {
 type Member struct {
 	*replica.Replica
 	IsHung bool // No job that it starts ever ends.
+	Posted map[notice.Name]bool
 
 	id      wire.NodeID
 	devices store.Devices
@@ -51,7 +53,7 @@ func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
 	if err != nil {
 		return err
 	}
-	m := &Member{Replica: opened, id: config.Node, devices: devices}
+	m := &Member{Replica: opened, Posted: map[notice.Name]bool{}, id: config.Node, devices: devices}
 	m.Connect()
 	c.Members = append(c.Members, m)
 	return nil
@@ -92,6 +94,9 @@ func (c *Cluster) round() error {
 		effects := m.Flush(now)
 		if effects.Halt != nil {
 			return fmt.Errorf("replica %d: %w", m.id, effects.Halt)
+		}
+		for _, posted := range effects.Notices {
+			m.Posted[posted.Name] = true
 		}
 		if m.IsHung {
 			effects.Jobs = nil
