@@ -11,8 +11,9 @@ retention fills first, and appends then stop for good, since only more of them w
 **Test.** `TestDeletionKeepsPaceAfterAnUpgrade`, which failed before. The first case was run again, and segments were deleted as fast as they were written.
 
 **Cost.** Each replica that leads reads the old log once in each run, a chunk at a time, for as long as any of it is left. Deletion can pause for that long, and
-for as long as the leader has a gap there. No format changes.
+while the leader tries to fill a gap there. No format changes.
 
 **Review.** An independent review found no way to delete too much: only frames that the history holds are counted, each once, and the totals are
-set aside if a snapshot brings another list. A segment that was damaged or unreadable when it was measured counts short until that leader restarts, even if it
-is repaired, so more is kept. `TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion` shows that deletion goes on past it.
+set aside if a snapshot brings another list. But a gap that no replica could fill, such as one flipped bit under a sole voter, stopped the measuring for good,
+and the bug was back. The leader now passes over a segment with a gap that it has searched for in vain. `TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion`
+failed before. A damaged or unreadable segment counts short until that leader restarts, even if it is repaired, so the disks keep that much more.

@@ -267,6 +267,11 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 
 // An old segment that is damaged on every disk may count for less than it holds, but never for more.
 func TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion(t *testing.T) {
+	t.Run("unnoticed", func(t *testing.T) { deleteBeyondDamage(t, time.Hour) })
+	t.Run("found by the scrub", func(t *testing.T) { deleteBeyondDamage(t, 10*time.Millisecond) })
+}
+
+func deleteBeyondDamage(t *testing.T, scrubPause time.Duration) {
 	c := newTrio(t, nil)
 	const larger, kept = 4, 6
 	for i := range c.configs {
@@ -277,7 +282,7 @@ func TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion(t *testing.T) {
 	c.grow(10)
 	check(t, c.Wait(time.Minute)) // For checkpoints.
 	for i, directory := range c.disks {
-		c.configs[i].Limits.SegmentBytes = tinySegment
+		c.configs[i].Limits.SegmentBytes, c.configs[i].Timing.ScrubPause = tinySegment, scrubPause
 		directory.FlipBit(store.SegmentName(8), 2*tinySegment+50, 0)
 	}
 	c.restart(0, 1, 2)

@@ -37,6 +37,10 @@ func (u *Upkeep) measure() {
 		return
 	}
 	rest := store.WholeSegment(after - 1)
+	if u.Unfound().Overlaps(rest.From, rest.To) {
+		m.finishSegment() // That gap may never be filled, and must not keep the older segments from being measured.
+		return
+	}
 	if u.missing().Overlaps(rest) || u.settled() < rest.To {
 		return
 	}
