@@ -80,6 +80,9 @@ If a majority cannot grow its files, the cure has only the rest of the current o
 
 **Cost.** 1 MiB on each founder's disk. No format changed.
 
+**Review.** An independent review found no harm, by reading: a real disk gives back a failed allocation, and asks for no room that a file has. Only `found` reserves,
+so a replica that joins or is rebuilt on an empty directory has no reserve until it has written both checkpoint files.
+
 ## What is left
 
 Each has a test that is expected to fail.

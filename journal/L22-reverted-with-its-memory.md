@@ -79,7 +79,13 @@ By reading, no running replica archives a segment with a gap, and a restore read
 | The scan that stands in for a lost index block read on into a gap, and would have made pointers to a frame in doubt. | It stops at a gap. | `TestARebuildOfTheIndexScansNoFrameInDoubt` |
 | By reading: the 20 rounds were counted for a whole range, so after 20 frames a peer that was busy once was passed over. | They are counted from each peer's last search. | `TestAPeerThatIsBusyOnceIsAwaitedHoweverManyFramesWereInDoubt` |
 
-A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference. A seed that is made with `--with` from both disks does not depend on that.
+**Review.** A fourth independent review found, by reading, no sound seed that `found` refuses: every release has put the same digest in the index, and frames of different terms are not compared.
+It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before its fix.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| `force-restart` counted a wrong frame that its survivor held in doubt among those kept, and said nothing of it. | Such a frame is checked by the index's digest. A wrong one is `DAMAGE`. If the index block is not at hand, its entries are listed as `DOUBTED`. | `TestAForcedRestartTellsOfAFrameInDoubt` |
+| A seed was planted over another committed frame, if damage had cut the survivor's log just after it. | `found` also goes by the manifest's commit position. | `TestASeedIsNotPlantedOverACommittedFrameThatLiesBeforeDamage` |
 
 ## What is left
 
@@ -87,3 +93,6 @@ A seed has digests only for the frames that no index block covers yet, so `found
   as if it were the last copy, which promise 1 obliges them to serve. That is [L13](L13-unwitnessed-rollback.md) (`TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach`).
 - If two logs differ under one mark, and nobody knows either frame to be committed, there may be no leader until the operator chooses (`TestAppendsResumeBesideAFrameUnderAReusedMark`).
   That breaks promise 5. Before, either log could win, and an acknowledged frame could be lost.
+- A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference (`TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog`).
+  Only committed frames are packed, so both sides must have committed their own. The block that would show it lies beyond the survivor's log. A fix needs a new version of the seed,
+  with a digest for every frame, and none has been tried. By reading, a survivor whose checkpoint is damaged is not compared either.

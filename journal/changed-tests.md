@@ -226,7 +226,6 @@ record of it too, as an old version has none. The first no longer requires that 
 An independent review accepts these. The simulator's first row is **looser, because the system is**: promise 5 is not owed before the first commit. It asks the
 ledger, not a replica, whether there has been one, and a cluster that never commits still fails once it is rescued.
 
-
 ## The wider leap
 
 [L19](L19-two-elections-one-term.md) changed the terms in the output of twelve scripts of package `raft`, and nothing else in them. In
@@ -311,7 +310,6 @@ Both stay in the catalogue, and are now hunted with a second defence off. A unit
 
 `retry-after-later-writes` is only rarer: seed 438 catches it as it is. No test of the store failed with it, and now
 `TestWritesThatFoundNoRoomAreRetriedBeforeLaterOnes` does.
-
 
 ## The last review
 
@@ -619,3 +617,11 @@ Another independent review read these changes, and wrote none of them. None was 
 | `TestARelayIsFoundHoweverLongItWasAway`: 10 s again | Stricter, and the first limit. It fails at 31 and 3,000 days if the leader calls once a minute. |
 | `test/promises`, the round `anchors` | Stricter. The 3 s that were not judged now count against P67. P61's stretch begins no later, and is as long. The part of P61 that P67 contradicts is now probed, and reported as broken under N42. By reading: it was not run. |
 | `test/promises`, the rounds `upgrade` and `access` | Stricter, by one probe each: 373dcb2 must refuse an upgraded directory, and the file of users must hold no password. By reading. |
+
+## The reserve for a first checkpoint
+
+An independent review read the change. It was not eased.
+
+| change | verdict |
+| --- | --- |
+| `TestDisksThatFillBeforeTheirFirstCheckpointAreCured` calls `store.ReserveCheckpoint` | Fair. That is the step that `tideline found` now takes, which `TestFoundingReservesRoomForTheNextCheckpoint` checks. The workload is the same, the failure is no longer excused, and it fails if nothing is reserved. Its second half went to `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve`, with room to suit a larger state. |

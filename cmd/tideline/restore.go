@@ -170,6 +170,10 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)
 	}
+	for _, entries := range salvage.InDoubt {
+		fmt.Fprintf(out, "DOUBTED  are the entries from index %d before index %d. If their replica was reverted with its memory,\n"+
+			"         others were acknowledged in their place. Add another survivor with --with if there is one.\n", entries.From, entries.To)
+	}
 	if salvage.Stranded > 0 {
 		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)
 	}

@@ -123,7 +123,7 @@ func (s *Salvage) findGaps(survivors []survivor) (err error) {
 	finder := gapFinder{next: unarchived(log)}
 	for rest := (store.Range{From: finder.next, To: log.Mark.End}); rest.From < rest.To; {
 		rest.From, err = walk(survivors, rest, func(found copyOf) bool {
-			if !log.History.Holds(found.frame) {
+			if !log.History.Holds(found.frame) || !s.weighDoubt(found, survivors) {
 				return false
 			}
 			finder.add(found.frame)

@@ -47,8 +47,10 @@ func (s survivor) firstOtherFrame(checkpoint, seed *state.State) (start wire.Pos
 func (s *Seed) checkOtherFrame(survey *store.Survey, start wire.Position, isLonger bool) error {
 	// A holder was among those that the seed was made from, so its log has been weighed already.
 	isHolder := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == survey.Manifest.Node })
+	// Damage can leave the commit position short of what the manifest still knows.
+	isSure := !survey.Doubted().Overlaps(store.Range{From: start, To: start + 1})
 	switch {
-	case start < survey.Commit:
+	case start < survey.Commit || isSure:
 		return fmt.Errorf("the data directory has another frame at %v than the seed, and knows it to be committed. Make the "+
 			"seed here instead, with `tideline force-restart`, and do not empty this directory", start)
 	case isLonger && !isHolder:
@@ -56,4 +58,50 @@ func (s *Seed) checkOtherFrame(survey *store.Survey, start wire.Position, isLong
 			"that was reverted, move the directory away. See 'Two frames under one mark' in the runbook", start)
 	}
 	return nil
+}
+
+// weighDoubt reports whether a survivor's frame may be the log's. One that it holds in doubt beneath a snapshot is checked
+// by the digest in that snapshot's index. If the index cannot be read there, the frame is taken, and its entries are listed.
+func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
+	frame := found.frame
+	if frame.Entries() == 0 || !found.from.Manifest.Doubted.Overlaps(placeOf(frame)) {
+		return true
+	}
+	isIndexed := false
+	err := s.State.Whole.Walk(index.Walk{
+		Source: survivorDisks(survivors),
+		Wanted: func(end index.Place) bool { return end.Index > frame.FirstIndex() },
+		Visit: func(p index.Pointer) bool {
+			isIndexed = p.At == frame.Address() && p.Digest == frame.Digest()
+			return false
+		},
+	})
+	if err == nil {
+		return isIndexed
+	}
+	if last := len(s.InDoubt) - 1; last >= 0 && s.InDoubt[last].To == frame.FirstIndex() {
+		s.InDoubt[last].To = frame.EndIndex()
+	} else {
+		s.InDoubt = append(s.InDoubt, Entries{frame.FirstIndex(), frame.EndIndex()})
+	}
+	return true
+}
+
+// survivorDisks is an index.Source.
+type survivorDisks []survivor
+
+func (disks survivorDisks) Fetch(pointers []index.Pointer, check index.Check) (found [][]byte, err error) {
+	for i, p := range pointers {
+		for _, from := range disks {
+			// A disk that cannot be read gives nothing that passes the check.
+			if data, _ := store.OnDisk(from.disk)(p.At, int(p.Length)); check(p, data) {
+				found = append(found, data)
+				break
+			}
+		}
+		if len(found) == i {
+			return nil, fmt.Errorf("no survivor has the index block at %v", p.At)
+		}
+	}
+	return found, nil
 }

@@ -22,6 +22,9 @@ type Salvage struct {
 	Uncertain int
 	// Damage lists what should have been there and was not. Each means a loss beyond the one that is expected.
 	Damage []string
+	// InDoubt is the entries that are kept from frames which their survivor did not know to be the committed ones, and
+	// which the index could not check. After a revert with memory, others may have been acknowledged in their place.
+	InDoubt []Entries
 	// Stranded is how many whole entries lie beyond damage that nothing could mend. A log has no holes, so they cannot
 	// be kept in it.
 	Stranded int
@@ -38,6 +41,9 @@ type Salvage struct {
 	// contradicted is the survivors that have a frame in doubt where another has a different one of the same term.
 	contradicted []wire.NodeID
 }
+
+// Entries is those from one index up to another.
+type Entries struct{ From, To wire.Index }
 
 // IsSetAside reports whether the stranded entries were handed over to be kept.
 func (s *Salvage) IsSetAside() bool { return s.setAside != nil }

@@ -1,0 +1,97 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/rescue"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+func (c *tail) salvage(survivors ...wire.NodeID) *rescue.Salvage {
+	wreck := rescue.Wreck{Cluster: forkedCluster}
+	for _, id := range survivors {
+		wreck.Disks = append(wreck.Disks, c.disks[id])
+	}
+	salvage, err := rescue.FromSurvivors(wreck)
+	check(c.t, err)
+	return salvage
+}
+
+// plant founds one replica, as a cluster of its own.
+func (c *tail) plant(salvage *rescue.Salvage, id wire.NodeID) error {
+	members := []wire.Member{{ID: id}}
+	seed := salvage.Seed(forkedCluster+1<<32, members)
+	return seed.Plant(c.disks[id], store.Owner{Cluster: seed.Cluster, Node: id}, members)
+}
+
+// packIndex writes until an index block covers the frames so far.
+func (c *tail) packIndex() {
+	for range configFor(1).Limits.IndexFanout + 2 {
+		c.write("later")
+	}
+}
+
+// The second entry is in the frame that the first leader holds in doubt.
+func TestAForcedRestartTellsOfAFrameInDoubt(t *testing.T) {
+	for name, test := range map[string]struct{ isWrong, isPacked, hasBlock, wantsGap, wantsDoubt bool }{
+		"wrong":                 {isWrong: true, wantsGap: true},
+		"right":                 {},
+		"wrong, block at hand":  {isWrong: true, isPacked: true, hasBlock: true, wantsGap: true},
+		"right, block at hand":  {isPacked: true, hasBlock: true},
+		"wrong, block not here": {isWrong: true, isPacked: true, wantsDoubt: true},
+	} {
+		c := newTail(t, "right")
+		if c.moveOn(); test.isPacked {
+			c.packIndex()
+		}
+		if test.isWrong {
+			c.revertLeader()
+		}
+		other := c.Members[0].Status().Node
+		c.damageRunningCopies()
+		c.rejoin()
+		survivors := []wire.NodeID{c.leader}
+		if test.hasBlock {
+			survivors = append(survivors, other)
+		}
+		salvage := c.salvage(survivors...)
+		hasGap := slices.ContainsFunc(salvage.Damage, func(damage string) bool { return strings.Contains(damage, "from index 1 ") })
+		if hasGap != test.wantsGap || slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) != test.wantsDoubt {
+			t.Errorf("%s: %v are in doubt, and the damage is %q", name, salvage.InDoubt, salvage.Damage)
+		}
+	}
+}
+
+// Damage ends this survivor's log at the frame, so only its manifest still says that the frame is committed.
+func TestASeedIsNotPlantedOverACommittedFrameThatLiesBeforeDamage(t *testing.T) {
+	c := newTail(t, "right")
+	holder := c.holderThatKnows()
+	next := c.member(holder).Status().Durable
+	c.write("later")
+	check(t, c.Wait(100*time.Millisecond))
+	c.stop(c.leader)
+	check(t, c.Wait(3*time.Second)) // The election has it save its manifest.
+	c.Members = nil
+	c.disks[holder].FlipBit(store.SegmentName(next.Segment()), next.Within()+wire.StampBytes, 0)
+	c.disks[c.leader] = newTail(t, "wrong", "after", "after").disks[c.leader]
+	if err := c.plant(c.salvage(c.leader), holder); err == nil {
+		t.Error("a seed without the committed frame was planted over it")
+	}
+}
+
+// Only committed frames are packed, so each side must have committed its own: the log has forked.
+func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c, fork := newTail(t, "right"), newTail(t, "wrong")
+	holder := c.holderThatKnows()
+	fork.moveOn()
+	fork.packIndex()
+	if err := c.plant(fork.salvage(fork.Members[1].Status().Node), holder); err == nil {
+		bug.Errorf("a seed without the committed frame was planted over it")
+	}
+}
