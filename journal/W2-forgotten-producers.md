@@ -35,7 +35,7 @@ Replicas read theirs at different frames, and the archive needs equal states. So
 (`TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree`). Both tests failed before, on states that the two releases wrote.
 
 An old producer's first batch to a partition fails as unknown if it is dated before the upgrade.
-The bounds still differ if that leader's clock is behind the date of an old checkpoint, or if it had no checkpoint. Each is safe.
+The bounds still differ if that leader's clock is behind the date of an old checkpoint, or if it had no checkpoint. Each is safe, but for [one case](#a-double-that-is-left).
 
 **A third review** found that the bound reached too far, and too short. It applied to producers that were made after the upgrade, once any user's younger one was forgotten. So a new kafkajs producer of a user
 who had had nothing forgotten was refused at each new partition, for as long as it was given the same records. Now the bound has the highest ID that it concerns (`TestAnUpgradePutsNoLaterProducerInDoubt`).
@@ -76,6 +76,11 @@ While the log answers that it has no row for the producer (`Result.NoRow`), the 
 (`TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch`, which failed at the sixth try). The flag shares a byte with another in version 7 of the messages.
 A producer that is remembered is counted as before, so that one which sends equal batches goes on (`TestExactCopiesOfSeveralBatchesAreNotTakenForRetries`).
 What its application sends again after an error is a new batch. The [review of W12](W12-late-copy-of-a-renumbered-batch.md#the-second-review) put three more limits on the count.
+
+## A double that is left
+
+The bounds begin when an older state is read. A replica that had no checkpoint at the upgrade reads none, and so writes no `BoundForgotten` when it leads. The old frames that it replays give its rows no times.
+So a batch that a6f969f saved with a later date passes for new there, if its producer is forgotten before that date and then retries it. This is by reading. It has no test, and no fix was tried.
 
 ## Who can still be stuck
 
