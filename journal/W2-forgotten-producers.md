@@ -80,7 +80,8 @@ What its application sends again after an error is a new batch. The [review of W
 ## A double that is left
 
 The bounds begin when an older state is read. A replica that had no checkpoint at the upgrade reads none, and so writes no `BoundForgotten` when it leads. The old frames that it replays give its rows no times.
-So a batch that a6f969f saved with a later date passes for new there, if its producer is forgotten before that date and then retries it. This is by reading. It has no test, and no fix was tried.
+So a batch that a6f969f saved with a later date passes for new there, if its producer is forgotten before that date and then retries it. No fix was tried.
+`TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint` shows it, and is expected to fail. It replays a6f969f's frames, and one more that it makes in their format.
 
 ## Who can still be stuck
 

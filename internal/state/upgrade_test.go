@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -228,4 +229,63 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 		l.expect(wire.OK, batch("t#1", ahead))
 		l.expect(wire.OK, batch("t", ahead+1))
 	}
+}
+
+// A replica with no checkpoint replays the old frames and reads no older state, so it inherits no bound on their batches' dates.
+func TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint(t *testing.T) {
+	bug := knownbug.Expect(t, "W2")
+	for _, hadCheckpoint := range []bool{true, false} {
+		s, retry := replayedWithALaterDate(t)
+		if hadCheckpoint {
+			s.inherit(false) // As Decode does.
+		}
+		limits := roomyLimits()
+		limits.ClientIdleMillis = testIdle
+		l := newLeader(t, s, limits)
+		l.pass(2 * testIdle)
+		if s.producers.count() > 0 {
+			t.Fatal("ann's producer was not forgotten")
+		}
+		before := s.Entries()
+		result := l.decide(retry)
+		l.commit()
+		switch {
+		case s.Entries() == before && result.Code == wire.Unchecked:
+		case s.Entries() > before && !hadCheckpoint:
+			bug.Errorf("the retry was answered %v, and saved again", result.Code)
+		default:
+			t.Errorf("with a checkpoint %v, the retry was answered %v (%s)", hadCheckpoint, result.Code, result.Detail)
+		}
+	}
+}
+
+// replayedWithALaterDate replays a6f969f's log, and then a frame in its format with one more batch of ann's producer, which is
+// dated in the future. It also returns that batch's retry.
+func replayedWithALaterDate(t *testing.T) (*State, *wire.AppendRequest) {
+	s := New(wire.Membership{})
+	var old wire.Append // Only decoding gives an append the older tag.
+	for rest := readFixture(t, "v1.frames"); len(rest) > 0; {
+		frame, err := wire.ParseFrame(rest)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Apply(frame, func(string) {})
+		if err := frame.Commands(func(command wire.Command) {
+			if saved, ok := command.(*wire.Append); ok && saved.Batches[0].Stream == "t" {
+				old = *saved
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		rest = rest[len(frame):]
+	}
+	ahead := s.clock.date + 2*testIdle + 2*wire.MaxTimeAhead
+	batch := func() *wire.AppendRequest {
+		return produceTo("t#1", "ann", wire.Producer{ID: 1}, wire.Record{Value: []byte("once"), Time: ahead})
+	}
+	old.Batches = batch().Batches
+	l := newLeader(t, s, roomyLimits())
+	l.commands, l.entries = []wire.Command{&old}, 1
+	l.commit()
+	return s, persisting(batch(), wire.Persistence{KeepsTimes: true})
 }
