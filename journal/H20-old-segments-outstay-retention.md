@@ -17,3 +17,4 @@ while the leader tries to fill a gap there. No format changes.
 set aside if a snapshot brings another list. But a gap that no replica could fill, such as one flipped bit under a sole voter, stopped the measuring for good,
 and the bug was back. The leader now passes over a segment with a gap that it has searched for in vain. `TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion`
 failed before. A damaged or unreadable segment counts short until that leader restarts, even if it is repaired, so the disks keep that much more.
+`TestARepairedOldSegmentCountsInFull` shows that, and is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -296,4 +297,53 @@ func deleteBeyondDamage(t *testing.T, scrubPause time.Duration) {
 			t.Errorf("after %d new segments the replicas keep from %v, and not %d or the one before", more*larger, got, most)
 		}
 	}
+}
+
+// The leader measures an old segment as far as its damage, and not again once that is repaired.
+func TestARepairedOldSegmentCountsInFull(t *testing.T) {
+	bug := knownbug.Expect(t, "H20")
+	if sound := keptAfterARepair(t, false); sound != 7 {
+		t.Fatalf("with no damage the replicas keep from segment %d, and not 7", sound)
+	}
+	switch first := keptAfterARepair(t, true); first {
+	case 7:
+	case 6:
+		bug.Errorf("the replicas keep from segment 6, and not 7")
+	default:
+		t.Errorf("the replicas keep from segment %d", first)
+	}
+}
+
+// keptAfterARepair gives the first segment that is left once the log has grown by three old segments' worth since an upgrade.
+func keptAfterARepair(t *testing.T, damaged bool) wire.Segment {
+	c := newTrio(t, nil)
+	const larger, kept = 4, 6
+	for i := range c.configs {
+		c.configs[i].Limits.SegmentBytes = larger * tinySegment
+	}
+	c.retain(kept*larger, true, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(10)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	for i := range c.configs {
+		c.configs[i].Limits.SegmentBytes = tinySegment
+	}
+	c.restart(0, 1, 2)
+	c.grow(10)
+	flip := func() {
+		for _, directory := range c.disks {
+			if damaged {
+				directory.FlipBit(store.SegmentName(8), 2*tinySegment+50, 0)
+			}
+		}
+	}
+	flip()
+	for _, m := range c.Members {
+		m.ForgetSizes()
+	}
+	c.grow(10)
+	flip() // Back again, so every copy is sound from here on.
+	c.grow(10 + 3*larger)
+	check(t, c.Wait(time.Minute))
+	return slices.Min(c.firstLocal())
 }
