@@ -14,6 +14,7 @@ For 5 s after such reports an idle disk does not count as quicker. A slow minori
 | now | 0 | 0 | 0 | 0 | 18 |
 
 At 1,200 ms a flush takes 3.6 s, and an undisturbed election needs up to four in a row, which is about those 15 s.
+`TestALeaderIsElectedThoughEverySyncTakesOverASecond` shows such misses, and is expected to fail.
 
 **Test.** `TestALeaderIsElectedOnVerySlowDisks`, with the plan and seeds that failed before.
 

@@ -136,3 +136,15 @@ func TestALightWriterIsServedWhileBacklogsDrain(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Steady, "overload-after-an-outage")
 }
+
+// A flush takes 3.6 s here, and an election needs up to four in a row even if nothing disturbs it.
+func TestALeaderIsElectedThoughEverySyncTakesOverASecond(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 5, failure.Expected, `
+set append-pause 10ms
+expect 20 appends
+expect all to be proven
+slow the disk of all by 1200ms
+cut leader from others
+expect a new leader within 15s`)
+}
