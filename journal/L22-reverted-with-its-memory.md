@@ -55,7 +55,7 @@ took over 20 minutes to fill its gaps. Now each snapshot has its own range, and 
 Each of these rules was undone in turn, and its test seen to fail.
 
 **Cost.** After a snapshot, the uncommitted tail is fetched again, and the rest of its segment with it. `Ballot`, `Loan` and `Fetched` have new fields, in protocol 7, and the manifest two, in directory 4.
-Under strict recovery, a last copy that is in doubt cannot be read while a voter is down.
+Under strict recovery, a last copy that is in doubt cannot be read while a voter is down. That is listed as open (`TestALastCopyThatIsInDoubtIsReadWhileAVoterIsDown`).
 
 **Review.** A second independent review found no sound log that a digest refuses, since an unknown digest differs from none. It found five faults where frames in doubt meet the rest.
 Each test, in `replica/doubted_test.go`, failed before its fix.
@@ -96,3 +96,6 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
 - A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference (`TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog`).
   Only committed frames are packed, so both sides must have committed their own. The block that would show it lies beyond the survivor's log. A fix needs a new version of the seed,
   with a digest for every frame, and none has been tried. By reading, a survivor whose checkpoint is damaged is not compared either.
+- `putBack`, in `rescue/gaps.go`, fills a hole in the archive with any segment that is whole on the survivors, and does not check frames in doubt by the index as `findGaps` does.
+  So a forced restart from a reverted leader can upload its wrong frames (`TestAForcedRestartArchivesNoFrameInDoubt`). The seed then counts the segment as archived, so the `DAMAGE` that those frames
+  would have drawn is not reported, and a reading of the archive finds none either. What the new cluster then serves, or drops, has not been tested. No fix has been tried.

@@ -13,6 +13,7 @@ It judged that by what was left of its own log. Damage, or a rebuild that has go
 **Test.** `TestStrictRecoveryHeedsAHolderThatHasForgottenItsPromotion`.
 
 **Cost.** Beside an even number of voters, a true learner that is Lost, and alone had the last frames, now prevents an election by all, as a voter would.
+That is listed as open (`TestStrictRecoveryResumesWithoutAFrameThatOnlyALearnerHad`).
 
 **Review.** An independent review found no way round the fix, and saw the test fail without it. A new learner is Lost while it fills in, and may alone have the last frame at a power cut.
 That stops nothing, since the voters borrow the frame. Only one that has lost the frame again can hold up an election.

@@ -68,7 +68,7 @@ The first two also need a vote and a frame to be saved meanwhile. `TestGivingUpT
 The simulator does not draw the fault.
 
 **Cost.** Two flags in the manifest, in directory 4, and three more syncs in each flush while it lasts. If a majority stops in that state, it resumes only with every voter there, or after `tideline vouch`, even
-if room has been made since. A file system that refuses the deletion too stops its replica.
+if room has been made since. A file system that refuses the deletion too stops its replica, which is listed as open (`TestADiskThatCanNeitherRenameNorDeleteGoesOn`).
 
 **Review.** An independent review brought real ext4 and XFS to refuse the rename, by filling the volume and then the directory's last block. Three such replicas gave up their files, restarted together, and served every entry.
 Two alone waited until they were vouched for. The runbook's cure then worked, and the files came back. A full XFS whose directory had a free slot went on renaming.

@@ -53,3 +53,31 @@ func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
 		bug.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").furthestHeld())
 	}
 }
+
+// The leader's last frame reaches only the learner's disk. Every voter is intact, and has every committed frame.
+func TestStrictRecoveryResumesWithoutAFrameThatOnlyALearnerHad(t *testing.T) {
+	bug := knownbug.Expect(t, "L24")
+	for _, fate := range []string{"start", "damage"} {
+		c := &cluster{t: t}
+		c.run("cluster 4 strict; elect 1; wait 100ms; add 1 5; gap 5; start 5; wait 1s")
+		// The leader does not hear that 5 has been admitted, and so gives it no vote.
+		c.intercept = func(envelope *wire.Envelope) {
+			if envelope.From != 5 || envelope.Standing != wire.Proven {
+				c.deliver(envelope)
+			}
+		}
+		c.run("fill 5; wait 100ms; partition 1 5; stall 1; propose 1; wait 20ms")
+		if learner := c.machine("5"); learner.Role() != wire.Learner || learner.log.Last() == c.machine("2").log.Last() {
+			t.Fatalf("%s\n5 is not a learner that is ahead of the voters", &c.output)
+		}
+		c.intercept = nil
+		c.run("kill 1 2 3 4 5; heal; " + fate + " 5; start 1 2 3 4; wait 2s; stand 2; wait 2s; stand 2; wait 2s")
+		switch {
+		case c.machine("2").Accepting():
+		case fate == "damage":
+			bug.Errorf("all four voters are intact and connected, and nobody is elected")
+		default:
+			t.Errorf("%s\nnobody is elected though the learner still has the frame", &c.output)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tideline/internal/knownbug"
 	"tideline/internal/rescue"
+	"tideline/internal/sim/disk"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -93,5 +95,31 @@ func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
 	fork.packIndex()
 	if err := c.plant(fork.salvage(fork.Members[1].Status().Node), holder); err == nil {
 		bug.Errorf("a seed without the committed frame was planted over it")
+	}
+}
+
+// Both logs fill the first segment in one term, so the reverted leader has all of it, and it ends in frames that are in doubt.
+// The archive has only the second, so a forced restart looks for the first on the survivor.
+func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c := newTail(t, "right")
+	c.holderThatKnows()
+	c.paused.Results() // Or the answer to its first frame would pass for that to the next write.
+	for c.Members[0].Status().Commit.Segment() < 2 {
+		c.write("later")
+	}
+	c.stop(c.leader)
+	c.moveOn()
+	c.disks[c.leader] = newTail(t, "wrong", slices.Repeat([]string{"after"}, 64)...).disks[c.leader]
+	c.rejoin()
+	archive, history := disk.NewArchive(1), c.salvage(c.leader).State.History
+	upload := store.Upload{Segment: 1, History: history, ChunkBytes: 1 << 20}
+	_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[c.Members[0].Status().Node], Archive: archive})
+	check(t, err)
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
+	check(t, err)
+	name := store.ArchiveName(history, 0)
+	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
+		bug.Errorf("%s now holds a frame that was never committed, and the seed counts %d segments as archived", name, salvage.State.Archived)
 	}
 }

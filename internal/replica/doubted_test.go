@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/rescue"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -209,6 +211,26 @@ func TestALastCopyThatIsInDoubtCannotBeGivenUp(t *testing.T) {
 	if unfound := c.member(c.leader).Status().Unfound; unfound.Overlaps(c.at, c.at+1) {
 		t.Errorf("the replica that has the last copy says that it cannot find %v", unfound)
 	}
+}
+
+// Four of five are up, and one of them has the committed frame. But the fifth might have another under that mark.
+func TestALastCopyThatIsInDoubtIsReadWhileAVoterIsDown(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c := newTail(t, "right")
+	c.moveOn()
+	c.damageRunningCopies()
+	down := c.Members[slices.IndexFunc(c.Members, func(m *lockstep.Member) bool { return m.Status().Role != wire.Leader })].Status().Node
+	c.stop(down)
+	c.strict = true
+	c.start(c.leader)
+	check(t, c.Wait(20*time.Second))
+	holder := c.member(c.leader)
+	holder.Connect()
+	if _, err := c.Read(holder, "s"); err != nil {
+		bug.Errorf("the replica that has the last copy does not serve it: %v", err)
+	}
+	c.start(down)
+	c.requireCommittedFrameIsRead()
 }
 
 // Such a peer goes on pulsing, and never finishes a search.

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"strings"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/raft"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -159,5 +161,24 @@ func TestAFileThatWasBeingGivenUpIsNoSignOfACopy(t *testing.T) {
 		died = r.dies(n, func() { r.open() })
 		r.disk.PowerLoss()
 		r.checkIntact(r.open())
+	}
+}
+
+// Such a disk still takes writes. But it could leave no sign of them that a backup would not undo.
+func TestADiskThatCanNeitherRenameNorDeleteGoesOn(t *testing.T) {
+	bug := knownbug.Expect(t, "L6")
+	r := newRig(t, 1)
+	r.enterTerm()
+	r.append(1)
+	r.drain()
+	r.refuse(func(o disk.Operation) bool { return o.Verb == disk.Rename || o.Verb == disk.Remove })
+	r.enterTerm()
+	r.append(1)
+	r.advance()
+	switch err := r.store.Failure(); {
+	case err != nil && strings.Contains(err.Error(), "neither renamed nor given up"):
+		bug.Errorf("the store has stopped: %v", err)
+	case err != nil || r.store.Durable() != lastOf(r.log).End:
+		t.Errorf("the frame is not saved: %v", err)
 	}
 }
