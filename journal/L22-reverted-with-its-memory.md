@@ -96,6 +96,13 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
 - A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference (`TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog`).
   Only committed frames are packed, so both sides must have committed their own. The block that would show it lies beyond the survivor's log. A fix needs a new version of the seed,
   with a digest for every frame, and none has been tried. By reading, a survivor whose checkpoint is damaged is not compared either.
-- `putBack`, in `rescue/gaps.go`, fills a hole in the archive with any segment that is whole on the survivors, and does not check frames in doubt by the index as `findGaps` does.
-  So a forced restart from a reverted leader can upload its wrong frames (`TestAForcedRestartArchivesNoFrameInDoubt`). The seed then counts the segment as archived, so the `DAMAGE` that those frames
-  would have drawn is not reported, and a reading of the archive finds none either. What the new cluster then serves, or drops, has not been tested. No fix has been tried.
+
+## A forced restart archived frames in doubt
+
+**How it showed.** By reading, and then in `TestAForcedRestartArchivesNoFrameInDoubt`. A forced restart from a reverted leader uploaded its wrong frames, counted the segment as archived, and reported nothing.
+
+**Cause.** `putBack`, in `rescue/gaps.go`, filled a hole in the archive with any segment that was whole on the survivors. It did not check frames in doubt as `findGaps` does.
+
+**Fix** (`mayArchive`). A frame in doubt goes into the archive only if the index confirms it, or if the index cannot be read and the log has the segment's hash, by which a reader refuses a wrong one.
+
+**Cost.** A true segment that cannot be checked in either way is not put back. The report lists its entries as `DOUBTED`, and any segments that the hole hides as `DAMAGE`.

@@ -101,7 +101,6 @@ func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
 // Both logs fill the first segment in one term, so the reverted leader has all of it, and it ends in frames that are in doubt.
 // The archive has only the second, so a forced restart looks for the first on the survivor.
 func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
-	bug := knownbug.Expect(t, "L22")
 	c := newTail(t, "right")
 	c.holderThatKnows()
 	c.paused.Results() // Or the answer to its first frame would pass for that to the next write.
@@ -120,6 +119,9 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 	check(t, err)
 	name := store.ArchiveName(history, 0)
 	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
-		bug.Errorf("%s now holds a frame that was never committed, and the seed counts %d segments as archived", name, salvage.State.Archived)
+		t.Errorf("%s now holds a frame that was never committed, and the seed counts %d segments as archived", name, salvage.State.Archived)
+	}
+	if len(salvage.InDoubt) == 0 {
+		t.Error("the report does not say which entries are in doubt")
 	}
 }

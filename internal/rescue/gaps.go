@@ -193,7 +193,9 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 		if s.has(name) {
 			continue
 		}
-		frames, err := wholeSegment(survivors, log.History, segment)
+		frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
+			return log.History.Holds(found.frame) && salvage.mayArchive(found, survivors)
+		})
 		if err != nil {
 			return err
 		}
@@ -210,10 +212,10 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 }
 
 // wholeSegment returns no frames unless the survivors have all of the segment between them.
-func wholeSegment(survivors []survivor, history wire.History, segment wire.Segment) (frames []wire.Frame, err error) {
+func wholeSegment(survivors []survivor, segment wire.Segment, accept func(copyOf) bool) (frames []wire.Frame, err error) {
 	whole := store.WholeSegment(segment)
 	reached, err := walk(survivors, whole, func(found copyOf) bool {
-		if !history.Holds(found.frame) {
+		if !accept(found) {
 			return false
 		}
 		frames = append(frames, found.frame)

@@ -64,20 +64,8 @@ func (s *Seed) checkOtherFrame(survey *store.Survey, start wire.Position, isLong
 // by the digest in that snapshot's index. If the index cannot be read there, the frame is taken, and its entries are listed.
 func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
 	frame := found.frame
-	if frame.Entries() == 0 || !found.from.Manifest.Doubted.Overlaps(placeOf(frame)) {
-		return true
-	}
-	isIndexed := false
-	err := s.State.Whole.Walk(index.Walk{
-		Source: survivorDisks(survivors),
-		Wanted: func(end index.Place) bool { return end.Index > frame.FirstIndex() },
-		Visit: func(p index.Pointer) bool {
-			isIndexed = p.At == frame.Address() && p.Digest == frame.Digest()
-			return false
-		},
-	})
-	if err == nil {
-		return isIndexed
+	if isRight, isKnown := s.checkDoubt(found, survivors); isKnown {
+		return isRight
 	}
 	if last := len(s.InDoubt) - 1; last >= 0 && s.InDoubt[last].To == frame.FirstIndex() {
 		s.InDoubt[last].To = frame.EndIndex()
@@ -85,6 +73,30 @@ func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
 		s.InDoubt = append(s.InDoubt, Entries{frame.FirstIndex(), frame.EndIndex()})
 	}
 	return true
+}
+
+// checkDoubt reports whether a survivor's frame is the log's. That is not known of one in doubt whose index block cannot be read.
+func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKnown bool) {
+	frame := found.frame
+	if frame.Entries() == 0 || !found.from.Manifest.Doubted.Overlaps(placeOf(frame)) {
+		return true, true
+	}
+	err := s.State.Whole.Walk(index.Walk{
+		Source: survivorDisks(survivors),
+		Wanted: func(end index.Place) bool { return end.Index > frame.FirstIndex() },
+		Visit: func(p index.Pointer) bool {
+			isRight = p.At == frame.Address() && p.Digest == frame.Digest()
+			return false
+		},
+	})
+	return isRight && err == nil, err == nil
+}
+
+// mayArchive reports whether a survivor's frame may go into the archive, where nothing would show that it had been in doubt.
+// One that cannot be checked may go only if the log has its segment's hash, by which a reader would refuse a wrong one.
+func (s *Salvage) mayArchive(found copyOf, survivors []survivor) bool {
+	isRight, isKnown := s.checkDoubt(found, survivors)
+	return isRight || !isKnown && s.State.Hashes.Covers(found.frame.Start().Segment())
 }
 
 // survivorDisks is an index.Source.

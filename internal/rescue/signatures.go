@@ -111,7 +111,7 @@ func (s *shelf) checkSigned(object hashed, signers []wire.ClusterID, verify Veri
 // confirm needs no signature for a segment of which the survivors have the same.
 func (r roots) confirm(survivors []survivor, history wire.History) error {
 	for _, segment := range slices.Sorted(maps.Keys(r.segments)) {
-		frames, err := wholeSegment(survivors, history, segment)
+		frames, err := wholeSegment(survivors, segment, func(found copyOf) bool { return history.Holds(found.frame) })
 		if err != nil {
 			return err
 		}
