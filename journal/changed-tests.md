@@ -595,7 +595,7 @@ An independent review read the changes of a1b61c8. None was eased.
 | `TestWhatAnAnchorMakesOfADisk` | Fair. One row, "cut short by a later leader", now has the record that such a cut leaves. Without it the row asked for [L25](L25-a-later-term-excused-an-old-disk.md). Every verdict is the same, and the disk with no record has a test of its own. |
 | The largest manifest | Stricter: one more field is at its largest, and the limit is the same. |
 | `anchor-ignored`, and the same edit as an unmasking | The same fault, in the new text. This is by reading: their seeds were not replayed. |
-| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`, in a later change | Now expected to fail. It asked that a manifest be believed which an old disk can have too ([L25](L25-a-later-term-excused-an-old-disk.md#manifests-of-373dcb2)). Its other verdict is in `TestALaterTermExcusesNoManifestOfVersion3`. Nobody but its author has checked this change. |
+| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm`, in a later change | Now expected to fail. It asked that a manifest be believed which an old disk can have too ([L25](L25-a-later-term-excused-an-old-disk.md#manifests-of-373dcb2)). Its other verdict is in `TestALaterTermExcusesNoManifestOfVersion3`. [Another review](#a-manifest-of-373dcb2) checked this change. |
 
 ## Requests that outlast their producer's row
 
@@ -625,3 +625,11 @@ An independent review read the change. It was not eased.
 | change | verdict |
 | --- | --- |
 | `TestDisksThatFillBeforeTheirFirstCheckpointAreCured` calls `store.ReserveCheckpoint` | Fair. That is the step that `tideline found` now takes, which `TestFoundingReservesRoomForTheNextCheckpoint` checks. The workload is the same, the failure is no longer excused, and it fails if nothing is reserved. Its second half went to `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve`, with room to suit a larger state. |
+
+## A manifest of 373dcb2
+
+An independent review read the changes to tests in 140455f and f812dbf, and wrote neither. The second only adds tests.
+
+| change | verdict |
+| --- | --- |
+| `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm` is expected to fail | Fair, but it records a regression: the test was right, and 373dcb2 believed that disk. Its manifest, anchor and demand are the same, and the mark fails if the bug does not show. `TestALaterTermExcusesNoManifestOfVersion3` gives the same manifest and anchor for an old disk, so no rule on those two passes both. With the excuse put back, both were seen to fail. To believe the old disk can lose entries in silence, which is worse than to rebuild the intact one, or to stop if there are three. The verdict for term 6 is kept, and two are added: an anchor at the floor, and the next manifest. P56 is narrowed ([N45](../docs/promises.md#where-a-document-narrows-the-brief)). Neither disk was staged with a real 373dcb2. |
