@@ -103,6 +103,16 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
 
 **Cause.** `putBack`, in `rescue/gaps.go`, filled a hole in the archive with any segment that was whole on the survivors. It did not check frames in doubt as `findGaps` does.
 
-**Fix** (`mayArchive`). A frame in doubt goes into the archive only if the index confirms it, or if the index cannot be read and the log has the segment's hash, by which a reader refuses a wrong one.
+**Fix** (`segmentToArchive`). A frame with entries that is in doubt goes into the archive only if the index confirms it, or if the index cannot be read and the segment matches the hash that the log recorded.
 
-**Cost.** A true segment that cannot be checked in either way is not put back. The report lists its entries as `DOUBTED`, and any segments that the hole hides as `DAMAGE`.
+**Cost.** A true segment that cannot be checked in either way is not put back. If the log records it as archived, the report lists it as `DAMAGE`, and otherwise lists its entries as `DOUBTED`.
+Any segments that the hole hides are `DAMAGE` too.
+
+**Review.** An independent review found two faults. Each test failed before its fix.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| It was enough that the log had a hash of the segment. So the wrong frames were uploaded, and the report called a segment mended that could not match that hash. | The hash is compared first. | `TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed` |
+| A reverted leader that had met nobody has its frames in its uncommitted tail. Beneath a state from the archive they were uploaded, and beneath another survivor's checkpoint they were kept, without a word. | Such a tail is in doubt too (`isInDoubt`). | The same, and `TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint` |
+
+By reading, the index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand.

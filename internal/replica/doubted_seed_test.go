@@ -125,3 +125,77 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 		t.Error("the report does not say which entries are in doubt")
 	}
 }
+
+// The log records the first segment as archived, with its hash, and then the object is lost. The first leader has all of
+// that segment, and does not know the end of it to be committed.
+func TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed(t *testing.T) {
+	for name, test := range map[string]struct {
+		value   string
+		rejoins bool
+	}{
+		"wrong, beneath a snapshot": {"wrong", true},
+		"right, beneath a snapshot": {"right", true},
+		"wrong, in its tail":        {"wrong", false},
+		"right, in its tail":        {"right", false},
+	} {
+		archive, more := disk.NewArchive(1), slices.Repeat([]string{"after"}, 64)
+		c := newArchivedTail(t, archive, "right", more...)
+		for id := range wire.NodeID(5) {
+			if id+1 != c.leader {
+				c.start(id + 1)
+			}
+		}
+		c.holderThatKnows()
+		c.stop(c.leader)
+		c.moveOn()
+		for c.Members[0].Status().Commit.Segment() < 20 {
+			c.write("later")
+		}
+		c.moveOn()
+		c.disks[c.leader] = newArchivedTail(t, disk.NewArchive(1), test.value, more...).disks[c.leader]
+		if test.rejoins {
+			c.rejoin()
+		}
+		object := store.ArchiveName(c.salvage(c.leader).State.History, 0)
+		committed := slices.Clone(archive.Stored(object, 0, 64*wire.BlockBytes))
+		if !bytes.Contains(committed, []byte("right")) {
+			t.Fatalf("%s: the committed frame was not archived", name)
+		}
+		archive.Remove(object)
+		salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
+		check(t, err)
+		isTold := slices.ContainsFunc(salvage.Damage, func(damage string) bool { return strings.Contains(damage, "segments 0 to 0 ") })
+		isBack := slices.Contains(archive.Names(), object)
+		if isBack != (test.value == "right") || isBack == isTold {
+			t.Errorf("%s: put back: %t; the damage is %q", name, isBack, salvage.Damage)
+		}
+	}
+}
+
+// The reverted leader has met nobody, so its frames are its uncommitted tail. The log goes on from another survivor's
+// checkpoint, and that one has lost the first segment, of which the log has no hash.
+func TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint(t *testing.T) {
+	c := newTail(t, "right")
+	c.holderThatKnows()
+	c.paused.Results()
+	for c.Members[0].Status().Commit.Segment() < 2 {
+		c.write("later")
+	}
+	c.stop(c.leader)
+	c.moveOn()
+	c.disks[c.leader] = newTail(t, "wrong", slices.Repeat([]string{"after"}, 64)...).disks[c.leader]
+	other := c.Members[0].Status().Node
+	archive, history := disk.NewArchive(1), c.salvage(other).State.History
+	upload := store.Upload{Segment: 1, History: history, ChunkBytes: 1 << 20}
+	_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[other], Archive: archive})
+	check(t, err)
+	for at := c.at.Within(); at < 64*wire.BlockBytes; at += wire.BlockBytes {
+		c.disks[other].FlipBit(store.SegmentName(0), at+wire.StampBytes, 0)
+	}
+	disks := []store.Disk{c.disks[c.leader], c.disks[other]}
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: disks, Archive: archive})
+	check(t, err)
+	if salvage.PutBack > 0 || len(salvage.InDoubt)+len(salvage.Damage) == 0 {
+		t.Errorf("%d segments were put back, %v are in doubt, and the damage is %q", salvage.PutBack, salvage.InDoubt, salvage.Damage)
+	}
+}

@@ -27,11 +27,16 @@ type tail struct {
 
 	paused    *lockstep.Member // The first leader, as it was when it went down.
 	successor wire.ClusterID   // Set by a forced restart.
+	archive   store.Archive    // Nil if there is none.
 }
 
 // If there is more, the leader is cut off, and seals a frame for each value.
 func newTail(t *testing.T, value string, more ...string) *tail {
-	c := &tail{t: t, disks: make(map[wire.NodeID]*disk.Disk)}
+	return newArchivedTail(t, nil, value, more...)
+}
+
+func newArchivedTail(t *testing.T, archive store.Archive, value string, more ...string) *tail {
+	c := &tail{t: t, disks: make(map[wire.NodeID]*disk.Disk), archive: archive}
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	for _, member := range members {
 		c.disks[member.ID] = disk.New(uint64(member.ID))
@@ -63,8 +68,9 @@ func (c *tail) start(id wire.NodeID) {
 	config := configFor(id)
 	config.Cluster = cmp.Or(c.successor, config.Cluster)
 	config.StrictRecovery = c.strict
+	config.HasArchive = c.archive != nil
 	config.Limits.SegmentBytes, config.Limits.CacheBytes = 64*wire.BlockBytes, 1
-	check(c.t, c.Start(config, store.Devices{Disk: c.disks[id]}))
+	check(c.t, c.Start(config, store.Devices{Disk: c.disks[id], Archive: c.archive}))
 }
 
 func (c *tail) member(id wire.NodeID) *lockstep.Member {

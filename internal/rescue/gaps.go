@@ -193,9 +193,7 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 		if s.has(name) {
 			continue
 		}
-		frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
-			return log.History.Holds(found.frame) && salvage.mayArchive(found, survivors)
-		})
+		frames, err := salvage.segmentToArchive(s.archive, survivors, segment)
 		if err != nil {
 			return err
 		}

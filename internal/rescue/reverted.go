@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -75,10 +76,17 @@ func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
 	return true
 }
 
+// isInDoubt reports whether a survivor's frame lies beneath the state that the log goes on from, and is not known to be
+// committed. That state may be the survivor's own snapshot, or may come from another survivor or the archive.
+func (s *Salvage) isInDoubt(found copyOf) bool {
+	place := placeOf(found.frame)
+	return found.from.Manifest.Doubted.Overlaps(place) || place.From < s.replayed && found.from.Doubted().Overlaps(place)
+}
+
 // checkDoubt reports whether a survivor's frame is the log's. That is not known of one in doubt whose index block cannot be read.
 func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKnown bool) {
 	frame := found.frame
-	if frame.Entries() == 0 || !found.from.Manifest.Doubted.Overlaps(placeOf(frame)) {
+	if frame.Entries() == 0 || !s.isInDoubt(found) {
 		return true, true
 	}
 	err := s.State.Whole.Walk(index.Walk{
@@ -92,11 +100,35 @@ func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKno
 	return isRight && err == nil, err == nil
 }
 
-// mayArchive reports whether a survivor's frame may go into the archive, where nothing would show that it had been in doubt.
-// One that cannot be checked may go only if the log has its segment's hash, by which a reader would refuse a wrong one.
-func (s *Salvage) mayArchive(found copyOf, survivors []survivor) bool {
-	isRight, isKnown := s.checkDoubt(found, survivors)
-	return isRight || !isKnown && s.State.Hashes.Covers(found.frame.Start().Segment())
+// segmentToArchive returns no frames unless the survivors have all of a segment, and those in doubt pass a check. In the archive
+// nothing would show that they had been in doubt, and a wrong object would keep the true one from being put back.
+func (s *Salvage) segmentToArchive(archive store.Archive, survivors []survivor, segment wire.Segment) ([]wire.Frame, error) {
+	log := s.State
+	hasHash, hasDoubt, needsHash := log.Hashes.Covers(segment), false, false
+	frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
+		if !log.History.Holds(found.frame) {
+			return false
+		}
+		isRight, isKnown := s.checkDoubt(found, survivors)
+		if !isRight && (isKnown || !hasHash) {
+			return false
+		}
+		hasDoubt = hasDoubt || s.isInDoubt(found)
+		needsHash = needsHash || !isKnown
+		return true
+	})
+	if frames == nil || !hasDoubt || !hasHash {
+		return frames, err
+	}
+	reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
+	hash, err := reader.SegmentHash(archive, segment)
+	if err != nil && !errors.Is(err, store.ErrDamaged) {
+		return nil, err
+	}
+	if err != nil && !needsHash || err == nil && hash == store.HashOfSegment(frames) {
+		return frames, nil
+	}
+	return nil, nil
 }
 
 // survivorDisks is an index.Source.

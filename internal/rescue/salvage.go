@@ -35,6 +35,7 @@ type Salvage struct {
 
 	roots    roots
 	commit   wire.Position // How far its own frames and disk say that it is committed.
+	replayed wire.Position // Where the state that it started from ends, and the survivors' frames were followed from.
 	setAside []wire.NodeID
 	holders  []holder
 	unsealed []wire.Frame // Whole and needed, but with a damaged seal.

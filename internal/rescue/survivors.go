@@ -233,6 +233,7 @@ func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 	for _, s := range survivors {
 		commit = max(commit, s.Commit)
 	}
+	start := log.Mark.End
 	var tail []wire.Frame // Not known to be committed.
 	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
@@ -246,7 +247,7 @@ func follow(survivors []survivor, log *state.State) (*Salvage, error) {
 		}
 		return true
 	})
-	return &Salvage{State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End)}, err
+	return &Salvage{State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start}, err
 }
 
 // outline ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.
