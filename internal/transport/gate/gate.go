@@ -192,6 +192,9 @@ func (c *connection) Write(data []byte) (int, error) {
 	}
 	count, err := c.Conn.Write(data)
 	c.used.Store(true)
+	if c.known.Load() && c.secured.sendsFatalAlert() {
+		c.Close()
+	}
 	return count, err
 }
 

@@ -32,6 +32,7 @@ var (
 type tlsWatch struct {
 	gathered, consumed reflect.Value // The buffer of handshake messages, and how much of it has been read.
 	records            reflect.Value // The buffer of records that are arriving.
+	alert              reflect.Value // The last alert that was sent, whose first byte is its level.
 	in, out            keyWatch
 }
 
@@ -53,11 +54,12 @@ func watchTLS(secured *tls.Conn) *tlsWatch {
 	w := &tlsWatch{
 		gathered: field(field(fields, "hand"), "buf"), consumed: field(field(fields, "hand"), "off"),
 		records: field(field(fields, "rawInput"), "buf"),
+		alert:   field(fields, "tmp"),
 		in:      keyWatch{secret: field(field(fields, "in"), "trafficSecret")},
 		out:     keyWatch{secret: field(field(fields, "out"), "trafficSecret")},
 	}
 	if w.gathered.Kind() != reflect.Slice || !w.consumed.CanInt() || w.records.Kind() != reflect.Slice ||
-		w.in.secret.Kind() != reflect.Slice || w.out.secret.Kind() != reflect.Slice {
+		w.alert.Kind() != reflect.Array || w.in.secret.Kind() != reflect.Slice || w.out.secret.Kind() != reflect.Slice {
 		return nil
 	}
 	return w
@@ -74,6 +76,13 @@ func (w *tlsWatch) bufferBytes() int {
 		return 0
 	}
 	return max(w.records.Cap()-freeBufferBytes, 0)
+}
+
+// sendsFatalAlert is called at each write. After some offences, such as a session ticket, crypto/tls fails only the
+// present read. net/http ignores that failure if the read was its background one, and would keep the connection.
+func (w *tlsWatch) sendsFatalAlert() bool {
+	const fatal = 2
+	return w != nil && w.alert.Index(0).Uint() == fatal
 }
 
 // churnsWriteKeys is called before each write. The answer to a request for new keys is a write, so it sees every one.

@@ -35,6 +35,14 @@ type forger struct {
 func startForger(t *testing.T) (*forger, <-chan int64) { return startForgerAs(t, "", nil) }
 
 func startForgerAs(t *testing.T, user string, quota *UserQuota) (*forger, <-chan int64) {
+	return startForgerAt(t, user, quota, func(server net.Conn) int64 {
+		count, _ := io.Copy(io.Discard, server)
+		return count
+	})
+}
+
+// startForgerAt has a door serve the connection. It returns how many bytes it has read.
+func startForgerAt(t *testing.T, user string, quota *UserQuota, door func(net.Conn) int64) (*forger, <-chan int64) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
 	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, public, private)
@@ -45,7 +53,7 @@ func startForgerAs(t *testing.T, user string, quota *UserQuota) (*forger, <-chan
 	go func() {
 		server.(*tls.Conn).Handshake()
 		AdmitUser(server, user)
-		count, _ := io.Copy(io.Discard, server)
+		count := door(server)
 		Close(server)
 		read <- count
 	}()
@@ -89,6 +97,22 @@ func TestAUserCannotMakeTLSHoldAHandshakeMessage(t *testing.T) {
 	}
 	if sent > 2*piece {
 		t.Errorf("the server took in %d bytes of it", sent)
+	}
+}
+
+// net/http reads in the background while it answers, and goes on to the next request though that read has failed.
+func TestASessionTicketEndsAConnectionThoughItsDoorReadsAgain(t *testing.T) {
+	f, read := startForgerAt(t, "", nil, func(server net.Conn) int64 {
+		server.Read(make([]byte, 1))
+		count, _ := io.Copy(io.Discard, server)
+		return count
+	})
+	const sessionTicket = 4
+	f.send(handshakeRecord, []byte{sessionTicket, 0, 0, 14, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 1, 7, 0, 0})
+	f.send(dataRecord, []byte{0})
+	f.Close()
+	if count := <-read; count != 0 {
+		t.Errorf("the door read %d bytes after the ticket", count)
 	}
 }
 

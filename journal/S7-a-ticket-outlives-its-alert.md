@@ -1,0 +1,14 @@
+# S7: an HTTP connection outlives a TLS session ticket
+
+2027-01-05
+
+**How it showed.** The round `renewals` broke P66 at `0c452b7`, with seed 10201. On 1 of 54 connections, an HTTP door did not hang up within 3 s of a client's session ticket.
+
+**Cause.** For a ticket, `crypto/tls` sends a fatal alert and fails only the present read. `net/http` reads in the background until just after it has answered. If that read meets the ticket,
+it keeps the connection and reads the next request, which it can no longer answer. That was found by reading both packages, and fits a ticket that follows an answer at once.
+
+**Fix** (`gate/tls.go`, `sendsFatalAlert`). The gate closes an admitted connection as soon as TLS has written a fatal alert, whatever its door does next.
+
+**Test.** `TestASessionTicketEndsAConnectionThoughItsDoorReadsAgain`. Without the fix the door reads data after the ticket.
+
+**Cost.** The gate looks at one more unexported field of `crypto/tls`.
