@@ -115,4 +115,5 @@ Any segments that the hole hides are `DAMAGE` too.
 | It was enough that the log had a hash of the segment. So the wrong frames were uploaded, and the report called a segment mended that could not match that hash. | The hash is compared first. | `TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed` |
 | A reverted leader that had met nobody has its frames in its uncommitted tail. Beneath a state from the archive they were uploaded, and beneath another survivor's checkpoint they were kept, without a word. | Such a tail is in doubt too (`isInDoubt`). | The same, and `TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint` |
 
-By reading, the index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand.
+**Still open.** The index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand
+(`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). In that test the report then calls the next segment damaged, which is sound. No fix has been tried.

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -123,6 +124,35 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 	}
 	if len(salvage.InDoubt) == 0 {
 		t.Error("the report does not say which entries are in doubt")
+	}
+}
+
+// The same, but the reverted leader's frames only create topics, so the index has no digest of them.
+func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	c := newTail(t, "right")
+	c.holderThatKnows()
+	c.paused.Results()
+	for c.Members[0].Status().Commit.Segment() < 2 {
+		c.write("later")
+	}
+	c.stop(c.leader)
+	c.moveOn()
+	var topics []wire.Write
+	for i := range 65 {
+		topics = append(topics, &wire.TopicRequest{Name: fmt.Sprint("wrong", i), Partitions: 1})
+	}
+	c.disks[c.leader] = newTailOf(t, nil, topics).disks[c.leader]
+	c.rejoin()
+	archive, history := disk.NewArchive(1), c.salvage(c.leader).State.History
+	upload := store.Upload{Segment: 1, History: history, ChunkBytes: 1 << 20}
+	_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[c.Members[0].Status().Node], Archive: archive})
+	check(t, err)
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
+	check(t, err)
+	name := store.ArchiveName(history, 0)
+	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
+		bug.Errorf("%s holds frames that were never committed; %v are in doubt, and the damage is %q", name, salvage.InDoubt, salvage.Damage)
 	}
 }
 

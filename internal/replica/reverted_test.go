@@ -36,6 +36,14 @@ func newTail(t *testing.T, value string, more ...string) *tail {
 }
 
 func newArchivedTail(t *testing.T, archive store.Archive, value string, more ...string) *tail {
+	var writes []wire.Write
+	for _, value := range append([]string{value}, more...) {
+		writes = append(writes, lockstep.Append("", 0, "s", []byte(value)))
+	}
+	return newTailOf(t, archive, writes)
+}
+
+func newTailOf(t *testing.T, archive store.Archive, writes []wire.Write) *tail {
 	c := &tail{t: t, disks: make(map[wire.NodeID]*disk.Disk), archive: archive}
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	for _, member := range members {
@@ -48,12 +56,12 @@ func newArchivedTail(t *testing.T, archive store.Archive, value string, more ...
 	c.leader = c.Members[0].Status().Leader
 	leader := c.member(c.leader)
 	c.at = leader.Status().Commit
-	if len(more) > 0 {
+	if len(writes) > 1 {
 		c.Members = []*lockstep.Member{leader}
 	}
-	for _, value := range append([]string{value}, more...) {
+	for _, write := range writes {
 		end := leader.Status().Durable
-		leader.Submit(lockstep.Append("", 0, "s", []byte(value)))
+		leader.Submit(write)
 		check(t, c.Until(func() bool { return leader.Status().Durable > end }))
 	}
 	if leader.Status().Commit != c.at {
