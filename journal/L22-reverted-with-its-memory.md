@@ -117,3 +117,11 @@ Any segments that the hole hides are `DAMAGE` too.
 
 **Still open.** The index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand
 (`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). In that test the report then calls the next segment damaged, which is sound. No fix has been tried.
+
+## The order of the survivors
+
+**Still open.** An independent review found it, and it is older than `segmentToArchive`. The same two disks and archive give 187 entries in one order and 86 in the other, with no `DAMAGE` and nothing `DOUBTED`
+(`TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst`).
+
+**Cause.** `putBack` stops at the commit position of the survivor that was believed first, though another's checkpoint lies beyond it. So a hole that it could fill stays, and hides the later segments.
+`findHoles` tells of those only if they reach more than `UploadsAhead` from the hole's start, and beyond the log that is kept.

@@ -229,3 +229,46 @@ func TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint(t *testing.T)
 		t.Errorf("%d segments were put back, %v are in doubt, and the damage is %q", salvage.PutBack, salvage.InDoubt, salvage.Damage)
 	}
 }
+
+// Nothing is reverted. The first survivor has all of the first segment, and does not know it to be committed. The second has lost
+// that segment, and has a checkpoint beyond it. The archive has the next two, which reach further than either survivor.
+func TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst(t *testing.T) {
+	bug := knownbug.Expect(t, "L22")
+	more := slices.Repeat([]string{"after"}, 64)
+	c := newTail(t, "right", more...)
+	for id := range wire.NodeID(5) {
+		if id+1 != c.leader {
+			c.start(id + 1)
+		}
+	}
+	c.holderThatKnows()
+	c.stop(c.leader)
+	c.moveOn()
+	c.disks[c.leader] = newTail(t, "right", more...).disks[c.leader]
+	check(t, c.Wait(15*time.Second))
+	other := c.Members[0].Status().Node
+	c.stop(other)
+	for at := int64(0); at < 64*wire.BlockBytes; at += wire.BlockBytes {
+		c.disks[other].FlipBit(store.SegmentName(0), at+wire.StampBytes, 0)
+	}
+	for c.Members[0].Status().Commit.Segment() < 4 {
+		c.write("later")
+	}
+	uploader := c.Members[0].Status().Node
+	from := func(first, second wire.NodeID) *rescue.Salvage {
+		archive, history := disk.NewArchive(1), c.salvage(uploader).State.History
+		for _, segment := range []wire.Segment{1, 2} {
+			upload := store.Upload{Segment: segment, History: history, ChunkBytes: 1 << 20}
+			_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[uploader], Archive: archive})
+			check(t, err)
+		}
+		disks := []store.Disk{c.disks[first], c.disks[second]}
+		salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: disks, Archive: archive})
+		check(t, err)
+		return salvage
+	}
+	all, got := from(other, c.leader).State.Entries(), from(c.leader, other)
+	if kept := got.State.Entries(); kept < all {
+		bug.Errorf("%d of %d entries are kept; %v are in doubt, and the damage is %q", kept, all, got.InDoubt, got.Damage)
+	}
+}
