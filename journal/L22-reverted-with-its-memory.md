@@ -106,7 +106,7 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
 **Fix** (`segmentToArchive`). A frame with entries that is in doubt goes into the archive only if the index confirms it, or if the index cannot be read and the segment matches the hash that the log recorded.
 
 **Cost.** A true segment that cannot be checked in either way is not put back. If the log records it as archived, the report lists it as `DAMAGE`, and otherwise lists its entries as `DOUBTED`.
-Any segments that the hole hides are `DAMAGE` too.
+Segments that the hole hides are `DAMAGE` too, unless they are so few that uploads in flight could have left them.
 
 **Review.** An independent review found two faults. Each test failed before its fix.
 
@@ -116,12 +116,5 @@ Any segments that the hole hides are `DAMAGE` too.
 | A reverted leader that had met nobody has its frames in its uncommitted tail. Beneath a state from the archive they were uploaded, and beneath another survivor's checkpoint they were kept, without a word. | Such a tail is in doubt too (`isInDoubt`). | The same, and `TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint` |
 
 **Still open.** The index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand
-(`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). In that test the report then calls the next segment damaged, which is sound. No fix has been tried.
-
-## The order of the survivors
-
-**Still open.** An independent review found it, and it is older than `segmentToArchive`. The same two disks and archive give 187 entries in one order and 86 in the other, with no `DAMAGE` and nothing `DOUBTED`
-(`TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst`).
-
-**Cause.** `putBack` stops at the commit position of the survivor that was believed first, though another's checkpoint lies beyond it. So a hole that it could fill stays, and hides the later segments.
-`findHoles` tells of those only if they reach more than `UploadsAhead` from the hole's start, and beyond the log that is kept.
+(`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). In that test the report then calls the next segment damaged, which is sound.
+To refuse such frames was ruled out: an honest survivor's tail often has them, and the hole would then hide true entries. A digest of every frame in the index would cure it, and has not been tried.

@@ -233,7 +233,6 @@ func TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint(t *testing.T)
 // Nothing is reverted. The first survivor has all of the first segment, and does not know it to be committed. The second has lost
 // that segment, and has a checkpoint beyond it. The archive has the next two, which reach further than either survivor.
 func TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst(t *testing.T) {
-	bug := knownbug.Expect(t, "L22")
 	more := slices.Repeat([]string{"after"}, 64)
 	c := newTail(t, "right", more...)
 	for id := range wire.NodeID(5) {
@@ -269,6 +268,6 @@ func TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst(t *testin
 	}
 	all, got := from(other, c.leader).State.Entries(), from(c.leader, other)
 	if kept := got.State.Entries(); kept < all {
-		bug.Errorf("%d of %d entries are kept; %v are in doubt, and the damage is %q", kept, all, got.InDoubt, got.Damage)
+		t.Errorf("%d of %d entries are kept; %v are in doubt, and the damage is %q", kept, all, got.InDoubt, got.Damage)
 	}
 }

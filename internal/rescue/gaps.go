@@ -187,7 +187,8 @@ func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
 // as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
 func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 	log := salvage.State
-	end := max(log.Archived, min(s.end(), salvage.commit.Segment()))
+	committed := max(salvage.commit, salvage.replayed) // Another survivor's checkpoint may lie beyond what this one knew.
+	end := max(log.Archived, min(s.end(), committed.Segment()))
 	for segment := log.Deleted; segment < end; segment++ {
 		name := store.ArchiveName(log.History, segment)
 		if s.has(name) {
