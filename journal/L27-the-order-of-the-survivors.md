@@ -12,3 +12,10 @@ it could have filled stayed, and hid the later segments. `findHoles` is silent a
 **Test.** `TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst`.
 
 **Cost.** None.
+
+**Review.** An independent review saw the test fail with the fix undone (86 of 187 entries), and pass with it. By reading, every position beneath `replayed` is committed: only `follow` sets it,
+to the end of a checkpoint or of a state from the archive. A survivor's frame at such a position need not be the committed one. One of another term is refused, and one in doubt with entries is checked.
+One in doubt without entries is not, so the fix has a cost after all: it widens [what is open of L22](L22-reverted-with-its-memory.md#a-forced-restart-archived-frames-in-doubt). The review ran
+`TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint` with a reverted leader whose frames only create topics. Before the fix they were archived only if the other survivor came first.
+Now they are in either order, and the report blames the next segment, which is sound. That variant is not among the tests.
+The rounds `doctored restore rescue archived unmounted retention` ran once on 90ec85f, with `--jobs 5 --seed 10401`. All 29 promises that they checked held, and the doctored records were rejected.
