@@ -12,3 +12,8 @@ it keeps the connection and reads the next request, which it can no longer answe
 **Test.** `TestASessionTicketEndsAConnectionThoughItsDoorReadsAgain`. Without the fix the door reads data after the ticket.
 
 **Cost.** The gate looks at one more unexported field of `crypto/tls`.
+
+**Review.** An independent review of `128691a` saw the test fail 20 times of 20 with the fix undone, and pass 20 of 20 with it. It found no race: TLS sets the field, and writes, only under its lock for output,
+and the package passes the race detector. `Close` takes only the gate's mutex, which nobody holds while calling TLS. No honest connection is closed: only alerts set the field, and TLS writes no more data after a fatal one.
+**It found one case that the fix misses.** The doors allow TLS 1.2, where a client's `HelloRequest` is answered with `no_renegotiation`. That alert is only a warning, yet it too fails just the present read and all later writes.
+In a scratch test the gate left that connection open, and a door that read again got the data that followed. Closing on every alert but `close_notify` closed it.
