@@ -11,7 +11,7 @@ it could have filled stayed, and hid the later segments. `findHoles` is silent a
 
 **Test.** `TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst`.
 
-**Cost.** None.
+**Cost.** It widens an open bug that needs a leader reverted with its memory: see the review. The fix stays, since this loss needs no revert.
 
 **Review.** An independent review saw the test fail with the fix undone (86 of 187 entries), and pass with it. By reading, every position beneath `replayed` is committed: only `follow` sets it,
 to the end of a checkpoint or of a state from the archive. A survivor's frame at such a position need not be the committed one. One of another term is refused, and one in doubt with entries is checked.

@@ -32,7 +32,7 @@ var (
 type tlsWatch struct {
 	gathered, consumed reflect.Value // The buffer of handshake messages, and how much of it has been read.
 	records            reflect.Value // The buffer of records that are arriving.
-	alert              reflect.Value // The last alert that was sent, whose first byte is its level.
+	alert              reflect.Value // The last alert that was sent, as its level and its kind.
 	in, out            keyWatch
 }
 
@@ -81,8 +81,8 @@ func (w *tlsWatch) bufferBytes() int {
 // sendsFatalAlert is called at each write. After some offences, such as a session ticket, crypto/tls fails only the
 // present read. net/http ignores that failure if the read was its background one, and would keep the connection.
 func (w *tlsWatch) sendsFatalAlert() bool {
-	const fatal = 2
-	return w != nil && w.alert.Index(0).Uint() == fatal
+	const closeNotify = 0 // Any other alert ends TLS's writing, even one that is only a warning.
+	return w != nil && w.alert.Index(1).Uint() != closeNotify
 }
 
 // churnsWriteKeys is called before each write. The answer to a request for new keys is a write, so it sees every one.

@@ -116,6 +116,18 @@ func TestASessionTicketEndsAConnectionThoughItsDoorReadsAgain(t *testing.T) {
 	}
 }
 
+// In TLS 1.2 a request to renegotiate draws only a warning, after which crypto/tls writes nothing more either.
+func TestEveryAlertButAFarewellEndsAConnection(t *testing.T) {
+	const warning, fatal, closeNotify, unexpectedMessage, noRenegotiation = 1, 2, 0, 10, 100
+	for alert, ends := range map[[2]byte]bool{
+		{}: false, {warning, closeNotify}: false, {fatal, unexpectedMessage}: true, {warning, noRenegotiation}: true,
+	} {
+		if watch := (tlsWatch{alert: reflect.ValueOf(alert)}); watch.sendsFatalAlert() != ends {
+			t.Errorf("the alert %v should end the connection: %t", alert, ends)
+		}
+	}
+}
+
 func TestAUserMayAskForNewKeysOnlyNowAndThen(t *testing.T) {
 	f, read := startForger(t)
 	for range 1000 {

@@ -1,4 +1,4 @@
-# S7: an HTTP connection outlives a TLS session ticket
+# S8: an HTTP connection outlives a TLS session ticket
 
 2027-01-05
 
@@ -17,3 +17,4 @@ it keeps the connection and reads the next request, which it can no longer answe
 and the package passes the race detector. `Close` takes only the gate's mutex, which nobody holds while calling TLS. No honest connection is closed: only alerts set the field, and TLS writes no more data after a fatal one.
 **It found one case that the fix misses.** The doors allow TLS 1.2, where a client's `HelloRequest` is answered with `no_renegotiation`. That alert is only a warning, yet it too fails just the present read and all later writes.
 In a scratch test the gate left that connection open, and a door that read again got the data that followed. Closing on every alert but `close_notify` closed it.
+The gate now does that (`TestEveryAlertButAFarewellEndsAConnection`, which tries the rule alone, with no connection).
