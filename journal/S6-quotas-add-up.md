@@ -1,4 +1,4 @@
-# S6: one user's quotas added up to more than 1.5 GiB (the memory is fixed, and the wait is open)
+# S6: one user's quotas added up to more than 1.5 GiB
 
 2027-01-05
 
@@ -52,15 +52,38 @@ The first 64 KiB of each request stay free, so that large requests cannot shut s
 **Review.** An independent review found no fault in either. The largest charge is 224 MiB, which is just what `fair.Pool` allows beside a whole share. A change of shortness in the middle of a request
 gives back what was charged, and no more.
 
-## The ceiling can be passed
+## The frames that are kept for a follower
 
-A follower that lags while the state is near its quota can make the leader keep 192 MiB and four times that state in frames (`TestTheFramesThatAreKeptForAFollowerAreBounded`). With the state itself and the
-collector's room that is over the ceiling, before any request. One user's small HTTP requests add 192 MiB, which do not shrink, and make it over 1.5 GiB.
+**How it showed.** A follower that lagged while the state was near its quota could make the leader keep 192 MiB and four times that state in frames. With the state itself,
+one user's small HTTP requests and the collector's room, that came to 1,601 MiB. The figure is scaled from a small run.
 
-The documents briefly called the ceiling a goal. An independent review took that for a weaker promise, and made it an open bug again: `TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling` is expected to fail.
-To keep fewer frames was not tried. The follower would then be behind again by the time that its snapshot arrived, which could cost promise 5.
+**Fix.** The part that grows with the state stops at twice the state's quota: 576 MiB in all, and not 960. It costs promise 5 nothing, since no frame is committed while a majority waits for that follower.
 
-## What has no quota
+**Test.** `TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling`, whose small state now fills a quota of its own size. It fails without the fix. No run at full size has been made.
 
-`TestOneUserCannotFillTheDisks` and `TestTenUsersCannotTakeAllConnections` are expected to fail. The first needs a count of each user's bytes in the state, and a rule for what
-retention gives back. In the second each greedy user leaves two fifths of what was free, so ten leave nothing. To keep a place for every user, a door would have to close another's connection.
+**Cost.** With a state of over 96 MiB, a follower that joins under load needs another snapshot if the log grows by 576 MiB during the first.
+
+## Ten users took all connections
+
+**Cause.** Each greedy user left two fifths of what was free, so ten left nothing.
+
+**Fix.** The last thirty-second of a door's connections, of the node's open files and of the HTTP door's requests is for users who hold a few (`fair.Places`).
+
+**Tests.** `TestTenUsersCannotTakeAllConnections` and `TestGreedyUsersLeaveAFewPlacesForEachOfManyMore`.
+
+**Cost.** Users with many connections together get 19,375 of 20,000. No finite door has a place for any number of users: about 80 that each take eight use up the rest.
+
+## One user filled the disks
+
+**Cause.** Nothing counted a user's bytes in the log. Without retention, or with the archive down, one user could write until everybody was refused.
+
+**Fix.** Every replica counts the room that each user's commands take, padding included, as it applies them (`state/spending.go`). The store asks for the disk's free room whenever it allocates a segment.
+In the last 256 segments the leader refuses a user who has written eight times what is left (`replica/disk_share.go`), which is the rule of the state's quota. The counts start again whenever retention has caught up.
+They are in memory only, so no format changed.
+
+**Tests.** `TestOneUserCannotFillTheDisks`, and the others in `replica/disk_share_test.go`.
+
+**Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. A look-up in a map for each command that has an owner.
+
+**What is left.** The leader knows only its own disk. For a follower to report its room the pulse needs another field, and so a new protocol, which no older replica or Go client would accept.
+`TestUnequalDisksAreSharedByWhatAMajorityHas` is expected to fail. Its second case is new with this fix: a leader with the smallest disk refuses a heavy user, where it used to fill up and be replaced.

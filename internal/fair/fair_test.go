@@ -30,3 +30,17 @@ func TestManyUsersCanFillNearlyAllOfAPool(t *testing.T) {
 		t.Errorf("forty users got only %d", all)
 	}
 }
+
+func TestGreedyUsersLeaveAFewPlacesForEachOfManyMore(t *testing.T) {
+	pool, all := Places(20_000, 12_000), 0
+	for user := range 80 {
+		held := 0
+		for pool.Allows(1, held, all) {
+			held++
+			all++
+		}
+		if user == 0 && held != pool.Quota || held < 8 {
+			t.Fatalf("user %d got %d places", user, held)
+		}
+	}
+}

@@ -94,6 +94,9 @@ func (r *Replica) apply(bytes int) {
 }
 
 func (r *Replica) finishFrame(frame wire.Frame) {
+	if r.retentionKeepsUp() {
+		r.state.Spending.Forgive()
+	}
 	r.upkeep.Applied(frame)
 	r.feed.Applied(frame)
 	r.settleRounds()

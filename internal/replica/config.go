@@ -49,10 +49,17 @@ type Config struct {
 
 // keptSegments is about how many segment files the replica will settle at, or 0 if it is to format none.
 func (c Config) keptSegments() int {
-	const beyondRetention = 6 // The one being written, the spare ones, and those that wait for the archive.
-	if !c.Format || c.RetainBytes == 0 || !c.HasArchive && !c.DeleteOld {
+	if !c.Format || !c.retains() {
 		return 0
 	}
+	return c.retainedSegments()
+}
+
+// retains reports whether old segments are dropped.
+func (c Config) retains() bool { return c.RetainBytes != 0 && (c.HasArchive || c.DeleteOld) }
+
+func (c Config) retainedSegments() int {
+	const beyondRetention = 6 // The one being written, the spare ones, and those that wait for the archive.
 	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
 }
 

@@ -373,31 +373,10 @@ func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
 	}
 }
 
-// Alice has appended nothing, and is refused for what mallory has.
-func TestOneUserCannotFillTheDisks(t *testing.T) {
-	bug := knownbug.Expect(t, "S6")
-	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.RetainBytes = false, 0 })
-	for _, directory := range c.disks {
-		directory.Capacity = directory.Used() + 4*crampedSegment
-	}
-	appendAs := func(user string, bytes int) wire.Code {
-		request := lockstep.Append("", 0, user, make([]byte, bytes))
-		request.Owner = user
-		return c.try(request)
-	}
-	for appendAs("mallory", wire.BlockBytes) == wire.OK {
-	}
-	if code := appendAs("alice", 0); code == wire.DiskFull {
-		bug.Errorf("another user's append gave %v", code)
-	} else if code != wire.OK {
-		t.Errorf("another user's append gave %v", code)
-	}
-}
-
 // keptForAFollower is the most frames that a leader keeps, and the size of its state. A full follower stays in touch and
 // takes nothing, so it needs every frame from there on.
-func keptForAFollower(t *testing.T) (most, stateBytes int) {
-	c := newCramped(t)
+func keptForAFollower(t *testing.T, quota int64) (most, stateBytes int) {
+	c := newCrampedWith(t, func(config *replica.Config) { config.Quotas.TotalBytes = quota })
 	for i := range 300 {
 		c.try(lockstep.Append("", 0, fmt.Sprintf("%0200d", i), nil))
 	}
@@ -413,7 +392,7 @@ func keptForAFollower(t *testing.T) (most, stateBytes int) {
 
 func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
 	const usual, unsettled = upkeep.CacheStretch * crampedSegment, crampedSegment / 4
-	most, stateBytes := keptForAFollower(t)
+	most, stateBytes := keptForAFollower(t, 0)
 	if bound := usual + 4*stateBytes; most <= usual+unsettled || most > bound+unsettled {
 		t.Errorf("the leader kept %d bytes, and should keep from %d to %d", most, usual, bound)
 	}
@@ -421,14 +400,13 @@ func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
 
 // A run at full size would take gigabytes, so this measures what is kept for each byte of a small state, and scales that.
 func TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling(t *testing.T) {
-	bug := knownbug.Expect(t, "S6")
-	most, stateBytes := keptForAFollower(t)
+	most, stateBytes := keptForAFollower(t, 80<<10) // The streams fill this quota.
 	perStateByte := float64(most-upkeep.CacheStretch*crampedSegment) / float64(stateBytes)
 	largestState := float64(state.DefaultQuotas().TotalBytes)
 	frames := float64(upkeep.CacheStretch*replica.DefaultLimits().CacheBytes) + perStateByte*largestState
 	const smallRequests = 3072 * 64 << 10 // What one user may have at the HTTP door, however short memory is.
 	// The collector lets the heap grow by at least a fifth of what is live.
 	if needed := (frames + largestState + smallRequests) * 6 / 5; needed > heap.UsualCeiling {
-		bug.Errorf("the largest state, its frames and one user need %.0f MiB, and the ceiling is %d", needed/(1<<20), heap.UsualCeiling>>20)
+		t.Errorf("the largest state, its frames and one user need %.0f MiB, and the ceiling is %d", needed/(1<<20), heap.UsualCeiling>>20)
 	}
 }

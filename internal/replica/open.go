@@ -88,7 +88,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
-		Retry: timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
+		StateQuota: int(config.Quotas.TotalBytes),
+		Retry:      timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
 		Leapt: func() { r.feed.Leapt() },

@@ -131,13 +131,14 @@ func (r *Replica) sealRound() bool {
 		prefetched--
 		head := w.queue.pop(served)
 		w.decidedAt = r.now
-		if hasRoom && r.isWide(head) {
+		beyondShare := hasRoom && r.exceedsDiskShare(&head)
+		if hasRoom && !beyondShare && r.isWide(head) {
 			r.beginPlacing(head)
 			break
 		}
 		w.window.Add(&next.flight, head.size)
 		size += head.size
-		decision, hold := r.decide(head, hasRoom, wire.MaxFrameBytes-room)
+		decision, hold := r.decide(head, hasRoom, beyondShare, wire.MaxFrameBytes-room)
 		if decision.Command != nil {
 			next.commands, entries = append(next.commands, decision.Command), entries+decision.Entries
 			commandBytes := wire.EstimateSize(decision.Command)
@@ -285,7 +286,9 @@ func (r *Replica) reserveAdmits(change *wire.ChangeGroup, frameBytes int) bool {
 }
 
 // decide returns a write's decision, and whether it must be held for its round rather than being answered elsewhere.
-func (r *Replica) decide(w write, hasRoom bool, frameBytes int) (decision state.Decision, hold bool) {
+// A user that is beyond its share of the disk finds it full.
+func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (decision state.Decision, hold bool) {
+	hasRoom = hasRoom && !beyondShare
 	switch request := w.request.(type) {
 	case *wire.AppendRequest:
 		decision = r.writes.planner.Append(request, hasRoom)
@@ -294,7 +297,7 @@ func (r *Replica) decide(w write, hasRoom bool, frameBytes int) (decision state.
 	case *wire.TopicRequest:
 		decision = r.writes.planner.Topic(request, hasRoom)
 	case *wire.GroupRequest:
-		decision = r.writes.planner.Group(request, hasRoom || r.reserveAdmits(&request.ChangeGroup, frameBytes))
+		decision = r.writes.planner.Group(request, hasRoom || !beyondShare && r.reserveAdmits(&request.ChangeGroup, frameBytes))
 	case *wire.MemberRequest:
 		decision = r.changeMembers(request)
 	case *wire.GiveUpRequest:
@@ -304,6 +307,10 @@ func (r *Replica) decide(w write, hasRoom bool, frameBytes int) (decision state.
 		return decision, false
 	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
+		if beyondShare {
+			decision.Result.Detail = r.explainDiskShare(w.request)
+			r.store.MeasureAgain(r.now) // The operator may have made room.
+		}
 		r.answer(w, decision.Result)
 		return decision, false
 	}

@@ -32,7 +32,9 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 	s.clock.tick(frame.Time())
 	a := &s.applying
 	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
+	bill := bill{unpaid: frame.SlotBytes()}
 	err := frame.Commands(func(command wire.Command) {
+		s.Spending.charge(&bill, command)
 		saving, isAppend := command.(*wire.Append)
 		switch {
 		case s.IsHalfApplied():
@@ -48,6 +50,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		}
 	})
 	assert.That(err == nil, "a committed frame can be decoded")
+	bill.settle()
 	s.addBatches(frame, grew)
 	if !s.IsHalfApplied() {
 		s.finishFrame()

@@ -65,6 +65,8 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
+
+	Spending Spending
 }
 
 // client is what the log remembers of a client ID.
@@ -133,6 +135,7 @@ func (s *State) LimitCaches(rows int) {
 func (s *State) Replace(other *State) {
 	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
 	other.LimitCaches(s.streams.cacheRows)
+	other.Spending = s.Spending
 	*s = *other
 }
 

@@ -38,6 +38,8 @@ type Disk interface {
 	Rename(old, name string) error
 	// SyncDirectory makes creations, removals and new names durable.
 	SyncDirectory() error
+	// Free is about how many more bytes could be allocated, or 0 if that is not known.
+	Free() int64
 	// List names the files, in order.
 	List() ([]string, error)
 	// Identity is a number that stays the same for as long as the file exists, and differs for any copy of it.

@@ -24,6 +24,11 @@ type space struct {
 	wanted, widened wire.Position
 	// leadersFileBytes is how large the leader's files are, and grownTo how large the prepared ones are, if that is beyond the usual size.
 	leadersFileBytes, grownTo int
+
+	// free is what the disk had left beyond the prepared files, when it was last asked.
+	free      int64
+	measuring bool
+	measureAt time.Duration
 }
 
 // segments is a run of segments.
@@ -50,6 +55,28 @@ func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() 
 // Room is what the disk is known to have reserved.
 func (s *Store) Room() wire.Room {
 	return wire.Room{Before: s.prepared.before, Widened: s.widened, FileBytes: uint32(s.fileBytes())}
+}
+
+// Headroom is about how far the log can grow from a position before it takes the last file for which the disk has room.
+// It is not known if the disk has come to that already, or does not say.
+func (s *Store) Headroom(from wire.Position) (bytes int64, known bool) {
+	fileBytes := int64(s.fileBytes())
+	files := s.free / fileBytes
+	unprepared := int64(from.Segment()) + 1 + spareSegments - int64(s.prepared.before)
+	return (files-unprepared)*fileBytes - from.Within(), files > 0
+}
+
+// MeasureAgain refreshes Headroom, which otherwise changes only as the log grows.
+func (s *Store) MeasureAgain(now time.Duration) {
+	if s.measuring || now < s.measureAt {
+		return
+	}
+	s.measuring, s.measureAt = true, now+retryPause
+	Start(s.jobs, JobPrepare, func(devices Devices) (int64, error) {
+		return devices.Disk.Free(), nil
+	}, func(free int64, _ error) {
+		s.free, s.measuring = free, false
+	})
 }
 
 // fileBytes is the size at which segments are allocated.
@@ -106,9 +133,11 @@ func (s *Store) allocate(now time.Duration, segment wire.Segment, size int, done
 		return
 	}
 	s.preparing = true
-	Start(s.jobs, JobPrepare, func(devices Devices) (struct{}, error) {
-		return struct{}{}, prepare(devices.Disk, segment, size)
-	}, func(_ struct{}, err error) {
+	Start(s.jobs, JobPrepare, func(devices Devices) (int64, error) {
+		err := prepare(devices.Disk, segment, size)
+		return devices.Disk.Free(), err
+	}, func(free int64, err error) {
+		s.free = free
 		if s.preparing = false; s.Check(err) {
 			done()
 		} else {

@@ -39,6 +39,7 @@ type Config struct {
 	SegmentBytes    int
 	FileBytes       int // What a segment's file is allocated at.
 	CacheBytes      int
+	StateQuota      int // The size that the state of all users may reach, or 0 for any.
 	CheckpointBytes int
 	ChunkBytes      int
 	ServedFetches   int
@@ -190,7 +191,17 @@ func (u *Upkeep) evict() {
 	log.Evict(min(needed, u.aging.old), u.config.CacheBytes)
 	log.Evict(needed, CacheStretch*u.config.CacheBytes)
 	// A large state is slow to send, so only a node that needs them keeps more.
-	log.Evict(u.settled(), CacheStretch*u.config.CacheBytes+4*stateBytes)
+	log.Evict(u.settled(), CacheStretch*u.config.CacheBytes+u.keptForSnapshot(stateBytes))
+}
+
+// keptForSnapshot is how far the log may grow while a state of this size is sent, without leaving its receiver behind again.
+// Near its quota the state itself takes much of the memory, so the frames get less. That costs promise 5 nothing: while a
+// majority waits for the receiver, no frame is committed.
+func (u *Upkeep) keptForSnapshot(stateBytes int) int {
+	if u.config.StateQuota == 0 {
+		return 4 * stateBytes
+	}
+	return min(4*stateBytes, 2*max(stateBytes, u.config.StateQuota))
 }
 
 // NewReader makes a reader of the committed log as it now stands, for one job.

@@ -41,13 +41,13 @@ func (d *door) shareOf(user string) *share {
 		return known.(*share)
 	}
 	fresh := &share{
-		visits:  holding{of: &d.visits, pool: fair.Pool{Size: maxVisits, Quota: userVisits}},
+		visits:  holding{of: &d.visits, pool: fair.Places(maxVisits, userVisits)},
 		memory:  holding{of: &d.memory, pool: fair.Pool{Size: memoryBytes, Quota: userMemoryBytes}},
 		headers: semaphore.NewWeighted(userHeaderBytes),
 		isShort: func() bool { return d.Hub != nil && d.Hub.IsShort() },
 	}
 	if user == "" {
-		fresh.visits.pool.Quota = maxVisits
+		fresh.visits.pool = fair.Pool{Size: maxVisits, Quota: maxVisits}
 		fresh.memory.pool.Quota = soleMemoryBytes
 	}
 	known, _ := d.shares.LoadOrStore(user, fresh)

@@ -160,6 +160,15 @@ func (d *Disk) SyncDirectory() error {
 	return d.change(func() error { return d.syncOnce(&d.syncingDirectory, d.directory.Sync) })
 }
 
+// Free implements store.Disk.
+func (d *Disk) Free() int64 {
+	var status syscall.Statfs_t
+	if syscall.Statfs(d.path, &status) != nil {
+		return 0
+	}
+	return int64(status.Bavail) * int64(status.Bsize)
+}
+
 // syncOnce takes turns, because of two syncs that overlap only one would hear of an error that concerns both.
 func (d *Disk) syncOnce(turn *sync.Mutex, sync func() error) error {
 	turn.Lock()

@@ -3,6 +3,7 @@ package disk
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -87,6 +88,14 @@ func (d *Disk) Used() (total int64) {
 		total += f.visible.size
 	}
 	return total
+}
+
+// Free implements store.Disk. It takes no time, and meets no fault.
+func (d *Disk) Free() int64 {
+	if d.Capacity == 0 {
+		return math.MaxInt64 / 2
+	}
+	return max(d.Capacity-d.Used(), 0)
 }
 
 func (d *Disk) makeRoom(name string, f *file, size int64) error {

@@ -270,7 +270,7 @@ func AdmitUser(accepted net.Conn, user string) error {
 	g := c.gate
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	places := fair.Pool{Size: g.Connections, Quota: g.PerUser}
+	places := fair.Places(g.Connections, g.PerUser)
 	switch {
 	case c.admitted:
 		return nil

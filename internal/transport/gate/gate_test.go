@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"tideline/internal/knownbug"
 )
 
 // pipes is a listener at which somebody is always waiting.
@@ -138,7 +136,6 @@ func TestTwoUsersCannotTakeAllConnections(t *testing.T) {
 
 // The sizes are a fiftieth of the defaults, with which it takes about ten users.
 func TestTenUsersCannotTakeAllConnections(t *testing.T) {
-	bug := knownbug.Expect(t, "S6")
 	accept := start(Options{Connections: 400, PerUser: 240})
 	admits := func(user string) bool {
 		server, _ := accept()
@@ -150,7 +147,7 @@ func TestTenUsersCannotTakeAllConnections(t *testing.T) {
 		}
 	}
 	if !admits("alice") {
-		bug.Errorf("a user with no connection is refused")
+		t.Error("a user with no connection is refused")
 	}
 }
 

@@ -44,7 +44,7 @@ func (q *UserQuota) take(user string) error {
 	if user != "" && q.held[user] >= q.limit {
 		return fmt.Errorf("user %q has %d connections to this node: close some, or raise quotas.connections", user, q.limit)
 	}
-	files := fair.Pool{Size: q.Total, Quota: q.limit}
+	files := fair.Places(q.Total, q.limit)
 	if user != "" && q.Total > 0 && !files.Allows(1, q.held[user], q.all) {
 		return fmt.Errorf("user %q has its share of this node's open files: close some connections, or raise that limit", user)
 	}

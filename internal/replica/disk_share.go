@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"fmt"
+
+	"tideline/internal/state"
+	"tideline/internal/wire"
+)
+
+// Where retention does not bound the log, one user could fill the disks, and so stop everybody's appends. So the last of the
+// leader's disk is shared as the state's quota is: a user may have written eight times the room that is left. Whoever has
+// written most is refused first, and the others go on in the rest.
+
+// sharedSegments is that last part. With more room than this nobody is refused.
+const sharedSegments = 256
+
+func spenderOf(request wire.Write) state.Spender {
+	if change, isGroup := request.(*wire.GroupRequest); isGroup {
+		return state.Spender{User: change.Owner, Groups: true}
+	}
+	return state.Spender{User: userOf(request)}
+}
+
+// exceedsDiskShare reports whether a write must be refused to leave room for other users.
+func (r *Replica) exceedsDiskShare(w *write) bool {
+	// A disk that something else has filled is left to find that it is full, so that a replica with room takes over.
+	room, known := r.store.Headroom(r.node.Log().Last().End)
+	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) || r.retentionKeepsUp() {
+		return false
+	}
+	return r.state.Spending.ExceedsShare(spenderOf(w.request), int64(slotFor(w, wire.FrameHeaderBytes)), room)
+}
+
+// retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
+func (r *Replica) retentionKeepsUp() bool {
+	held := r.state.Mark.End.Segment() - r.store.Manifest().First
+	return r.config.retains() && int64(held) <= int64(r.config.retainedSegments())
+}
+
+func (r *Replica) explainDiskShare(request wire.Write) string {
+	return fmt.Sprintf("user %s has written its share of the disk of replica %d, and the rest is kept for other users; "+
+		"free some space, or set retain_mb and an archive", spenderOf(request).User, r.config.Node)
+}

@@ -1,0 +1,161 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/wire"
+)
+
+// newShared has no retention, and room for so many more segments on each disk.
+func newShared(t *testing.T, segments int64) *cramped {
+	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.RetainBytes = false, 0 })
+	c.leaveRoom(segments, 0, 1, 2)
+	return c
+}
+
+func (c *cramped) leaveRoom(segments int64, which ...int) {
+	for _, i := range which {
+		c.disks[i].Capacity = c.disks[i].Used() + segments*crampedSegment
+	}
+}
+
+func (c *cramped) appendAs(user string, bytes int) wire.Code {
+	request := lockstep.Append("", 0, user, make([]byte, bytes))
+	request.Owner = user
+	return c.try(request)
+}
+
+func (c *cramped) commitAs(user string) wire.Code {
+	change := wire.ChangeGroup{Name: user, Owner: user, Group: wire.Group{Roster: make([]byte, 2*wire.BlockBytes)}}
+	return c.try(&wire.GroupRequest{Term: c.leader().Term, ChangeGroup: change})
+}
+
+// untilRefused returns how many times a write was saved.
+func (c *cramped) untilRefused(write func() wire.Code) (saved int) {
+	c.Helper()
+	code := write()
+	for ; code == wire.OK; code = write() {
+		saved++
+	}
+	if code != wire.DiskFull {
+		c.Fatalf("after %d writes came %v", saved, code)
+	}
+	return saved
+}
+
+func (c *cramped) fillAs(user string) (saved int) {
+	return c.untilRefused(func() wire.Code { return c.appendAs(user, wire.BlockBytes) })
+}
+
+// Alice has appended nothing, and must not be refused for what mallory has.
+func TestOneUserCannotFillTheDisks(t *testing.T) {
+	c := newShared(t, 4)
+	c.fillAs("mallory")
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Errorf("another user's append gave %v", code)
+	}
+}
+
+func TestAUserLeavesAPartOfTheDisksWhateverItWrites(t *testing.T) {
+	for name, write := range map[string]func(*cramped) wire.Code{
+		"empty entries": func(c *cramped) wire.Code { return c.appendAs("mallory", 0) },
+		"large entries": func(c *cramped) wire.Code { return c.appendAs("mallory", crampedSegment/3) },
+		"groups":        func(c *cramped) wire.Code { return c.commitAs("mallory") },
+		"client IDs": func(c *cramped) wire.Code {
+			return c.try(&wire.ClientRequest{Action: wire.OpenID, Owner: "mallory"})
+		},
+	} {
+		c := newShared(t, 40)
+		start := c.leader().Commit.Segment()
+		c.untilRefused(func() wire.Code { return write(c) })
+		hers := c.leader().Commit.Segment() - start
+		c.fillAs("alice")
+		if others := c.leader().Commit.Segment() - start - hers; hers < 30 || others < 2 {
+			t.Errorf("%s: of 40 segments she got %d, and the next user %d", name, hers, others)
+		}
+	}
+}
+
+func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
+	c := newShared(t, 20)
+	c.fillAs("mallory")
+	if code := c.commitAs("mallory"); code != wire.OK {
+		t.Errorf("her group's commit gave %v", code)
+	}
+	if code := c.try(&wire.HandoverRequest{To: c.leader().Node%3 + 1}); code != wire.OK {
+		t.Fatalf("the handover gave %v", code)
+	}
+	if saved := c.fillAs("mallory"); saved > 0 {
+		t.Errorf("the next leader saved %d more", saved)
+	}
+	c.leaveRoom(20, 0, 1, 2)
+	check(t, c.Wait(time.Second))
+	c.appendAs("mallory", 0) // Its refusal has the disk measured again.
+	check(t, c.Wait(time.Second))
+	if code := c.appendAs("mallory", wire.BlockBytes); code != wire.OK {
+		t.Errorf("on larger disks her append gave %v", code)
+	}
+}
+
+func TestDisksAreSharedOnlyWhileRetentionIsBehind(t *testing.T) {
+	c := newCramped(t)
+	c.resumes()
+	c.leaveRoom(12, 0, 1, 2)
+	for c.leader().Commit.Segment() < 150 {
+		if code := c.appendAs("mallory", crampedSegment/2); code != wire.OK {
+			t.Fatalf("with the archive up, an append gave %v", code)
+		}
+		check(t, c.Wait(5*time.Second))
+	}
+	c.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+	start := c.leader().Commit.Segment()
+	c.fillAs("mallory")
+	if code, hers := c.appendAs("alice", 0), c.leader().Commit.Segment()-start; code != wire.OK || hers < 8 {
+		t.Errorf("with the archive down she got %d segments, and another user's append gave %v", hers, code)
+	}
+	if !c.resumes() || c.appendAs("mallory", wire.BlockBytes) != wire.OK {
+		t.Error("her appends did not resume once the archive was mended")
+	}
+}
+
+// Something else has filled it. To refuse her would keep that replica from ever finding that it is full.
+func TestALeaderWhoseDiskIsFilledLeavesNoUserRefused(t *testing.T) {
+	c := newShared(t, 1000)
+	for range 40 {
+		c.appendAs("alice", crampedSegment/2)
+	}
+	c.fill(int(c.leader().Node) - 1)
+	for range 20 {
+		c.appendAs("alice", crampedSegment/2)
+		check(t, c.Wait(time.Second))
+	}
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Errorf("a majority has room, and an append gave %v", code)
+	}
+}
+
+// No pulse says how much room a disk has, so the leader knows only its own.
+func TestUnequalDisksAreSharedByWhatAMajorityHas(t *testing.T) {
+	bug := knownbug.Expect(t, "S6")
+	c := newShared(t, 10)
+	c.leaveRoom(1000, int(c.leader().Node)-1)
+	c.fillAs("mallory")
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		bug.Errorf("the leader has the largest disk, and another user's append gave %v", code)
+	}
+
+	c = newShared(t, 1000)
+	c.leaveRoom(10, int(c.leader().Node)-1)
+	for range 30 {
+		c.appendAs("alice", crampedSegment/2)
+		check(t, c.Wait(time.Second))
+	}
+	if code := c.appendAs("alice", crampedSegment/2); code != wire.OK {
+		bug.Errorf("the leader has the smallest disk, and an append gave %v", code)
+	}
+}

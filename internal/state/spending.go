@@ -1,0 +1,85 @@
+package state
+
+import (
+	"strings"
+
+	"tideline/internal/wire"
+)
+
+// Spending is how much of the log each user has written, in the frames that this process has applied. It is no part of a
+// snapshot, and replicas need not agree on it. Each of them counts, so that an election does not wipe the slate.
+type Spending struct{ bytes map[Spender]*int64 }
+
+// Spender keeps a user's groups apart from its other writes, so that its consumers go on when its producers are refused.
+type Spender struct {
+	User   string // Empty without security, and for the leader's own commands.
+	Groups bool
+}
+
+// Of is what a spender has written.
+func (s *Spending) Of(spender Spender) int64 {
+	if bytes := s.bytes[spender]; bytes != nil {
+		return *bytes
+	}
+	return 0
+}
+
+// Forgive starts every count again.
+func (s *Spending) Forgive() { clear(s.bytes) }
+
+// bill is what is left to pay of a frame's room on disk.
+type bill struct {
+	unpaid int
+	payer  *int64 // The frame's first spender.
+}
+
+// settle charges for the padding and the index, since the smallest write can take a whole block.
+func (b *bill) settle() {
+	if b.payer != nil {
+		*b.payer += int64(max(b.unpaid, 0))
+	}
+}
+
+func (s *Spending) charge(frame *bill, command wire.Command) {
+	spender := spenderOf(command)
+	if spender.User == "" {
+		return
+	}
+	bytes := s.bytes[spender]
+	if bytes == nil {
+		if s.bytes == nil {
+			s.bytes = make(map[Spender]*int64)
+		}
+		spender.User = strings.Clone(spender.User) // It may point into the frame.
+		bytes = new(int64)
+		s.bytes[spender] = bytes
+	}
+	size := wire.EstimateSize(command)
+	*bytes += int64(size)
+	frame.unpaid -= size
+	if frame.payer == nil {
+		frame.payer = bytes
+	}
+}
+
+func spenderOf(command wire.Command) Spender {
+	switch command := command.(type) {
+	case *wire.Append:
+		return Spender{User: command.Owner}
+	case *wire.OpenClient:
+		return Spender{User: command.Owner}
+	case *wire.RetireClient:
+		return Spender{User: command.Owner}
+	case *wire.SetTopic:
+		return Spender{User: command.Owner}
+	case *wire.ChangeGroup:
+		return Spender{User: command.Owner, Groups: true}
+	}
+	return Spender{}
+}
+
+// ExceedsShare reports whether a spender may not write more, given the room that the disk has left for everybody.
+func (s *Spending) ExceedsShare(spender Spender, more, room int64) bool {
+	held := s.Of(spender)
+	return spender.User != "" && more > shareLeft(held, held, held+room)
+}
