@@ -93,9 +93,6 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
   as if it were the last copy, which promise 1 obliges them to serve. That is [L13](L13-unwitnessed-rollback.md) (`TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach`).
 - If two logs differ under one mark, and nobody knows either frame to be committed, there may be no leader until the operator chooses (`TestAppendsResumeBesideAFrameUnderAReusedMark`).
   That breaks promise 5. Before, either log could win, and an acknowledged frame could be lost.
-- A seed has digests only for the frames that no index block covers yet, so `found` can miss an older difference (`TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog`).
-  Only committed frames are packed, so both sides must have committed their own. The block that would show it lies beyond the survivor's log. A fix needs a new version of the seed,
-  with a digest for every frame, and none has been tried. By reading, a survivor whose checkpoint is damaged is not compared either.
 
 ## A forced restart archived frames in doubt
 
@@ -115,6 +112,38 @@ Segments that the hole hides are `DAMAGE` too, unless they are so few that uploa
 | It was enough that the log had a hash of the segment. So the wrong frames were uploaded, and the report called a segment mended that could not match that hash. | The hash is compared first. | `TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed` |
 | A reverted leader that had met nobody has its frames in its uncommitted tail. Beneath a state from the archive they were uploaded, and beneath another survivor's checkpoint they were kept, without a word. | Such a tail is in doubt too (`isInDoubt`). | The same, and `TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint` |
 
-**Still open.** The index has no digest of a frame without entries, so one that is in doubt is archived unchecked if the segment's hash is not at hand
-(`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). In that test the report then calls the next segment damaged, which is sound.
-To refuse such frames was ruled out: an honest survivor's tail often has them, and the hole would then hide true entries. A digest of every frame in the index would cure it, and has not been tried.
+## Frames without entries
+
+**How it showed.** The index has no digest of a frame without entries, so one that was in doubt was archived unchecked if the segment's hash was not at hand
+(`TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries`). If the committed frames had no entries either, the report said nothing at all.
+
+**Fix** (`segmentToArchive`). A segment goes up only if each frame in doubt is shown to be right: by the hash in the log, by the block list of an upload that was cut short, by the index,
+or by another survivor that knows it to be committed. A hash in the log is now compared whether or not anything is in doubt. Otherwise the segment is withheld, which is `DAMAGE` if it costs entries, and
+the operator can vouch for it with `--trust-unchecked`. Frames without entries are also listed as `DOUBTED`, and one that lies where the index has an entry is wrong.
+
+**Tests.** That one, and `TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord`. Both failed before.
+
+**Cost.** An honest survivor can need that flag. The simulator gives it, since it reverts no memory.
+
+Two suspicions of the last review were tested.
+
+| suspicion | finding | test |
+| --- | --- | --- |
+| The report is silent about segments behind a hole, if uploads in flight could have left them. | True. They are now listed as `UNUSED`. That is not `DAMAGE`, since any crash can leave them. | `TestSegmentsBehindAHoleAreReportedHoweverFew` |
+| The new cluster drops a true segment that was withheld. | Not so. The survivor keeps it while it is in doubt, and then mends the archive with it. | `TestASegmentThatWasNotPutBackIsNotDropped` |
+
+## A seed was planted over the other side of a fork
+
+**How it showed.** `found` wrote one side's seed over a survivor of the other, without a word (`TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog`).
+
+**Cause.** It compared only the frames that no index block covered yet, and none if the survivor's checkpoint was damaged. If the sides had different terms, it only asked whose was the higher.
+
+**Fix** (`rescue/samelog.go`). A seed has the offset and CRC of every frame that is not archived. `found` reads all of a survivor's frames, damaged checkpoint or not, and compares each with those,
+or with the archive's hash or object. Another frame that the survivor knows to be committed is refused, and so is a committed mark that the seed's log lacks. Another frame that is in doubt, or
+one that cannot be compared, is refused without `--trust-unchecked`. `force-restart` compares its survivors in the same way, so it joins no two sides.
+
+**Tests.** That one, and these in `replica/forked_seed_test.go`, all of which failed before: `TestASeedIsComparedWithASurvivorWhoseCheckpointIsDamaged`, `TestASeedIsNotPlantedOverAForkOfAnEarlierTerm`,
+`TestASurvivorIsComparedWithTheArchive`, `TestASeedIsNotPlantedOverAnotherFrameInDoubtWithoutTheOperatorsWord` and `TestASeedIsNotMadeFromBothSidesOfAFork`.
+
+**Cost.** Seed version 5, with eight bytes a frame, which is at most 0.2% of the log that is not archived. Version 4 is still read (`TestASeedOfVersion4IsStillPlanted`). `found` takes as long as reading the survivor's disk.
+It needs the flag for a survivor under a seed of version 4, or while the archive is damaged or out of reach.

@@ -12,6 +12,7 @@ import (
 
 func newFoundCommand() *cobra.Command {
 	var seed string
+	var trustUnchecked bool
 	command := withConfig(&cobra.Command{
 		Use:   "found --config FILE [--seed FILE]",
 		Short: "Prepare an empty directory as a first member of a new cluster",
@@ -25,7 +26,7 @@ func newFoundCommand() *cobra.Command {
 	}, func(command *cobra.Command, settings config.Config) (err error) {
 		switch {
 		case seed != "":
-			err = host.Plant(settings, seed)
+			err = host.Plant(settings, seed, trustUnchecked)
 		case config.IsSeeded(settings.Cluster):
 			err = usageErrorf("cluster %v starts from a seed: give it with --seed", settings.Cluster)
 		default:
@@ -39,6 +40,7 @@ func newFoundCommand() *cobra.Command {
 		return describeAnchor(command.OutOrStdout(), settings)
 	})
 	command.Flags().StringVar(&seed, "seed", "", "start from this file, which restore or force-restart made")
+	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "found a survivor though some of its frames cannot be shown to be the seed's")
 	return command
 }
 

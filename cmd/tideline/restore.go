@@ -45,6 +45,7 @@ func newForceRestartCommand() *cobra.Command {
 	const risk = "may-lose-acknowledged-appends"
 	var others []string
 	var aside string
+	var trustUnchecked bool
 	command := withSeed(&cobra.Command{
 		Use:   "force-restart --config FILE --seed FILE --" + risk,
 		Short: "Begin a new cluster from the best survivor of one that has lost a majority of its disks",
@@ -54,6 +55,7 @@ func newForceRestartCommand() *cobra.Command {
 			"lie beyond damage that remains, no seed is written until --set-aside names a file to save them in." + seedHelp,
 		Example: "  tideline force-restart --config /etc/tideline.toml --seed new.seed --" + risk,
 	}, func(settings config.Config, options host.Rescue) (*rescue.Salvage, error) {
+		options.TrustUnchecked = trustUnchecked
 		if aside == "" {
 			return host.SalvageSurvivors(settings, options, others, nil)
 		}
@@ -62,6 +64,7 @@ func newForceRestartCommand() *cobra.Command {
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
+	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive even with frames in doubt that nothing can check")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
 			return usageErrorf("this may lose appends that clients were told were saved. If the missing disks can come "+
@@ -167,12 +170,23 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	if salvage.PutBack > 0 {
 		fmt.Fprintf(out, "MENDED   %d segments that the archive lacked, by uploading them again.\n", salvage.PutBack)
 	}
+	if len(salvage.PutBackUnchecked) > 0 {
+		fmt.Fprintf(out, "         Segments %v went with frames in doubt, on your word alone.\n", salvage.PutBackUnchecked)
+	}
+	if len(salvage.OutOfReach) > 0 {
+		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since an earlier one is missing. They were committed, and go beyond what is kept.\n",
+			salvage.OutOfReach)
+	}
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)
 	}
 	for _, entries := range salvage.InDoubt {
 		fmt.Fprintf(out, "DOUBTED  are the entries from index %d before index %d. If their replica was reverted with its memory,\n"+
 			"         others were acknowledged in their place. Add another survivor with --with if there is one.\n", entries.From, entries.To)
+	}
+	if salvage.EmptyInDoubt > 0 {
+		fmt.Fprintf(out, "DOUBTED  are %d frames without entries. If their replica was reverted with its memory, others were\n"+
+			"         committed in their place. Add another survivor with --with if there is one.\n", salvage.EmptyInDoubt)
 	}
 	if salvage.Stranded > 0 {
 		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)

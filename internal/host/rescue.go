@@ -51,8 +51,9 @@ func checkArchiveUnused(settings config.Config) error {
 
 // Rescue is the options of a restore or a forced restart.
 type Rescue struct {
-	ReadArchive   bool // Check every archived segment.
-	DespiteDamage bool
+	ReadArchive    bool // Check every archived segment.
+	DespiteDamage  bool
+	TrustUnchecked bool // See rescue.Wreck.
 }
 
 // SalvageArchive is rescue.FromArchive for the configured cluster.
@@ -92,7 +93,10 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	if err != nil {
 		return nil, err
 	}
-	wreck := rescue.Wreck{Cluster: settings.Cluster, Archive: shared, SetAside: setAside, RefillArchive: options.DespiteDamage}
+	wreck := rescue.Wreck{
+		Cluster: settings.Cluster, Archive: shared, SetAside: setAside,
+		RefillArchive: options.DespiteDamage, TrustUnchecked: options.TrustUnchecked,
+	}
 	for _, path := range append([]string{settings.DataDir}, others...) {
 		directory, err := openExisting(path)
 		if err != nil {
@@ -112,7 +116,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.
-func Plant(settings config.Config, path string) error {
+func Plant(settings config.Config, path string, trustUnchecked bool) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -130,6 +134,10 @@ func Plant(settings config.Config, path string) error {
 		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
 			"lost its disk. Founding it again could start a second log. If the new cluster has never served, delete %s", settings.ID, used)
 	}
+	if seed.Archive, err = archive.Open(settings.Archive, disk.Objects{}); err != nil {
+		return err
+	}
+	seed.RefuseUnchecked = !trustUnchecked
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
 	if err != nil {
 		return err

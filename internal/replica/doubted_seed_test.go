@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/rescue"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -89,13 +88,12 @@ func TestASeedIsNotPlantedOverACommittedFrameThatLiesBeforeDamage(t *testing.T) 
 
 // Only committed frames are packed, so each side must have committed its own: the log has forked.
 func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
-	bug := knownbug.Expect(t, "L22")
 	c, fork := newTail(t, "right"), newTail(t, "wrong")
 	holder := c.holderThatKnows()
 	fork.moveOn()
 	fork.packIndex()
 	if err := c.plant(fork.salvage(fork.Members[1].Status().Node), holder); err == nil {
-		bug.Errorf("a seed without the committed frame was planted over it")
+		t.Errorf("a seed without the committed frame was planted over it")
 	}
 }
 
@@ -129,7 +127,6 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 
 // The same, but the reverted leader's frames only create topics, so the index has no digest of them.
 func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
-	bug := knownbug.Expect(t, "L22")
 	c := newTail(t, "right")
 	c.holderThatKnows()
 	c.paused.Results()
@@ -152,7 +149,7 @@ func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
 	check(t, err)
 	name := store.ArchiveName(history, 0)
 	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
-		bug.Errorf("%s holds frames that were never committed; %v are in doubt, and the damage is %q", name, salvage.InDoubt, salvage.Damage)
+		t.Errorf("%s holds frames that were never committed; %v are in doubt, and the damage is %q", name, salvage.InDoubt, salvage.Damage)
 	}
 }
 

@@ -127,6 +127,7 @@ func (s *Salvage) findGaps(survivors []survivor) (err error) {
 				return false
 			}
 			finder.add(found.frame)
+			s.prints.add(found.frame)
 			s.need(found)
 			s.compare(found, survivors)
 			return true
@@ -185,7 +186,7 @@ func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
 
 // putBack uploads the committed segments that the archive should have, and that only the survivors do. If the log records one
 // as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
-func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
+func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked bool) error {
 	log := salvage.State
 	committed := max(salvage.commit, salvage.replayed) // Another survivor's checkpoint may lie beyond what this one knew.
 	end := max(log.Archived, min(s.end(), committed.Segment()))
@@ -194,11 +195,18 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor) error {
 		if s.has(name) {
 			continue
 		}
-		frames, err := salvage.segmentToArchive(s.archive, survivors, segment)
+		frames, isShown, err := s.segmentToArchive(salvage, survivors, segment)
 		if err != nil {
 			return err
 		}
-		if frames == nil {
+		switch {
+		case frames == nil:
+			continue
+		case isShown:
+		case trustUnchecked:
+			salvage.PutBackUnchecked = append(salvage.PutBackUnchecked, segment)
+		default:
+			salvage.withheld = append(salvage.withheld, segment)
 			continue
 		}
 		upload := store.Upload{Segment: segment, History: log.History, Mending: true, Cached: frames, ChunkBytes: chunkBytes}
@@ -239,6 +247,17 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 			salvage.damaged("segments %d to %d are not in the archive; their entries cannot be read until the objects "+
 				"are put back", from, segment)
 			neighbours = append(neighbours, from-1, segment+1)
+		}
+	}
+	for segment, end := log.Mark.End.Segment(), s.end(); segment < end; segment++ {
+		if s.hasSegment(segment) {
+			salvage.OutOfReach = append(salvage.OutOfReach, segment)
+		}
+	}
+	for _, segment := range salvage.withheld {
+		if segment < log.Archived || len(salvage.OutOfReach) > 0 {
+			salvage.damaged("the archive lacks segment %d. The survivors have it, but with frames in doubt that nothing can check. "+
+				"Add another survivor with --with, or, if none was ever reverted with its memory, add --trust-unchecked", segment)
 		}
 	}
 	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.

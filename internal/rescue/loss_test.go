@@ -19,6 +19,7 @@ import (
 
 // startDespiteDamage founds and starts the next cluster.
 func (s *site) startDespiteDamage(salvage *Salvage) {
+	s.trustsUnchecked = true // What the archive has lost cannot be compared.
 	seed := s.seed(salvage)
 	for i := range s.disks {
 		must(s.T, s.plant(seed, i))

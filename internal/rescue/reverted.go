@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/index"
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -23,8 +24,8 @@ func (s survivor) leadsElsewhere(log *state.State) bool {
 	return found && log.Digest != 0 && s.Frames[at].Digest() != log.Digest
 }
 
-// firstOtherFrame finds where the survivor, whose checkpoint is given, has another frame of the same term than a seed. A seed
-// has the digests only of its latest frames with entries, so not every difference is found.
+// firstOtherFrame finds where the survivor, whose checkpoint is given, has another frame of the same term than a seed. It goes
+// by the latest frames with entries, whose digests a seed of any version has. checkSameLog compares the rest.
 func (s survivor) firstOtherFrame(checkpoint, seed *state.State) (start wire.Position, found bool) {
 	digests := map[wire.Position]uint32{}
 	for _, p := range checkpoint.Whole.LoosePointers() {
@@ -68,7 +69,9 @@ func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
 	if isRight, isKnown := s.checkDoubt(found, survivors); isKnown {
 		return isRight
 	}
-	if last := len(s.InDoubt) - 1; last >= 0 && s.InDoubt[last].To == frame.FirstIndex() {
+	if frame.Entries() == 0 {
+		s.EmptyInDoubt++
+	} else if last := len(s.InDoubt) - 1; last >= 0 && s.InDoubt[last].To == frame.FirstIndex() {
 		s.InDoubt[last].To = frame.EndIndex()
 	} else {
 		s.InDoubt = append(s.InDoubt, Entries{frame.FirstIndex(), frame.EndIndex()})
@@ -84,51 +87,75 @@ func (s *Salvage) isInDoubt(found copyOf) bool {
 }
 
 // checkDoubt reports whether a survivor's frame is the log's. That is not known of one in doubt whose index block cannot be read.
+// Of a frame without entries, the index can show only that it is wrong.
 func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKnown bool) {
 	frame := found.frame
-	if frame.Entries() == 0 || !s.isInDoubt(found) {
+	if !s.isInDoubt(found) || isConfirmed(frame, survivors) {
 		return true, true
 	}
+	var next index.Pointer // To the frame with the first entry from this one's on.
 	err := s.State.Whole.Walk(index.Walk{
 		Source: survivorDisks(survivors),
 		Wanted: func(end index.Place) bool { return end.Index > frame.FirstIndex() },
 		Visit: func(p index.Pointer) bool {
-			isRight = p.At == frame.Address() && p.Digest == frame.Digest()
+			next = p
 			return false
 		},
 	})
-	return isRight && err == nil, err == nil
+	switch {
+	case err != nil:
+		return false, false
+	case frame.Entries() == 0:
+		return false, next.At != 0 && next.At < frame.End()
+	}
+	return next.At == frame.Address() && next.Digest == frame.Digest(), true
 }
 
-// segmentToArchive returns no frames unless the survivors have all of a segment, and those in doubt pass a check. In the archive
-// nothing would show that they had been in doubt, and a wrong object would keep the true one from being put back.
-func (s *Salvage) segmentToArchive(archive store.Archive, survivors []survivor, segment wire.Segment) ([]wire.Frame, error) {
-	log := s.State
-	hasHash, hasDoubt, needsHash := log.Hashes.Covers(segment), false, false
-	frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
-		if !log.History.Holds(found.frame) {
-			return false
+// isConfirmed reports whether some survivor has that very frame, and knows it to be committed.
+func isConfirmed(frame wire.Frame, survivors []survivor) bool {
+	return slices.ContainsFunc(survivors, func(s survivor) (has bool) {
+		if !s.doubts(frame.Start()) {
+			_, _ = s.Scan(s.disk, placeOf(frame), 1, func(own wire.Frame, _ bool) bool { // A disk that cannot be read has none.
+				has = own.Tip() == frame.Tip()
+				return false
+			})
 		}
-		isRight, isKnown := s.checkDoubt(found, survivors)
-		if !isRight && (isKnown || !hasHash) {
-			return false
-		}
-		hasDoubt = hasDoubt || s.isInDoubt(found)
-		needsHash = needsHash || !isKnown
-		return true
+		return has
 	})
-	if frames == nil || !hasDoubt || !hasHash {
-		return frames, err
+}
+
+// segmentToArchive returns no frames if the survivors lack a part of a segment, or have one that is known to be wrong. isShown says
+// that it is known to be right. In the archive nothing would show that a frame had been in doubt, and a wrong object would keep
+// the true one from being put back.
+func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment wire.Segment) (_ []wire.Frame, isShown bool, _ error) {
+	log := salvage.State
+	isShown = true
+	frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
+		if !log.History.Holds(found.frame) || len(survivors) > 1 && isOverruled(found.frame, survivors) {
+			return false
+		}
+		isRight, isKnown := salvage.checkDoubt(found, survivors)
+		isShown = isShown && isKnown
+		return isRight || !isKnown
+	})
+	if frames == nil {
+		return nil, false, err
 	}
-	reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
-	hash, err := reader.SegmentHash(archive, segment)
-	if err != nil && !errors.Is(err, store.ErrDamaged) {
-		return nil, err
+	hash := store.HashOfSegment(frames)
+	if log.Hashes.Covers(segment) {
+		reader := store.ArchiveReader{History: log.History, Hashes: log.Hashes}
+		switch recorded, err := reader.SegmentHash(s.archive, segment); {
+		case err == nil && recorded == hash:
+			return frames, true, nil
+		case !errors.Is(err, store.ErrDamaged):
+			return nil, false, err
+		}
 	}
-	if err != nil && !needsHash || err == nil && hash == store.HashOfSegment(frames) {
-		return frames, nil
+	// An upload that was cut short has left its block list, which goes first.
+	if list := store.HashesName(log.History, hashtree.Above(segment, 0)); !isShown && s.has(list) {
+		isShown, err = s.hashesTo(list, hash)
 	}
-	return nil, nil
+	return frames, isShown, err
 }
 
 // survivorDisks is an index.Source.

@@ -25,19 +25,27 @@ type Salvage struct {
 	// InDoubt is the entries that are kept from frames which their survivor did not know to be the committed ones, and
 	// which the index could not check. After a revert with memory, others may have been acknowledged in their place.
 	InDoubt []Entries
+	// EmptyInDoubt is how many such frames have no entries. The index has no digest of those.
+	EmptyInDoubt int
 	// Stranded is how many whole entries lie beyond damage that nothing could mend. A log has no holes, so they cannot
 	// be kept in it.
 	Stranded int
 	// PutBack is how many segments were absent from the archive, and have been uploaded again from a survivor.
 	PutBack int
+	// PutBackUnchecked is those of them that could not be shown to be the committed ones.
+	PutBackUnchecked []wire.Segment
+	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since an earlier one is absent.
+	OutOfReach []wire.Segment
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
 	Unsigned []string
 
 	roots    roots
-	commit   wire.Position // How far its own frames and disk say that it is committed.
-	replayed wire.Position // Where the state that it started from ends, and the survivors' frames were followed from.
+	withheld []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
+	commit   wire.Position  // How far its own frames and disk say that it is committed.
+	replayed wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.
 	setAside []wire.NodeID
 	holders  []holder
+	prints   fingerprints // Of the frames that are not in the archive.
 	unsealed []wire.Frame // Whole and needed, but with a damaged seal.
 	// contradicted is the survivors that have a frame in doubt where another has a different one of the same term.
 	contradicted []wire.NodeID

@@ -9,7 +9,7 @@
 //
 // Salvaging changes no disk, and only adds absent segments to the archive. It is done once,
 // and all founders get the same [Seed], so they cannot start from different
-// logs. A seed holds only the state. The segments stay where they are, and the new replicas fill them in from the
+// logs. A seed holds the state, and not the log. The segments stay where they are, and the new replicas fill them in from the
 // archive and from one another while they serve, as any replica with a gap does.
 //
 // The new cluster always has a new ID. Its indexes from the seed's end on may once have held other entries, and the
@@ -30,7 +30,10 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 4
+const SeedVersion = 5
+
+// printlessVersion is still read. It has no fingerprints.
+const printlessVersion = 4
 
 const checksumBytes = 4
 
@@ -54,6 +57,15 @@ type Seed struct {
 	unsealed [][]byte
 	// contradicted is the survivors whose frames in doubt the new cluster must not believe on a majority's word.
 	contradicted []wire.NodeID
+	// prints identifies the frames that are kept and are not in the archive.
+	prints fingerprints
+
+	// The rest is not encoded. It is set by whoever plants the seed.
+
+	// Archive, if not nil, is what a survivor's archived frames are compared with.
+	Archive store.Archive
+	// RefuseUnchecked has Plant return ErrUnchecked, where otherwise it refuses only what it knows to be a loss.
+	RefuseUnchecked bool
 }
 
 // Fields lists the seed's fields for a codec.
@@ -66,8 +78,12 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
 	wire.List(c, &s.holders)
 	wire.Each(c, &s.unsealed, (*wire.Codec).Bytes)
-	if len(s.contradicted) > 0 || c.Decoding() && len(c.Rest()) > 0 {
+	hasPrints := s.version != printlessVersion
+	if hasPrints || len(s.contradicted) > 0 || c.Decoding() && len(c.Rest()) > 0 {
 		wire.Each(c, &s.contradicted, wire.Uint[wire.NodeID])
+	}
+	if hasPrints {
+		wire.List(c, (*[]stretch)(&s.prints))
 	}
 }
 
@@ -77,6 +93,7 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
 		commit: s.commit, setAside: s.setAside, holders: s.holders, contradicted: s.contradicted,
+		prints: s.prints,
 	}
 	for _, frame := range s.unsealed {
 		seed.unsealed = append(seed.unsealed, frame)
@@ -98,7 +115,7 @@ func DecodeSeed(data []byte) (*Seed, error) {
 	}
 	seed := new(Seed)
 	err := wire.Unmarshal(data[checksumBytes:], seed)
-	if seed.version != SeedVersion {
+	if seed.version != SeedVersion && seed.version != printlessVersion {
 		return nil, &wire.VersionError{Format: "seed", Found: seed.version, Known: SeedVersion}
 	}
 	return seed, err
@@ -145,6 +162,9 @@ func (s *Seed) prepareSurvivor(survey *store.Survey, disk store.Disk, node wire.
 		return err
 	}
 	if err := cmp.Or(s.checkSameFounding(from, first), s.checkNothingStranded(from, first), s.checkNoBetter(from, first)); err != nil {
+		return err
+	}
+	if err := s.checkSameLog(from, first); err != nil {
 		return err
 	}
 	if err := s.seal(from); err != nil {

@@ -29,6 +29,8 @@ type site struct {
 	values  [][]byte      // What the log should hold.
 	adjust  func(*replica.Config)
 	signer  func(wire.ClusterID, wire.NodeID) store.Signer // Nil without security.
+
+	trustsUnchecked bool // As with `found --trust-unchecked`.
 }
 
 func must(t *testing.T, err error) {
@@ -109,6 +111,9 @@ func (s *site) die(lost ...int) {
 }
 
 func (s *site) plant(seed *Seed, i int) error {
+	if seed.RefuseUnchecked = !s.trustsUnchecked; s.archive != nil {
+		seed.Archive = s.archive
+	}
 	return seed.Plant(s.disks[i], store.Owner{Cluster: seed.Cluster, Node: members[i].ID}, members)
 }
 

@@ -22,6 +22,8 @@ type Wreck struct {
 	SetAside func(wire.Frame)
 	// RefillArchive allows segments to be put back in an archive that has none of the log. Most likely it is the wrong one.
 	RefillArchive bool
+	// TrustUnchecked allows a segment to be put back though it has frames in doubt that nothing can check.
+	TrustUnchecked bool
 }
 
 type survivor struct {
@@ -47,16 +49,16 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	}
 	best, shelf, err := wreck.longestLog(survivors)
 	if err == nil && shelf != nil {
-		err = shelf.putBack(best, survivors)
+		err = shelf.putBack(best, survivors, wreck.TrustUnchecked)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if count := best.PutBack; count > 0 { // The archive's log may now reach further.
+	if first := best; first.PutBack > 0 { // The archive's log may now reach further.
 		if best, shelf, err = wreck.longestLog(survivors); err != nil {
 			return nil, err
 		}
-		best.PutBack = count
+		best.PutBack, best.PutBackUnchecked, best.withheld = first.PutBack, first.PutBackUnchecked, first.withheld
 	}
 	if shelf != nil {
 		err = shelf.findHoles(best)
@@ -65,7 +67,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}
 	return best, errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors),
-		best.findStranded(survivors, wreck.SetAside))
+		best.checkOneSide(survivors), best.findStranded(survivors, wreck.SetAside))
 }
 
 // longestLog also returns the archive's shelf, unless the archive could not be used.

@@ -1,0 +1,246 @@
+package rescue
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A log can fork within one term, and then no mark tells its sides apart. So before a directory is founded from a seed, each of
+// its frames is compared with the seed's log: by the seed's own digests, or by the archive where the log is archived.
+
+// ErrForked refuses to mix two logs that have committed different frames at one position.
+var ErrForked = errors.New("the log has forked")
+
+// ErrUnchecked refuses a directory with frames that could not be shown to be the seed's, and are not known to be a loss either.
+var ErrUnchecked = errors.New("the data directory may hold acknowledged entries that the seed lacks")
+
+// printBytes is the size of one frame's fingerprint: its offset in the segment, and then its digest.
+const printBytes = 8
+
+// stretch identifies consecutive frames of one segment.
+type stretch struct {
+	store.Range
+	prints []byte
+}
+
+func (s *stretch) Fields(c *wire.Codec) {
+	s.Range.Fields(c)
+	c.Bytes(&s.prints)
+}
+
+func (s *stretch) has(frame wire.Frame) bool {
+	count, offset := len(s.prints)/printBytes, uint32(frame.Start().Within())
+	at := sort.Search(count, func(i int) bool { return binary.LittleEndian.Uint32(s.prints[i*printBytes:]) >= offset })
+	// The digest covers the frame's position.
+	return at < count && binary.LittleEndian.Uint32(s.prints[at*printBytes+4:]) == frame.Digest()
+}
+
+// fingerprints identifies frames of a log, in order. It may have gaps.
+type fingerprints []stretch
+
+func (f *fingerprints) add(frame wire.Frame) {
+	start := frame.Start()
+	if count := len(*f); count == 0 || (*f)[count-1].To != start || start.Within() == 0 {
+		*f = append(*f, stretch{Range: store.Range{From: start}})
+	}
+	last := &(*f)[len(*f)-1]
+	last.To = frame.End()
+	last.prints = binary.LittleEndian.AppendUint32(last.prints, uint32(start.Within()))
+	last.prints = binary.LittleEndian.AppendUint32(last.prints, frame.Digest())
+}
+
+// check reports whether a frame is the log's, which is not known in a gap.
+func (f fingerprints) check(frame wire.Frame) (isSame, isKnown bool) {
+	at := sort.Search(len(f), func(i int) bool { return f[i].To > frame.Start() })
+	if at == len(f) || f[at].From > frame.Start() {
+		return false, false
+	}
+	return f[at].has(frame), true
+}
+
+// differences is what a comparison found among the frames of a survivor that pass for the log's by their terms.
+type differences struct {
+	committed store.Ranges // Other frames, which the survivor knows to be committed.
+	doubted   store.Ranges // Other frames, of which it does not know that.
+	unchecked store.Ranges
+	trouble   error // Why the archive was of no help, if that is known.
+}
+
+// compareWith reads all of the survivor's frames from a segment up to the end of a log. The archive may be nil.
+func (s survivor) compareWith(log *state.State, from wire.Segment, unarchived fingerprints, archive store.Archive) (found differences, err error) {
+	segments, err := store.ListSegments(s.disk)
+	if err != nil {
+		return found, err
+	}
+	reader, doubted := store.ArchiveReader{History: log.History, Hashes: log.Hashes}, s.Doubted()
+	slices.Sort(segments)
+	for _, segment := range segments {
+		if segment < from {
+			continue
+		}
+		frames, err := s.framesLike(log, segment)
+		if err != nil {
+			return found, err
+		}
+		theirs := unarchived
+		if segment < log.Archived && len(frames) > 0 && archive != nil {
+			if theirs, err = archivedPrints(&reader, archive, log, frames); err != nil && !errors.Is(err, store.ErrDamaged) {
+				archive = nil // Each further try could take as long as a timeout.
+			}
+			found.trouble = cmp.Or(found.trouble, err)
+		}
+		for _, frame := range frames {
+			place := placeOf(frame)
+			switch isSame, isKnown := theirs.check(frame); {
+			case isSame:
+			case !isKnown:
+				found.unchecked = found.unchecked.With(place)
+			case doubted.Overlaps(place):
+				found.doubted = found.doubted.With(place)
+			default:
+				found.committed = found.committed.With(place)
+			}
+		}
+	}
+	return found, nil
+}
+
+// framesLike reads the survivor's frames in a segment that have the log's terms, whatever damage lies between them.
+func (s survivor) framesLike(log *state.State, segment wire.Segment) (frames []wire.Frame, err error) {
+	rest := store.WholeSegment(segment)
+	rest.To = min(rest.To, log.Mark.End)
+	for rest.From < rest.To && err == nil {
+		before := rest.From
+		rest.From, err = s.Scan(s.disk, rest, chunkBytes, func(frame wire.Frame, _ bool) bool {
+			isLike := log.History.Holds(frame)
+			if isLike && !log.GivenUp.Overlaps(frame.Start(), frame.End()) {
+				frames = append(frames, frame)
+			}
+			return isLike
+		})
+		if err == nil && rest.From == before {
+			rest.From, err = s.NextFrame(s.disk, log.History, rest)
+		}
+	}
+	return frames, err
+}
+
+// archivedPrints identifies what the archive has in the place of some frames of one segment. With an error it has only a part.
+func archivedPrints(reader *store.ArchiveReader, archive store.Archive, log *state.State, own []wire.Frame) (prints fingerprints, err error) {
+	segment := own[0].Start().Segment()
+	if log.Hashes.Covers(segment) {
+		// That spares reading the object, and holds even if it is lost.
+		if hash, err := reader.SegmentHash(archive, segment); err == nil && hash == store.HashOfSegment(own) {
+			for _, frame := range own {
+				prints.add(frame)
+			}
+			return prints, nil
+		}
+	}
+	rest, last := store.WholeSegment(segment), own[len(own)-1].Start()
+	for failures := 0; log.GivenUp.Skip(rest.From) <= last; {
+		rest.From = log.GivenUp.Skip(rest.From)
+		frames, err := reader.Medium(archive).Frames(log.History, rest, chunkBytes)
+		for _, frame := range frames {
+			prints.add(frame)
+			rest.From, failures = frame.End(), 0
+		}
+		if err == nil {
+			continue
+		}
+		if !errors.Is(err, store.ErrDamaged) {
+			return prints, err
+		}
+		if failures++; failures == tries {
+			return prints, err
+		}
+	}
+	return prints, nil
+}
+
+// committedMark is the last mark that the survivor knows to be committed. Damage, even to its checkpoint, does not undo that knowledge.
+func (s survivor) committedMark() (mark wire.Mark, err error) {
+	if mark = s.CheckpointMark(); s.own.Commit.End >= mark.End {
+		return s.own.Commit, nil
+	}
+	for before := (wire.Mark{}); mark != before && err == nil; {
+		before = mark
+		_, err = s.Scan(s.disk, store.Range{From: mark.End, To: s.Manifest.Commit}, chunkBytes, func(frame wire.Frame, _ bool) bool {
+			follows := frame.After() == mark && frame.End() <= s.Manifest.Commit
+			if follows {
+				mark = frame.Mark()
+			}
+			return follows
+		})
+	}
+	return mark, err
+}
+
+// checkSameLog protects a survivor of the other side of a fork.
+func (s *Seed) checkSameLog(from survivor, first *state.State) error {
+	const advice = "To keep its side, make the seed here instead, with `tideline force-restart`. To give that up, move this directory away"
+	committed, err := from.committedMark()
+	if err != nil {
+		return err
+	}
+	mayExtend := committed.End > first.Mark.End && committed.Term >= first.Mark.Term // Other checks decide on such a survivor.
+	if !mayExtend && outline(first, s.commit).Lacks(committed) {
+		return fmt.Errorf("%w: the data directory has committed a log to %v, which the seed's does not pass through. %s",
+			ErrForked, committed, advice)
+	}
+	found, err := from.compareWith(first, first.Deleted, s.prints, s.Archive)
+	switch {
+	case err != nil:
+		return err
+	case len(found.committed) > 0:
+		return fmt.Errorf("%w: the data directory has another frame at %v than the seed, and knows it to be committed. %s",
+			ErrForked, found.committed[0].From, advice)
+	case !s.RefuseUnchecked:
+		return nil
+	case len(found.doubted) > 0:
+		return fmt.Errorf("%w: it has another frame of the same term at %v, and does not know whether that was committed. If this "+
+			"is the replica that was reverted, add --trust-unchecked. See 'Two frames under one mark' in the runbook",
+			ErrUnchecked, found.doubted[0].From)
+	case len(found.unchecked) > 0:
+		place := found.unchecked[0]
+		return fmt.Errorf("%w: its frames from %v to %v could not be compared (%w). If no machine was ever rolled back or "+
+			"reverted, they are the seed's own: add --trust-unchecked", ErrUnchecked, place.From, place.To, s.whyUnchecked(found, first))
+	}
+	return nil
+}
+
+func (s *Seed) whyUnchecked(found differences, first *state.State) error {
+	switch {
+	case found.unchecked[0].From < unarchived(first):
+		return cmp.Or(found.trouble, errors.New("they are archived, and the config has no [archive]"))
+	case s.version < SeedVersion:
+		return errors.New("an earlier release made the seed")
+	}
+	return errors.New("the seed was made without them")
+}
+
+// checkOneSide keeps a salvage from being pieced together from both sides of a fork.
+func (s *Salvage) checkOneSide(survivors []survivor) error {
+	if len(survivors) == 1 {
+		return nil // The fingerprints are of its own frames.
+	}
+	for _, from := range survivors {
+		found, err := from.compareWith(s.State, unarchived(s.State).Segment(), s.prints, nil)
+		if err != nil {
+			return err
+		}
+		if len(found.committed) > 0 {
+			return fmt.Errorf("%w: replica %d has committed another frame at %v than some other survivor has. Make the seed from "+
+				"one side alone", ErrForked, from.Manifest.Node, found.committed[0].From)
+		}
+	}
+	return nil
+}
