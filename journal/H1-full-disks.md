@@ -83,16 +83,27 @@ If a majority cannot grow its files, the cure has only the rest of the current o
 **Review.** An independent review found no harm, by reading: a real disk gives back a failed allocation, and asks for no room that a file has. Only `found` reserves,
 so a replica that joins or is rebuilt on an empty directory has no reserve until it has written both checkpoint files.
 
+## A full follower in a quiet log
+
+**How it showed.** A follower with a full disk dropped nothing until the log had grown by some 256 MB more.
+
+**Cause.** It takes no frames, so only a snapshot could tell it what is archived. It got one once it had fallen out of the leader's cache, and that is stretched for its sake.
+
+A first fix was undone: the follower installed a snapshot after 30 s without room. It then took its backlog from the cache and the snapshot at once. The frames found no room,
+the snapshot's manifest waited behind them, and `Store.dropAhead` cannot drop beyond the saved checkpoint. So it stayed full for good.
+
+**Fix** (`upkeep/news.go`). After 20 s of a full disk it asks the leader for a snapshot, and only reads there what may be dropped. The usual check of the archive follows.
+Until it has caught up it then takes only frames whose files it has allocated, so nothing holds up the checkpoints that free more.
+
+**Tests.** `TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet` failed before. `TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor` fails without either half of the fix.
+
+**Cost.** While such a follower stays full and the log moves, the leader sends it the state every 20 s, and 20 s less often for each 32 MiB of state. It catches up a few segments at a time.
+No format changed, and a leader of an earlier release serves the request too.
+
 ## What is left
 
 Each has a test that is expected to fail.
 
 **A state that outgrows the reserve for the first checkpoint** (`TestDisksAreCuredThoughTheStateHasOutgrownItsReserve`). It must grow by over 1 MiB before that checkpoint, and other files must take every block by then.
-
-**A quiet log** (`TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet`). A follower with no room takes no frames, so only a snapshot can tell it what is archived. It gets one once it has fallen
-out of the leader's cache, and that is stretched for its sake.
-
-One fix was tried and undone: the follower asked for a snapshot after 30 s without room. That passed the test. But with a backlog of more segments than it had freed, it took the backlog from the cache and the snapshot at once.
-The frames found no room, the snapshot's manifest waited behind them, and `Store.dropAhead` cannot drop beyond the saved checkpoint. So it stayed full however busy the log became, which was worse.
 
 **Review of the growing of files.** An independent review read it for changes of leader, restarts and allocations in flight, and found no fault. Each test fails with its rule undone. The simulator gives all replicas one size, so only those tests drive it.

@@ -36,6 +36,8 @@ type follower struct {
 	tailed debt // The same for the end of the leader's log.
 	// copied is this log's commit position, and since when.
 	copied debt
+
+	newsAfter wire.Position // See AskForNews.
 }
 
 // debt is a position that a log has yet to reach, and since when.

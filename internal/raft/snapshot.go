@@ -40,7 +40,8 @@ func (n *Node) SnapshotSource() wire.NodeID {
 	if n.config.ID.IsRelay() {
 		return n.Source()
 	}
-	return n.request.source
+	source, _ := n.snapshotAsked()
+	return source
 }
 
 // SnapshotArriving tells the node that its source has delivered more of a snapshot.

@@ -318,7 +318,6 @@ func TestALeaderWithLargerFilesLeavesFullFollowersTheirReserve(t *testing.T) {
 
 // The follower has no room for the record of what is archived, and is not so far behind as to be sent a snapshot.
 func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
 	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
 	index := int(c.leader().Node) % 3
 	c.fill(index)
@@ -327,12 +326,37 @@ func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
 		t.Fatal("a majority has room, and takes no append")
 	}
 	if follower := c.Members[index].Status(); follower.DiskFull {
-		bug.Errorf("it keeps the segments from %d, and the leader those from %d", follower.FirstLocal, c.leader().FirstLocal)
+		t.Errorf("it keeps the segments from %d, and the leader those from %d", follower.FirstLocal, c.leader().FirstLocal)
 	}
 	c.growTo(32, 0)
 	check(t, c.Wait(time.Minute))
 	if follower := c.Members[index].Status(); follower.DiskFull {
 		t.Errorf("it has fallen out of the cache, and still keeps the segments from %d", follower.FirstLocal)
+	}
+}
+
+// The follower can drop two segments at first, and its backlog is many more. With a burst, it has already taken frames that found no room.
+func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
+	for _, burst := range []int{0, 40} {
+		c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 64 * crampedSegment })
+		index := int(c.leader().Node) % 3
+		if burst == 0 && !c.resumes() {
+			t.Fatal("the archive is mended, and no append is taken")
+		}
+		c.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+		c.fill(index)
+		var writes []wire.Write
+		for range burst + 1 {
+			writes = append(writes, lockstep.Append("", 0, "s", make([]byte, crampedSegment/8)))
+		}
+		_, err := c.Write(writes...)
+		check(t, err)
+		c.growTo(30, 0)
+		c.archive.Before = nil
+		check(t, c.Wait(2*time.Minute))
+		if status := c.Members[index].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+			t.Errorf("burst of %d: the follower has synced to %v, and keeps the segments from %d", burst, status.Durable, status.FirstLocal)
+		}
 	}
 }
 

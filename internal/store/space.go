@@ -20,6 +20,7 @@ type space struct {
 	preparing bool
 	prepareAt time.Duration
 	full      bool
+	rationed  bool
 	// wanted is how far one segment's file should reach, beyond the usual size, and widened how far one is known to.
 	wanted, widened wire.Position
 	// leadersFileBytes is how large the leader's files are, and grownTo how large the prepared ones are, if that is beyond the usual size.
@@ -38,6 +39,9 @@ func (s segments) holds(segment wire.Segment) bool { return s.from <= segment &&
 
 // Full reports whether the disk has only its reserve left.
 func (s *Store) Full() bool { return s.full }
+
+// Ration says whether to take on frames only for segments that are allocated, even while the disk is not known to be full.
+func (s *Store) Ration(rationed bool) { s.rationed = rationed }
 
 // WaitsForRoom reports whether the queue stands still behind a write that found no room.
 func (s *Store) WaitsForRoom() bool { return s.retryAt != 0 }

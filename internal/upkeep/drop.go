@@ -27,7 +27,7 @@ type dropping struct {
 	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
 	running int
 	vouched []vouch // The latest that other replicas have read back.
-	// unsaved is from the latest snapshot that the disk had no room for.
+	// unsaved is from the latest snapshot that the disk had no room for, or that was only read.
 	unsaved state.Summary
 	// unexamined is the segments that had a file at the start, in order, until the fill has found that it holds no more.
 	// After a copy, a rescue or a lost checkpoint they are listed as missing, and may still be the only good copies.

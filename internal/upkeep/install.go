@@ -22,6 +22,7 @@ type receiving struct {
 	total      uint64
 	data       []byte
 	installing bool
+	isNews     bool // It is only to be read. See news.go.
 }
 
 func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk) {
@@ -36,6 +37,7 @@ func (u *Upkeep) receiveChunk(envelope *wire.Envelope, chunk *wire.SnapshotChunk
 	if r == nil || !r.installing && (!sameSender || r.mark.End < chunk.Mark.End) {
 		r = &receiving{from: envelope.From, fromBoot: envelope.FromBoot, term: envelope.Term, mark: chunk.Mark, total: chunk.Total}
 		r.data = make([]byte, 0, min(r.total, maxReservedBytes)) // Growing it would copy on the replica's own thread.
+		r.isNews = u.Node.WantsOnlyNews()
 		u.receiving = r
 	}
 	if r.mark != chunk.Mark || r.fromBoot != envelope.FromBoot || r.total != chunk.Total {
@@ -66,6 +68,10 @@ func (u *Upkeep) install() {
 	}
 	if r.mark.End <= u.Node.Log().Commit().End {
 		u.receiving = nil
+		return
+	}
+	if r.isNews && uint64(len(r.data)) == r.total {
+		u.readNews(r)
 		return
 	}
 	// The manifest that would free the spare file may itself wait for room, which only the snapshot's news can make.

@@ -2,7 +2,7 @@
 //
 //   - checkpoint.go saves the state now and then, so that a restart replays little, and lets old segments go.
 //   - snapshot.go sends the state to a node that is far behind, and install.go puts it in place there. The follower
-//     then acknowledges the live tail at once, with a gap behind it.
+//     then acknowledges the live tail at once, with a gap behind it. news.go reads a snapshot only to learn what a full disk may drop.
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges.
 //   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
@@ -70,6 +70,7 @@ type Upkeep struct {
 	checkpoints checkpoints
 	sending     *sending
 	receiving   *receiving
+	news        news
 	filling     filling
 	scrubbing   scrubbing
 	archiving   archiving
@@ -135,6 +136,7 @@ func (u *Upkeep) tell(to wire.NodeID, body wire.Body) {
 
 // Advance does what is due. The state must have applied everything that is committed.
 func (u *Upkeep) Advance() {
+	u.askForNews()
 	u.install()
 	u.checkpoint()
 	u.dropOld()
