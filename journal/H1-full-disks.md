@@ -80,8 +80,18 @@ If a majority cannot grow its files, the cure has only the rest of the current o
 
 **Cost.** 1 MiB on each founder's disk. No format changed.
 
-**Review.** An independent review found no harm, by reading: a real disk gives back a failed allocation, and asks for no room that a file has. Only `found` reserves,
-so a replica that joins or is rebuilt on an empty directory has no reserve until it has written both checkpoint files.
+**Review.** An independent review found no harm, by reading: a real disk gives back a failed allocation, and asks for no room that a file has.
+
+### A state that outgrew that reserve, or had none
+
+**How it showed.** Retention still freed nothing if the state had grown by over 1 MiB before the disks filled, or if the replica had joined or been rebuilt, and so was never founded.
+
+**Fix** (`Upkeep.reserveCheckpoint`). A running replica with `retain_mb` keeps the spare checkpoint file larger than its state, by 1 MiB and an eighth, and enlarges it when half of that is used.
+It goes by the rows' charges, and asks only once the spare segments are allocated. The simulator's replicas do so only once their state has 0.5 MiB.
+
+**Tests.** `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve` and `TestARunningReplicaReservesRoomForItsFirstCheckpoint` fail without it. It was not tried on a full real file system.
+
+**Cost.** That much more in each of the two files. No format changed.
 
 ## A full follower in a quiet log
 
@@ -104,6 +114,11 @@ No format changed, and a leader of an earlier release serves the request too.
 
 Each has a test that is expected to fail.
 
-**A state that outgrows the reserve for the first checkpoint** (`TestDisksAreCuredThoughTheStateHasOutgrownItsReserve`). It must grow by over 1 MiB before that checkpoint, and other files must take every block by then.
+**A state that grows after the last block is gone** (`TestDisksAreCuredThoughTheStateGrowsAfterTheyFill`). Appends go on in the spare segments, and can outgrow the checkpoint's reserve there.
+To refuse them whenever that reserve cannot be enlarged would stop a log that lives well on reused files, and then nothing would be dropped either. To give the checkpoint a spare segment's room
+would take back what the leader has counted on for elections and for the cure.
+
+**H22: more frames than can be dropped** (`TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop`). Before it knows that it is full, a follower can queue more frames than all that lies before its saved
+checkpoint. The next checkpoint lies beyond them, so it cannot overtake them as a drop does. ae7ce19 does the same. A fix would always hold frames back until their files are allocated, at the cost to laggards that is given above.
 
 **Review of the growing of files.** An independent review read it for changes of leader, restarts and allocations in flight, and found no fault. Each test fails with its rule undone. The simulator gives all replicas one size, so only those tests drive it.

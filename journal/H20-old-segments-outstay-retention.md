@@ -16,5 +16,7 @@ while the leader tries to fill a gap there. No format changes.
 **Review.** An independent review found no way to delete too much: only frames that the history holds are counted, each once, and the totals are
 set aside if a snapshot brings another list. But a gap that no replica could fill, such as one flipped bit under a sole voter, stopped the measuring for good,
 and the bug was back. The leader now passes over a segment with a gap that it has searched for in vain. `TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion`
-failed before. A damaged or unreadable segment counts short until that leader restarts, even if it is repaired, so the disks keep that much more.
-`TestARepairedOldSegmentCountsInFull` shows that, and is expected to fail.
+failed before.
+
+**A repaired segment** still counted short until that leader restarted, so the disks kept that much more. The leader now remembers where each such reading stopped, and tries one of them again every 5 s.
+It goes on from there, so no frame is counted twice. `TestARepairedOldSegmentCountsInFull` failed before. The cost is one read of a chunk every 5 s while any is damaged.

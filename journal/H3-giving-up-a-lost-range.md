@@ -50,3 +50,7 @@ drops no copy that it cannot check there. `TestAPartlyGivenUpSegmentWhoseHashesA
 
 A fix would record new hashes for the whole page, and for any segment that no replica has, it would take the archive's word. An editor could bring that about by deleting three objects, so it
 needs the operator's consent, which `force-restart --despite-damage` asks for and `give-up` does not. It is not built.
+
+Two narrower fixes were considered. To drop a segment once its object equals the replica's own copy would lose it, since no reader accepts an object whose hash cannot be found.
+To record an exception for each segment that a replica still has would take nobody's word, but the state accepts none for a segment that is whole, nor any without the old hash. Replicas of two releases would then
+apply one `Rehash` differently, so it needs a new format, and a way to tell when every replica has it.

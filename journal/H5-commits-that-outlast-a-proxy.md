@@ -30,7 +30,8 @@ To answer from the state at once, as for Kafka, was tried first. The simulator r
 **Cost.** A look-up for each append while commits are that slow. Requests that wait for such a read may take a quarter of the queue's limit again. If the read is overdue they go the usual way, 0.6 s late.
 
 **Still open.** An append with no number cannot be sent again, so it ends as unknown (`TestAnUnnumberedAppendOutlastsASlowCommit`). So may an operator's request, or the retirement of an ID.
-A cure would have a proxy wait for over five seconds.
+A cure would have a proxy wait for over five seconds. It cannot tell a slow commit from a bundle or a result that was lost, so a lost one would then hold its client for as long, and
+break the bound on a proxy's answer that the simulator checks. Any longer bound is passed by slower disks. "Unknown" is true, so it stays.
 
 ## Review
 

@@ -29,3 +29,6 @@ It breaks P18, so it has tests that are expected to fail. `TestStrictRecoveryRes
 `TestALostVoterAcceptsALogWithAllThatItEverHeld` shows a needless one, which was first found by reading. A sighting pairs the leader's term with the follower's match. While a new leader brings a
 follower level, that match lies before the term's first frame, so the sighting outranks every log of the earlier term. If that frame then reaches no disk, and the follower's is lost, it refuses logs that have all it ever held.
 The sighting needs that term, to show that a disk has forgotten a vote. A fix would add the frame's own term to each sighting, in pulses and in the manifest, and is not built.
+
+No fix within the present formats is safe. A sighting in the frame's own term would no longer show a forgotten vote. And the voter cannot excuse a log of an earlier term that merely reaches as far as the sighting:
+it does not know where the sighting's term began, so that log may be a longer, stale one that lacks a committed frame.

@@ -17,3 +17,6 @@ That is listed as open (`TestStrictRecoveryResumesWithoutAFrameThatOnlyALearnerH
 
 **Review.** An independent review found no way round the fix, and saw the test fail without it. A new learner is Lost while it fills in, and may alone have the last frame at a power cut.
 That stops nothing, since the voters borrow the frame. Only one that has lost the frame again can hold up an election.
+
+**Why it stays open.** The voters cannot vouch that it was only a learner. Those that knew of its promotion are the ones that may have been rolled back, and the frames that it has lost may be that
+promotion and a commit after it. To let it off on their word would bring back the loss above.

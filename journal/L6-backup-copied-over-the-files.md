@@ -74,3 +74,7 @@ if room has been made since. A file system that refuses the deletion too stops i
 Two alone waited until they were vouched for. The runbook's cure then worked, and the files came back. A full XFS whose directory had a free slot went on renaming.
 The wait breaks promise 5, so it is listed as open (`TestAMajorityThatCouldRenameNothingResumes`). No test had shown that the manifest's flag reaches the election:
 `TestReplicasThatCouldRenameNothingResumeOnlyWithEveryVoter` does.
+
+**Why both stay open.** Room that is made later does not help a majority that has restarted: a backup of the full time, restored later, has the same files and the same room. The anchor cannot decide it, since
+the promise covers a backup that is restored with its anchor. A disk that can neither rename nor delete could amend its manifest and go on, but its last backup from before would still name a file that is there under that name.
+That backup would come back as intact, and in no doubt, without what was acknowledged since. Either change would trade a stop for a possible loss.

@@ -42,8 +42,9 @@ So two stolen keys can silence a single true peer, which they could already do b
 A lost voter that still has a log waits for a second peer, and two voters have none. If it was rolled back, that costs nothing: one intact disk of two is no majority, so the cluster stops
 anyway, as it does if the directory is emptied (`TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost`). But one that is only damaged could count in an election by all. If the damage hides the removal,
 and its config still lists the removed replica, it never heeds its peer. To believe that peer's word of the removal would let a thief say the same, so it waits for the operator to correct the config.
-`TestADamagedVoterOfAClusterThatShrankToTwoRejoins` shows the remedy, and is expected to fail without it.
 
-Damage can hide the removal only until the next checkpoint, which comes within 10 s unless the state is large: with a wait of 11 s before the damage, the voter rejoins. One fix was tried, and not kept:
-a checkpoint at once when a removal leaves two voters. The test's voter then rejoined, but a crash before that checkpoint is on disk ends as before, so it only makes the bug rarer. To close it, the manifest
-would have to name the removal before the voter acknowledges its frame, and take that back if the frame is cut.
+Damage can hide the removal only until the next checkpoint, which used to take 10 s, or minutes with a large state. A removal that leaves two voters is now followed by a checkpoint at once, which is its whole cost.
+`TestADamagedVoterOfAClusterThatShrankToTwoRejoins` fails without that. It also damages a frame after the removal, since the disk would otherwise no longer be lost.
+
+That only makes the bug rarer. A crash before the checkpoint is on disk ends as before: `TestADamagedVoterRejoinsThoughNoCheckpointSaysThatItsClusterShrankToTwo` is expected to fail, and shows the remedy.
+To close it, the manifest would have to name the removal before the voter acknowledges its frame, and take that back if the frame is cut.

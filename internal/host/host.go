@@ -71,6 +71,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	defer machine.close()
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
+	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
 	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -299,18 +298,13 @@ func deleteBeyondDamage(t *testing.T, scrubPause time.Duration) {
 	}
 }
 
-// The leader measures an old segment as far as its damage, and not again once that is repaired.
+// The leader measures an old segment as far as its damage, and must read on once that is repaired.
 func TestARepairedOldSegmentCountsInFull(t *testing.T) {
-	bug := knownbug.Expect(t, "H20")
 	if sound := keptAfterARepair(t, false); sound != 7 {
 		t.Fatalf("with no damage the replicas keep from segment %d, and not 7", sound)
 	}
-	switch first := keptAfterARepair(t, true); first {
-	case 7:
-	case 6:
-		bug.Errorf("the replicas keep from segment 6, and not 7")
-	default:
-		t.Errorf("the replicas keep from segment %d", first)
+	if first := keptAfterARepair(t, true); first != 7 {
+		t.Errorf("the replicas keep from segment %d, and not 7", first)
 	}
 }
 

@@ -41,6 +41,8 @@ type Config struct {
 	DeleteOld   bool
 	// Format has a new replica write out the room for what it will retain, while it is idle.
 	Format bool
+	// ReserveAtStart has a replica with retention reserve room for its checkpoints at once, and not only when its state has grown.
+	ReserveAtStart bool
 
 	Quotas state.Quotas
 	Limits Limits

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -360,6 +361,30 @@ func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
 	}
 }
 
+// The burst is more than the follower's whole log. The checkpoint that would free the rest waits behind frames that have no room.
+func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
+	bug := knownbug.Expect(t, "H22")
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
+	index := int(c.leader().Node) % 3
+	c.resumes()
+	c.fill(index)
+	var burst []wire.Write
+	for range 80 {
+		burst = append(burst, lockstep.Append("", 0, "s", make([]byte, crampedSegment/8)))
+	}
+	_, err := c.Write(burst...)
+	check(t, err)
+	check(t, c.Wait(time.Minute))
+	if status := c.Members[index].Status(); status.DiskFull {
+		bug.Errorf("the follower has synced to %v, and the log is committed to %v", status.Durable, c.leader().Commit)
+	}
+	c.disks[index].Capacity *= 4
+	check(t, c.Wait(10*time.Second))
+	if status := c.Members[index].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+		t.Errorf("with room, the follower has synced to %v", status.Durable)
+	}
+}
+
 // Nothing after the checkpoint can be dropped, so the file for the next one must have been allocated.
 func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
 	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour }, store.ReserveCheckpoint)
@@ -370,21 +395,63 @@ func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
 	}
 }
 
-func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
-	bug := knownbug.Expect(t, "H1")
-	c := newCrampedWith(t, func(config *replica.Config) {
+// Nothing was reserved when these directories were made, as with a replica that joins or is rebuilt.
+func TestARunningReplicaReservesRoomForItsFirstCheckpoint(t *testing.T) {
+	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint, config.ReserveAtStart = time.Hour, true })
+	c.fill(0, 1, 2)
+	c.growTo(7, 0)
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+// newUncheckpointed has only the checkpoint that it was founded with.
+func newUncheckpointed(t *testing.T) *cramped {
+	return newCrampedWith(t, func(config *replica.Config) {
 		config.Timing.Checkpoint, config.Limits.CheckpointBytes = time.Hour, 1<<30
 	}, store.ReserveCheckpoint)
+}
+
+// outgrowReserve makes streams whose names take more than founding has reserved.
+func (c *cramped) outgrowReserve() {
 	for i := range store.CheckpointReserveBytes / 200 / 50 {
 		request := lockstep.Append("", 0, "s", nil)
 		for j := range 50 {
 			request.Batches = append(request.Batches, lockstep.Append("", 0, fmt.Sprintf("%0100d%0100d", j, i), nil).Batches...)
 		}
 		if code := c.try(request); code != wire.OK {
-			t.Fatalf("an append gave %v", code)
+			c.Fatalf("an append gave %v", code)
 		}
 	}
+}
+
+func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
+	c := newUncheckpointed(t)
+	c.outgrowReserve()
 	c.fill(0, 1, 2)
+	c.growTo(c.leader().Commit.Segment()+1, 0)
+	if !c.resumes() {
+		t.Error("appends did not resume once the archive was mended")
+	}
+}
+
+// The log still has room while the state grows, as it has in its spare segments, but no checkpoint file can be enlarged.
+func TestDisksAreCuredThoughTheStateGrowsAfterTheyFill(t *testing.T) {
+	bug := knownbug.Expect(t, "H1")
+	c := newUncheckpointed(t)
+	for _, directory := range c.disks {
+		directory.Before = func(o disk.Operation) error {
+			if o.Verb == disk.Allocate && strings.HasPrefix(o.Name, "checkpoint") {
+				return store.ErrNoSpace
+			}
+			return nil
+		}
+	}
+	c.outgrowReserve()
+	c.fill(0, 1, 2)
+	for _, directory := range c.disks {
+		directory.Before = nil
+	}
 	c.growTo(c.leader().Commit.Segment()+1, 0)
 	if !c.resumes() {
 		bug.Errorf("appends did not resume once the archive was mended")

@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"tideline/internal/knownbug"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -27,24 +29,48 @@ func TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost(t *testing.T) {
 	}
 }
 
-// The damage hides the removal from replica 1. It waits for 3 to confirm that 2 is a member, since 2 might be the one that was removed.
+// The damage would hide the removal from replica 1, but for the checkpoint that follows it.
 func TestADamagedVoterOfAClusterThatShrankToTwoRejoins(t *testing.T) {
-	bug := knownbug.Expect(t, "S5")
 	for _, listed := range [][]wire.NodeID{{1, 2}, {1, 2, 3}} {
-		s := newProofSite(t)
-		s.anchored = true
-		s.restart(0)
-		before := s.Members[0].Status().Commit
-		s.removeLast()
-		s.disks[0].FlipBit(store.SegmentName(before.Segment()), before.Within()+wire.StampBytes+20, 0)
-		switch {
-		case s.rejoinsWith(listed...):
-		case len(listed) == 3:
-			bug.Errorf("it does not rejoin while its config lists the removed replica")
-		default:
-			t.Error("it does not rejoin, though its config is up to date")
+		if !shrinkAndDamage(t, nil).rejoinsWith(listed...) {
+			t.Errorf("it does not rejoin while its config lists %v", listed)
 		}
 	}
+}
+
+// The damage hides the removal from replica 1. It waits for 3 to confirm that 2 is a member, since 2 might be the one that was removed.
+func TestADamagedVoterRejoinsThoughNoCheckpointSaysThatItsClusterShrankToTwo(t *testing.T) {
+	bug := knownbug.Expect(t, "S5")
+	refuseCheckpoints := func(o disk.Operation) error {
+		if o.Verb == disk.Allocate && strings.HasPrefix(o.Name, "checkpoint") {
+			return store.ErrNoSpace
+		}
+		return nil
+	}
+	if !shrinkAndDamage(t, refuseCheckpoints).rejoinsWith(1, 2, 3) {
+		bug.Errorf("it does not rejoin while its config lists the removed replica")
+	}
+	if !shrinkAndDamage(t, refuseCheckpoints).rejoinsWith(1, 2) {
+		t.Error("it does not rejoin, though its config is up to date")
+	}
+}
+
+// shrinkAndDamage removes replica 3, and then damages the log of replica 1 before the removal and after it.
+func shrinkAndDamage(t *testing.T, meanwhile func(disk.Operation) error) *proofSite {
+	s := newProofSite(t)
+	s.anchored = true
+	s.restart(0)
+	before := s.Members[0].Status().Commit
+	s.disks[0].Before = meanwhile
+	s.removeLast()
+	s.disks[0].Before = nil
+	after := s.Members[0].Status().Commit
+	_, err := s.Write(lockstep.Append("", 0, "s", nil))
+	check(t, err)
+	for _, at := range []wire.Position{before, after} {
+		s.disks[0].FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes+20, 0)
+	}
+	return s
 }
 
 // rejoinsWith restarts replica 1 with a config that lists these members, and reports whether it comes to count.

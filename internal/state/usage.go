@@ -105,6 +105,12 @@ func bookmarkCharge(bookmark wire.Bookmark) usage {
 	return charge
 }
 
+// SnapshotBytes is about what the rows take in a snapshot, going by their charges.
+func (s *State) SnapshotBytes() int {
+	const resultBytes = 16
+	return int(s.accounts.total[stateBytes] + resultBytes*s.accounts.total[extraResults])
+}
+
 // accountID is a user's place in accounts. Rows that can be removed hold one, so that the right user is refunded.
 type accountID uint32
 

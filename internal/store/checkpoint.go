@@ -42,7 +42,16 @@ func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoin
 	return next, disk.SyncDirectory()
 }
 
-// CheckpointReserveBytes is how much a new log's state can grow by and still be saved on a full disk.
+// ReserveNext allocates the file that this checkpoint does not use.
+func (k Checkpoint) ReserveNext(disk Disk, size int) error {
+	next := Checkpoint{File: 1 - k.File}
+	if err := disk.Allocate(next.name(), int64(wire.WholeBlocks(size))); err != nil {
+		return err
+	}
+	return disk.SyncDirectory()
+}
+
+// CheckpointReserveBytes is the room that is reserved for the state to grow, so that it can still be saved on a full disk.
 const CheckpointReserveBytes = 1 << 20
 
 // ReserveCheckpoint allocates the file for the next checkpoint of a directory that was just founded. Nothing can be dropped
@@ -52,12 +61,11 @@ func ReserveCheckpoint(disk Disk) error {
 	if m == nil {
 		return err
 	}
-	spare := Checkpoint{File: 1 - m.Checkpoint.File}
-	err = disk.Allocate(spare.name(), int64(wire.WholeBlocks(int(m.Checkpoint.Length))+CheckpointReserveBytes))
-	if err != nil && !errors.Is(err, ErrNoSpace) {
-		return err
+	err = m.Checkpoint.ReserveNext(disk, int(m.Checkpoint.Length)+CheckpointReserveBytes)
+	if errors.Is(err, ErrNoSpace) {
+		return nil
 	}
-	return disk.SyncDirectory()
+	return err
 }
 
 // Read returns the encoded state, or ErrDamaged.

@@ -52,6 +52,9 @@ func (s *Store) sparesReady() bool {
 	return s.prepared.holds(current) && s.prepared.holds(current+spareSegments)
 }
 
+// HasSpareRoom reports whether the log has all the room that it needs, so that any more may go to other files.
+func (s *Store) HasSpareRoom() bool { return !s.full && s.sparesReady() }
+
 // HasReserve reports whether a whole segment is allocated beyond the one being written. Until the store has tried, it
 // cannot know whether the disk is full.
 func (s *Store) HasReserve() bool { return s.prepared.holds(s.end.End.Segment() + 1) }

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -17,11 +18,15 @@ const hintInterval = time.Second
 const renewalPauses = 30
 
 type checkpoints struct {
-	writing       bool // A checkpoint or a snapshot is being written to the spare file.
+	writing       bool // A checkpoint or a snapshot is being written to the spare file, or room reserved there.
 	lastAt        time.Duration
 	retryAt       time.Duration
 	hintsAt       time.Duration
 	savedRemovals int // How many removed replicas the manifest's commit position covers.
+	removals      int // How many the latest checkpoint lists.
+	// reserved is how large each checkpoint file has been made ahead of need, in this run.
+	reserved  [2]int
+	reserveAt time.Duration
 }
 
 // spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
@@ -37,9 +42,16 @@ func (u *Upkeep) checkpointDue() bool {
 	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
 		return true
 	}
-	return replayed.From < replayed.To && (u.logOutgrew(current) ||
+	return replayed.From < replayed.To && (u.logOutgrew(current) || u.hasJustShrunkToTwo() ||
 		u.now-k.lastAt >= pause ||
 		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
+}
+
+// hasJustShrunkToTwo reports whether a removal that leaves two voters is in no checkpoint. If damage to the log hid it, this
+// replica would wait for the removed one to confirm that its only peer is a member. See replica/vetting.go.
+func (u *Upkeep) hasJustShrunkToTwo() bool {
+	membership := u.State.Membership
+	return len(membership.Removed) > u.checkpoints.removals && len(membership.Voters()) == 2
 }
 
 // logOutgrew reports whether the log has passed this replica's next point for a checkpoint. Each replica has a different
@@ -75,8 +87,35 @@ func (u *Upkeep) checkpoint() {
 			return
 		}
 		u.Board.Trace(notice.CheckpointSaved)
-		k.lastAt = u.now
+		k.lastAt, k.removals = u.now, len(snapshot.Membership.Removed)
 		u.Store.SetCheckpoint(written)
+	})
+}
+
+// reserveCheckpoint keeps the spare file larger than the state. Retention frees only what lies before the checkpoint, so a disk
+// that other files have filled must still be able to save the next.
+func (u *Upkeep) reserveCheckpoint() {
+	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
+	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
+	growth, spare := store.CheckpointReserveBytes+stateBytes/8, 1-current.File
+	isSmall := stateBytes < store.CheckpointReserveBytes/2
+	if u.config.RetainBytes == 0 || isSmall && !u.config.ReserveAtStart || stateBytes+growth/2 <= k.reserved[spare] {
+		return
+	}
+	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {
+		return
+	}
+	k.writing = true // A failed allocation cuts the file back, so nothing else may write to it meanwhile.
+	store.Start(u.Jobs, store.JobPrepare, func(devices store.Devices) (int, error) {
+		return stateBytes + growth, current.ReserveNext(devices.Disk, stateBytes+growth)
+	}, func(size int, err error) {
+		k.writing = false
+		// The store is not told of a lack of room, or it would delete for this the files that the log is about to reuse.
+		if errors.Is(err, store.ErrNoSpace) || !u.Store.Check(err) {
+			k.reserveAt = u.now + u.config.Checkpoint
+			return
+		}
+		k.reserved[spare] = size
 	})
 }
 

@@ -114,7 +114,7 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 	}
 	u.State.Replace(snapshot.state)
 	u.Store.Join(snapshot.checkpoint, committed, shared)
-	u.checkpoints.lastAt = u.now
+	u.checkpoints.lastAt, u.checkpoints.removals = u.now, len(u.State.Membership.Removed)
 	u.dropOld()
 	u.Node.Conditions.HasGap = u.HasGap()
 	u.Board.Info(notice.SnapshotInstalled, "joined the live log at %v, entry %d; about %d MB of older log to fill in",

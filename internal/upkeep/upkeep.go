@@ -35,6 +35,8 @@ type Config struct {
 	DeleteOld   bool
 	// StrictRecovery waits for every voter's word on a frame that is in doubt. See doubt.go.
 	StrictRecovery bool
+	// ReserveAtStart reserves room for the next checkpoint however small the state is.
+	ReserveAtStart bool
 
 	SegmentBytes    int
 	FileBytes       int // What a segment's file is allocated at.
@@ -87,7 +89,9 @@ type Upkeep struct {
 
 // New makes the upkeep of a replica, which has found files for these segments.
 func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
-	return &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
+	u := &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
+	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
+	return u
 }
 
 // SetTime tells upkeep the time.
@@ -139,6 +143,7 @@ func (u *Upkeep) Advance() {
 	u.askForNews()
 	u.install()
 	u.checkpoint()
+	u.reserveCheckpoint()
 	u.dropOld()
 	u.saveHints()
 	u.sendSnapshots()
