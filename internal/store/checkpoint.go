@@ -26,9 +26,12 @@ func (k *Checkpoint) Fields(c *wire.Codec) {
 
 func (k Checkpoint) name() string { return fmt.Sprintf("checkpoint-%d", k.File) }
 
+// spare stands for the file that this checkpoint does not use.
+func (k Checkpoint) spare() Checkpoint { return Checkpoint{File: 1 - k.File} }
+
 // WriteNext saves the state as of a mark in the file that this checkpoint does not use.
 func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoint, error) {
-	next := Checkpoint{Mark: mark, File: 1 - k.File, Length: uint64(len(data)), Digest: wire.Checksum(data)}
+	next := Checkpoint{Mark: mark, File: k.spare().File, Length: uint64(len(data)), Digest: wire.Checksum(data)}
 	size := wire.WholeBlocks(len(data))
 	if err := disk.Allocate(next.name(), int64(size)); err != nil {
 		return next, err
@@ -44,8 +47,8 @@ func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoin
 
 // ReserveNext allocates the file that this checkpoint does not use.
 func (k Checkpoint) ReserveNext(disk Disk, size int) error {
-	next := Checkpoint{File: 1 - k.File}
-	if err := disk.Allocate(next.name(), int64(wire.WholeBlocks(size))); err != nil {
+	size = wire.WholeBlocks(size)
+	if err := disk.Allocate(k.spare().name(), int64(size)); err != nil {
 		return err
 	}
 	return disk.SyncDirectory()
