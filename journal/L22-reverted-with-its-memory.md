@@ -140,10 +140,10 @@ Two suspicions of the last review were tested.
 
 **Fix** (`rescue/samelog.go`). A seed has the offset and CRC of every frame that is not archived. `found` reads all of a survivor's frames, damaged checkpoint or not, and compares each with those,
 or with the archive's hash or object. Another frame that the survivor knows to be committed is refused, and so is a committed mark that the seed's log lacks. Another frame that is in doubt, or
-one that cannot be compared, is refused without `--trust-unchecked`. `force-restart` compares its survivors in the same way, so it joins no two sides.
+one that cannot be compared, is refused without `--trust-unchecked`. `force-restart` compares its survivors in the same way, and their frames with the index, and refuses two sides.
 
 **Tests.** That one, and these in `replica/forked_seed_test.go`, all of which failed before: `TestASeedIsComparedWithASurvivorWhoseCheckpointIsDamaged`, `TestASeedIsNotPlantedOverAForkOfAnEarlierTerm`,
-`TestASurvivorIsComparedWithTheArchive`, `TestASeedIsNotPlantedOverAnotherFrameInDoubtWithoutTheOperatorsWord` and `TestASeedIsNotMadeFromBothSidesOfAFork`.
+`TestASurvivorIsComparedWithTheArchive`, `TestAGapIsNotFilledFromTheOtherSideOfAFork`, `TestASeedIsNotPlantedOverAnotherFrameInDoubtWithoutTheOperatorsWord` and `TestASeedIsNotMadeFromBothSidesOfAFork`.
 
 **Cost.** Seed version 5, with eight bytes a frame, which is at most 0.2% of the log that is not archived. Version 4 is still read (`TestASeedOfVersion4IsStillPlanted`). `found` takes as long as reading the survivor's disk.
 It needs the flag for a survivor under a seed of version 4, or while the archive is damaged or out of reach.

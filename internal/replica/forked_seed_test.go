@@ -180,3 +180,20 @@ func TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord(t *testing.
 		}
 	}
 }
+
+// The state comes from one side, which has lost the frame. So only its index contradicts the other side's.
+func TestAGapIsNotFilledFromTheOtherSideOfAFork(t *testing.T) {
+	for value, want := range map[string]error{"right": nil, "wrong": rescue.ErrForked} {
+		c, fork := newTail(t, "right"), newTail(t, value)
+		holder := c.holderThatKnows()
+		fork.moveOn()
+		fork.packIndex()
+		check(t, fork.Wait(15*time.Second))
+		fork.damageRunningCopies()
+		other := fork.Members[1].Status().Node
+		c.disks[other] = fork.disks[other]
+		if _, err := c.salvageBeside(nil, other, holder); !errors.Is(err, want) {
+			t.Errorf("with the %s frame it gave %v", value, err)
+		}
+	}
+}

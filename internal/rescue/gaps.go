@@ -127,6 +127,9 @@ func (s *Salvage) findGaps(survivors []survivor) (err error) {
 				return false
 			}
 			finder.add(found.frame)
+			if len(s.prints) == 0 {
+				s.printsFrom = found.frame.FirstIndex()
+			}
 			s.prints.add(found.frame)
 			s.need(found)
 			s.compare(found, survivors)

@@ -39,14 +39,15 @@ type Salvage struct {
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
 	Unsigned []string
 
-	roots    roots
-	withheld []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
-	commit   wire.Position  // How far its own frames and disk say that it is committed.
-	replayed wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.
-	setAside []wire.NodeID
-	holders  []holder
-	prints   fingerprints // Of the frames that are not in the archive.
-	unsealed []wire.Frame // Whole and needed, but with a damaged seal.
+	roots      roots
+	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
+	commit     wire.Position  // How far its own frames and disk say that it is committed.
+	replayed   wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.
+	setAside   []wire.NodeID
+	holders    []holder
+	prints     fingerprints // Of the frames that are not in the archive.
+	printsFrom wire.Index   // The first index in those.
+	unsealed   []wire.Frame // Whole and needed, but with a damaged seal.
 	// contradicted is the survivors that have a frame in doubt where another has a different one of the same term.
 	contradicted []wire.NodeID
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"tideline/internal/index"
 	"tideline/internal/state"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -36,11 +37,11 @@ func (s *stretch) Fields(c *wire.Codec) {
 	c.Bytes(&s.prints)
 }
 
-func (s *stretch) has(frame wire.Frame) bool {
-	count, offset := len(s.prints)/printBytes, uint32(frame.Start().Within())
+func (s *stretch) has(start wire.Position, digest uint32) bool {
+	count, offset := len(s.prints)/printBytes, uint32(start.Within())
 	at := sort.Search(count, func(i int) bool { return binary.LittleEndian.Uint32(s.prints[i*printBytes:]) >= offset })
 	// The digest covers the frame's position.
-	return at < count && binary.LittleEndian.Uint32(s.prints[at*printBytes+4:]) == frame.Digest()
+	return at < count && binary.LittleEndian.Uint32(s.prints[at*printBytes+4:]) == digest
 }
 
 // fingerprints identifies frames of a log, in order. It may have gaps.
@@ -58,12 +59,12 @@ func (f *fingerprints) add(frame wire.Frame) {
 }
 
 // check reports whether a frame is the log's, which is not known in a gap.
-func (f fingerprints) check(frame wire.Frame) (isSame, isKnown bool) {
-	at := sort.Search(len(f), func(i int) bool { return f[i].To > frame.Start() })
-	if at == len(f) || f[at].From > frame.Start() {
+func (f fingerprints) check(start wire.Position, digest uint32) (isSame, isKnown bool) {
+	at := sort.Search(len(f), func(i int) bool { return f[i].To > start })
+	if at == len(f) || f[at].From > start {
 		return false, false
 	}
-	return f[at].has(frame), true
+	return f[at].has(start, digest), true
 }
 
 // differences is what a comparison found among the frames of a survivor that pass for the log's by their terms.
@@ -99,7 +100,7 @@ func (s survivor) compareWith(log *state.State, from wire.Segment, unarchived fi
 		}
 		for _, frame := range frames {
 			place := placeOf(frame)
-			switch isSame, isKnown := theirs.check(frame); {
+			switch isSame, isKnown := theirs.check(frame.Start(), frame.Digest()); {
 			case isSame:
 			case !isKnown:
 				found.unchecked = found.unchecked.With(place)
@@ -242,5 +243,26 @@ func (s *Salvage) checkOneSide(survivors []survivor) error {
 				"one side alone", ErrForked, from.Manifest.Node, found.committed[0].From)
 		}
 	}
-	return nil
+	return s.checkIndexAgrees(survivors)
+}
+
+// checkIndexAgrees finds a frame of the other side that stands in for one which the state's own side has lost.
+func (s *Salvage) checkIndexAgrees(survivors []survivor) (err error) {
+	if len(s.prints) == 0 {
+		return nil
+	}
+	// If an index block is lost, the rest goes unchecked here. The new cluster's readers still check each frame by the index.
+	_ = s.State.Whole.Walk(index.Walk{
+		Source: survivorDisks(survivors),
+		Wanted: func(end index.Place) bool { return end.Index > s.printsFrom },
+		Visit: func(p index.Pointer) bool {
+			start := p.At - wire.StampBytes
+			if isSame, isKnown := s.prints.check(start, p.Digest); isKnown && !isSame {
+				err = fmt.Errorf("%w: one survivor has another frame at %v than the index of another. Make the seed from one "+
+					"side alone", ErrForked, start)
+			}
+			return err == nil
+		},
+	})
+	return err
 }
