@@ -9,6 +9,8 @@ import (
 	"tideline/internal/wire"
 )
 
+const namedTwice = "the request names this topic twice"
+
 // changeTopic puts the outcome of a request about a topic in its place in a response.
 func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then func(protocol.Code, *string, wire.Offset)) {
 	if !wire.IsTopicName(request.Name) {
@@ -41,7 +43,7 @@ func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsReque
 		}
 		switch err := c.checkSettings(topic.Configs); {
 		case mentions[topic.Topic] > 1:
-			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("the request names this topic twice")
+			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new(namedTwice)
 		case err != nil:
 			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidConfig, new(err.Error())
 		default:
@@ -75,12 +77,19 @@ func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsReque
 		return kmsg.DeleteTopicsRequestTopic{Topic: &name} // Before version 6.
 	})...)
 	response.Topics = make([]kmsg.DeleteTopicsResponseTopic, len(topics))
+	mentioned := make(map[string]bool)
 	for i, topic := range topics {
 		answer := &response.Topics[i]
 		if answer.Topic, answer.TopicID = topic.Topic, topic.TopicID; topic.Topic == nil {
 			answer.ErrorCode = protocol.UnknownTopicID
 			continue
 		}
+		// Two bytes can name a topic again, and would each time cost the leader a decision.
+		if mentioned[*topic.Topic] {
+			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new(namedTwice)
+			continue
+		}
+		mentioned[*topic.Topic] = true
 		change := &wire.TopicRequest{Action: wire.DeleteTopic, Name: *topic.Topic}
 		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
 			answer.ErrorCode, answer.ErrorMessage = code, detail

@@ -3,6 +3,9 @@
 // A case is one kind of request, the shape of its lists and names, and how often it is repeated. Each case runs on a
 // fresh replica, through the door's real decoder, session and logic. The search first tries every kind of request in a
 // few extreme shapes, and then mutates whichever cases have come closest to their budgets.
+//
+// Measurements differ a little from run to run, with the order of maps and the collector's timing. So the short search does
+// not follow its own. It goes by the record of earlier ones in dearest, and a seed always gives the same cases.
 package main
 
 import (
@@ -12,6 +15,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -75,8 +79,8 @@ func run(d door, c shape) outcome {
 func main() {
 	name := flag.String("door", "kafka", "native, kafka or http")
 	seed := flag.Uint64("seed", 1, "the seed of the search")
-	mutations := flag.Int("mutations", 60, "how many mutated cases to try, at least")
-	duration := flag.Duration("time", 0, "go on for this long")
+	mutations := flag.Int("mutations", 60, "how many mutated cases to try first")
+	duration := flag.Duration("time", 0, "then go on for this long, mutating the worst cases so far")
 	only := flag.String("case", "", "run only this case, as a search printed it")
 	flag.Parse()
 	d := map[string]door{"native": nativeDoor{}, "kafka": kafkaDoor{}, "http": httpDoor{}}[*name]
@@ -105,7 +109,7 @@ func main() {
 
 // search returns the most expensive case that it found for each kind of request.
 func search(d door, seed uint64, mutations int, duration time.Duration) []outcome {
-	began, random := time.Now(), rand.New(rand.NewPCG(seed, 0))
+	random := rand.New(rand.NewPCG(seed, 0))
 	kinds := d.kinds()
 	worst := make([]outcome, len(kinds))
 	tried := 0
@@ -121,7 +125,23 @@ func search(d door, seed uint64, mutations int, duration time.Duration) []outcom
 			try(kind, c)
 		}
 	}
-	for i := 0; i < mutations || time.Since(began) < duration; i++ {
+	for _, c := range dearest {
+		if kind := slices.Index(kinds, c.Kind); kind >= 0 {
+			try(kind, c)
+		}
+	}
+	for range mutations {
+		kind, rival := random.IntN(len(kinds)), random.IntN(len(kinds))
+		if rankOf(kinds[rival]) < rankOf(kinds[kind]) {
+			kind = rival
+		}
+		parent := extremes[random.IntN(len(extremes))]
+		if rank := rankOf(kinds[kind]); rank < len(dearest) {
+			parent = dearest[rank]
+		}
+		try(kind, parent.mutated(random))
+	}
+	for began := time.Now(); time.Since(began) < duration; {
 		kind, rival := random.IntN(len(kinds)), random.IntN(len(kinds))
 		if worst[rival].share() > worst[kind].share() {
 			kind = rival
@@ -130,4 +150,12 @@ func search(d door, seed uint64, mutations int, duration time.Duration) []outcom
 	}
 	fmt.Printf("seed %d: %d cases\n", seed, tried)
 	return worst
+}
+
+// rankOf is a kind's first place in dearest, or the length of that.
+func rankOf(kind string) int {
+	if rank := slices.IndexFunc(dearest, func(c shape) bool { return c.Kind == kind }); rank >= 0 {
+		return rank
+	}
+	return len(dearest)
 }
