@@ -26,6 +26,15 @@ type forgetful struct {
 	id      uint64
 	epoch   uint16
 	version int16
+
+	doorTime time.Duration
+}
+
+// connect opens a new connection for a client of this name.
+func (f *forgetful) connect(software string) {
+	f.Members[0].Connect()
+	f.door = broker.New(broker.Config{Node: 1, Software: software})
+	f.door.Flush(f.doorTime) // Its greeting.
 }
 
 const forgetAfter = 2 * time.Second
@@ -59,19 +68,34 @@ func (f *forgetful) idleFor(length time.Duration) {
 const hungUp protocol.Code = -100
 
 func (f *forgetful) send(sequence int, value string, date time.Duration) protocol.Code {
-	batch := wire.NewBatch(wire.Record{Value: []byte(value), Time: date.Milliseconds()})
+	f.submit(sequence, wire.Record{Value: []byte(value), Time: date.Milliseconds()})
+	return f.answer()
+}
+
+// submit has the log decide a batch.
+func (f *forgetful) submit(sequence int, records ...wire.Record) {
+	batch := wire.NewBatch(records...)
 	batch.Mark(wire.Producer{ID: f.id, Epoch: f.epoch, Sequence: uint32(sequence)})
-	f.door.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{Version: f.version, Acks: -1,
+	f.door.FromClient(f.doorTime, protocol.Request{Body: &kmsg.ProduceRequest{Version: f.version, Acks: -1,
 		Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
 	}})
 	// Both messages are encoded, as they are on their way through a follower.
-	request := recoded(f.t, f.door.Flush(0).ToReplica[0].(*wire.AppendRequest))
+	sent := f.door.Flush(f.doorTime).ToReplica // A ping may come first.
+	request := recoded(f.t, sent[len(sent)-1].(*wire.AppendRequest))
 	id := request.ID
 	results, err := f.Write(request)
 	check(f.t, err)
 	results[0].ID = id
-	f.door.FromReplica(0, recoded(f.t, results[0]))
-	effects := f.door.Flush(0)
+	f.door.FromReplica(f.doorTime, recoded(f.t, results[0]))
+}
+
+// answer waits for as long as the door holds the next response back.
+func (f *forgetful) answer() protocol.Code {
+	effects := f.door.Flush(f.doorTime)
+	if len(effects.ToClient) == 0 && effects.HangUp == nil {
+		f.doorTime = effects.WakeAt
+		effects = f.door.Flush(f.doorTime)
+	}
 	if effects.HangUp != nil {
 		return hungUp
 	}
@@ -156,6 +180,7 @@ func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
 // A frozen node may have read these requests or not. Either way they come on a connection from before the producer was forgotten.
 func TestOnlyANewConnectionBeginsAForgottenProducerAnew(t *testing.T) {
 	f := newForgetful(t, 9)
+	f.connect("apache-kafka-java")
 	date := f.Now()
 	f.epoch = 1
 	if code := f.send(0, "renumbered", date); code != protocol.None {
@@ -167,9 +192,7 @@ func TestOnlyANewConnectionBeginsAForgottenProducerAnew(t *testing.T) {
 		t.Errorf("a request that may be older than its producer's row got code %d", code)
 	}
 
-	f.Members[0].Connect()
-	f.door = broker.New(broker.Config{Node: 1})
-	f.door.Flush(0) // Its greeting.
+	f.connect("apache-kafka-java")
 	f.epoch = 2
 	if code := f.send(0, "new", f.Now()); code != protocol.None {
 		t.Errorf("on a new connection the producer got code %d", code)

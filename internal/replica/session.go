@@ -27,6 +27,14 @@ type session struct {
 	witness
 }
 
+func (s *session) date(shown *wire.Persistence) {
+	if shown.ConnectedAt == wire.Undated {
+		shown.ConnectedAt = 0 // It may be as old as the log.
+		return
+	}
+	shown.ConnectedAt = s.logAge
+}
+
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
@@ -42,7 +50,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	switch request := message.(type) {
 	case wire.Write:
 		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
-			appending.Persistence.ConnectedAt = s.logAge
+			s.date(&appending.Persistence)
 		}
 		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recallForClient(s, from, request) {
 			r.enqueue(from, request, nil)

@@ -307,32 +307,10 @@ func TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer(t *testing.T) {
 	}
 }
 
-// Each client here breaks a rule of the stock ones with their defaults, and nothing in its requests shows that.
-func TestAClientWithOtherHabitsIsNotSavedTwice(t *testing.T) {
+// A client that dates its records anew when it renumbers them sends the very bytes of one that repeats a record on purpose.
+func TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
 	bug := knownbug.Expect(t, "W12")
-	expectDouble := func(l *leader, habit string, request *wire.AppendRequest) {
-		if l.decide(request).Code != wire.OK {
-			t.Errorf("a client that %s is no longer doubled: narrow the README's row", habit)
-			return
-		}
-		bug.Errorf("a client that %s was saved twice", habit)
+	if producing(t, 1).decide(persisting(batchOf(1, 0, "old 0", 1), wire.Persistence{Rebatches: true})).Code == wire.OK {
+		bug.Errorf("the record was saved under both epochs")
 	}
-	saved := wire.Record{Value: []byte("old 0")}
-	rebatched := func(shown wire.Persistence) *wire.AppendRequest {
-		request := persisting(batchOf(1, 0, "", 0), shown)
-		request.Batches[0].Batch = wire.NewBatch(saved, wire.Record{Value: []byte("new"), Time: 1})
-		request.Batches[0].Batch.Mark(wire.Producer{ID: 1, Epoch: 1})
-		return request
-	}
-	expectDouble(producing(t, 1), "rebatches and is not librdkafka", rebatched(wire.Persistence{KeepsTimes: true}))
-	expectDouble(producing(t, 1), "gives up a request and keeps its connection",
-		rebatched(wire.Persistence{KeepsTimes: true, Rebatches: true, HeardUntil: 1}))
-
-	l := producing(t, 0)
-	l.expect(wire.OK, batchOf(1, 0, "renumbered", 50))
-	l.commit()
-	l.pass(24 * 60 * 60_000 / PressedIdleDivisor)
-	justAccepted := wire.Persistence{KeepsTimes: true, ConnectedAt: l.state.AgeInMinutes()}
-	l.decide(persisting(batchOf(0, 0, "given up", 100), justAccepted))
-	expectDouble(l, "produces before a frozen node has answered anything", persisting(batchOf(0, 1, "renumbered", 50), justAccepted))
 }

@@ -109,7 +109,7 @@ func (p *producer) hasUndatedBatch() bool {
 // dead connection may have been saved since.
 func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 	if shown := request.Persistence; p.known() && shown.Rebatches {
-		// The digests rule nothing out, since the records may be in another batch now. But none is sent again once it is acknowledged.
+		// The digests rule nothing out, since the records may be in another batch now. Only the door has compared the records.
 		return shown.HeardUntil != p.offsets[0]+wire.Offset(p.counts[0])
 	}
 	return slices.Contains(p.digests[:], request.Digest) || p.hasUndatedBatch()

@@ -52,6 +52,9 @@ func (*BoundForgotten) Fields(*Codec) {}
 // ProducerWindow is how many batches a Kafka producer may have in flight to one partition.
 const ProducerWindow = 5
 
+// Undated is a door's Persistence.ConnectedAt for a batch that may have been sent before its connection was accepted.
+const Undated Sequence = 1 << 31
+
 // Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
 type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
@@ -72,11 +75,13 @@ type Persistence struct {
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
 	HeardOpening bool
-	// Rebatches says that it is librdkafka, which may put the records of a batch into other batches when it raises its epoch.
+	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
-	// HeardUntil is the offset up to which this very connection has acknowledged its batches, or 0. It is sent only with Rebatches.
+	// HeardUntil is the offset up to which this very connection has acknowledged its batches, if this batch has none of their
+	// records. Otherwise it is 0. It is sent only with Rebatches.
 	HeardUntil Offset
-	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it.
+	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
+	// to 0 if the door has said Undated.
 	ConnectedAt Sequence
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.

@@ -79,6 +79,7 @@ type Conversation struct {
 	streaks     streaks
 	openings    openings
 	receipts    receipts
+	backlog     backlog
 	library     library
 	producerIDs producerIDs
 	steering    steering
@@ -114,6 +115,9 @@ type exchange struct {
 	begun     bool
 	awaited   int
 	deadline  time.Duration
+
+	awaitsLull    bool // Its response is held back. See backlog.
+	expandedBytes int  // Of its batches that were compared with receipts.
 }
 
 // question is a message to the replica that awaits its reply.
@@ -173,7 +177,7 @@ func Laborious(request protocol.Request) bool {
 
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
-	c.now = now
+	c.now, c.backlog.lastArrival = now, now
 	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
 	c.grow(x, request.Bytes)
@@ -306,6 +310,9 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
 				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
 			}
+			break
+		}
+		if x.awaitsLull && !c.drainBacklog() {
 			break
 		}
 		if x.response != nil && c.effects.HangUp == nil {

@@ -8,9 +8,16 @@ type library int
 const (
 	otherLibrary library = iota
 	franzGo
+	java
 	librdkafka
 	sarama
 )
+
+// keepsBatches reports whether the library is known to renumber a batch as it is. Any other may put its records into other batches.
+func (l library) keepsBatches() bool { return l == java || l == franzGo }
+
+// waitsForVersions reports whether the library is known to send nothing until its ApiVersions is answered.
+func (l library) waitsForVersions() bool { return l == java || l == franzGo || l == librdkafka }
 
 func (c *Conversation) recognize(software string) {
 	c.library = libraryOf(software)
@@ -23,6 +30,8 @@ func libraryOf(software string) library {
 		return franzGo
 	case software == "librdkafka" || strings.HasPrefix(software, "confluent-kafka"):
 		return librdkafka
+	case software == "apache-kafka-java":
+		return java
 	case software == "sarama":
 		return sarama
 	}

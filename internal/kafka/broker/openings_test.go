@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheLogIsToldThatAConnectionHasHadTheAnswerToNumberZero(t *testing.T) {
-	for software, isFranzGo := range map[string]bool{"kgo": true, "apache-kafka-java": false, "librdkafka": false} {
+	for software, isFranzGo := range map[string]bool{"kgo": true, "apache-kafka-java": false, "librdkafka": false, "": false} {
 		c := New(Config{Node: 2})
 		c.FromClient(0, protocol.Request{Body: &kmsg.ApiVersionsRequest{Version: 3, ClientSoftwareName: software}})
 		c.Flush(0)
@@ -25,7 +25,7 @@ func TestTheLogIsToldThatAConnectionHasHadTheAnswerToNumberZero(t *testing.T) {
 			if got := request.Persistence; got.OpensAlone != isFranzGo || got.HeardOpening != (heard && isFranzGo) {
 				t.Errorf("%s, %s: the log is told %+v", software, when, got)
 			}
-			if request.Persistence.Rebatches != (software == "librdkafka") {
+			if request.Persistence.Rebatches != (software == "librdkafka" || software == "") {
 				t.Errorf("%s: the log is told %+v", software, request.Persistence)
 			}
 			c.FromReplica(0, &wire.Result{ID: request.ID, Code: answer})

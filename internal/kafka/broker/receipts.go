@@ -1,15 +1,20 @@
 package broker
 
 import (
+	"slices"
+
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/wire"
 )
 
-// receipts has, by stream, how far this connection has told librdkafka that its batches are saved.
+// samplesPerBatch bounds how many of a batch's records a receipt remembers.
+const samplesPerBatch = 32
+
+// receipts has, by stream, the latest batches that this connection has acknowledged to a client that may rebatch.
 //
-// That client raises its epoch for all partitions when a batch fails in one. Were its next batch then doubted in each, those
-// failures would raise it again. But it first waits for the answers on each connection, or hangs up. So it has heard these,
-// and will not send their records again.
+// librdkafka raises its epoch for all partitions when a batch fails in one. Were its next batch then doubted in each, those
+// failures would raise it again. An acknowledgement alone does not lift the doubt, since the client may have given up on the
+// request and kept the connection. But a client sends records in order, so a batch that has none of the latest is new.
 type receipts struct {
 	byStream map[string]receipt
 	bytes    int
@@ -19,10 +24,54 @@ type receipt struct {
 	until wire.Offset // The end of the last batch that was acknowledged with no failed one before it.
 	// failed is the first batch that has failed and not been acknowledged since. It may be saved all the same. Its ID is 0 if none has.
 	failed wire.Producer
+
+	latest []sample      // Of consecutive batches that end at until, oldest first.
+	next   wire.Producer // The mark that would follow them.
+	whole  bool          // They fill the producer's window or begin its epoch, so no other batch can be in doubt.
+}
+
+// sample is the fingerprints of a batch's last record, and of one in every stride.
+type sample struct {
+	stride  int
+	records []uint32
+}
+
+func sampleOf(batch wire.Batch) sample {
+	count := batch.Count()
+	s := sample{stride: (count + samplesPerBatch - 1) / samplesPerBatch, records: make([]uint32, 0, min(count, samplesPerBatch))}
+	seen := 0
+	_ = batch.Scan(func(record wire.RawRecord) { // The log has checked it.
+		if seen++; seen%s.stride == 0 || seen == count {
+			s.records = append(s.records, record.Fingerprint())
+		}
+	})
+	return s
+}
+
+func (r *receipt) add(sent *submission, offset wire.Offset) {
+	if sent.mark != r.next {
+		r.latest, r.whole = nil, sent.mark.Sequence == 0
+	}
+	if len(r.latest) == wire.ProducerWindow {
+		r.latest = slices.Delete(r.latest, 0, 1)
+	}
+	r.latest = append(r.latest, sampleOf(sent.batch))
+	r.whole = r.whole || len(r.latest) == wire.ProducerWindow
+	r.until, r.failed = offset+wire.Offset(sent.batch.Count()), wire.Producer{}
+	r.next = sent.mark
+	r.next.Sequence += uint32(sent.batch.Count())
+}
+
+func (r *receipt) sampleBytes() (bytes int) {
+	const bytesEach = 48
+	for _, s := range r.latest {
+		bytes += bytesEach + 4*cap(s.records)
+	}
+	return bytes
 }
 
 func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset) {
-	const bytesEach = 96
+	const bytesEach = 144
 	last, found := r.byStream[sent.stream]
 	if !found && len(r.byStream) == maxOpenings {
 		return
@@ -37,7 +86,9 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 	switch {
 	case followsAFailure:
 	case code == protocol.None:
-		last = receipt{until: offset + wire.Offset(sent.batch.Count())}
+		r.bytes -= last.sampleBytes()
+		last.add(sent, offset)
+		r.bytes += last.sampleBytes()
 	default:
 		last.failed = sent.mark
 	}
@@ -46,3 +97,36 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 
 // heardUntil returns 0 if nothing was acknowledged.
 func (r *receipts) heardUntil(stream string) wire.Offset { return r.byStream[stream].until }
+
+// showNew reports whether a batch begins an epoch, and has no record of the batches up to heardUntil.
+//
+// The batch is not checked or paid for yet. So expandedBytes counts the work for its request, and bounds it.
+func (r *receipts) showNew(next *submission, expandedBytes *int) bool {
+	if next.mark.Sequence != 0 {
+		return false
+	}
+	last := r.byStream[next.stream]
+	if !last.whole || next.mark.Epoch <= last.next.Epoch || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.batch.Intact() {
+		return false
+	}
+	var sampled []uint32
+	for _, s := range last.latest {
+		if next.batch.Count() < s.stride {
+			return false // It could lie between two samples.
+		}
+		sampled = append(sampled, s.records...)
+	}
+	slices.Sort(sampled)
+	records, err := next.batch.Expand()
+	if err != nil {
+		*expandedBytes = wire.MaxEncodedAppendBytes
+		return false
+	}
+	*expandedBytes += records.Size()
+	isNew := true
+	err = records.Scan(func(record wire.RawRecord) {
+		_, found := slices.BinarySearch(sampled, record.Fingerprint())
+		isNew = isNew && !found
+	})
+	return isNew && err == nil
+}

@@ -34,6 +34,7 @@ type story struct {
 	log     []*record     // By offset.
 
 	record    func() wire.Record
+	software  string
 	backdates bool
 	epoch     uint16
 	sequence  uint32
@@ -69,17 +70,19 @@ type forwarded struct {
 
 func TestARenumberingProducerIsNeitherDoubledNorMisledNorStuck(t *testing.T) {
 	for seed := range *renumberingSeeds {
-		s := newStory(t, seed)
-		steps := s.someSteps()
-		for range 300 {
-			steps[s.random.IntN(len(steps))]()
+		for _, software := range []string{"apache-kafka-java", ""} {
+			s := newStory(t, seed, software)
+			steps := s.someSteps()
+			for range 300 {
+				steps[s.random.IntN(len(steps))]()
+			}
+			s.goOn()
 		}
-		s.goOn()
 	}
 }
 
-func newStory(t *testing.T, seed uint64) *story {
-	s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), state: state.New(wire.Membership{}), date: 1000}
+func newStory(t *testing.T, seed uint64, software string) *story {
+	s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), state: state.New(wire.Membership{}), date: 1000, software: software}
 	values := []int{1, 2, 1 << 30}[s.random.IntN(3)]
 	dates := []func() int64{
 		func() int64 { return s.date },
@@ -92,7 +95,7 @@ func newStory(t *testing.T, seed uint64) *story {
 	s.record = func() wire.Record {
 		return wire.Record{Value: fmt.Append(nil, s.random.IntN(values)), Time: dates[dating]()}
 	}
-	s.tell("seed %d, with %d values and dating %d", seed, values, dating)
+	s.tell("seed %d of client %q, with %d values and dating %d", seed, software, values, dating)
 	s.elect()
 	s.commit(s.planner.Client(&wire.ClientRequest{Action: wire.OpenID}, true))
 	s.commit(s.planner.Topic(&wire.TopicRequest{Name: "t", Partitions: 1}, true))
@@ -166,7 +169,7 @@ func (s *story) forget() {
 }
 
 func (s *story) connect() {
-	s.live = &link{door: broker.New(broker.Config{Node: 1})}
+	s.live = &link{door: broker.New(broker.Config{Node: 1, Software: s.software})}
 	s.live.door.Flush(s.now) // Its greeting.
 	s.links = append(s.links, s.live)
 	s.tell("connection %d", len(s.links))

@@ -51,9 +51,14 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.persistence = c.streaks.persistence(s)
 		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
 		s.persistence.OpensAlone = c.library == franzGo
-		s.persistence.Rebatches = c.library == librdkafka
-		s.persistence.HeardUntil = c.receipts.heardUntil(stream)
+		s.persistence.Rebatches = !c.library.keepsBatches()
 		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
+		if s.idempotent && c.receipts.showNew(s, &x.expandedBytes) {
+			s.persistence.HeardUntil = c.receipts.heardUntil(stream)
+		}
+		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {
+			s.persistence.ConnectedAt = wire.Undated
+		}
 	}
 	c.submit(s)
 }
@@ -67,7 +72,9 @@ func (c *Conversation) submit(s *submission) {
 }
 
 func (c *Conversation) takeResult(s *submission, result *wire.Result) {
-	if result.Code == wire.Busy && result.NoRow {
+	if mayBeLate := result.Code == wire.Busy && result.NoRow; mayBeLate && s.persistence.ConnectedAt == wire.Undated {
+		s.exchange.awaitsLull = true
+	} else if mayBeLate {
 		// No error code would make the client leave this connection. See wire.Persistence.ConnectedAt.
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 	}

@@ -88,6 +88,7 @@ func send[Response kmsg.Response](c *client, to place.Place, request kmsg.Reques
 			to:     to,
 			conversation: broker.New(broker.Config{
 				Node: to.Node(), Spread: c.random.Below(8), NextTurn: func() int { return c.random.Below(64) },
+				Software: "apache-kafka-java",
 			}),
 		}
 		line.alarm, line.network = c.Timeline.NewAlarm(line.flush), c.Network.Dial(c.zone, to, line)
