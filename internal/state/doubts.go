@@ -10,13 +10,18 @@ import "tideline/internal/wire"
 // batches in doubt, so once that many different ones have failed, its next one is new too. The door counts those:
 // see wire.Persistence.
 type doubts struct {
-	highestID uint64                      // Summary.Forgotten, with what is planned.
-	planned   map[string]forgottenBatches // By user: what this leader has planned to forget.
-	owesBound bool                        // This leader has yet to plan a wire.BoundForgotten.
+	highestID   uint64                      // Summary.Forgotten, with what is planned.
+	planned     map[string]forgottenBatches // By user: what this leader has planned to forget.
+	owesBound   bool                        // This leader has yet to plan a wire.BoundForgotten.
+	provisional inherited                   // Stands in until that is applied.
 }
 
 func newDoubts(s *State) doubts {
-	return doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.inherited.awaitsBound()}
+	d := doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.awaitsBound()}
+	if d.owesBound {
+		d.provisional = s.boundAsOfNow(false)
+	}
+	return d
 }
 
 // forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
@@ -53,8 +58,8 @@ func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
 	accounts := &p.state.accounts
 	forgotten := p.doubts.planned[user]
 	forgotten.merge(accounts.list[anonymous].forgotten)
-	if producerID <= p.state.inherited.highestID {
-		forgotten.merge(forgottenBatches{until: p.state.inherited.until})
+	if inherited := p.inherited(); producerID <= inherited.highestID {
+		forgotten.merge(forgottenBatches{until: inherited.until})
 	}
 	if id, exists := accounts.byUser[user]; exists {
 		forgotten.merge(accounts.list[id].forgotten)
@@ -97,7 +102,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if shown.Rebatches {
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
-	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.state.inherited.rulesOut(time, p.state.clock.date)
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
 	mayBeLate := false
 	if !sender.known() {
 		forgotten := p.forgottenOf(user, mark.ID)
@@ -106,7 +111,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	}
 	stream := request.Batches[0].Stream
 	if !sender.known() || sender.hasUndatedBatch() {
-		mayBeSaved = mayBeSaved || p.state.mayBePostdated(mark.ID, stream, time)
+		mayBeSaved = mayBeSaved || p.mayBePostdated(mark.ID, stream, time)
 	}
 	switch {
 	case mayBeSaved && !shown.PastDoubts:

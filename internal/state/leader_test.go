@@ -1,11 +1,15 @@
 package state
 
 import (
+	"cmp"
 	"testing"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
 )
+
+// drawnTerm is a first term such as a new log has. See wire.History.MayBeUpgraded.
+const drawnTerm = 1 << 20
 
 // leader is a planner and its state, for tests that tell a story. What it decides waits until commit is called.
 type leader struct {
@@ -63,7 +67,8 @@ func (l *leader) expect(want wire.Code, write wire.Write) wire.Result {
 }
 
 func (l *leader) commit() wire.Frame {
-	header := wire.FrameHeader{Term: 1, After: l.state.Mark, FirstIndex: l.state.Entries(), Entries: l.entries, Time: l.date}
+	term := cmp.Or(l.state.Mark.Term, drawnTerm)
+	header := wire.FrameHeader{Term: term, After: l.state.Mark, FirstIndex: l.state.Entries(), Entries: l.entries, Time: l.date}
 	frame := wire.SealFrame(header, l.commands)
 	l.state.Apply(frame, func(string) {})
 	for _, command := range l.commands {

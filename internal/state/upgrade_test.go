@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -233,7 +232,6 @@ func TestWhatTheOlderVersionSavedWithALaterDateIsNotSavedTwice(t *testing.T) {
 
 // A replica with no checkpoint replays the old frames and reads no older state, so it inherits no bound on their batches' dates.
 func TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint(t *testing.T) {
-	bug := knownbug.Expect(t, "W2")
 	for _, hadCheckpoint := range []bool{true, false} {
 		s, retry := replayedWithALaterDate(t)
 		if hadCheckpoint {
@@ -248,14 +246,30 @@ func TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint(t *testing.
 		}
 		before := s.Entries()
 		result := l.decide(retry)
-		l.commit()
-		switch {
-		case s.Entries() == before && result.Code == wire.Unchecked:
-		case s.Entries() > before && !hadCheckpoint:
-			bug.Errorf("the retry was answered %v, and saved again", result.Code)
-		default:
+		if l.commit(); s.Entries() != before || result.Code != wire.Unchecked {
 			t.Errorf("with a checkpoint %v, the retry was answered %v (%s)", hadCheckpoint, result.Code, result.Detail)
 		}
+	}
+}
+
+// ae7ce19 wrote no bound in that case. It may have forgotten the producer since, and left a checkpoint that shows nothing of the upgrade.
+func TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice(t *testing.T) {
+	s, retry := replayedWithALaterDate(t)
+	limits := roomyLimits()
+	limits.ClientIdleMillis = testIdle
+	l := newLeader(t, s, limits)
+	l.planner.doubts.owesBound = false
+	l.pass(2 * testIdle)
+	if s.producers.count() > 0 || s.inherited.until != 0 {
+		t.Fatal("ann's producer was not forgotten without a bound")
+	}
+	for range 2 {
+		l = l.succeeded()
+		l.expect(wire.Unchecked, retry) // The first time, this leader has yet to write the bound.
+		l.pass(longestTick)
+	}
+	if l.state.awaitsBound() {
+		t.Error("no bound was written")
 	}
 }
 

@@ -139,7 +139,8 @@ func (s *story) commit(decision state.Decision) {
 	if decision.Command != nil {
 		commands = append(commands, decision.Command)
 	}
-	header := wire.FrameHeader{Term: 1, After: s.state.Mark, FirstIndex: s.state.Entries(), Entries: decision.Entries, Time: s.date}
+	const term = 1 << 20 // As in a new log. See wire.History.MayBeUpgraded.
+	header := wire.FrameHeader{Term: term, After: s.state.Mark, FirstIndex: s.state.Entries(), Entries: decision.Entries, Time: s.date}
 	s.state.Apply(wire.SealFrame(header, commands), func(string) {})
 	for _, command := range commands {
 		s.planner.Settle(command)
