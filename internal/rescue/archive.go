@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -32,6 +33,8 @@ type shelf struct {
 	rejectedStates []string
 	limit          wire.Segment
 	damage         []string
+	// recordedCopies has, by a state's name, the copy to read in its place, since the log records the hash of that one.
+	recordedCopies map[string]string
 }
 
 // FromArchive salvages every whole segment that the archive has of a cluster. It starts from the newest state that
@@ -54,7 +57,7 @@ func openShelf(archive store.Archive, cluster wire.ClusterID, lineage wire.Histo
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{archive: archive, names: names, lineage: lineage, limit: math.MaxUint32}
+	s := &shelf{archive: archive, names: names, lineage: lineage, limit: math.MaxUint32, recordedCopies: map[string]string{}}
 	if err := s.learnLineage(cluster); err != nil {
 		return nil, err
 	}
@@ -99,7 +102,7 @@ func (s *shelf) clusters() (folders []string) {
 // readState returns a state and the hash of its object, or nil if it is damaged.
 func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 	for range tries {
-		data, err := s.archive.Get(name, 0, math.MaxInt)
+		data, err := s.archive.Get(cmp.Or(s.recordedCopies[name], name), 0, math.MaxInt)
 		if err != nil {
 			return nil, wire.Hash{}, err
 		}

@@ -163,11 +163,10 @@ func applyUntrusted(log *state.State, frame wire.Frame) (err error) {
 
 // check compares what has been read with the hashes in a record.
 func (r *replay) check(record *wire.ArchivedSegment) error {
-	isAboutStart := !record.StateHash.IsZero() && record.StateEnd == r.startEnd
+	// One record is enough. Another segment may have gone up with another replica's state at the same frame.
+	isAboutStart := !r.startIsRecorded && !record.StateHash.IsZero() && record.StateEnd == r.startEnd
 	if isAboutStart && record.StateHash != r.startHash {
-		r.rejectedStates = append(r.rejectedStates, r.startName)
-		r.damage = append(r.damage, r.startName+" does not match the hash in the log, so it was edited; it was not used")
-		return errStartAgain
+		return r.rejectStart(record.StateHash)
 	}
 	r.startIsRecorded = r.startIsRecorded || isAboutStart
 	found, wasRead := r.unrecorded[record.Segment]
@@ -176,6 +175,28 @@ func (r *replay) check(record *wire.ArchivedSegment) error {
 	}
 	delete(r.unrecorded, record.Segment)
 	return nil
+}
+
+// rejectStart turns to the copy that has the recorded hash, if there is one, and otherwise to an earlier state.
+func (r *replay) rejectStart(recorded wire.Hash) error {
+	name, wasCopy := r.recordedCopies[r.startName]
+	if !wasCopy {
+		name = r.startName
+	}
+	if copyName := store.StateCopyName(r.startName, recorded); !wasCopy && r.has(copyName) {
+		r.recordedCopies[r.startName] = copyName
+		if r.has(store.StateCopyName(r.startName, r.startHash)) {
+			return errStartAgain // Another replica uploaded its own.
+		}
+	} else {
+		r.rejectedStates = append(r.rejectedStates, r.startName)
+	}
+	cause := "it was edited"
+	if !wasCopy && r.lineage.MayBeUpgraded() {
+		cause = "either it was edited, or two replicas of an earlier release uploaded different bytes for it"
+	}
+	r.damage = append(r.damage, fmt.Sprintf("%s does not match the hash in the log, so %s; it was not used", name, cause))
+	return errStartAgain
 }
 
 func (r *replay) rejectSegment(segment wire.Segment, reason string) error {

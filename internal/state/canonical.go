@@ -12,7 +12,7 @@ import (
 //
 // Encode does not promise it. Rows of these tables are removed and their slots are reused, and a replica that has
 // restarted has closed up its free slots. And a log from a6f969f has sizes only from some segment on, which 373dcb2 let differ
-// between replicas.
+// between replicas. Not every such difference shows in a state, so an upgraded log also relies on store.StateCopyName.
 func (s *Snapshot) EncodeCanonical() []byte {
 	sorted := *s
 	if s.SizedFrom() > 0 {

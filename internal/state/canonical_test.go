@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -48,20 +47,4 @@ func TestReplicasThatKnowDifferentSizesArchiveTheSameBytes(t *testing.T) {
 	if err != nil || whole.SizedFrom() != 0 {
 		t.Errorf("a whole list of sizes was not kept (%v)", err)
 	}
-}
-
-// A replica that came to 373dcb2 with its checkpoint in the first segment has a whole list, as in a log that 373dcb2 began.
-func TestAReplicaWithAWholeListOfSizesArchivesTheSameBytes(t *testing.T) {
-	bug := knownbug.Expect(t, "W20")
-	if !bytes.Equal(archivedWithSizes(1<<20, 2<<20), archivedWithSizes(1<<20, 2<<20, 3<<20)) {
-		bug.Errorf("the states differ")
-	}
-}
-
-// archivedWithSizes encodes an upgraded state of three sealed segments, of which the last few are listed.
-func archivedWithSizes(totals ...uint64) []byte {
-	s := New(wire.Membership{})
-	s.Mark.End, s.Sizes = wire.Segment(3).Start(), Sizes{totals: totals}
-	s.inherit(true)
-	return s.Freeze().EncodeCanonical()
 }

@@ -26,6 +26,14 @@ func StateName(cluster wire.ClusterID, segment wire.Segment) string {
 	return fmt.Sprintf("%v/%010d%s", cluster, segment, StateSuffix)
 }
 
+// StateCopyName is the name of a state's second copy, which no other bytes can replace.
+//
+// Only an upgraded log has these. Its replicas came from different checkpoints of older versions, so their states at one frame
+// can all be true and yet differ. If two upload theirs, the log may record the hash of the one that is overwritten.
+func StateCopyName(stateName string, hash wire.Hash) string {
+	return fmt.Sprintf("%s-%x", stateName, hash[:8])
+}
+
 // HashesSuffix ends the name of every object of the hash tree.
 const HashesSuffix = ".hashes"
 
@@ -139,6 +147,9 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 			return record, nil, err
 		}
 		objects = append(objects, signatures...)
+		if u.History.MayBeUpgraded() {
+			objects = append(objects, object{StateCopyName(name, record.StateHash), Parts{u.State}})
+		}
 		objects = append(objects, object{name, Parts{u.State}})
 	}
 	objects = append(objects, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
