@@ -73,10 +73,33 @@ still no later than the truth. `TestANodeThatIsBehindHangsUpOnAForgottenProducer
 A hang-up does not reorder: the batches behind the refused one have numbers other than 0, so they are refused too. It does end librdkafka's receipts for its other partitions, whose first batches
 of a new epoch are then judged by their times again. That is by reading.
 
+## Clients with other habits
+
+The rules rested on three habits of the stock clients. `TestAClientWithOtherHabitsIsNotSavedTwice` showed a double without each. It now drives a real door and replica, and each of its cases fails without its fix.
+
+- **Only librdkafka was taken to rebatch.** Now every client is, unless it names itself as Java or franz-go.
+- **An acknowledgement was taken to be heard.** A client can give up on a request and keep its connection. So a receipt now holds fingerprints of the records in the last five batches, and vouches only for a batch that has none of them
+  (`kafka/broker/receipts.go`). It samples 32 of each, evenly and with the last. Records are sent again in order, so a batch that begins among them meets a sample unless it is shorter than the stride, and such a one is doubted.
+  The five must be consecutive, or begin the epoch, since an earlier one may be in doubt from another connection.
+- **A request was taken to be no older than its connection.** It can be, if the client does not wait for an answer and a frozen node has yet to accept it. Unless the client is Java, librdkafka or franz-go, its batches are now undated at first.
+  If the log refuses one for that, the door holds the answer until the connection has been silent for half a second, so that all which was waiting has been read. What comes after that is dated as before (`kafka/broker/backlog.go`).
+  An old request that is held up on its way until just after such a silence would still pass. Produce has nothing that a client must echo, so silence is the only evidence.
+
+The random model now runs with a client that names itself as Java, and with one that has no name. The simulator's producer names itself as Java, whose rules it follows, and its runs are unchanged.
+
+**Cost.** For a client other than Java and franz-go, the door walks each saved batch once more, and so expands a compressed one twice. It keeps up to 1.7 KB for each partition of the connection. Such a client can fail five batches in a partition
+when it raises its epoch, if their first records are dated no later than its saved ones and no receipt clears them. One that is not librdkafka either waits half a second and retries once when it begins anew after it may have been forgotten. No format changes.
+
 ## What is left
 
-The rules rest on three habits, and `TestAClientWithOtherHabitsIsNotSavedTwice` shows a double without each. It does so in the planner, and not with real clients.
+Two kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.
 
-- Only librdkafka puts renumbered records into other batches. To assume that of all was not tried: for librdkafka it failed most records of a producer that backdates, and the cure rests on the next habit.
-- librdkafka hangs up on a request that it gives up, so it has heard what its connection acknowledged. The door cannot see `socket.max.fails`.
-- A client waits for an answer before it produces. Otherwise its requests can wait in a connection that a frozen node has yet to accept, and are older than they look.
+- **Equal records** (`TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice`). A producer sends record R twice with one timestamp. Both are saved and acknowledged, and R comes on the same connection as number 0 of a new epoch.
+  In one run the client read both answers, and this is a third R. In the other it gave up on the second, kept the connection, and has renumbered it. To save it is right in the first run and a double in the second.
+- **New dates** (`TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice`). R is saved, and the connection breaks after the answer is written. R comes with a later date as number 0 of a new epoch. In one run the client read the answer, and its
+  application has sent R again. In the other it did not, and has dated its retry anew.
+
+"Unknown" is true in both runs, and that was tried for the first pair: it takes removing `repeats` from the receipts. A real librdkafka with its defaults wrote to 16 partitions for 6 s, and was given one record that was too large after 2 s.
+With different records only that one failed. With equal records and timestamps 28,418 of 51,921 failed, and they were still failing at the end, since each failure raises the epoch in every partition. So that was undone for a connection
+that has repeated a record, and again only the large one failed. It stopped a stock client for the sake of one with another setting. The second pair was not tried, since it takes the same answer to equal contents under any date,
+and so would do the same to more producers.

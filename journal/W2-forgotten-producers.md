@@ -35,7 +35,7 @@ Replicas read theirs at different frames, and the archive needs equal states. So
 (`TestReplicasThatWereUpgradedAtDifferentFramesComeToAgree`). Both tests failed before, on states that the two releases wrote.
 
 An old producer's first batch to a partition fails as unknown if it is dated before the upgrade.
-The bounds still differ if that leader's clock is behind the date of an old checkpoint, or if it had no checkpoint. Each is safe, but for [one case](#a-double-that-is-left).
+The bounds still differ if that leader's clock is behind the date of an old checkpoint. Each is safe.
 
 **A third review** found that the bound reached too far, and too short. It applied to producers that were made after the upgrade, once any user's younger one was forgotten. So a new kafkajs producer of a user
 who had had nothing forgotten was refused at each new partition, for as long as it was given the same records. Now the bound has the highest ID that it concerns (`TestAnUpgradePutsNoLaterProducerInDoubt`).
@@ -77,11 +77,16 @@ While the log answers that it has no row for the producer (`Result.NoRow`), the 
 A producer that is remembered is counted as before, so that one which sends equal batches goes on (`TestExactCopiesOfSeveralBatchesAreNotTakenForRetries`).
 What its application sends again after an error is a new batch. The [review of W12](W12-late-copy-of-a-renumbered-batch.md#the-second-review) put three more limits on the count.
 
-## A double that is left
+## A leader that had no checkpoint
 
-The bounds begin when an older state is read. A replica that had no checkpoint at the upgrade reads none, and so writes no `BoundForgotten` when it leads. The old frames that it replays give its rows no times.
-So a batch that a6f969f saved with a later date passes for new there, if its producer is forgotten before that date and then retries it. No fix was tried.
-`TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint` shows it, and is expected to fail. It replays a6f969f's frames, and one more that it makes in their format.
+The bounds began when an older state was read. A replica that had no checkpoint at the upgrade reads none, and so wrote no `BoundForgotten` when it led. The old frames that it replays give its rows no times.
+So a batch that a6f969f saved with a later date passed for new there, if its producer was forgotten before that date and then retried it.
+
+Now a leader also writes the bound if the log's first term is below 65,536 (`History.MayBeUpgraded`), since only releases after 373dcb2 draw that at random. Until the command is applied, it goes by the same bound as of its election.
+No old frame is applied in another way, so replicas do not come to differ. And it mends a cluster that ae7ce19 has already run without a bound.
+`TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint` and `TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice` fail without the fix. They replay a6f969f's frames, and one more that they make in their format.
+
+It costs such a log what the bound costs any upgraded one. One new log in 16,384 draws so low a term, and gets a bound at its start, which doubts nobody. No format changes.
 
 ## Who can still be stuck
 

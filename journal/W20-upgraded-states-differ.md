@@ -10,10 +10,20 @@ that does not reach back to the log's start.
 
 **Tests.** `TestReplicasThatKnowDifferentSizesArchiveTheSameBytes` and `TestSizesBeginWithTheFirstFrameOfALaterRelease`, which failed before. The first case was run again, and the states were the same.
 
-**Cost.** After a restore of a log that a6f969f began, retention takes the older segments to have the present size. And one difference is left: a replica that came to 373dcb2
+**Cost.** After a restore of a log that a6f969f began, retention takes the older segments to have the present size. And one difference remains: a replica that came to 373dcb2
 with no checkpoint beyond the first segment, beside others that had one, has a whole list and archives it.
 
 **Review.** An independent review found no new difference. A restore hashes a state's bytes as they are in the archive, so what 373dcb2 wrote still matches.
-The difference that is left is shown by `TestAReplicaWithAWholeListOfSizesArchivesTheSameBytes`, which is expected to fail. That replica's state looks like one
-of a log that 373dcb2 began. To leave the sizes out of all those would cure it, but a cluster restored from one would then guess them, and could overfill
-its disks if `segment_mb` had been lowered. That is worse than a longer replay.
+
+## States that differ are both kept
+
+That replica's state looks like one of a log that 373dcb2 began. To leave the sizes out of all those would make the bytes agree, but a cluster restored from one would then guess them, and could overfill
+its disks if `segment_mb` had been lowered. Nor are sizes all that can differ: a replica that replays a6f969f's frames notes what they forgot of producers, and one that reads its checkpoint cannot.
+
+**Fix.** The harm came from one upload overwriting the other. In a log that 373dcb2 or an earlier release began, each state now also goes up under a name with its hash (`store.StateCopyName`). If the state under the plain name is not the
+one that the log records, a restore reads the copy that is. It reports nothing if the other has a copy too. It trusts only bytes with the recorded hash, as before. One record is enough, since two segments can go up with different states of one frame.
+Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state, and names both possible causes.
+
+**Tests.** `TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited` fails without the fix. It replaces a test that asked for equal bytes, which they still are not. `TestNeitherCopyOfAStateIsUsedIfItWasEdited` covers an editor.
+
+**Cost.** Such a log's states take twice the room in the archive, which is at most about a 64th of the log more. The archive has one more kind of object, which earlier releases ignore.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tideline/internal/kafka/protocol"
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/state"
 	"tideline/internal/wire"
@@ -89,4 +90,29 @@ func TestAClientWithOtherHabitsIsNotSavedTwice(t *testing.T) {
 		f.expect(protocol.NotEnoughReplicas, 0, live)
 		f.expect(protocol.None, 0, live)
 	})
+}
+
+// Otherwise each failure would make librdkafka raise its epoch, and fail in every other partition.
+func TestAProducerOfEqualRecordsRaisesItsEpochWithoutFailing(t *testing.T) {
+	f := newForgetful(t, 9)
+	f.connect("librdkafka")
+	equal := backdated(0, 1)[0]
+	for ; f.epoch < 3; f.epoch++ {
+		f.expect(protocol.None, 0, equal)
+		f.expect(protocol.None, 1, equal)
+	}
+}
+
+// The requests are those of the test above, but this client has given up on the second, and kept the connection.
+func TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	f := newForgetful(t, 9)
+	f.connect("librdkafka")
+	equal := backdated(0, 1)[0]
+	f.expect(protocol.None, 0, equal)
+	f.expect(protocol.None, 1, equal)
+	f.epoch++
+	if f.submit(0, equal); f.answer() == protocol.None {
+		bug.Errorf("the second record was saved under both epochs")
+	}
 }

@@ -81,11 +81,11 @@ func (d *contentDigest) addRecord(stream contentDigest, record *RawRecord) {
 func (d contentDigest) sum() Digest { return max(Digest(d), 1) }
 
 // Fingerprint covers a record's contents and time, which stay the same when a client puts it into another batch.
-func (r *RawRecord) Fingerprint() uint32 {
+func (r *RawRecord) Fingerprint() uint64 {
 	var digest contentDigest
 	digest.addNumber(uint64(r.Time))
 	digest.addBytes(r.Key)
 	digest.addBytes(r.Value)
 	digest.addBytes(r.headers)
-	return uint32(digest)
+	return uint64(digest)
 }

@@ -18,6 +18,9 @@ const samplesPerBatch = 32
 type receipts struct {
 	byStream map[string]receipt
 	bytes    int
+	// repeats says that two saved records were equal, times and all. To doubt each match would then fail most of this producer's
+	// batches for good, so its acknowledgements are taken to have been heard.
+	repeats bool
 }
 
 type receipt struct {
@@ -33,12 +36,12 @@ type receipt struct {
 // sample is the fingerprints of a batch's last record, and of one in every stride.
 type sample struct {
 	stride  int
-	records []uint32
+	records []uint64
 }
 
 func sampleOf(batch wire.Batch) sample {
 	count := batch.Count()
-	s := sample{stride: (count + samplesPerBatch - 1) / samplesPerBatch, records: make([]uint32, 0, min(count, samplesPerBatch))}
+	s := sample{stride: (count + samplesPerBatch - 1) / samplesPerBatch, records: make([]uint64, 0, min(count, samplesPerBatch))}
 	seen := 0
 	_ = batch.Scan(func(record wire.RawRecord) { // The log has checked it.
 		if seen++; seen%s.stride == 0 || seen == count {
@@ -62,10 +65,24 @@ func (r *receipt) add(sent *submission, offset wire.Offset) {
 	r.next.Sequence += uint32(sent.batch.Count())
 }
 
+// sampled is all of the fingerprints, in order of value.
+func (r *receipt) sampled() (fingerprints []uint64) {
+	for _, s := range r.latest {
+		fingerprints = append(fingerprints, s.records...)
+	}
+	slices.Sort(fingerprints)
+	return fingerprints
+}
+
+func (r *receipt) hasRepeat() bool {
+	sampled := r.sampled()
+	return len(slices.Compact(sampled)) < len(sampled)
+}
+
 func (r *receipt) sampleBytes() (bytes int) {
 	const bytesEach = 48
 	for _, s := range r.latest {
-		bytes += bytesEach + 4*cap(s.records)
+		bytes += bytesEach + 8*cap(s.records)
 	}
 	return bytes
 }
@@ -89,6 +106,7 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 		r.bytes -= last.sampleBytes()
 		last.add(sent, offset)
 		r.bytes += last.sampleBytes()
+		r.repeats = r.repeats || last.hasRepeat()
 	default:
 		last.failed = sent.mark
 	}
@@ -106,24 +124,23 @@ func (r *receipts) showNew(next *submission, expandedBytes *int) bool {
 		return false
 	}
 	last := r.byStream[next.stream]
-	if !last.whole || next.mark.Epoch <= last.next.Epoch || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.batch.Intact() {
+	if !last.whole || next.mark.Epoch <= last.next.Epoch {
 		return false
 	}
-	var sampled []uint32
-	for _, s := range last.latest {
-		if next.batch.Count() < s.stride {
-			return false // It could lie between two samples.
-		}
-		sampled = append(sampled, s.records...)
+	if r.repeats {
+		return true
 	}
-	slices.Sort(sampled)
+	fitsBetweenSamples := slices.ContainsFunc(last.latest, func(s sample) bool { return next.batch.Count() < s.stride })
+	if fitsBetweenSamples || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.batch.Intact() {
+		return false
+	}
 	records, err := next.batch.Expand()
 	if err != nil {
 		*expandedBytes = wire.MaxEncodedAppendBytes
 		return false
 	}
 	*expandedBytes += records.Size()
-	isNew := true
+	sampled, isNew := last.sampled(), true
 	err = records.Scan(func(record wire.RawRecord) {
 		_, found := slices.BinarySearch(sampled, record.Fingerprint())
 		isNew = isNew && !found
