@@ -82,7 +82,7 @@ What its application sends again after an error is a new batch. The [review of W
 The bounds began when an older state was read. A replica that had no checkpoint at the upgrade reads none, and so wrote no `BoundForgotten` when it led. The old frames that it replays give its rows no times.
 So a batch that a6f969f saved with a later date passed for new there, if its producer was forgotten before that date and then retried it.
 
-Now a leader also writes the bound if the log's first term is below 65,536 (`History.MayBeUpgraded`), since only releases after 373dcb2 draw that at random. Until the command is applied, it goes by the same bound as of its election.
+Now a leader also writes the bound if the log's first term is below 65,536 (`History.MayBeUpgraded`), as all of a6f969f's are. Until the command is applied, it goes by the same bound as of its election.
 No old frame is applied in another way, so replicas do not come to differ. And it mends a cluster that ae7ce19 has already run without a bound.
 `TestALaterDatedBatchIsNotSavedTwiceByALeaderThatHadNoCheckpoint` and `TestALaterDatedBatchThatWasForgottenWithNoBoundIsNotSavedTwice` fail without the fix. They replay a6f969f's frames, and one more that they make in their format.
 

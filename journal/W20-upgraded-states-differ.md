@@ -20,7 +20,7 @@ with no checkpoint beyond the first segment, beside others that had one, has a w
 That replica's state looks like one of a log that 373dcb2 began. To leave the sizes out of all those would make the bytes agree, but a cluster restored from one would then guess them, and could overfill
 its disks if `segment_mb` had been lowered. Nor are sizes all that can differ: a replica that replays a6f969f's frames notes what they forgot of producers, and one that reads its checkpoint cannot.
 
-**Fix.** The harm came from one upload overwriting the other. In a log that 373dcb2 or an earlier release began, each state now also goes up under a name with its hash (`store.StateCopyName`). If the state under the plain name is not the
+**Fix.** The harm came from one upload overwriting the other. In a log that a6f969f may have begun, going by its first term, each state now also goes up under a name with its hash (`store.StateCopyName`). If the state under the plain name is not the
 one that the log records, a restore reads the copy that is. It reports nothing if the other has a copy too. It trusts only bytes with the recorded hash, as before. One record is enough, since two segments can go up with different states of one frame.
 Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state, and names both possible causes.
 

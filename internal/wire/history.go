@@ -66,11 +66,11 @@ func (h History) Founding(cluster ClusterID) Founding {
 	return 0
 }
 
-// earlyTerms is more than the first term of any log that 373dcb2 or an earlier release began. Later ones draw it at random, and
-// fall below this once in 16,384 times.
+// earlyTerms is more than the first term of any log that a6f969f began, and of most that 373dcb2 did. Later releases draw it at
+// random, and fall below this once in 16,384 times.
 const earlyTerms = 1 << 16
 
-// MayBeUpgraded reports whether 373dcb2 or an earlier release may have begun the log. All replicas agree on it, whichever
+// MayBeUpgraded reports whether a6f969f may have begun the log. All replicas agree on it, whichever
 // checkpoints they had. Nothing may rest on its being true that would harm a newer log.
 func (h History) MayBeUpgraded() bool { return len(h) > 0 && h[0].Term < earlyTerms }
 
