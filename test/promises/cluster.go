@@ -81,6 +81,9 @@ type cluster struct {
 	program  string        // The one that commands and new nodes run.
 	upgraded chan struct{} // If there is one, Go clients wait for it, since they cannot speak to the earlier program.
 
+	archivedEarlier []string // The segments that the earlier program archived.
+	lone            *Append  // One that has a frame to itself.
+
 	lock    sync.Mutex
 	nodes   []*node // The members, and the relay.
 	lastID  int

@@ -37,6 +37,8 @@ type History struct {
 	Noticed bool   // The rollback in that round was noticed after all, so the round shows less.
 
 	Handshakes []Handshakes
+	Peaks      []Peak
+	Replays    []Replay
 	Unfinished bool // Some step could not be staged.
 
 	mu    sync.Mutex
@@ -136,6 +138,7 @@ type Commit struct {
 //	no-majority  nothing could be saved; Note names the promise
 //	steady       only followers were troubled (P23)
 //	slow         one machine was slow (P24)
+//	sluggish     every disk was slow alike (P81)
 //	abuse        a hostile client was at work (P38)
 //	gentle       only handovers and orderly restarts (P25)
 //	stall        the recorder itself did not run, so no time limit is applied
@@ -151,6 +154,15 @@ type Term struct {
 	At   Time
 	Term uint64
 	Node int
+}
+
+// Peak is the most memory that a replica has had.
+type Peak struct{ Node, MiB int }
+
+// Replay has the digests of two traces of one simulated run.
+type Replay struct {
+	Command string
+	Digests [2]string
 }
 
 // Probe is a direct observation for or against a promise.

@@ -16,8 +16,10 @@ import (
 
 func (n *node) peer() string { return n.ip + ":7120" }
 
-func keyOf(n *node) *tls.Config {
-	pair, err := tls.LoadX509KeyPair(fmt.Sprintf("setup/node-%d.crt", n.id), fmt.Sprintf("setup/node-%d.key", n.id))
+func keyOf(n *node) *tls.Config { return keyIn(fmt.Sprint("setup/node-", n.id)) }
+
+func keyIn(path string) *tls.Config {
+	pair, err := tls.LoadX509KeyPair(path+".crt", path+".key")
 	must(err)
 	// The impostor does not care who it speaks to.
 	return &tls.Config{Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true}
@@ -85,10 +87,11 @@ func (c *cluster) answerAt(n *node, key *tls.Config, answer func(*tls.Conn)) (st
 	return both(serve(listener, key, answer), func() { sh("ip addr del %s/32 dev lo", n.ip) })
 }
 
-// superseded is the Result of docs/formats.md which says that the dialler's cluster was given up for dead.
+// superseded is the Result of docs/formats.md which says that the dialler's cluster was given up for dead. It names a leader,
+// since a successor without one stops few replicas.
 func superseded() []byte {
-	const result, code, detail = 7, 22, "a relay says so"
-	return framed(slices.Concat([]byte{result, 0, code, 0, 0, 0, 0, 0, 0, byte(len(detail))}, []byte(detail), make([]byte, 4)))
+	const result, code, detail, leader = 7, 22, "an impostor says so", 1
+	return framed(slices.Concat([]byte{result, 0, code, 0, 0, 0, 0, 0, 0, byte(len(detail))}, []byte(detail), []byte{leader, 0, 0, 0}))
 }
 
 func checksum(b []byte) []byte {

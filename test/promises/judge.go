@@ -125,6 +125,12 @@ func judgeOf(h *History) *Verdict {
 	}
 	j.timing()
 	j.handshakes()
+	for _, peak := range h.Peaks {
+		j.hold("P75", peak.MiB < 1536, "node %d took %d MiB", peak.Node, peak.MiB)
+	}
+	for _, run := range h.Replays {
+		j.hold("P84", run.Digests[0] == run.Digests[1], "two runs of %q differ: %v", run.Command, run.Digests)
+	}
 	for _, p := range h.Probes {
 		j.hold(p.Promise, p.Held, "%s", p.What)
 	}

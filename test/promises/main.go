@@ -40,6 +40,11 @@ func main() {
 		serveDisk(os.Args[2], size)
 		return
 	}
+	if len(os.Args) == 3 && os.Args[1] == "memory" {
+		pid, _ := strconv.Atoi(os.Args[2])
+		serveMemory(pid)
+		return
+	}
 	flag.Uint64Var(&options.seed, "seed", 0, "decides the faults and the requests (default: random)")
 	flag.IntVar(&options.jobs, "jobs", min(2, 1+runtime.NumCPU()/8), "rounds at a time; each wants 4 cores and 5 GB")
 	flag.IntVar(&options.repeat, "repeat", 1, "play each round under so many seeds")
@@ -167,7 +172,7 @@ func attempt(step func()) (why string, done bool) {
 }
 
 func playInside(r *round) {
-	if r.waits {
+	if r.waits || r.light {
 		options.load /= 10
 	}
 	salt := fnv.New64()

@@ -20,6 +20,7 @@ type round struct {
 	noWitness    bool   // Go clients and the relay cannot reach the replicas that return first.
 	tables       string // More settings, which go after the plain keys.
 	earlier      string // The commit whose program the cluster begins with.
+	light        bool   // It has a tenth of the load.
 	waits        bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
 
@@ -75,12 +76,28 @@ var rounds = []*round{
 	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true},
 	{name: "forged", about: "a client shows forged proofs of commits, through elections, power cuts and wipes", play: forgedProofs, settings: small},
 	{name: "rescue", about: "a forced restart from two damaged survivors; a replica of the dead cluster starts again", play: (*cluster).long, after: twoSurvivors, settings: small},
-	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: "373dcb2"},
+	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: secondRelease},
 	{name: "upgrade-old", about: "the same from a6f969f, with the writers stopped as the runbook says", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: firstRelease},
+	{name: "upgrade-last", about: "the same from ae7ce19", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: lastRelease},
 	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true},
 	{name: "forged-anchor", about: "the archive's copies of two and of three anchors are forged; what the files give away", play: forgedAnchors, after: secrets, settings: small, archive: true},
 	{name: "vouch", about: "three anchors are missing; the operator vouches for an intact disk, and for an old one", play: vouching, settings: small, markApart: true},
 	{name: "renewals", about: "TLS handshake messages after a login at each door, at once and a minute later", play: renewals, settings: small, secure: true, waits: true},
 	{name: "three-bits", about: "the latest entries are damaged on three disks, and all five start", play: threeBits, settings: small},
+	{name: "backups", about: "a backup of the directory and the anchor is copied over the files, beside two that are behind", play: backups, settings: small, markApart: true},
+	{name: "objectors", about: "only the anchors of two lost disks know of the last entries, with strict_recovery and without", play: objectors, after: unconfirmedResume, settings: small + "\nstrict_recovery = true", markApart: true},
+	{name: "twice", about: "a second log is founded under the cluster's ID, at a member's address; a seed is used twice", play: foundedTwice, after: seedOnce, settings: retaining, archive: true},
+	{name: "rehearsals", about: "a rehearsal, an unrelated cluster and another's successor, at a member's address", play: rehearsals, after: lastRehearsal, settings: retaining, archive: true, secure: true},
+	{name: "signatures", about: "restores from archives that were rewritten consistently, or lack a signature", play: (*cluster).flood, after: signatures, settings: retaining, archive: true, secure: true},
+	{name: "give-up", about: "one frame is damaged on every disk, and is given up", play: loneFrame, after: givingUp, settings: small, waits: true},
+	{name: "removed-key", about: "a removed replica's key at the HTTP door, and that replica on its old disk and an empty one", play: removedKey, settings: small, secure: true, markApart: true},
+	{name: "orphan", about: "every replica is replaced while the relay is away, for a moment and for a year", play: orphan, settings: small, founders: 3},
+	{name: "sluggish", about: "every disk is slow, and so is an HTTP client", play: sluggish, settings: small, waits: true},
+	{name: "long", about: "appends that take seconds to send; a handover to a distant replica; the simulator's seeds", play: longAppends, after: sameSeeds, settings: "segment_mb = 32"},
+	{name: "hoarders", about: "three users take all the memory that their quotas allow", play: hoarders, settings: "segment_mb = 32", secure: true},
+	{name: "reverted", about: "a follower and a leader are reverted with their memory, beside two that have heard them since", play: reverted, settings: "segment_mb = 16", light: true},
+	{name: "resealed", about: "a reverted leader seals other frames in its term, and restarts before it hears anyone", play: revertedLeader, settings: "segment_mb = 16", light: true},
+	{name: "details", about: "silent strangers, readiness on a hung disk, and single requests that must be refused or be safe to repeat", play: details, after: requests, settings: small, secure: true},
+	{name: "survivors", about: "what a rescue changes and uploads; a seed from the worse survivor; client IDs afterwards", play: largeEntries, after: survivors, settings: small, archive: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }

@@ -134,7 +134,20 @@ func (j *judge) timing() {
 	for _, s := range j.spans("slow") {
 		j.slow(s)
 	}
+	j.sluggish(successes)
 	j.abuse(successes)
+}
+
+// sluggish requires a success of each steady Go and Kafka writer. Those over HTTP give up on a try long before any commit.
+func (j *judge) sluggish(successes map[string][]Time) {
+	for _, s := range j.spans("sluggish") {
+		for _, writer := range slices.Sorted(maps.Keys(j.Steady)) {
+			if !strings.HasPrefix(writer, "http") {
+				saved := slices.ContainsFunc(successes[writer], func(t Time) bool { return t > s.From && t < s.To })
+				j.hold("P81", saved, "with %s, %s had nothing saved from %s to %s", s.Note, writer, seconds(s.From), seconds(s.To))
+			}
+		}
+	}
 }
 
 // abuse holds the bystanders of a hostile client to 5 s.

@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-const firstRelease = "a6f969f"
+const firstRelease, secondRelease, lastRelease = "a6f969f", "373dcb2", "ae7ce19"
 
 func earlierProgram(commit string) string { return os.Getenv("EARLIER") + "/tideline-" + commit }
 
@@ -61,6 +61,7 @@ func upgrade(c *cluster) {
 		c.sleep(4, 4)
 	}
 	c.powerOff(c.everyone()...)
+	c.archivedEarlier = archived("archive", c.id, 1)
 	c.install(present, n[2:]...)
 	late := append(n[:2:2], c.relay())
 	mend := c.unsound("not upgraded", late...)
@@ -147,11 +148,11 @@ func otherVersions(c *cluster) {
 	c.probe("P54", c.refuses(n, "a manifest with more fields", namesTheManifest), "node %v served from a manifest that it cannot parse", n)
 	undo()
 
-	// The earlier program must refuse the directory. Whatever it does, the present one goes on.
+	// An earlier program of another format must refuse the directory. Whatever it does, the present one goes on.
 	c.install(earlierProgram(c.plan.earlier), n)
 	refused := c.refuses(n, "an upgraded directory, at the earlier program,", namesAVersion)
 	c.probe("P54", refused || c.plan.earlier != firstRelease, "%s served from an upgraded directory", firstRelease)
-	if c.plan.earlier != firstRelease {
+	if c.plan.earlier == secondRelease {
 		c.probe("P72", refused, "%s served from an upgraded directory", c.plan.earlier)
 	}
 	c.install(c.program, n)
@@ -159,6 +160,7 @@ func otherVersions(c *cluster) {
 	c.settle()
 	out, code := c.command(time.Minute, "", "verify", "--addr", c.addr())
 	c.probe("P54", code == 0, "after going back and forth, verify exited with %d: %s", code, out)
+	editedArchive(c)
 }
 
 // twoSurvivors damages each in another of the latest entries. There is no archive, so neither is enough alone.

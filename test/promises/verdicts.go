@@ -24,10 +24,13 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`rehearsals and unrelated clusters;a removed replica's key;the upgrade from 373dcb2;the key of the proofs;old segments get hashes;`+
 	`the ceiling on memory;a relay that was long away;a forgotten producer's retry;a lost voter objects;giving up a part;vouching;`+
 	`slow senders and slow commits;slow leaders and long appends;modes of files;a seed repeats its run;a backup copied over the files;`+
-	`a reverted leader's frames;signatures in the archive;named forebears;a relay after 30 days`, ";")
+	`a reverted leader's frames;signatures in the archive;named forebears;a relay after 30 days;`+
+	`the upgrade from ae7ce19;an absent relay is called each second;a rescue changes nothing;found refuses the wrong survivor;`+
+	`a forced restart mends the archive;a slow leader that wins again;true streams in _all;readiness;reads from a deleted time;`+
+	`no request is half understood;an import is safe to repeat;silent strangers;client IDs after a rescue;one process to a directory`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P68 P69 P70 P71 P74 P75 P76 P78 P79 P81 P82 P84 P85 P86 P87 P88 P89")
+var unreached = strings.Fields("P95 P98")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -59,9 +62,23 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P64", "three-bits", "P1 P2 P18"},
 	{"P65", "recreate", "P1 P4"},
 	{"P67", "anchors", "P5"},
+	{"P68", "reverted", "P1 P2 P3 P18"},
+	{"P69", "twice", "P1 P2 P11 P18"},
+	{"P70", "rehearsals", "P1 P2 P11 P18"},
+	{"P71", "removed-key", "P1 P2"},
 	{"P72", "upgrade", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
+	{"P74", "upgrade-old", "P11"},
+	{"P75", "hoarders", "P38"},
+	{"P76", "orphan", "P2 P18 P29"},
 	{"P77", "producers", "P4"},
+	{"P78", "objectors", "P1 P2"},
+	{"P79", "give-up", "P2 P11 P13"},
 	{"P80", "vouch", "P1 P2 P18"},
+	{"P82", "long", "P23"},
+	{"P85", "backups", "P1 P2 P6"},
+	{"P86", "resealed", "P1 P2 P8 P11 P32"},
+	{"P90", "upgrade-last", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
+	{"P101", "details", "P18 P38"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.
