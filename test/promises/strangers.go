@@ -171,7 +171,8 @@ func foundedTwice(c *cluster) {
 	second.save(20, 10)
 	heal()
 	c.keepsToItsOwn("P69", second)
-	second.save(20, 10)
+	why, goesOn := attempt(func() { second.save(20, 10) })
+	c.probe("P69", goesOn, "the second log did not ignore the first: %s", why)
 
 	// Now it calls on the members too, and would make their majority.
 	second.stop()
