@@ -38,6 +38,19 @@ decision, if its conditions and sequence number were checked again afterwards. T
 live objects count against Go's limit too: with 1,201 MiB live and a fifth of a state freed here and there, the heap's goal was 1,201 MiB. The room is now counted
 beyond those gaps (`TestGapsBetweenLiveObjectsLeaveRoomForGarbage`). The review also found [a produce that expanded without bound](12-produce-expands-without-bound.md).
 
+## Where the wait goes
+
+A second attempt profiled and traced the leader, with five replicas and the attacker on four cores. The bystander's longest wait was 0.6 to 1.2 s in five runs.
+
+- The replica's thread took only 11% to 21% of the leader's processor time, and most of that went to allocating and copying large frames. The collector took up to 37%.
+- The leader got 0.8 to 1.2 cores. Up to 220 goroutines were ready to run, one waited up to 280 ms for its turn, and one that allocated helped the collector for up to 210 ms. An append passes through several.
+- To decide a wide append held a small one up by at most 0.35 s. The longest waits came with no wide append, as the floods began. Leaving out the large appends, the HTTP bodies or the reads did not remove them.
+
+So there is no one request to charge. The bystander waits in Go's scheduler, which has no priorities, behind work that precedes any turn: handshakes, decryption and reading.
+
+One cost was charged to nobody, and is fixed. A link copied most of each large frame into its spool, which was a fifth of the leader's garbage and 100 MiB of what was live. It now writes 64 KiB at a time
+(`TestALargeFrameIsNotCopiedIntoTheSpool`), at the cost of more system calls without TLS. The longest wait was then 0.9 to 1.4 s in three runs, which is no better.
+
 ## Two gaps at the HTTP door
 
 Both were found by reading, and each test failed before its fix.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -56,15 +57,24 @@ type stream struct {
 	sampledAt  time.Time // When the losses last were.
 }
 
-// blocking is a stream whose Write waits for the kernel, so that no more than one write is ever spooled.
+// blocking is a stream whose Write waits for the kernel, so that little is ever spooled.
 type blocking struct{ *stream }
 
-func (b blocking) Write(data []byte) (int, error) {
-	written, err := b.stream.Write(data)
-	if err != nil {
-		return written, err
+// Write goes a piece at a time. The spool would otherwise copy most of a large frame, for each follower, in a buffer that
+// grows by one TLS record at a time.
+func (b blocking) Write(data []byte) (written int, err error) {
+	const pieceBytes = 64 << 10
+	for piece := range slices.Chunk(data, pieceBytes) {
+		count, err := b.stream.Write(piece)
+		written += count
+		if err == nil {
+			err = b.spool.Wait()
+		}
+		if err != nil {
+			return written, err
+		}
 	}
-	return written, b.spool.Wait()
+	return written, nil
 }
 
 // run dials whenever there is something to send, so a link to a replica that has left the cluster falls idle.
