@@ -94,9 +94,12 @@ one user's small HTTP requests and the collector's room, that came to 1,601 MiB.
 In the last 256 segments the leader refuses a user who has written eight times what is left (`replica/disk_share.go`), which is the rule of the state's quota. The counts start again whenever retention has caught up.
 They are in memory only, so no format changed.
 
+At first a leader with the smallest disk refused a heavy user for good, where it used to fill up and be replaced, which broke promise 5. So a leader that refuses now hands over to the next
+voter, at most once in ten minutes (`TestALeaderWithTheSmallestDiskMakesWay`).
+
 **Tests.** `TestOneUserCannotFillTheDisks`, and the others in `replica/disk_share_test.go`.
 
-**Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. A look-up in a map for each command that has an owner.
+**Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. While a user keeps being refused, each replica hands over once in ten minutes. A look-up in a map for each command that has an owner.
 
 **What is left.** The leader knows only its own disk. For a follower to report its room the pulse needs another field, and so a new protocol, which no older replica or Go client would accept.
-`TestUnequalDisksAreSharedByWhatAMajorityHas` is expected to fail. Its second case is new with this fix: a leader with the smallest disk refuses a heavy user, where it used to fill up and be replaced.
+`TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders` is expected to fail.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"tideline/internal/state"
 	"tideline/internal/wire"
@@ -35,6 +36,16 @@ func (r *Replica) exceedsDiskShare(w *write) bool {
 func (r *Replica) retentionKeepsUp() bool {
 	held := r.state.Mark.End.Segment() - r.store.Manifest().First
 	return r.config.retains() && int64(held) <= int64(r.config.retainedSegments())
+}
+
+// lookForRoom follows a refusal. The operator may have made room here. Or this disk may be the only short one, which the
+// leader cannot see, so it lets the next replica try. It does that seldom, since usually all are short.
+func (r *Replica) lookForRoom() {
+	const passOnEvery = 10 * time.Minute
+	r.store.MeasureAgain(r.now)
+	if r.now >= r.writes.passOnAt && r.node.PassOn("its disk is short of room, and another's may not be") {
+		r.writes.passOnAt = r.now + passOnEvery
+	}
 }
 
 func (r *Replica) explainDiskShare(request wire.Write) string {

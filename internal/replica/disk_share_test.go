@@ -84,6 +84,7 @@ func TestAUserLeavesAPartOfTheDisksWhateverItWrites(t *testing.T) {
 func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	c := newShared(t, 20)
 	c.fillAs("mallory")
+	check(t, c.Wait(time.Second)) // For the leader to pass on.
 	if code := c.commitAs("mallory"); code != wire.OK {
 		t.Errorf("her group's commit gave %v", code)
 	}
@@ -92,6 +93,10 @@ func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	}
 	if saved := c.fillAs("mallory"); saved > 0 {
 		t.Errorf("the next leader saved %d more", saved)
+	}
+	for range 3 { // Until none passes on.
+		check(t, c.Wait(time.Second))
+		c.appendAs("mallory", wire.BlockBytes)
 	}
 	c.leaveRoom(20, 0, 1, 2)
 	check(t, c.Wait(time.Second))
@@ -139,23 +144,41 @@ func TestALeaderWhoseDiskIsFilledLeavesNoUserRefused(t *testing.T) {
 	}
 }
 
+func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
+	c := newShared(t, 1000)
+	c.leaveRoom(10, int(c.leader().Node)-1)
+	refused := 0
+	for range 40 {
+		if c.appendAs("alice", crampedSegment/2) != wire.OK {
+			refused++
+		}
+		check(t, c.Wait(time.Second))
+	}
+	if refused > 1 {
+		t.Errorf("a majority has room, and %d appends were refused", refused)
+	}
+}
+
+func TestAUserThatIsRefusedCausesOneHandoverForEachReplica(t *testing.T) {
+	c := newShared(t, 10)
+	term := c.leader().Term
+	c.fillAs("mallory")
+	for range 60 {
+		c.appendAs("mallory", wire.BlockBytes)
+		check(t, c.Wait(time.Second))
+	}
+	if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms > 3 {
+		t.Errorf("after %d changes of leader, another user's append gave %v", terms, code)
+	}
+}
+
 // No pulse says how much room a disk has, so the leader knows only its own.
-func TestUnequalDisksAreSharedByWhatAMajorityHas(t *testing.T) {
+func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
 	bug := knownbug.Expect(t, "S6")
 	c := newShared(t, 10)
 	c.leaveRoom(1000, int(c.leader().Node)-1)
 	c.fillAs("mallory")
 	if code := c.appendAs("alice", 0); code != wire.OK {
-		bug.Errorf("the leader has the largest disk, and another user's append gave %v", code)
-	}
-
-	c = newShared(t, 1000)
-	c.leaveRoom(10, int(c.leader().Node)-1)
-	for range 30 {
-		c.appendAs("alice", crampedSegment/2)
-		check(t, c.Wait(time.Second))
-	}
-	if code := c.appendAs("alice", crampedSegment/2); code != wire.OK {
-		bug.Errorf("the leader has the smallest disk, and an append gave %v", code)
+		bug.Errorf("another user's append gave %v", code)
 	}
 }

@@ -309,7 +309,7 @@ func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (de
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
 		if beyondShare {
 			decision.Result.Detail = r.explainDiskShare(w.request)
-			r.store.MeasureAgain(r.now) // The operator may have made room.
+			r.lookForRoom()
 		}
 		r.answer(w, decision.Result)
 		return decision, false
