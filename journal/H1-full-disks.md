@@ -110,6 +110,17 @@ Until it has caught up it then takes only frames whose files it has allocated, s
 **Cost.** While such a follower stays full and the log moves, the leader sends it the state every 20 s, and 20 s less often for each 32 MiB of state. It catches up a few segments at a time.
 No format changed, and a leader of an earlier release serves the request too.
 
+**Review.** An independent review found no way for the snapshot to cost an entry, by reading. It is believed only while its history passes through all that the follower has applied. Nothing after the follower's own
+checkpoint is dropped, and each segment is checked in the archive as before, unless the log has deleted it. The rounds `full` and `cure` held on real ext4. But one follower still stayed full:
+
+### H23: a frame that ended a segment
+
+**How it showed.** A replica restarted with a full disk, and its last frame had ended a segment and was never committed. It took no frame from the new leader, and dropped nothing.
+
+**Cause.** A full store took frames only for the segments that it had allocated since its start. The leader's frame belonged in the one before those. The log's own end had room, so it asked for no snapshot either.
+
+**Fix.** It also takes frames for earlier segments, whose files it has. `TestAFullReplicaGivesUpAFrameThatEndedASegment` failed before. It costs nothing.
+
 ## What is left
 
 Each has a test that is expected to fail.

@@ -223,7 +223,9 @@ func (s *Store) Skipped() (spans []wire.Span) {
 
 // HasRoom reports whether a frame that starts at the position should be taken on.
 func (s *Store) HasRoom(at wire.Position) bool {
-	return s.unsynced < s.limits.UnsyncedBytes && (!s.full && !s.rationed || s.prepared.holds(at.Segment()))
+	// A frame before the prepared segments replaces one of the log's, whose file is there.
+	hasFile := at.Segment() < s.prepared.before
+	return s.unsynced < s.limits.UnsyncedBytes && (!s.full && !s.rationed || hasFile)
 }
 
 // Manifest is the manifest with every change that has been asked for. The caller must not change it.
