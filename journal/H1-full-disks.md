@@ -89,7 +89,8 @@ If a majority cannot grow its files, the cure has only the rest of the current o
 **Fix** (`Upkeep.reserveCheckpoint`). A running replica with `retain_mb` keeps the spare checkpoint file larger than its state, by 1 MiB and an eighth, and enlarges it when half of that is used.
 It goes by the rows' charges, and asks only once the spare segments are allocated. The simulator's replicas do so only once their state has 0.5 MiB.
 
-**Tests.** `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve` and `TestARunningReplicaReservesRoomForItsFirstCheckpoint` fail without it. It was not tried on a full real file system.
+**Tests.** `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve` and `TestARunningReplicaReservesRoomForItsFirstCheckpoint` fail without it.
+In an independent review, three replicas on real ext4 and XFS had both files reserved, and went on dropping segments after other files had taken every block in their first 10 s.
 
 **Cost.** That much more in each of the two files. No format changed.
 
@@ -121,6 +122,20 @@ checkpoint is dropped, and each segment is checked in the archive as before, unl
 
 **Fix.** It also takes frames for earlier segments, whose files it has. `TestAFullReplicaGivesUpAFrameThatEndedASegment` failed before. It costs nothing.
 
+## H22: more frames than can be dropped
+
+**How it showed.** A follower whose disk filled during a burst stayed full, if its log was short. ae7ce19 does the same.
+
+**Cause.** Before it knew that it was full, it queued more frames than all that lay before its saved checkpoint. The next checkpoint lay beyond them, so it could not overtake them as a drop does.
+
+**Fix** (`Upkeep.couldOutrunDrops`). A follower with `retain_mb` takes frames only for allocated files, unless the segments before its saved checkpoint would make room for the longest queue: 128 MiB and up to five files.
+The simulator's replicas do not do so, since every seed with retention would change. Seeds 1 to 400 passed once with it turned on.
+
+**Test.** `TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop` failed before. On real XFS, a paused follower with a full disk and `retain_mb = 4` was sent 50 MB.
+It stayed full before the fix. With it, it caught up in some 35 s, there and on ext4.
+
+**Cost.** Such a follower may catch up by only three segments for each resend, which is 80 ms and a round trip. With segments of 1 MiB that is some 35 MB/s. No format changed.
+
 ## What is left
 
 Each has a test that is expected to fail.
@@ -129,7 +144,7 @@ Each has a test that is expected to fail.
 To refuse them whenever that reserve cannot be enlarged would stop a log that lives well on reused files, and then nothing would be dropped either. To give the checkpoint a spare segment's room
 would take back what the leader has counted on for elections and for the cure.
 
-**H22: more frames than can be dropped** (`TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop`). Before it knows that it is full, a follower can queue more frames than all that lies before its saved
-checkpoint. The next checkpoint lies beyond them, so it cannot overtake them as a drop does. ae7ce19 does the same. A fix would always hold frames back until their files are allocated, at the cost to laggards that is given above.
+**H24: a full relay** (`TestAFullRelayDropsWhatIsArchived`). A relay without room leaves its source, so it is sent neither frames nor a snapshot. If all that it knows to be archived is gone already, it drops no more.
+It cannot ask for a snapshot as a follower does, since its source decides when to send one. To drop what it does not know to be archived could fail its readers. No fix was tried.
 
 **Review of the growing of files.** An independent review read it for changes of leader, restarts and allocations in flight, and found no fault. Each test fails with its rule undone. The simulator gives all replicas one size, so only those tests drive it.

@@ -633,3 +633,12 @@ An independent review read the changes to tests in 140455f and f812dbf, and wrot
 | change | verdict |
 | --- | --- |
 | `TestAManifestOfVersion3MayHaveBeenCutInAnyEarlierTerm` is expected to fail | Fair, but it records a regression: the test was right, and 373dcb2 believed that disk. Its manifest, anchor and demand are the same, and the mark fails if the bug does not show. `TestALaterTermExcusesNoManifestOfVersion3` gives the same manifest and anchor for an old disk, so no rule on those two passes both. With the excuse put back, both were seen to fail. To believe the old disk can lose entries in silence, which is worse than to rebuild the intact one, or to stop if there are three. The verdict for term 6 is kept, and two are added: an anchor at the floor, and the next manifest. P56 is narrowed ([N45](../docs/promises.md#where-a-document-narrows-the-brief)). Neither disk was staged with a real 373dcb2. |
+
+## Full disks, and a cluster that shrank to two
+
+An independent review read the changes to tests in f223e78 and 6756b4c, and wrote neither. Each test that is no longer excused was seen to fail with its fix undone.
+
+| change | verdict |
+| --- | --- |
+| `TestADamagedVoterOfAClusterThatShrankToTwoRejoins` also damages a frame after the removal | Fair, and as strict. With the old damage alone, which now lies before the checkpoint, the disk is not lost and the test stops at its own precondition. The old damage is kept, and without the checkpoint it fails as before. The case with no checkpoint is still expected to fail, in a test of its own. |
+| `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve` | Stricter. Its workload is the same, and its failure is no longer excused. `TestDisksAreCuredThoughTheStateGrowsAfterTheyFill` adds the order that still fails. |

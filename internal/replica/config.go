@@ -43,6 +43,8 @@ type Config struct {
 	Format bool
 	// ReserveAtStart has a replica with retention reserve room for its checkpoints at once, and not only when its state has grown.
 	ReserveAtStart bool
+	// RationShortLog has a replica with retention take frames only for allocated files while it has few old segments to drop.
+	RationShortLog bool
 
 	Quotas state.Quotas
 	Limits Limits

@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
+	"tideline/internal/wire"
 )
 
 // The uncommitted frame ends a segment. So the frame that replaces it belongs before the files that are allocated after the restart.
@@ -37,5 +40,35 @@ func TestAFullReplicaGivesUpAFrameThatEndedASegment(t *testing.T) {
 	}
 	if status := c.Members[2].Status(); status.DiskFull || status.Entries != c.leader().Entries {
 		t.Errorf("it has %d of %d entries, and keeps the segments from %d", status.Entries, c.leader().Entries, status.FirstLocal)
+	}
+}
+
+// The burst fills the relay's disk before it comes to the record of what is archived.
+func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
+	bug := knownbug.Expect(t, "H24")
+	var config replica.Config
+	c := newCrampedWith(t, func(each *replica.Config) {
+		each.Limits.CacheBytes = 64 * crampedSegment
+		config = *each
+	})
+	config.Node, config.Self, config.Seeds = wire.FirstRelay, wire.Member{ID: wire.FirstRelay}, []wire.NodeID{1, 2, 3}
+	c.disks = append(c.disks, disk.New(3))
+	check(t, c.Start(config, store.Devices{Disk: c.disks[3], Archive: c.archive}))
+	c.resumes()
+	c.fill(3)
+	var burst []wire.Write
+	for range 50 {
+		burst = append(burst, lockstep.Append("", 0, "s", make([]byte, crampedSegment/2)))
+	}
+	_, err := c.Write(burst...)
+	check(t, err)
+	check(t, c.Wait(time.Minute))
+	if status := c.Members[3].Status(); status.DiskFull {
+		bug.Errorf("the relay has synced to %v of %v, and keeps the segments from %d", status.Durable, c.leader().Commit, status.FirstLocal)
+	}
+	c.disks[3].Capacity *= 4
+	check(t, c.Wait(10*time.Second))
+	if status := c.Members[3].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+		t.Errorf("with room, the relay has synced to %v", status.Durable)
 	}
 }

@@ -361,10 +361,9 @@ func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
 	}
 }
 
-// The burst is more than the follower's whole log. The checkpoint that would free the rest waits behind frames that have no room.
+// The burst is more than the follower's whole log. If it took those frames, the checkpoint that frees the rest would wait behind them.
 func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
-	bug := knownbug.Expect(t, "H22")
-	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes, config.RationShortLog = 4*crampedSegment, true })
 	index := int(c.leader().Node) % 3
 	c.resumes()
 	c.fill(index)
@@ -376,7 +375,7 @@ func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
 	check(t, err)
 	check(t, c.Wait(time.Minute))
 	if status := c.Members[index].Status(); status.DiskFull {
-		bug.Errorf("the follower has synced to %v, and the log is committed to %v", status.Durable, c.leader().Commit)
+		t.Errorf("the follower has synced to %v, and the log is committed to %v", status.Durable, c.leader().Commit)
 	}
 	c.disks[index].Capacity *= 4
 	check(t, c.Wait(10*time.Second))

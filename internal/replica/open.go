@@ -90,7 +90,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes),
 		Retry:      timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
-		ReserveAtStart: config.ReserveAtStart,
+		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog,
 	}, upkeep.Parts{
 		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
 		Leapt: func() { r.feed.Leapt() },

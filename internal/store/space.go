@@ -43,6 +43,20 @@ func (s *Store) Full() bool { return s.full }
 // Ration says whether to take on frames only for segments that are allocated, even while the disk is not known to be full.
 func (s *Store) Ration(rationed bool) { s.rationed = rationed }
 
+// DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
+func (s *Store) DropsCouldClearQueue() bool {
+	first, before := s.saved.First, s.saved.Checkpoint.Mark.End.Segment()
+	held := int64(before) - int64(first)
+	for _, gap := range s.manifest.Missing {
+		if from, to := max(gap.From.Segment(), first), min(gap.To.Segment()+1, before); from < to {
+			held -= int64(to - from)
+		}
+	}
+	// A segment may end when half of its file is used. The spare segments and a checkpoint take some of the room too.
+	needed := 2*int64(s.limits.UnsyncedBytes/s.fileBytes()+1) + spareSegments + 1
+	return held >= needed
+}
+
 // WaitsForRoom reports whether the queue stands still behind a write that found no room.
 func (s *Store) WaitsForRoom() bool { return s.retryAt != 0 }
 

@@ -225,7 +225,8 @@ func (s *Store) Skipped() (spans []wire.Span) {
 func (s *Store) HasRoom(at wire.Position) bool {
 	// A frame before the prepared segments replaces one of the log's, whose file is there.
 	hasFile := at.Segment() < s.prepared.before
-	return s.unsynced < s.limits.UnsyncedBytes && (!s.full && !s.rationed || hasFile)
+	isRationed := s.rationed && !s.Provisional() // Until the verdict nothing is allocated.
+	return s.unsynced < s.limits.UnsyncedBytes && (!s.full && !isRationed || hasFile)
 }
 
 // Manifest is the manifest with every change that has been asked for. The caller must not change it.

@@ -38,7 +38,16 @@ func (u *Upkeep) askForNews() {
 
 	hasCaughtUp := u.Node.Role() == wire.Leader || leaderCommit != 0 && u.State.Mark.End >= leaderCommit
 	n.rationed = n.rationed && !hasCaughtUp
-	u.Store.Ration(n.rationed)
+	u.Store.Ration(n.rationed || u.couldOutrunDrops())
+}
+
+// couldOutrunDrops reports whether a follower must not take frames on the chance that there is room. If there were none, only
+// a drop could overtake them, and it would free too little. A leader seals nothing without room anyway.
+func (u *Upkeep) couldOutrunDrops() bool {
+	if !u.config.RationShortLog || u.config.RetainBytes == 0 || u.Node.Role() == wire.Leader {
+		return false
+	}
+	return !u.Store.DropsCouldClearQueue()
 }
 
 // readNews takes only the summary from a whole snapshot.

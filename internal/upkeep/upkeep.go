@@ -37,6 +37,8 @@ type Config struct {
 	StrictRecovery bool
 	// ReserveAtStart reserves room for the next checkpoint however small the state is.
 	ReserveAtStart bool
+	// RationShortLog takes frames only for allocated files while there are few old segments to drop. See news.go.
+	RationShortLog bool
 
 	SegmentBytes    int
 	FileBytes       int // What a segment's file is allocated at.
