@@ -30,7 +30,8 @@
 //
 // [Client.Append] waits for its answer. [Client.Submit] does not, and keeps its appends in order. Either way, appends
 // that are in flight together share writes to the socket, and nothing is delayed in the hope of company. When answers
-// slow down, a backlog waits in the client, and an append that has used up its time there is refused.
+// slow down, a backlog waits in the client, and an append that has too little time left for its tries is refused.
+// That can be after half of its timeout, if later appends are waiting behind it.
 //
 // [Reader.Next] gives entries that can be kept. [Reader.Visit] lends them where they land, and leaves no garbage.
 package client

@@ -1,12 +1,19 @@
-# H7: a follower catches up one repair at a time
+# H7: a follower caught up one repair at a time
 
-2027-01-05. **Open.**
+2027-01-05
 
 **How it showed.** `tideline sim --rescues --seed 7027011`, at `1db53ef`, missed promise 5. The majority needed a follower that was some 200 frames behind.
 
 **Cause.** The leader still had those frames in compact form, and sent them so. The follower lacked their bundles, and waited about 30 ms for them before it asked for each repair.
-The seed's window is two frames, so the wait was most of every round. A production window holds many more, which share one wait.
 
-**No fix was tried.** A sender that has been asked for several repairs in a row should send whole frames until that follower is level.
+**Fix** (`compact/sender.go`). Once a node has had three frames in a row repaired, all that the sender has so far goes to it whole. Four seeds of the plan that had asked for 76 to 140 repairs now ask for at most 9.
 
-**Test.** `TestAFollowerThatLacksTheBundlesCatchesUpInTime`, which is expected to fail.
+**Test.** `TestABacklogWhoseBundlesWereMissedIsSentWhole`. `TestANodeThatIsCatchingUpDoesNotWaitForOldBundles` counted a frame that needs no repair as a wait, and no longer does.
+
+**Cost.** A backlog goes whole even if the follower lacked only those three frames' bundles.
+
+## What is left
+
+The plan misses promise 5 as often as before: in 10 of 60 seeds, against 8. So the repairs were not the main cause. Its window is 8 KiB, which is two frames, and each
+window waits for a flush of about 25 ms. With a window of 32 KiB none of the 60 misses, and a real replica has 16 MiB.
+`TestAFollowerCatchesUpInTimeThroughATinyWindow` replays one of those seeds, and is expected to fail.

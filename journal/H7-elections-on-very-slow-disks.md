@@ -16,6 +16,10 @@ For 5 s after such reports an idle disk does not count as quicker. A slow minori
 At 1,200 ms a flush takes 3.6 s, and an undisturbed election needs up to four in a row, which is about those 15 s.
 `TestALeaderIsElectedThoughEverySyncTakesOverASecond` shows such misses, and is expected to fail.
 
+Seven misses were traced. In five, two candidates stood within 0.2 s, before any disk was known to be slow, and a further election followed, in most of them while a ballot or a request still waited for its flush. In the other two the
+election was won after 11 and 12 s, and its first commit came too late. Calling a disk slow after 0.3 or 0.4 s changed nothing (17 and 18 misses in 100, against 17). To meet 15 s a candidate would have to ask for votes
+while it saves its own. That was not tried: the simulator's check of one vote in a term counts a request as a vote, and would have to be weakened.
+
 **Test.** `TestALeaderIsElectedOnVerySlowDisks`, with the plan and seeds that failed before.
 
 **Cost.** If a majority's disks recover during such an election and a peer's does not, the next election can begin up to 1.2 s later: those 0.7 s, and the 0.5 s for which the last slow flush is reported.

@@ -9,11 +9,15 @@ write in the front line and the rest take turns (`thinFront`). And a write of up
 production. Together they took the test's plan from 31 failures in 40 seeds to 3 in 20. In the one of those that was read, the writer's proxy gave its write up, and the
 next turned it away as busy: the room that is kept for light writers had been used by the others' retries.
 
+A later trace showed more. That plan saves about five writes a second, and the leader's queue is full of tries that their proxies gave up seconds ago. Each route that a client has tried
+has a line of its own there, so one append takes up to five turns, and a light writer's retry is refused because its first try is still waiting. The plan misses in 40 of 200 seeds.
+Expiring the leader's queue was tried and undone: 25 misses in 100 after 4.6 s, and 48 after 2 s, since a stale try still gets its append saved. A cure would let a retry take over the place of its earlier try.
+
 **Two outsiders lead in turn.** At 150 ms, outsiders that are 80 ms slower are not distant enough to be passed over. Each can win a term, and costs 1.5 s.
 If a split vote comes first, that is too long: 1 seed in 1,000. Calling them distant sooner would hold back sound replicas at a third site, and was not tried.
 If every link was slow until the majority's recovered, the first of them is also [spared](H7-racing-a-slow-leader.md) for up to 1.6 s more: 2 seeds in 300, and none at `373dcb2`.
 
-**Full links.** The round `crowded` shows it on real TCP. The simulator does not. In three runs on four busy cores, with and without the latest changes, a writer paused for 9 to 12 s (22 s in the audit), and there
+**Full links.** The causes [have since been traced](H7-full-links.md), and most are fixed. The round `crowded` shows it on real TCP. The simulator does not. In three runs on four busy cores, with and without the latest changes, a writer paused for 9 to 12 s (22 s in the audit), and there
 were up to two elections. The cause is only partly traced. In one writer's history nothing was answered for seconds, while its backlog grew as long as its timeout. Three things were tried:
 
 - Refusing stale appends sooner was kept. Fewer ended as unknown (3,000 to 6,000, against 9,000), but the pauses stayed.

@@ -417,11 +417,10 @@ func (c *Caller) moveWhenDrained() {
 	}
 	// After an outage every client sends its backlog at once, so each starts with a small window. Otherwise a heavy writer
 	// keeps its own, or it would fall behind with every move.
-	if c.flowing() || r.window.waitsForCommits {
-		r.window = window{earned: r.window.earned}
-	} else {
-		r.window = window{}
+	if !c.flowing() && !r.window.waitsForCommits {
+		r.window.earned = 0
 	}
+	r.window = window{earned: r.window.earned, quickest: r.window.quickest}
 	r.peer, r.next = r.next, nil
 	r.takenAt = c.now
 	r.latency = latency{}

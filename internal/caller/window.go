@@ -20,8 +20,14 @@ type window struct {
 	// waitsForCommits says that the last answer was slow only because the leader's commit was. That is so by any route.
 	waitsForCommits bool
 
-	quickest time.Duration // What an answer takes when nothing is queued. Zero before the first.
+	// quickest is what an answer takes when nothing is queued, or zero before the first. It outlasts a move. In an overload
+	// every route has a queue from its first answer on, and a client that took that for the way's length would add to it.
+	quickest   time.Duration
+	answeredAt time.Duration
 }
+
+// queueMemory is about how long answers must stay slow before that is put down to a longer way.
+const queueMemory = 20 * time.Second
 
 // slowestCommits bounds, in units of toleratedQueue, how much of a commit's time enlarges the least window.
 const slowestCommits = 10
@@ -46,6 +52,8 @@ func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) 
 		w.quickest = max(took, 1)
 	}
 	queued := took - w.quickest
+	elapsed := min(c.now-w.answeredAt, took, queueMemory)
+	w.answeredAt = c.now
 
 	// The smallest window is for a congested network. If it is the leader that is slow, so small a window
 	// would only make a new append wait many round trips behind this client's backlog.
@@ -68,18 +76,33 @@ func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) 
 		w.earned = max(w.earned-size/2, leastEarned)
 	default:
 		w.earned = leastEarned
-		w.quickest += queued / 64 // Sending less has not helped, so perhaps the way itself has become longer.
+		// Sending less has not helped, so perhaps the way itself has become longer.
+		w.quickest += time.Duration(min(queued, queueMemory).Microseconds() * elapsed.Nanoseconds() / queueMemory.Microseconds())
 	}
 }
 
 // shed refuses an append that has too little time left after its wait in the backlog, and reports whether it did. Otherwise, once
 // a backlog was as long as its timeout, every append would leave just too late, and be saved but reported unknown.
 func (c *Caller) shed(call *Call) bool {
-	needed := min(2*c.route.slowest, call.Timeout/2)
-	if call.write.sequence != 0 || call.write.inDoubt || call.deadline-c.now >= needed {
+	if call.write.sequence != 0 || call.write.inDoubt || call.deadline-c.now >= c.timeNeededBy(call) {
 		return false
 	}
 	c.abort(call, TimedOut, &wire.Result{Code: wire.Busy, Detail: "it waited too long behind this client's other appends"})
 	assert.That(call.write.settled, "an append that is shed leaves the pipeline") // Or it would be shed for ever.
 	return true
+}
+
+// timeNeededBy is the least time that an append must have left when it is first sent.
+//
+// Under a standing backlog every append leaves with just that much. If it covered only one try, a single setback would make the
+// whole window unknown. Those appends must still be saved before any other, and the next would leave just as late. So an append
+// gives up its place unless it has time for a few tries, provided that a later one has. The end of a burst is worth one try.
+func (c *Caller) timeNeededBy(call *Call) time.Duration {
+	const forOneTry, forSetbacks = 2, 8
+	waiting := c.appends.queue.items()
+	newest := waiting[len(waiting)-1]
+	if ample := min(forSetbacks*c.route.slowest, call.Timeout/2); !newest.ended() && newest.deadline-c.now >= ample {
+		return ample
+	}
+	return min(forOneTry*c.route.slowest, call.Timeout/2)
 }

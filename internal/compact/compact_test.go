@@ -274,8 +274,9 @@ func TestANodeThatIsCatchingUpDoesNotWaitForOldBundles(t *testing.T) {
 	for _, frame := range frames {
 		envelope := p.compress(frame)
 		envelope.Body.(*wire.Replicate).Commit = p.last.End
+		taken := len(p.taken)
 		p.receive(envelope)
-		if len(p.requests) == 0 {
+		if len(p.requests) == 0 && len(p.taken) == taken {
 			waits++
 			p.wait(repairDelay)
 		}

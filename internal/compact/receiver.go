@@ -55,6 +55,7 @@ type Receiver struct {
 	// extraDelay is added to the wait for a bundle while repairs prove needless. See adaptDelay.
 	extraDelay time.Duration
 	repairedAt time.Duration // When the latest repair came.
+	backlogAt  time.Duration // When frames last came that were ahead of the oldest message's repair.
 }
 
 // waiting is a Replicate that Raft has not seen yet.
@@ -99,6 +100,7 @@ func (r *Receiver) Hold(now time.Duration, envelope *wire.Envelope, message *wir
 	if !behindOthers {
 		r.dropQueue()
 	}
+	r.noteBacklog(now, envelope, message)
 	size := wholeBytes(message)
 	// A few references can claim gigabytes, but no honest message expands to more than one that is sent whole.
 	tooLarge := size > wire.MaxMessageBytes+entryBytes

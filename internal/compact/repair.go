@@ -44,7 +44,19 @@ func (r *Receiver) RequestRepairs(now time.Duration) {
 func (r *Receiver) repairIsOverdue(now time.Duration, w *waiting) bool {
 	const timePerMiB = 150 * time.Millisecond
 	timeout := r.config.RepairTimeout + time.Duration(w.repairBytes>>20)*timePerMiB
-	return w.asked && now >= max(w.repairAt, r.repairedAt)+timeout
+	return w.asked && now >= max(w.repairAt, r.repairedAt, r.backlogAt)+timeout
+}
+
+// noteBacklog keeps a repair from timing out behind the frames that were sent before it. On a full link those can take seconds,
+// and to drop them would have them all sent again. The envelope echoes the latest pulse that the sender had from this node. If that
+// is older than the request, the repair may well be still to come.
+func (r *Receiver) noteBacklog(now time.Duration, envelope *wire.Envelope, message *wire.Replicate) {
+	if len(r.queue) == 0 || len(message.Frames)+len(message.Compact) == 0 {
+		return
+	}
+	if oldest := r.queue[0]; oldest.asked && envelope.Echo != 0 && envelope.Echo <= uint64(oldest.repairAt) {
+		r.backlogAt = now
+	}
 }
 
 // adaptDelay learns from a message that is complete. If its bundles came before the repair did, then they were only

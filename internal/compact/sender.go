@@ -20,7 +20,14 @@ type sentTo struct {
 	resending  bool
 	wholeLeft  int
 	nextWholes int
+
+	// A node that missed the proxies' copies would wait for them, and then for a repair, with each window of its backlog.
+	repairsInARow int       // Of frames that follow one another.
+	backlogEnd    wire.Mark // Frames up to here go whole.
 }
+
+// repairsOfABacklog is how many frames in a row must be repaired before the rest of a backlog is taken to need that too.
+const repairsOfABacklog = 3
 
 // After the first time that frames are sent again, this many go whole the next time, and then twice as many, up to a limit.
 const leastWholeFrames, mostWholeFrames = 16, 256
@@ -38,6 +45,9 @@ func (s *sentTo) mayCompress(frame wire.Mark) bool {
 	}
 	s.resending = false
 	s.until = frame
+	if frame.Compare(s.backlogEnd) <= 0 {
+		return false
+	}
 	if s.wholeLeft > 0 {
 		s.wholeLeft--
 		return false
@@ -115,6 +125,13 @@ func (s *Sender) Repair(node wire.NodeID, boot wire.Boot, request *wire.RepairRe
 	known, found := s.frames.get(request.Frame)
 	if !found || len(request.Missing) > len(known.Bundles) {
 		return nil
+	}
+	if known.Whole.Start() != sent.repaired.End {
+		sent.repairsInARow = 0
+	}
+	sent.repairsInARow++
+	if sent.repairsInARow >= repairsOfABacklog {
+		sent.backlogEnd = s.newest
 	}
 	sent.repaired = request.Frame
 	s.sent[node] = sent

@@ -110,6 +110,7 @@ type record struct {
 	queues   int    // How many queues the next answer has been allowed to wait in.
 
 	observedAt time.Duration
+	busy       bool
 	late       bool
 	lateFor    time.Duration // Grows while the leader is late, and shrinks slowly while it is not.
 	distrusted bool
@@ -150,6 +151,7 @@ func (m *Monitor) Observe(now time.Duration, timers *timing.Timers, o Observatio
 	m.throughput.observe(now, o.ReplicatedBytes)
 	diskBound := o.Baseline.Sync >= slowSync && now-m.throughput.movedAt < patience
 	loaded := !o.Full && (diskBound || !o.Starting && m.throughput.nearPeak(m.loadBytes, o.Lossy))
+	r.busy = loaded && now-m.throughput.movedAt < 2*timers.Pulse
 
 	// A probe's delay is expected to reach this just before the next answer comes.
 	expected := timers.Pulse + o.Baseline.Limit()
@@ -202,6 +204,9 @@ func (r *record) waitsInQueue(o Observation) bool {
 
 // Trusted reports whether this replica stands by the leader.
 func (m *Monitor) Trusted() bool { return !m.leader.distrusted }
+
+// Busy reports whether the leader's delay is put down to load, and it is getting that load replicated at this moment.
+func (m *Monitor) Busy() bool { return m.leader.busy }
 
 // Late reports whether the leader is doing worse than another replica could at this moment.
 func (m *Monitor) Late() bool { return m.leader.late }

@@ -46,6 +46,8 @@ type period struct {
 	began                  time.Duration
 	logEnd                 uint64 // When it began.
 	directBytes, lateBytes int
+	// The same for the writes that came through proxies.
+	proxiedBytes, lateProxiedBytes int
 }
 
 // NewOffload is for a leader that can always take leastRate bytes a second by itself. If that is 0, clients always use proxies.
@@ -62,14 +64,29 @@ func (o *Offload) BackedUp() bool { return o.on && o.leastRate != 0 }
 // Saved takes note of a write from one of the leader's own clients, which took this long. The round trip to a majority and
 // the time of a sync are as lately measured.
 func (o *Offload) Saved(bytes int, took, roundTrip, sync time.Duration) {
+	o.period.directBytes += bytes
+	if o.isLate(took, roundTrip, sync) {
+		o.period.lateBytes += bytes
+	}
+}
+
+// SavedForProxy is Saved for a write that a proxy has forwarded.
+func (o *Offload) SavedForProxy(bytes int, took, roundTrip, sync time.Duration) {
+	if !o.on {
+		return
+	}
+	o.period.proxiedBytes += bytes
+	if o.isLate(took, roundTrip, sync) {
+		o.period.lateProxiedBytes += bytes
+	}
+}
+
+func (o *Offload) isLate(took, roundTrip, sync time.Duration) bool {
 	// A full link lengthens the round trip too, so only the least that this leader has seen excuses a write.
 	if o.leastRoundTrip == 0 || roundTrip < o.leastRoundTrip {
 		o.leastRoundTrip = roundTrip
 	}
-	o.period.directBytes += bytes
-	if took > 2*(o.leastRoundTrip+sync)+queueMargin {
-		o.period.lateBytes += bytes
-	}
+	return took > 2*(o.leastRoundTrip+sync)+queueMargin
 }
 
 // Follow takes the leader's word for it.
@@ -98,7 +115,7 @@ func (o *Offload) Advance(now time.Duration, commit wire.Position, leads bool) {
 		o.latePeriods = 0
 		o.overloadedAt = now
 	case o.on:
-		o.considerResuming(now)
+		o.considerResuming(now, ended.lateProxiedBytes > ended.proxiedBytes*3/4 && perSecond(ended.proxiedBytes) >= o.leastRate)
 	default:
 		o.directPeak = max(o.directPeak, min(o.rate, perSecond(ended.directBytes)))
 		backedUp := ended.lateBytes > ended.directBytes*3/4 && perSecond(ended.directBytes) >= o.leastRate
@@ -121,8 +138,9 @@ func (o *Offload) considerOffloading(now time.Duration, backedUp bool) {
 	o.resumeWait = min(max(resumeBackoff*o.resumeWait, leastResumeWait), mostResumeWait)
 }
 
-func (o *Offload) considerResuming(now time.Duration) {
-	if o.rate > max(o.directPeak, o.leastRate) {
+// considerResuming does not go by the rate alone. While the leader is backed up, that is what the links allow, and not what is offered.
+func (o *Offload) considerResuming(now time.Duration, backedUp bool) {
+	if backedUp || o.rate > max(o.directPeak, o.leastRate) {
 		o.overloadedAt = now
 	}
 	if now-o.overloadedAt >= max(o.resumeWait, leastResumeWait) {

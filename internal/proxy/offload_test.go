@@ -30,6 +30,8 @@ func (r *offloadRun) load(span time.Duration, rate int, took time.Duration) {
 		r.logEnd += uint64(bytes)
 		if r.leads && !r.On() {
 			r.Saved(bytes, took, time.Millisecond, time.Millisecond)
+		} else if r.leads {
+			r.SavedForProxy(bytes, took, time.Millisecond, time.Millisecond)
 		}
 		commit := wire.Segment(r.logEnd/segmentBytes).Start() + wire.Position(r.logEnd%segmentBytes)
 		r.Advance(r.now, commit, r.leads)
@@ -89,4 +91,17 @@ func TestANewLeaderCarriesOnOffloading(t *testing.T) {
 	r.expect(t, true, "the load is as before")
 	r.load(10*time.Second, 1, timely)
 	r.expect(t, false, "the load is light")
+}
+
+// On full links the log grows no faster than the leader alone once made it, however much more is offered.
+func TestALeaderThatIsStillBackedUpDoesNotTakeItsClientsBack(t *testing.T) {
+	r := newOffloadRun()
+	r.load(5*time.Second, 50, timely)
+	r.load(time.Second, 50, late)
+	for range 240 {
+		r.load(250*time.Millisecond, 30, late)
+		r.expect(t, true, "the proxies' writes are late too")
+	}
+	r.load(4*time.Second, 30, timely)
+	r.expect(t, false, "they are timely again")
 }

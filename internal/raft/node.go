@@ -308,6 +308,9 @@ func (n *Node) Emit() []*wire.Envelope {
 		n.outbox = append(n.outbox, n.held...)
 		n.held = nil
 	}
+	if l, leads := n.role.(*leader); leads {
+		l.letResultsOvertake()
+	}
 	out := n.outbox
 	n.outbox = n.outbox[:0]
 	return out

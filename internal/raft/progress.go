@@ -159,6 +159,28 @@ func (l *leader) maySend(p *progress) bool {
 		l.hasAnswered(p.awaitedRound)
 }
 
+// backlogBytes of frames in flight take a fifth of a second on a follower's share of a full link of 100 Mbit/s.
+const backlogBytes = 512 << 10
+
+// letResultsOvertake keeps a follower's results from waiting behind its backlog of frames. The others commit without it, so nothing
+// else keeps that backlog short, and as a proxy it would give up writes that were long since saved. The answers to its
+// probes go the same way, since they vouch for it.
+func (l *leader) letResultsOvertake() {
+	for _, envelope := range l.outbox {
+		results, isForwarded := envelope.Body.(*wire.Forwarded)
+		if !isForwarded {
+			continue
+		}
+		if p := l.progressOf(envelope.To); p != nil && l.hasBacklog(p) {
+			results.Overtake()
+		}
+	}
+}
+
+func (l *leader) hasBacklog(p *progress) bool {
+	return l.log.bytesFrom(max(p.windowStart, l.log.base.End))-l.log.bytesFrom(p.next.End) >= backlogBytes
+}
+
 // sendFrames sends a follower one message of the frames that it needs next.
 func (l *leader) sendFrames(p *progress) {
 	if p.match == p.next.End {

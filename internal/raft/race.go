@@ -47,7 +47,8 @@ func (f *follower) advanceRace() {
 	underWay := f.slowMessageIsUnderWay()
 	unserved := f.now-f.stalledSince > 2*f.timers.Pulse
 	pause := max(racePause, 2*(r.endsAt-r.startedAt)) // A link that is as slow as the leader's has then carried the ballast.
-	if underWay && unserved && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
+	// A busy leader is excused anyway, and ballast would take much of the links that its load has filled.
+	if underWay && unserved && !f.monitor.Busy() && (r.startedAt == 0 || f.now >= r.startedAt+pause) {
 		f.startRace()
 	}
 	switch {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/health"
@@ -11,7 +12,10 @@ import (
 //
 // For a replica that is the leader. A relay may be unable to reach a leader that serves the majority well, so it has
 // other choices: any follower will take its writes and forward them. Each increase of attempt moves on to the next.
-func (n *Node) Upstream(attempt int) (wire.NodeID, wire.Boot) {
+//
+// Each move loses the writes in flight. So it stays with kept, the last choice of the same attempt, while that is fit. Otherwise a
+// follower that came and went would shift the others' places each time.
+func (n *Node) Upstream(attempt int, kept wire.NodeID) (wire.NodeID, wire.Boot) {
 	r, isRelay := n.role.(*relay)
 	if !isRelay {
 		return n.Leader(), n.leaderBoot()
@@ -33,7 +37,10 @@ func (n *Node) Upstream(attempt int) (wire.NodeID, wire.Boot) {
 	if len(choices) == 0 {
 		return 0, 0
 	}
-	chosen := n.find(choices[max(attempt-1, 0)%len(choices)])
+	if !slices.Contains(choices, kept) {
+		kept = choices[max(attempt-1, 0)%len(choices)]
+	}
+	chosen := n.find(kept)
 	return chosen.id, chosen.boot
 }
 

@@ -18,6 +18,7 @@ type proxying struct {
 	attempt   int
 	attemptAt time.Duration
 	leader    wire.NodeID
+	chosen    wire.NodeID // In this attempt.
 
 	// Only readers wait for relays, so their copies are gathered and sent in fewer packets.
 	forRelays      []wire.Bundle
@@ -70,7 +71,11 @@ func (r *Replica) chooseUpstream() proxy.Run {
 		p.attempt++
 		p.attemptAt = r.now
 	}
-	node, boot := r.node.Upstream(p.attempt)
+	if p.attemptAt == r.now {
+		p.chosen = 0
+	}
+	node, boot := r.node.Upstream(p.attempt, p.chosen)
+	p.chosen = node
 	return proxy.Run{Node: node, Boot: boot}
 }
 

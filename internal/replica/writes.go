@@ -158,9 +158,13 @@ func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool 
 func (r *Replica) answer(w write, result wire.Result) {
 	result.LeaderTime = r.now - w.arrivedAt
 	result.UseProxy = r.wantsProxies()
-	if result.Code.Saved() && w.origin.isLocal() {
+	if result.Code.Saved() {
 		baseline := r.node.Baseline()
-		r.writes.offload.Saved(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+		if w.origin.isLocal() {
+			r.writes.offload.Saved(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+		} else {
+			r.writes.offload.SavedForProxy(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+		}
 	}
 	r.deliver(w.ticket, result)
 }

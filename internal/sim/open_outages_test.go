@@ -101,9 +101,8 @@ func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "relay-between-distant-sites")
 }
 
-// A follower that is far behind lacks the bundles of the frames that it is sent, and waits for them before it asks for each repair.
-// Its window holds two frames, so that wait is most of every round.
-func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
+// A follower that the majority needs is some 300 frames behind. Its window holds two, and it must flush them before it gets more.
+func TestAFollowerCatchesUpInTimeThroughATinyWindow(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "catch-up-by-repairs")
 }

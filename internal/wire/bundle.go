@@ -113,7 +113,12 @@ type Forwarded struct {
 	Results []Result
 	Proof   CommitProof // Of what the results say is saved.
 	Probe   uint64      // If not 0, this answers that probe, and has no results.
+
+	overtakes bool
 }
+
+// Overtake keeps the message off the lane that frames take. It is only the sender's choice, and is not encoded.
+func (f *Forwarded) Overtake() { f.overtakes = true }
 
 // BundleCopy gives a node a bundle's bytes ahead of the CompactFrame that will refer to them. It asks for nothing, and
 // is not addressed to any one run of the receiver.

@@ -9,7 +9,7 @@ const (
 	ControlLane Lane = iota // Votes, heartbeats and acknowledgements.
 	DataLane                // The live tail of the log.
 	BulkLane                // Snapshots and old segments.
-	CopyLane                // Copies of bundles, which are only a cache, and must not hold up the log.
+	CopyLane                // Copies of bundles, which are only a cache, and must not hold up the log. Also see Forwarded.Overtake.
 	LaneCount
 )
 
@@ -35,8 +35,13 @@ type Body interface {
 
 // Lane is the connection that the envelope belongs on.
 func (e *Envelope) Lane() Lane {
-	switch e.Body.(type) {
-	case *Replicate, *Repair, *Forward, *Forwarded, *Ballast:
+	switch body := e.Body.(type) {
+	case *Replicate, *Repair, *Forward, *Ballast:
+		return DataLane
+	case *Forwarded:
+		if body.overtakes {
+			return CopyLane // A leader sends no copies, so it is free.
+		}
 		return DataLane
 	case *BundleCopy:
 		return CopyLane
