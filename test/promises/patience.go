@@ -88,16 +88,16 @@ func sluggish(c *cluster) {
 // longAppends has no fault at first. Each append needs over 2 s to reach four followers, and the other writers are quiet.
 func longAppends(c *cluster) {
 	defer c.span("void", 0, "")()
-	log := c.connect("", 0)
-	defer log.Close()
 	c.clients.hushed.Store(true)
+	defer c.clients.hushed.Store(false)
 	c.fault("full links")
 	for _, n := range c.replicas() {
 		sh("tc -n n%d qdisc add dev eth0 root tbf rate 100mbit burst 128k latency 20ms", n.slot)
 	}
 	c.during(c.span("steady", 0, "appends of 7 MB on links of 100 Mbit/s"), func() {
 		for range 4 {
-			call := c.appendNative(log, c.newAppend("filler", 1e6, slices.Repeat([]string{"bulk"}, 7)...), 30*time.Second)
+			// It goes to the leader. A Go client might choose the relay, whose link is quick.
+			call := c.web().append(c.ranked()[0], c.newAppend("filler", 1e6, slices.Repeat([]string{"bulk"}, 7)...), 30*time.Second)
 			if c.probe("P82", call.Outcome == Saved, "a long append was not saved: %v", call); call.End-call.Begin < time.Second {
 				panic(unstaged("the append did not take long"))
 			}

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,7 +58,7 @@ func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
 	c.sleep(0.5, 0.5) // For its peers to hear it.
 	thaw = c.halt(n)
 	if openFiles(pid) != files || c.leaders() != leaders {
-		c.note("no revert, with %d new leaders. The open files are the same: %v", c.leaders()-leaders, openFiles(pid) == files)
+		c.note("no revert, with %d new leaders. %s", c.leaders()-leaders, difference(files, openFiles(pid)))
 		thaw()
 		in.Close()
 		return nil, nil
@@ -70,6 +71,14 @@ func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
 	heal = c.isolate(n)
 	memory.say("restore")
 	return both(func() { memory.say("rewind") }, thaw), heal
+}
+
+// difference names the lines that only one of two lists has.
+func difference(before, after string) string {
+	only := func(one, other string) []string {
+		return slices.DeleteFunc(strings.Split(one, "\n"), func(line string) bool { return slices.Contains(strings.Split(other, "\n"), line) })
+	}
+	return fmt.Sprintf("Closed: %q. Opened: %q", only(before, after), only(after, before))
 }
 
 func (c *cluster) leaders() int {
