@@ -233,7 +233,7 @@ func (c *cluster) saysSuperseded(at *node, cluster, forebear string) (stop func(
 
 func rehearsals(c *cluster) {
 	defer c.span("void", 0, "")()
-	c.flood()
+	largeEntries(c)
 	archived("archive", c.id, 3)
 	n := c.ranked()
 	dead, live := n[4], n[:4]

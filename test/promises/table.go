@@ -88,7 +88,7 @@ var rounds = []*round{
 	{name: "objectors", about: "only the anchors of two lost disks know of the last entries, with strict_recovery and without", play: objectors, after: unconfirmedResume, settings: small + "\nstrict_recovery = true", markApart: true},
 	{name: "twice", about: "a second log is founded under the cluster's ID, at a member's address; a seed is used twice", play: foundedTwice, after: seedOnce, settings: retaining, archive: true},
 	{name: "rehearsals", about: "a rehearsal, an unrelated cluster and another's successor, at a member's address", play: rehearsals, after: lastRehearsal, settings: retaining, archive: true, secure: true},
-	{name: "signatures", about: "restores from archives that were rewritten consistently, or lack a signature", play: (*cluster).flood, after: signatures, settings: retaining, archive: true, secure: true},
+	{name: "signatures", about: "restores from archives that were rewritten consistently, or lack a signature", play: largeEntries, after: signatures, settings: retaining, archive: true, secure: true},
 	{name: "give-up", about: "one frame is damaged on every disk, and is given up", play: loneFrame, after: givingUp, settings: small, waits: true},
 	{name: "removed-key", about: "a removed replica's key at the HTTP door, and that replica on its old disk and an empty one", play: removedKey, settings: small, secure: true, markApart: true},
 	{name: "orphan", about: "every replica is replaced while the relay is away, for a moment and for a year", play: orphan, settings: small, founders: 3},
