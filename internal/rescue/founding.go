@@ -59,9 +59,32 @@ func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
 		theirs, checkpoint := outline(archived, archived.Mark.End), s.CheckpointMark()
 		// That mark is all that a survivor with a damaged checkpoint knows to be committed.
 		if s.own.HasForkedFrom(theirs) || checkpoint.End <= archived.Mark.End && theirs.Lacks(checkpoint) {
-			return fmt.Errorf("it holds another log than replica %d has committed, as after a second founding or a fork. To "+
-				"keep the archive's, use `tideline restore`", s.Manifest.Node)
+			return errOtherArchive(s)
 		}
 	}
 	return nil
+}
+
+// checkArchiveHasTheirFrames finds a fork within a term, which marks do not show. All frames differ from the fork on, so it is
+// enough to compare the last that both have committed.
+func (w Wreck) checkArchiveHasTheirFrames(archived *state.State, survivors []survivor) error {
+	for _, s := range survivors {
+		shared := min(s.committed.End, archived.Mark.End)
+		if shared == 0 {
+			continue
+		}
+		found, err := s.compareWith(archived, max(archived.Deleted, (shared-1).Segment()), nil, w.Archive)
+		if err != nil {
+			return err
+		}
+		if len(found.committed) > 0 {
+			return errOtherArchive(s)
+		}
+	}
+	return nil
+}
+
+func errOtherArchive(s survivor) error {
+	return fmt.Errorf("it holds another log than replica %d has committed, as after a second founding or a fork. To "+
+		"keep the archive's, use `tideline restore`", s.Manifest.Node)
 }

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -117,26 +118,41 @@ func headerOf(frame wire.Frame) wire.Frame {
 	return slices.Clone(frame[:min(len(frame), wire.FrameHeaderBytes)])
 }
 
-// findGaps reads all that the new cluster can get only from these disks, as it will have to.
-func (s *Salvage) findGaps(survivors []survivor) (err error) {
+// findGaps reads all that the new cluster can get only from these disks, as it will have to. The shelf may be nil.
+func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 	log := s.State
 	finder := gapFinder{next: unarchived(log)}
+	spares := spares{shelf: shelf}
+	// A directory that has never been started has no key, and could not seal a spare frame.
+	keeper := slices.IndexFunc(survivors, func(from survivor) bool { return from.Manifest.Key != 0 })
 	for rest := (store.Range{From: finder.next, To: log.Mark.End}); rest.From < rest.To; {
 		rest.From, err = walk(survivors, rest, func(found copyOf) bool {
 			if !log.History.Holds(found.frame) || !s.weighDoubt(found, survivors) {
 				return false
 			}
 			finder.add(found.frame)
-			if len(s.prints) == 0 {
-				s.printsFrom = found.frame.FirstIndex()
-			}
-			s.prints.add(found.frame)
+			s.addPrint(found.frame)
 			s.need(found)
 			s.compare(found, survivors)
 			return true
 		})
 		if err != nil {
 			return err
+		}
+		spare, err := spares.frameAt(rest, s, survivors)
+		if err != nil {
+			return err
+		}
+		if spare != nil && keeper >= 0 {
+			finder.add(spare)
+			s.addPrint(spare)
+			s.need(copyOf{frame: spare, from: survivors[keeper]}) // It has no seal, so the seed carries it.
+			rest.From = spare.End()
+			continue
+		}
+		if spare != nil {
+			s.damaged("the archive has the frame at %v, but no survivor has ever been started, so none can take it. Add one that "+
+				"has, or use `tideline restore`", rest.From)
 		}
 		search := rest.InFirstSegment()
 		for _, from := range survivors {
@@ -152,6 +168,51 @@ func (s *Salvage) findGaps(survivors []survivor) (err error) {
 			g.describe(log))
 	}
 	return nil
+}
+
+func (s *Salvage) addPrint(frame wire.Frame) {
+	if len(s.prints) == 0 {
+		s.printsFrom = frame.FirstIndex()
+	}
+	s.prints.add(frame)
+}
+
+// spares finds frames in the segments that were uploaded, and that the log does not record as archived because an earlier one is
+// absent or damaged. The new cluster would not look there. It would give such a frame up.
+type spares struct {
+	shelf  *shelf
+	next   wire.Segment // The one after that which was read last.
+	frames []wire.Frame
+}
+
+// frameAt returns nil unless the archive has all of the segment in which a range starts.
+func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivor) (_ wire.Frame, err error) {
+	log, segment := salvage.State, rest.From.Segment()
+	if p.shelf == nil || rest.From >= rest.To || !p.shelf.hasSegment(segment) {
+		return nil, nil
+	}
+	if p.next <= segment {
+		p.next = segment + 1
+		p.frames, err = p.shelf.readSegment(segment, log.GivenUp, func(frame wire.Frame) bool {
+			return frame.Start() >= log.Mark.End || log.History.Holds(frame) && !isOverruled(frame, survivors)
+		})
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return nil, err
+		}
+		if p.frames != nil {
+			salvage.roots.add(p.shelf, segment, store.HashOfSegment(p.frames))
+		}
+	}
+	at, found := slices.BinarySearchFunc(p.frames, rest.From, func(frame wire.Frame, start wire.Position) int {
+		return cmp.Compare(frame.Start(), start)
+	})
+	if !found {
+		return nil, nil
+	}
+	if isRight, isKnown := salvage.askIndex(p.frames[at], survivors); isKnown && !isRight {
+		return nil, nil
+	}
+	return p.frames[at], nil
 }
 
 // ReadArchive reads every archived segment, and adds what is damaged there to the salvage's damage.
@@ -191,8 +252,18 @@ func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
 // as archived, the new cluster would drop it. If it does not, the hole hides the later segments. No object is replaced.
 func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked bool) error {
 	log := salvage.State
-	committed := max(salvage.commit, salvage.replayed) // Another survivor's checkpoint may lie beyond what this one knew.
-	end := max(log.Archived, min(s.end(), committed.Segment()))
+	if _, isForked, err := s.firstOtherFrame(salvage, survivors, salvage.committed()); isForked || err != nil {
+		return err // The holes are another log's.
+	}
+	followed, err := s.lastThatFollows(salvage)
+	if err != nil {
+		return err
+	}
+	end := max(log.Archived, min(s.end(), salvage.committed().Segment()), followed)
+	recorded, err := s.hashesRecordedBeyond(log)
+	if err != nil {
+		return err
+	}
 	for segment := log.Deleted; segment < end; segment++ {
 		name := store.ArchiveName(log.History, segment)
 		if s.has(name) {
@@ -202,8 +273,8 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 		if err != nil {
 			return err
 		}
-		switch {
-		case frames == nil:
+		switch hash, isRecorded := recorded[segment]; {
+		case frames == nil || isRecorded && hash != store.HashOfSegment(frames):
 			continue
 		case isShown:
 		case trustUnchecked:
@@ -219,6 +290,50 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 		salvage.PutBack++
 	}
 	return nil
+}
+
+// hashesRecordedBeyond is what the archived segments that a log does not record say of the hashes of earlier ones.
+func (s *shelf) hashesRecordedBeyond(log *state.State) (map[wire.Segment]wire.Hash, error) {
+	recorded := map[wire.Segment]wire.Hash{}
+	for segment, end := log.Archived, s.end(); segment < end; segment++ {
+		if !s.hasSegment(segment) {
+			continue
+		}
+		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return nil, err
+		}
+		for _, frame := range frames {
+			_ = frame.Commands(func(command wire.Command) { // What does not parse records nothing.
+				if record, ok := command.(*wire.ArchivedSegment); ok && !record.Hash.IsZero() {
+					recorded[record.Segment] = record.Hash
+				}
+			})
+		}
+	}
+	return recorded, nil
+}
+
+// committed is how far the log is known to be. Another survivor's checkpoint may lie beyond what the one that was followed knew.
+func (s *Salvage) committed() wire.Position { return max(s.commit, s.replayed) }
+
+// lastThatFollows is the last archived segment that goes on from the log's uncommitted tail, or else 0. A survivor hears late
+// of a commit, and such a segment shows that frames with these marks were committed.
+func (s *shelf) lastThatFollows(salvage *Salvage) (wire.Segment, error) {
+	log := salvage.State
+	for segment := log.Mark.End.Segment(); segment.Start() > salvage.committed(); segment-- {
+		if !s.hasSegment(segment) {
+			continue
+		}
+		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return 0, err
+		}
+		if len(frames) > 0 && log.History.Passes(frames[0].After(), log.Mark.End) {
+			return segment, nil
+		}
+	}
+	return 0, nil
 }
 
 // wholeSegment returns no frames unless the survivors have all of the segment between them.

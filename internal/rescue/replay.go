@@ -84,9 +84,18 @@ func (r *replay) findStart() error {
 // bearsOut reads the segments that a state rests on and does not itself record as archived.
 func (r *replay) bearsOut(start *state.State) error {
 	last := (start.Mark.End - 1).Segment()
+	// After a fork within a term, only digests tell the state's own frames from the other side's.
+	digests := map[wire.Position]uint32{}
+	for _, p := range start.Whole.LoosePointers() {
+		digests[p.At] = p.Digest
+	}
 	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
 		frames, err := r.readSegment(segment, start.GivenUp, func(frame wire.Frame) bool {
-			return frame.Start() >= start.Mark.End || start.History.Holds(frame)
+			digest, isKnown := digests[frame.Address()]
+			if frame.Mark() == start.Mark && start.Digest != 0 {
+				digest, isKnown = start.Digest, true
+			}
+			return frame.Start() >= start.Mark.End || start.History.Holds(frame) && (!isKnown || digest == frame.Digest())
 		})
 		if err != nil {
 			return err

@@ -15,15 +15,6 @@ import (
 // A leader that was reverted with its memory seals two frames under one mark, so two survivors' logs can differ though their
 // terms agree. Only digests show that.
 
-// leadsElsewhere reports whether the survivor has another frame than the log's last under its mark. Its later frames then
-// follow that one, and not this log.
-func (s survivor) leadsElsewhere(log *state.State) bool {
-	at, found := slices.BinarySearchFunc(s.Frames, log.Mark, func(frame wire.Frame, mark wire.Mark) int {
-		return frame.Mark().Compare(mark)
-	})
-	return found && log.Digest != 0 && s.Frames[at].Digest() != log.Digest
-}
-
 // firstOtherFrame finds where the survivor, whose checkpoint is given, has another frame of the same term than a seed. It goes
 // by the latest frames with entries, whose digests a seed of any version has. checkSameLog compares the rest.
 func (s survivor) firstOtherFrame(checkpoint, seed *state.State) (start wire.Position, found bool) {
@@ -90,38 +81,49 @@ func (s *Salvage) isInDoubt(found copyOf) bool {
 // Of a frame without entries, the index can show only that it is wrong.
 func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKnown bool) {
 	frame := found.frame
-	if !s.isInDoubt(found) || isConfirmed(frame, survivors) {
+	isUnproven := s.unproven.Overlaps(placeOf(frame))
+	if !s.isInDoubt(found) && !isUnproven || isConfirmed(frame, survivors) {
 		return true, true
 	}
-	var next index.Pointer // To the frame with the first entry from this one's on.
-	err := s.State.Whole.Walk(index.Walk{
-		Source: survivorDisks(survivors),
-		Wanted: func(end index.Place) bool { return end.Index > frame.FirstIndex() },
-		Visit: func(p index.Pointer) bool {
-			next = p
-			return false
-		},
-	})
+	if isUnproven {
+		return false, false // The index was made from this very frame.
+	}
+	return s.askIndex(frame, survivors)
+}
+
+// askIndex is checkDoubt for any frame.
+func (s *Salvage) askIndex(frame wire.Frame, survivors []survivor) (isRight, isKnown bool) {
+	next, err := s.pointerTo(frame.FirstIndex(), survivors)
 	switch {
 	case err != nil:
 		return false, false
-	case frame.Entries() == 0:
-		return false, next.At != 0 && next.At < frame.End()
+	case frame.Entries() > 0:
+		return next.At == frame.Address() && next.Digest == frame.Digest(), true
+	case next.At != 0 && next.At < frame.End():
+		return false, true
+	case frame.FirstIndex() == 0:
+		return false, false
 	}
-	return next.At == frame.Address() && next.Digest == frame.Digest(), true
+	previous, err := s.pointerTo(frame.FirstIndex()-1, survivors)
+	return false, err == nil && (previous.At == 0 || previous.At > frame.Start())
+}
+
+// pointerTo finds the frame that has an entry. It is zero if the log has no such entry.
+func (s *Salvage) pointerTo(entry wire.Index, survivors []survivor) (found index.Pointer, err error) {
+	err = s.State.Whole.Walk(index.Walk{
+		Source: survivorDisks(survivors),
+		Wanted: func(end index.Place) bool { return end.Index > entry },
+		Visit: func(p index.Pointer) bool {
+			found = p
+			return false
+		},
+	})
+	return found, err
 }
 
 // isConfirmed reports whether some survivor has that very frame, and knows it to be committed.
 func isConfirmed(frame wire.Frame, survivors []survivor) bool {
-	return slices.ContainsFunc(survivors, func(s survivor) (has bool) {
-		if !s.doubts(frame.Start()) {
-			_, _ = s.Scan(s.disk, placeOf(frame), 1, func(own wire.Frame, _ bool) bool { // A disk that cannot be read has none.
-				has = own.Tip() == frame.Tip()
-				return false
-			})
-		}
-		return has
-	})
+	return slices.ContainsFunc(survivors, func(s survivor) bool { return !s.doubts(frame.Start()) && s.has(frame) })
 }
 
 // segmentToArchive returns no frames if the survivors lack a part of a segment, or have one that is known to be wrong. isShown says
@@ -129,9 +131,13 @@ func isConfirmed(frame wire.Frame, survivors []survivor) bool {
 // the true one from being put back.
 func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment wire.Segment) (_ []wire.Frame, isShown bool, _ error) {
 	log := salvage.State
-	isShown = true
+	isShown = (segment + 1).Start() <= salvage.committed()
 	frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
 		if !log.History.Holds(found.frame) || len(survivors) > 1 && isOverruled(found.frame, survivors) {
+			return false
+		}
+		// A survivor of the other side of a fork has no doubt of its frames.
+		if isRight, isKnown := salvage.askIndex(found.frame, survivors); isKnown && !isRight {
 			return false
 		}
 		isRight, isKnown := salvage.checkDoubt(found, survivors)

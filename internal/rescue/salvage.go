@@ -43,6 +43,7 @@ type Salvage struct {
 	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
 	commit     wire.Position  // How far its own frames and disk say that it is committed.
 	replayed   wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.
+	unproven   store.Ranges   // See joiner.
 	setAside   []wire.NodeID
 	holders    []holder
 	prints     fingerprints // Of the frames that are not in the archive.

@@ -168,34 +168,51 @@ func archivedPrints(reader *store.ArchiveReader, archive store.Archive, log *sta
 }
 
 // committedMark is the last mark that the survivor knows to be committed. Damage, even to its checkpoint, does not undo that knowledge.
-func (s survivor) committedMark() (mark wire.Mark, err error) {
-	if mark = s.CheckpointMark(); s.own.Commit.End >= mark.End {
-		return s.own.Commit, nil
+// Nor does a restart since, after which the frames behind the damage still say what their leader knew.
+func (s survivor) committedMark() (wire.Mark, error) {
+	mark := s.own.Commit
+	raise := func(to wire.Mark) {
+		if to.End > mark.End {
+			mark = to
+		}
 	}
-	for before := (wire.Mark{}); mark != before && err == nil; {
-		before = mark
-		_, err = s.Scan(s.disk, store.Range{From: mark.End, To: s.Manifest.Commit}, chunkBytes, func(frame wire.Frame, _ bool) bool {
-			follows := frame.After() == mark && frame.End() <= s.Manifest.Commit
-			if follows {
-				mark = frame.Mark()
-			}
-			return follows
-		})
-	}
+	raise(s.CheckpointMark())
+	var chain []wire.Mark // Those that the latest frame is known to follow, from the last that is committed.
+	err := s.Remains(s.disk, mark.End, func(frame wire.Frame) {
+		if len(chain) == 0 || chain[len(chain)-1] != frame.After() {
+			chain = []wire.Mark{frame.After()}
+		}
+		chain = append(chain, frame.Mark())
+		commit := frame.Commit()
+		if !s.doubts(frame.Start()) {
+			commit = frame.End()
+		}
+		for len(chain) > 1 && chain[1].End <= commit {
+			chain = chain[1:]
+		}
+		if chain[0].End <= commit {
+			raise(chain[0])
+		}
+	})
 	return mark, err
+}
+
+// checkPassesThrough returns ErrForked if the survivor has committed a mark that a log does not pass through.
+func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) error {
+	committed := s.committed
+	// Then the survivor may only have gone further, or have overruled a tail that was never committed. Other checks decide on it.
+	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.Mark) > 0
+	if !mayExtend && outline(log, commit).Lacks(committed) {
+		return fmt.Errorf("%w: replica %d has committed a log to %v, which the seed's does not pass through", ErrForked, s.Manifest.Node, committed)
+	}
+	return nil
 }
 
 // checkSameLog protects a survivor of the other side of a fork.
 func (s *Seed) checkSameLog(from survivor, first *state.State) error {
 	const advice = "To keep its side, make the seed here instead, with `tideline force-restart`. To give that up, move this directory away"
-	committed, err := from.committedMark()
-	if err != nil {
-		return err
-	}
-	mayExtend := committed.End > first.Mark.End && committed.Term >= first.Mark.Term // Other checks decide on such a survivor.
-	if !mayExtend && outline(first, s.commit).Lacks(committed) {
-		return fmt.Errorf("%w: the data directory has committed a log to %v, which the seed's does not pass through. %s",
-			ErrForked, committed, advice)
+	if err := from.checkPassesThrough(first, s.commit); err != nil {
+		return fmt.Errorf("%w. %s", err, advice)
 	}
 	found, err := from.compareWith(first, first.Deleted, s.prints, s.Archive)
 	switch {
@@ -234,6 +251,9 @@ func (s *Salvage) checkOneSide(survivors []survivor) error {
 		return nil // The fingerprints are of its own frames.
 	}
 	for _, from := range survivors {
+		if err := from.checkPassesThrough(s.State, s.committed()); err != nil {
+			return fmt.Errorf("%w. Make the seed from one side alone", err)
+		}
 		found, err := from.compareWith(s.State, unarchived(s.State).Segment(), s.prints, nil)
 		if err != nil {
 			return err
@@ -264,5 +284,40 @@ func (s *Salvage) checkIndexAgrees(survivors []survivor) (err error) {
 			return err == nil
 		},
 	})
+	return err
+}
+
+// firstOtherFrame compares a log, up to a position, with the archived segments that it does not record. The archive's own replay
+// did not reach those, since an earlier one is absent or damaged.
+func (s *shelf) firstOtherFrame(salvage *Salvage, survivors []survivor, end wire.Position) (at wire.Position, found bool, _ error) {
+	log := salvage.State
+	for segment := unarchived(log).Segment(); segment.Start() < end; segment++ {
+		if !s.hasSegment(segment) {
+			continue
+		}
+		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return 0, false, err
+		}
+		for _, frame := range frames {
+			isSame, isKnown := salvage.prints.check(frame.Start(), frame.Digest())
+			if frame.Start() < end && (isKnown && !isSame || !log.History.Holds(frame) || isOverruled(frame, survivors)) {
+				return frame.Start(), true, nil
+			}
+		}
+	}
+	return 0, false, nil
+}
+
+// reportOtherFrames tells of committed frames in the archive whose place the log has given to others. The shelf may be nil.
+func (s *shelf) reportOtherFrames(salvage *Salvage, survivors []survivor) error {
+	if s == nil {
+		return nil
+	}
+	at, found, err := s.firstOtherFrame(salvage, survivors, salvage.State.Mark.End)
+	if found {
+		salvage.damaged("the archive has another frame at %v than the survivors, and that one was committed. It cannot be kept without "+
+			"segment %d. Put that back from a backup, or add another survivor with --with", at, unarchived(salvage.State).Segment())
+	}
 	return err
 }

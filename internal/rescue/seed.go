@@ -54,6 +54,7 @@ type Seed struct {
 	setAside []wire.NodeID
 	holders  []holder
 	// unsealed is the frames that a survivor has with a damaged seal. The new cluster would take them for leftovers.
+	// It also has those that are whole only in a part of the archive where that cluster will not look.
 	unsealed [][]byte
 	// contradicted is the survivors whose frames in doubt the new cluster must not believe on a majority's word.
 	contradicted []wire.NodeID
@@ -139,28 +140,27 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		slices.ContainsFunc(members, func(member wire.Member) bool { return !slices.Contains(seeded.Members, member) }):
 		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
 	}
+	var from survivor
 	survey, err := store.TakeSurvey(disk)
 	switch {
 	case err != nil:
 	case survey == nil:
 		err = s.checkHoldsItsPart(nil, owner.Node, first)
 	case survey.Manifest.Cluster == s.Dead:
-		err = s.prepareSurvivor(survey, disk, owner.Node, first)
+		if from, err = newSurvivor(survey, disk); err == nil {
+			err = s.prepareSurvivor(from, owner.Node, first)
+		}
 	}
 	if err != nil {
 		return err
 	}
 	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node }) &&
 		!slices.Contains(s.contradicted, owner.Node)
-	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, isNeeded)
+	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
 }
 
 // prepareSurvivor makes sure that a directory of the dead cluster loses nothing to the seed, and has what the seed needs of it.
-func (s *Seed) prepareSurvivor(survey *store.Survey, disk store.Disk, node wire.NodeID, first *state.State) error {
-	from, err := newSurvivor(survey, disk)
-	if err != nil {
-		return err
-	}
+func (s *Seed) prepareSurvivor(from survivor, node wire.NodeID, first *state.State) error {
 	if err := cmp.Or(s.checkSameFounding(from, first), s.checkNothingStranded(from, first), s.checkNoBetter(from, first)); err != nil {
 		return err
 	}

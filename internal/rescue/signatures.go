@@ -31,6 +31,13 @@ type roots struct {
 	segments map[wire.Segment]wire.Hash
 }
 
+func (r *roots) add(from *shelf, segment wire.Segment, hash wire.Hash) {
+	if r.segments == nil {
+		r.segments = map[wire.Segment]wire.Hash{}
+	}
+	r.shelf, r.segments[segment] = from, hash
+}
+
 func (r roots) objects() (objects []hashed) {
 	if r.state.name != "" {
 		objects = append(objects, r.state)

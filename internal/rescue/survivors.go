@@ -28,14 +28,24 @@ type Wreck struct {
 
 type survivor struct {
 	*store.Survey
-	disk store.Disk
-	own  *wire.Outline
+	disk      store.Disk
+	own       *wire.Outline
+	committed wire.Mark // See committedMark.
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
 	own, err := outlineOf(survey)
-	return survivor{survey, disk, own}, err
+	if err != nil {
+		return survivor{}, err
+	}
+	s := survivor{Survey: survey, disk: disk, own: own}
+	s.committed, err = s.committedMark()
+	// The manifest lags behind the frames, and what they show to be committed is in no doubt.
+	s.Manifest.SureTo = max(s.Manifest.SureTo, s.committed.End)
+	return s, err
 }
+
+func (s survivor) hasState() bool { return s.State != nil }
 
 // FromSurvivors salvages the longest log that the disks and the archive add up to.
 //
@@ -47,18 +57,13 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
-	best, shelf, err := wreck.longestLog(survivors)
-	if err == nil && shelf != nil {
-		err = shelf.putBack(best, survivors, wreck.TrustUnchecked)
-	}
+	best, shelf, err := wreck.mendedLog(survivors)
 	if err != nil {
 		return nil, err
 	}
-	if first := best; first.PutBack > 0 { // The archive's log may now reach further.
-		if best, shelf, err = wreck.longestLog(survivors); err != nil {
-			return nil, err
-		}
-		best.PutBack, best.PutBackUnchecked, best.withheld = first.PutBack, first.PutBackUnchecked, first.withheld
+	if best.State.Mark.End == 0 && !slices.ContainsFunc(survivors, survivor.hasState) {
+		// Nor can such a directory say which clusters came before its own, so their part of the archive was not looked for.
+		best.damaged("no survivor has been sent any of the log, or has it still. Use another, or `tideline restore`")
 	}
 	if shelf != nil {
 		err = shelf.findHoles(best)
@@ -66,8 +71,31 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}
-	return best, errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors),
-		best.checkOneSide(survivors), best.findStranded(survivors, wreck.SetAside))
+	return best, errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
+		best.checkOneSide(survivors), shelf.reportOtherFrames(best, survivors),
+		best.findStranded(survivors, wreck.SetAside))
+}
+
+// mendedLog is longestLog once the archive's holes are filled. With each one the archive's log may reach further, and show more.
+func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
+	earlier := new(Salvage)
+	for {
+		best, shelf, err := w.longestLog(survivors)
+		if err != nil {
+			return nil, nil, err
+		}
+		best.PutBack, best.PutBackUnchecked = earlier.PutBack, earlier.PutBackUnchecked
+		if shelf != nil {
+			err = shelf.putBack(best, survivors, w.TrustUnchecked)
+		}
+		if err != nil || best.PutBack == earlier.PutBack {
+			return best, shelf, err
+		}
+		if best.PutBack > int(best.State.Mark.End.Segment()) {
+			return nil, nil, errors.New("the archive does not list the segments that were put back in it")
+		}
+		earlier = best
+	}
 }
 
 // longestLog also returns the archive's shelf, unless the archive could not be used.
@@ -85,13 +113,14 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	}
 	shelf, archived, archiveErr := w.fromArchive(start)
 	if archived != nil {
-		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start))
+		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start),
+			w.checkArchiveHasTheirFrames(archived.State, survivors))
 	}
 	var taken roots
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
 		start, sources, taken = archived.State, append(sources, archived.Source), archived.roots
 	}
-	best, err := followEach(survivors, start.Freeze().Encode())
+	best, err := followEach(survivors, start)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -102,7 +131,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	isEmpty := errors.Is(archiveErr, ErrNothingArchived)
 	switch log := best.State; {
 	case archiveErr == nil && archived != nil:
-		best.Damage = archived.Damage
+		best.Damage = append(best.Damage, archived.Damage...)
 		if archived.State.Archived > log.Archived {
 			log.Archived = archived.State.Archived
 			log.Hashes.Tree = archived.State.Hashes.Tree
@@ -212,13 +241,14 @@ func (w Wreck) checkTree(archived *state.State, theirs *hashtree.Tree, extended 
 }
 
 // followEach gives each survivor its turn to be believed first, since their uncommitted tails may differ.
-func followEach(survivors []survivor, start []byte) (best *Salvage, err error) {
+func followEach(survivors []survivor, start *state.State) (best *Salvage, err error) {
+	strayed, err := strayedBeneath(start, survivors)
+	if err != nil {
+		return nil, err
+	}
+	encoded := start.Freeze().Encode()
 	for i := range survivors {
-		log, err := state.Decode(start)
-		if err != nil {
-			return nil, err
-		}
-		found, err := follow(slices.Concat(survivors[i:], survivors[:i]), log)
+		found, err := followFrom(slices.Concat(survivors[i:], survivors[:i]), encoded, strayed)
 		if err != nil {
 			return nil, err
 		}
@@ -229,20 +259,22 @@ func followEach(survivors []survivor, start []byte) (best *Salvage, err error) {
 	return best, nil
 }
 
-func follow(survivors []survivor, log *state.State) (*Salvage, error) {
+// follow offers extend each frame that follows the log's last mark. That applies the frame, or refuses it.
+func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*Salvage, error) {
 	commit, certain := wire.Position(0), log.Entries()
 	ownCommit := survivors[0].Commit // The others' may be that of another tail.
 	for _, s := range survivors {
 		commit = max(commit, s.Commit)
 	}
-	start := log.Mark.End
+	start, hasState := log.Mark.End, slices.ContainsFunc(survivors, survivor.hasState)
 	var tail []wire.Frame // Not known to be committed.
 	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
-		if frame.After() != log.Mark || frame.Cluster() != survivors[0].Manifest.Cluster || found.from.leadsElsewhere(log) {
+		// Any survivor's state already has all that is kept of the clusters before. Without one, their frames are replayed too.
+		isLeftover := frame.Cluster() != found.from.Manifest.Cluster && (hasState || !found.from.MayBeItsLogs(frame))
+		if frame.After() != log.Mark || isLeftover || !extend(found) {
 			return false
 		}
-		log.Replay(frame)
 		ownCommit = max(ownCommit, frame.Commit())
 		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
 			certain, tail = tail[0].EndIndex(), tail[1:]

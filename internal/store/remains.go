@@ -96,6 +96,13 @@ func (read Medium) nextFrame(verified Medium, rest Range, accept func(wire.Frame
 	}
 }
 
+// MayBeItsLogs is false for what an earlier cluster has left on the disk beyond the seed. That cluster's frames can be the log's
+// only where the disk holds what is committed, or where a seed or a snapshot has put them in doubt.
+func (s *Survey) MayBeItsLogs(frame wire.Frame) bool {
+	place := Range{frame.Start(), frame.End()}
+	return frame.Cluster() == s.Manifest.Cluster || s.Manifest.Doubted.Overlaps(place) || !s.Doubted().Overlaps(place)
+}
+
 // Remains visits the whole frames that lie beyond both Last and a position, whatever damage lies between them.
 func (s *Survey) Remains(disk Disk, from wire.Position, visit func(wire.Frame)) error {
 	if !s.CutShort() {
@@ -103,7 +110,7 @@ func (s *Survey) Remains(disk Disk, from wire.Position, visit func(wire.Frame)) 
 	}
 	present, err := ListSegments(disk)
 	accept := func(frame wire.Frame, _ bool) bool {
-		if frame.Cluster() == s.Manifest.Cluster {
+		if s.MayBeItsLogs(frame) {
 			visit(frame)
 		}
 		return true

@@ -11,8 +11,9 @@ import (
 // Succeed makes a directory one of the first of a cluster that carries on from a dead one, with the state as of a mark.
 // The directory is empty or the dead cluster's. All of the log before the mark is listed as missing, so that the
 // ordinary fill keeps what checks out here and fetches the rest. A crash leaves it wholly one cluster's or the other's.
+// sureTo is how far the caller has found the directory's own frames to be committed, which its manifest may not know.
 // isNeeded says that the seed relies on frames that were read from this directory, and that no other survivor contradicted it.
-func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state []byte, isNeeded bool) error {
+func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state []byte, sureTo wire.Position, isNeeded bool) error {
 	survey, err := TakeSurvey(disk)
 	if err != nil {
 		return err
@@ -29,6 +30,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state [
 			survey.Manifest.Cluster, dead)
 	default:
 		old = &survey.Manifest
+		old.SureTo = max(old.SureTo, sureTo)
 		doubted = survey.doubtedBeneath(last)
 	}
 	if err != nil {

@@ -1,0 +1,77 @@
+package rescue
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// Segment 3 is never uploaded, so the log does not record that 4 is. The survivor has lost a frame of each.
+func TestAFrameThatOnlyAnUnrecordedSegmentHasIsKept(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.archive.Before = func(o disk.Operation) error {
+		if o.Name == s.objectOf(3) {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.append(60)
+	s.die(1, 2, 3, 4)
+	s.archive.Before = nil
+	frames, object := s.framesOf(0), s.objectOf(4)
+	firstOf := func(segment wire.Segment) wire.Frame {
+		return frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start().Segment() == segment })]
+	}
+	spare := firstOf(4)
+	s.harm(0, firstOf(3))
+	s.harm(0, spare)
+	salvage := s.fromSurvivor(0)
+	if !salvage.TakesArchivesWord() {
+		t.Error("the frame is taken from the archive, and no signature is asked for")
+	}
+	s.startDespiteDamage(salvage)
+	s.giveUp(s.losses())
+	s.rebuilds()
+	i := spare.FirstIndex()
+	batches, err := s.ReadWith(s.Members[4], wire.ReadRequest{From: uint64(i), Until: i + 1, Credit: 1})
+	if got := valuesOf(batches); err != nil || len(got) != 1 || !bytes.Equal(got[0], s.values[i]) {
+		t.Errorf("a read of entry %d gave %q and %v", i, got, err)
+	}
+	if !bytes.Equal(s.archive.Stored(object, spare.Address().Within(), len(spare)), spare) {
+		t.Error("the archive's copy was written over")
+	}
+}
+
+// The survivor's first frames are those of the cluster before its own.
+func TestALogWithoutItsCheckpointIsReplayedAfterAnEarlierRescue(t *testing.T) {
+	s := newSite(t, nil, 20)
+	s.die(1, 2, 3, 4)
+	s.carryOn(s.fromSurvivor(0))
+	s.append(5)
+	s.die(1, 2, 3, 4)
+	s.disks[0].FlipBit("checkpoint-0", 10, 0)
+	s.disks[0].FlipBit("checkpoint-1", 10, 0)
+	salvage := s.fromSurvivor(0)
+	if int(salvage.State.Entries()) != len(s.values) || salvage.Damage != nil {
+		t.Fatalf("%d of %d entries are kept, and %d stranded: %q", salvage.State.Entries(), len(s.values), salvage.Stranded, salvage.Damage)
+	}
+	s.carryOn(salvage)
+}
+
+// The archive has the log under the first cluster's ID, which an empty replica of the second does not know.
+func TestAnEmptyReplicaIsNoSurvivor(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.die(0, 1, 2, 3, 4)
+	s.seed(s.fromArchive())
+	s.restart(0)
+	if salvage, err := FromSurvivors(Wreck{Cluster: s.id, Disks: []store.Disk{s.disks[0]}, Archive: s.archive}); err == nil && salvage.Damage == nil {
+		t.Errorf("%d of %d entries are kept, and nothing is said", salvage.State.Entries(), len(s.values))
+	}
+}

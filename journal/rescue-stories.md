@@ -1,0 +1,25 @@
+# Random stories for the rescue tools
+
+2027-01-05
+
+Nearly every review of `force-restart`, `restore` and `found --seed` found another loss. The simulator never reverts a machine with its memory, nor destroys every copy, so it could not.
+
+`TestStories`, in `internal/rescue`, draws a story from a seed: a cluster's life in lockstep, its death, and its rescue, up to three times over. A life has stopped replicas, leaders that are cut off,
+replacements, retention, an archive that lags, and frames without entries. A third of the stories revert a minority with its memory, by telling the story twice, and another third also a majority, which forks the log.
+Each death has nine fates: which disks survive and are given, what is damaged on them and in the archive, and where a command is cut short. After the last, the new cluster runs and gives up what it cannot find, or dies young.
+
+The oracle learns each frame as it is written, and finds what a device holds by comparing bytes. It requires that
+
+- what is committed and held is kept, or the report says otherwise, and what is kept and whole nowhere is named;
+- nothing is archived that is not in the kept log, and no seed is planted over a frame that the disk knew to be committed;
+- a cluster in which nothing was reverted is accused of no fork or edit;
+- the new cluster takes appends, gives up nothing of which it had a copy, and serves the same entries from every replica.
+
+It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-survivors-tail.md), [L34](L34-no-checkpoint-after-an-earlier-rescue.md),
+[L35](L35-forks-that-a-rescue-missed.md) and [W21](W21-two-logs-joined-into-one.md).
+
+    go test ./internal/rescue -run TestStories -stories 1..500
+    go test ./internal/rescue -run TestStories -stories 7..7 -stories.trace
+
+**Its limits.** It has no anchors, signatures, relays or earlier releases, and the archive never lies. Where something was reverted, any `DAMAGE` counts as telling of a shorter log.
+A change in the replicas' timing changes the stories, and those that are listed for a bug may then no longer meet it.
