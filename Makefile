@@ -98,6 +98,7 @@ side-by-side:
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)
 	bin/tideline sim --seeds $(SEEDS) --kafka
+	bin/tideline sim --seeds 1..200 --mistakes
 	bin/tideline sim --seeds $(NEW_SEEDS)
 	bin/tideline sim --seeds $(NEW_SEEDS) --kafka
 

@@ -18,7 +18,7 @@ So a voter remembers the restarted runs that it voted beside, and says so in lat
 does not take any other run of those replicas for Proven.
 
 **Tests.** `raft/testdata/runs_*.txt`, and `TestRandomSchedulesWithTwoRunsOfOneReplica`, which draws a rebuild beside a running machine, restarts of both, and
-partitions that put either run on either side. The whole-system simulator has one machine for each ID, and does not draw this.
+partitions that put either run on either side. `tideline sim --mistakes` draws it too, and found [L37](L37-a-replaced-machine-restarts.md) and [L39](L39-a-displaced-run-resumes.md).
 
 **Cost.** To admit a replica under a sitting leader takes two frames, where it took one: one more commit's time. Admission at an election
 takes no longer. A new command and frame flag, a new field in the state, and new fields in `Pulse`, `VoteRequest`, `Ballot` and `Expel`.

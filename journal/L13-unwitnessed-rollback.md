@@ -13,8 +13,8 @@ or a relay that saw the commit holds the quorum back with a proof that it cannot
 restarts from the image. In another, 3 loses power at the moment of the image, and restarts with its true disk. 3, 4 and 5 have the same disks, anchors, clocks
 and messages in both. In the second, promise 5 makes them resume. So they do in the first.
 
-**The tests.** The scenario `rollback-behind-the-anchor` and `TestAnchorGivesAwayAnUnwitnessedRollback`. For the archive, which the simulator's anchors do not
-use, `TestArchiveGivesAwayTheRollbackOfAWholeMachine`. For witnesses, the scenarios `witness`,
+**The tests.** The scenario `rollback-behind-the-anchor` and `TestAnchorGivesAwayAnUnwitnessedRollback`. For the archive, `tideline sim --mistakes` and
+ `TestArchiveGivesAwayTheRollbackOfAWholeMachine`. For witnesses, the scenarios `witness`,
 `witness-behind-a-relay` and `false-witness`, and `TestClientsKeepARolledBackQuorumFromResuming`. The checker excuses the rollback of a disk alone
 only if its anchor had not yet passed the image, and requires the anchor to cover every acknowledgement that counts.
 

@@ -15,7 +15,7 @@ After a peer's silence of 0.6 s, a replica keeps its old echo, and takes no fram
 Clocks and broken connections were ruled out as signs. A pause and a partition cause both, and must not cost a replica its vote.
 
 **Tests.** `TestARevertedFollowerElectsNobody`, with a clock that goes back and one that leaps, `TestARevertedLeaderReusesNoMark` and `TestARevertedLeaderIsGivenAwayByASighting`. They copy a running node exactly, by running its history twice.
-The simulator does not draw the fault, but fails if any replica stops for this reason. No real hypervisor was tried.
+`tideline sim --mistakes` draws the fault, and found [L38](L38-a-revert-goes-unnoticed.md) and [W24](W24-a-revert-between-two-pulses.md). No real hypervisor was tried.
 
 **Cost.** About six bytes in each envelope, in protocol 7, and 64 KB of memory. A follower that was out of touch with its leader for 0.6 s waits for one exchange of pulses before it takes frames again.
 

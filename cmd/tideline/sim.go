@@ -23,6 +23,7 @@ type simFlags struct {
 	seed, seeds, scenario string
 	json, trace, plan     bool
 	kafka, rescues        bool
+	mistakes              bool
 	workers, stopAfter    int
 	html, keep            string
 	shrink                time.Duration
@@ -52,6 +53,7 @@ func newSimCommand() *cobra.Command {
 	set.StringVar(&flags.scenario, "scenario", "", "run a scenario, or a `file` ending in .plan, under any seeds given")
 	set.BoolVar(&flags.kafka, "kafka", false, "add Kafka clients to each seed's plan")
 	set.BoolVar(&flags.rescues, "rescues", false, "draw plans that test promise 5 alone, with worse outsiders")
+	set.BoolVar(&flags.mistakes, "mistakes", false, "draw an operator's mistakes: twins, foundings, reverts and uneven settings")
 	set.BoolVar(&flags.json, "json", false, "print the result as one JSON object")
 	set.BoolVar(&flags.trace, "trace", false, "print every event")
 	set.BoolVar(&flags.plan, "plan", false, "print the plan instead of running it")
@@ -65,12 +67,13 @@ func newSimCommand() *cobra.Command {
 	flags.workload.addTo(command)
 	command.AddCommand(newExploreCommand(), newSumCommand(), newWorkerCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario", "workload")
-	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "plan"} {
+	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "mistakes", "plan"} {
 		command.MarkFlagsMutuallyExclusive("workload", other)
 	}
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
 		{"kafka", "scenario"}, {"rescues", "scenario"}, {"rescues", "kafka"},
+		{"mistakes", "scenario"}, {"mistakes", "kafka"}, {"mistakes", "rescues"},
 	} {
 		command.MarkFlagsMutuallyExclusive(pair...)
 	}
@@ -127,6 +130,9 @@ func (f *simFlags) options() (options sweep.Options, err error) {
 	}
 	if f.rescues {
 		options.Plan, options.Arguments = plan.DrawRescues, "--rescues "
+	}
+	if f.mistakes {
+		options.Plan, options.Arguments = plan.DrawMistakes, "--mistakes "
 	}
 	if f.scenario != "" {
 		written, err := loadScenario(f.scenario)

@@ -126,6 +126,7 @@ type Node struct {
 	outbox   []*wire.Envelope
 	held     []*wire.Envelope // Waiting for the hard state to be durable.
 	expelled *wire.Expel
+	parting  *wire.Expel // See stopAsLost.
 }
 
 // role is the part of a node's state that exists only while it follows, stands or leads.
@@ -166,7 +167,7 @@ func (n *Node) SetTime(now time.Duration) {
 // Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
 // case the caller may act on the bodies that are not Raft's.
 func (n *Node) Receive(envelope *wire.Envelope) bool {
-	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 || n.isReverted {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 || n.parting != nil {
 		return false
 	}
 	if n.isOfOtherFounding(envelope) {
@@ -179,7 +180,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	if from == nil || n.settleFork(from, envelope) {
 		return false
 	}
-	if n.echoesForgottenPulse(envelope) || n.showsForgottenAck(envelope) {
+	if n.echoesForgottenPulse(envelope) || n.showsForgottenAck(envelope) || n.showsForgottenFrame(envelope) {
 		n.endRevertedRun(from.id)
 		return false
 	}
@@ -211,7 +212,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Expel:
-		n.expelled = body
+		n.receiveExpel(body)
 	case *wire.VoteRequest:
 		n.receiveVoteRequest(from, body)
 	case *wire.Borrow:
@@ -269,16 +270,16 @@ func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
 
 // Advance acts on the time and on what the disk has finished.
 func (n *Node) Advance() {
-	if n.isReverted {
+	n.checkOwnRun()
+	if n.parting != nil {
 		if n.storage.StateSaved() {
-			n.expelled = &wire.Expel{}
+			n.expelled = n.parting
 		}
 		return
 	}
 	if n.stillLost && n.storage.StateSaved() {
 		n.stillLost, n.pulseAt = false, n.now
 	}
-	n.checkOwnRun()
 	n.expireEvidence()
 	n.reportMissingHolder()
 	n.reportUnheardMembers()
@@ -294,7 +295,7 @@ func (n *Node) Advance() {
 
 // Emit returns the envelopes to send. The slice is valid until the next call to the node.
 func (n *Node) Emit() []*wire.Envelope {
-	if n.isReverted {
+	if n.parting != nil {
 		return nil
 	}
 	n.askForReads()

@@ -59,7 +59,7 @@ func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body
 		request.Restarted = n.restartedVoters()
 	}
 	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
-		if id != n.config.ID {
+		if id != n.config.ID && (request.Trial || !n.isOutlived(n.enrol(id))) {
 			send(n.enrol(id), request)
 		}
 	}

@@ -86,6 +86,18 @@ func (l *leader) hasAnswered(round uint64) bool {
 	return l.countSeats(l.log.seats, func(p *progress) bool { return p.round >= round }) >= majority(len(l.log.seats))
 }
 
+// noteLapse keeps the old echo if a new pulse remembers less than the last one did. Its sender may have been reverted too briefly
+// for a silence, and this pulse would otherwise replace the echo that shows it.
+func (n *Node) noteLapse(from *peer, pulse *wire.Pulse) {
+	const firstPulses = 3 // A sender forgets this run, and counts from 1 again, whenever it hears a late envelope of an earlier one.
+	last := &from.pulse
+	isNew := pulse.SentAt > last.SentAt && pulse.Number > firstPulses
+	hasForgotten := pulse.Echo < last.Echo || pulse.Echo == last.Echo && pulse.Number <= last.Number
+	if isNew && hasForgotten && from.silentSince == 0 {
+		from.silentSince, from.doubtedTerm = n.now, from.ledTerm
+	}
+}
+
 // advanceEcho takes a new pulse. After a silence the old echo stays until the peer shows that it has had a pulse that carried it.
 func (r *recollection) advanceEcho(pulse *wire.Pulse) {
 	if r.silentSince == 0 || time.Duration(pulse.Echo) > r.silentSince {
@@ -102,26 +114,50 @@ func (r *recollection) mayReuseMarks(envelope *wire.Envelope) bool {
 
 // echoesForgottenPulse reports whether an envelope shows that this run has been reverted.
 func (n *Node) echoesForgottenPulse(envelope *wire.Envelope) bool {
-	if envelope.ToBoot != n.config.Boot || envelope.Echo == 0 {
-		return false
-	}
-	at, found := slices.BinarySearch(n.pulseTimes, time.Duration(envelope.Echo))
-	isTooOld := at == 0 && len(n.pulseTimes) >= rememberedPulses
-	return !found && !isTooOld
+	isForThisRun := envelope.ToBoot == n.config.Boot
+	pulse, isPulse := envelope.Body.(*wire.Pulse) // Its own echo is the latest, even while the envelope keeps an old one.
+	return isForThisRun && (n.hasForgottenPulse(envelope.Echo) || isPulse && n.hasForgottenPulse(pulse.Echo))
 }
 
-// showsForgottenAck reports whether a pulse says that this Proven run has acknowledged more than it remembers.
+func (n *Node) hasForgottenPulse(sentAt uint64) bool {
+	at, found := slices.BinarySearch(n.pulseTimes, time.Duration(sentAt))
+	isTooOld := at == 0 && len(n.pulseTimes) >= rememberedPulses
+	return sentAt != 0 && !found && !isTooOld
+}
+
+// showsForgottenAck reports whether an envelope says that this Proven run has acknowledged more than it remembers.
 func (n *Node) showsForgottenAck(envelope *wire.Envelope) bool {
-	pulse, isPulse := envelope.Body.(*wire.Pulse)
 	isForAnotherRun := envelope.ToBoot != 0 && envelope.ToBoot != n.config.Boot
-	if !isPulse || isForAnotherRun || n.hard.Standing != wire.Proven {
+	if isForAnotherRun || n.hard.Standing != wire.Proven {
 		return false
 	}
-	return slices.ContainsFunc(pulse.Sightings, func(s wire.Sighting) bool {
+	isForgotten := func(s wire.Sighting) bool {
 		// Beyond a leap, it may be a sighting of an earlier run, in a history that has come to nothing.
 		isOfThisRun := s.Node == n.config.ID && s.Reached.Term < n.hard.Term+leastTermLeap
 		return isOfThisRun && s.Reached.Compare(n.furthestAck) > 0 && s.Reached.Compare(n.sightingOf(s.Node)) > 0
-	})
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Pulse:
+		return slices.ContainsFunc(body.Sightings, isForgotten)
+	case *wire.Heartbeat: // Once its sighting is recorded, the same one in a pulse is no news.
+		return isForgotten(wire.Sighting{Node: n.config.ID, Reached: body.Reached})
+	}
+	return false
+}
+
+// showsForgottenFrame reports whether a peer has a frame of this leader's own term, beyond the end of its log.
+func (n *Node) showsForgottenFrame(envelope *wire.Envelope) bool {
+	if _, leads := n.role.(*leader); !leads {
+		return false
+	}
+	var held wire.Mark
+	switch body := envelope.Body.(type) {
+	case *wire.Pulse:
+		held = body.Last
+	case *wire.Ack:
+		held = wire.Mark{Term: envelope.Term, End: body.Match}
+	}
+	return held.Term == n.hard.Term && held.End > n.log.Last().End
 }
 
 // findReusedMark looks among some frames, and the one that they follow, for one that is not this log's own of the same term.
@@ -177,14 +213,12 @@ func (l *leader) settleReusedMark(p *progress, reused wire.Mark) {
 	}
 }
 
-// endRevertedRun makes the disk Lost. The node is silent from now on, and is expelled once that is durable.
+// endRevertedRun also takes back the frames that it has sealed under marks which may have been used.
 func (n *Node) endRevertedRun(witness wire.NodeID) {
 	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory: replica %d has had a message in "+
 		"its name that it does not remember sending. It will stop, and be rebuilt when it starts again", witness)
 	n.isReverted = true
-	n.outbox, n.held = nil, nil
-	n.becomeFollower()
-	n.becomeLost()
+	n.stopAsLost(&wire.Expel{})
 	// What it has sealed since would pass for the frames that it had sealed before.
 	if commit := n.log.Commit(); n.log.Last().Term == n.lastLed && n.log.Last() != commit {
 		n.storage.Erase(n.log.framesFrom(commit.End))

@@ -30,12 +30,15 @@ type peer struct {
 	// replacedBoot is another run, which is known to have been replaced.
 	replacedBoot wire.Boot
 	heardAt      time.Duration
+	// namedWhenHeard is the run that this log named for it at that time.
+	namedWhenHeard wire.Boot
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
 	// countsUntil is the same for any of its runs that was not Lost.
 	countsUntil time.Duration
 	pulse       wire.Pulse // Its latest.
 	pulsed      bool
+	knewThisRun bool // That pulse was addressed to this run.
 	pulsedAt    time.Duration
 	link        health.Link
 	owedPulse   bool
@@ -105,7 +108,7 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		p.standing = envelope.Standing
 	}
 	n.noteSilence(p)
-	p.heardAt = n.now
+	p.heardAt, p.namedWhenHeard = n.now, n.namedRun(p.id)
 	return p
 }
 
@@ -131,6 +134,10 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 		from.pulseSentAfter = time.Duration(pulse.Echo)
 		from.link.Pulse(n.now, &n.timers, time.Duration(pulse.Echo), time.Duration(pulse.EchoHeld))
 	}
+	if knowsThisRun && from.knewThisRun {
+		n.noteLapse(from, pulse)
+	}
+	from.knewThisRun = knowsThisRun
 	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
 	from.advanceEcho(pulse)
 	if pulse.Leads {

@@ -12,6 +12,9 @@ import (
 // So the log names one run for each member, and no other counts as Proven. A run is admitted only once the frame that names it
 // has committed, which it does without the run before. Every later leader has that frame, and so never counts that run again.
 //
+// The disk of a run that has been replaced lacks all that the other acknowledges from then on, and its anchor does not show that.
+// So the run records that it is Lost before it stops. Its supervisor would otherwise restart it as an intact voter.
+//
 // A leader names a run only on a sign of life that is newer than its own first sight of that run: a ballot in its election, or
 // the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
 
@@ -75,6 +78,9 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 		run, standing := wire.Run{Node: id, Boot: n.config.Boot}, n.hard.Standing
 		if id != n.config.ID {
 			known := n.enrol(id)
+			if n.isOutlived(known) {
+				continue
+			}
 			run.Boot, standing = known.boot, known.standing
 		}
 		if standing != wire.Proven && run.Boot != 0 {
@@ -82,6 +88,23 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 		}
 	}
 	return runs
+}
+
+// isOutlived reports whether a restarted run has fallen silent, and the log has since named another. Such a run is not asked for
+// its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
+func (n *Node) isOutlived(p *peer) bool {
+	isSilent := p.boot != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
+	named := n.namedRun(p.id)
+	return isSilent && p.standing != wire.Proven && named != p.namedWhenHeard && named != p.boot
+}
+
+func (n *Node) namedRun(id wire.NodeID) wire.Boot {
+	for _, run := range n.log.runs {
+		if run.Node == id {
+			return run.Boot
+		}
+	}
+	return 0
 }
 
 // noteBackers remembers the restarted runs of an election that this replica votes in. It forgets those of terms that its log has
@@ -104,12 +127,14 @@ func (p *poll) addBackers(backers []wire.Backer) {
 }
 
 // doubtDisplaced treats a Proven voter as Unproven if another run may have counted in its place, in a term that this log lacks.
+// Nor does it get the benefit of the doubt that a restarted voter does. It has not restarted, so that run was another machine's.
 func (p *poll) doubtDisplaced(votes []vote) []vote {
 	votes = slices.Clone(votes)
 	for i, v := range votes {
 		displaces := func(b wire.Backer) bool { return b.Node == v.from && b.Boot != v.boot && b.Term > p.log.Last().Term }
 		if slices.ContainsFunc(p.earlierBackers, displaces) {
 			votes[i].standing = min(v.standing, wire.Unproven)
+			votes[i].waited = v.waited && v.standing != wire.Proven
 		}
 	}
 	return votes
@@ -124,7 +149,15 @@ func (n *Node) checkOwnRun() {
 	case isNamed && n.admittedAt.End == 0:
 		n.admittedAt = n.log.Commit()
 	case !isNamed && n.admittedAt.End != 0 && isMember:
-		n.expelled = &wire.Expel{Replaced: true}
+		n.stopAsLost(&wire.Expel{Replaced: true})
+	}
+}
+
+func (n *Node) receiveExpel(expel *wire.Expel) {
+	if expel.Replaced {
+		n.stopAsLost(expel)
+	} else {
+		n.expelled = expel
 	}
 }
 

@@ -207,6 +207,9 @@ func (r *Replica) Flush(now Now) *Effects {
 	return &r.effects
 }
 
+// Log lets the simulator see which frames the replica has committed. The caller must not change it.
+func (r *Replica) Log() *raft.Log { return r.node.Log() }
+
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
 func (r *Replica) wakeAt() time.Duration {
 	hasWork := r.lags() || len(r.applying.deferred.events) > 0

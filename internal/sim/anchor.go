@@ -60,10 +60,11 @@ func (w *world) loseAnchor(n *node, a action) bool {
 // of nobody is also given the machines that are yet to come, since it may have to wait for those.
 func (w *world) listedMembers(n *node) (ids []wire.NodeID) {
 	listed := w.ledger.Voters()
-	if self := place.SetOf(n.Place); listed&self == 0 || (w.ledger.Impaired|w.newborn)&self != 0 {
+	self := place.SetOf(n.ID())
+	if listed&self == 0 || (w.ledger.Impaired|w.newborn)&self != 0 {
 		listed = w.traffic.Machines
 	}
-	for other := range (listed &^ place.SetOf(n.Place)).All() {
+	for other := range (listed &^ self).All() {
 		ids = append(ids, other.Node())
 	}
 	return ids

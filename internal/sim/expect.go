@@ -25,6 +25,8 @@ func (w *world) expect(a action) {
 		}
 	case plan.ExpectSlowAppend:
 		met = w.probe(w.now() + a.Time)
+	case plan.ExpectRecovery:
+		w.expectRecovery()
 	case plan.ExpectResumption:
 		w.expectResumption()
 	case plan.ExpectSteadiness:
@@ -148,7 +150,9 @@ func (w *world) expectConvergence(servers place.Set) {
 	}
 
 	const archiveScrubPauses = 10 // For each of the disk's.
-	w.expectUpkeep(w.now()+4*patience+archiveScrubPauses*scrubTime, lookEvery)
+	if !w.plan.Uneven {
+		w.expectUpkeep(w.now()+4*patience+archiveScrubPauses*scrubTime, lookEvery)
+	}
 	deadline = max(deadline, w.now()+scrubTime)
 
 	var served place.Set

@@ -13,7 +13,7 @@ import (
 
 // inject begins a fault. Each family reports whether the step was one of its own, and made sense.
 func (w *world) inject(a action) {
-	families := []func(action) bool{w.upsetMachines, w.upsetNetwork, w.upsetArchive, w.harmDisks, w.operate}
+	families := []func(action) bool{w.upsetMachines, w.upsetNetwork, w.upsetArchive, w.harmDisks, w.operate, w.blunder}
 	if slices.ContainsFunc(families, func(family func(action) bool) bool { return family(a) }) {
 		w.outcome.Faults[a.Verb]++
 	} else {

@@ -114,6 +114,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			w.foundOn(n, cluster+1)
 		}
 	})
+	n.past.wasReplaced = false
 	if a.Verb == plan.CopyOver { // As after damage, it must know that it is Lost, or keep its promises all the same.
 		n.scarred, n.rolledBackTo = true, nil
 	} else {

@@ -38,7 +38,8 @@ func (w *world) survives(impaired, leaving place.Set) bool {
 func (w *world) operate(a action) bool {
 	subject := (a.who & place.Machines).Nth(0)
 	var id wire.NodeID
-	w.each(subject, func(n *node) { id = n.Place.Node() })
+	w.each(subject, func(n *node) { id = n.ID() })
+	subject = place.SetOf(id) & place.Machines // A twin stands for its replica.
 	switch a.Verb {
 	case plan.CrashClient:
 		w.traffic.Crash(a.N)

@@ -89,7 +89,7 @@ func (w *world) rehearseDamage(n *node) {
 func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error) {
 	w.scratch.Reset()
 	copied.Scratch = func() *disk.Scratch { return &w.scratch }
-	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.Place.Node()}, 1, new(notice.Board))
+	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.ID()}, 1, new(notice.Board))
 	if err == nil && !n.Place.Node().IsRelay() {
 		found.CheckAnchor(n.Anchor(), 1, new(notice.Board))
 		found.Manifest.Hard.Standing = found.Standing()

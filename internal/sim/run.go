@@ -39,13 +39,14 @@ type Outcome struct {
 // Run carries out a plan. The observer may be nil.
 func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
 	w := newWorld(p, observer)
+	w.original = *p
 	outcome = &w.outcome
 	defer func() {
 		if value := recover(); value != nil {
 			outcome.Failure = failureOf(value, debug.Stack())
 			w.recorder.Say(trace.Broken, w.recorder.Acting, string(outcome.Failure.Check))
 		}
-		w.site.Coroutines.Close()
+		w.close()
 		outcome.Hash, outcome.Elapsed, outcome.Saved = w.recorder.Hash(), w.now(), w.traffic.Saved+w.kafka.Saved()
 		outcome.Unconfirmed, outcome.Excused = w.ledger.Unconfirmed(), w.ledger.Forked()
 	}()
@@ -58,6 +59,13 @@ func Run(p *plan.Plan, observer trace.Observer) (outcome *Outcome) {
 		w.audit()
 	}
 	return outcome
+}
+
+func (w *world) close() {
+	w.site.Coroutines.Close()
+	for _, replayed := range w.replays {
+		replayed.close()
+	}
 }
 
 func failureOf(value any, stack []byte) *failure.Failure {

@@ -111,6 +111,10 @@ func (w *world) pickOne(word plan.Target, who place.Set) place.Set {
 		return place.SetOf(place.East)
 	case plan.West:
 		return place.SetOf(place.West)
+	case plan.Twin:
+		return w.machines & place.SetOf(twinPlace)
+	case plan.Doubled:
+		return w.doubled
 	case plan.OutsiderA:
 		return w.outsiders.Nth(0)
 	case plan.OutsiderB:

@@ -51,6 +51,11 @@ func (w *world) answersForgottenFrames() bool {
 	if !alarmed || w.those(w.ledger.Voters(), isLost) == 0 || w.those(w.ledger.Voters(), holdsBest) != 0 {
 		return false
 	}
+	w.endStrictRecovery()
+	return true
+}
+
+func (w *world) endStrictRecovery() {
 	w.recorder.Say(trace.Step, 0, "the operator turns strict recovery off")
 	w.plan.Replica.StrictRecovery = false
 	w.ledger.EndStrictRecovery()
@@ -59,5 +64,4 @@ func (w *world) answersForgottenFrames() bool {
 		n.Crash()
 	})
 	w.mend(w.machines)
-	return true
 }

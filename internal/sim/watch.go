@@ -22,6 +22,7 @@ const (
 	removed = "removed"
 	forked  = "forked"
 	refused = "refused"
+	retired = "retired"
 )
 
 // request names a client's request at one machine.

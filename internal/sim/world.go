@@ -18,6 +18,7 @@ import (
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
 	"tideline/internal/sim/traffic"
+	"tideline/internal/store"
 	"tideline/internal/timing"
 	"tideline/internal/wire"
 )
@@ -53,6 +54,8 @@ type world struct {
 	script
 	leadership
 	changes
+	mistakes
+	outcomes
 }
 
 // node is a machine and what the world remembers about it.
@@ -71,6 +74,7 @@ type node struct {
 	harms
 	promises
 	hearing hearing
+	past    past
 }
 
 func newWorld(p *plan.Plan, observer trace.Observer) *world {
@@ -95,6 +99,12 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 	if p.Replica.HasArchive {
 		w.site.AddArchive()
 		rules.Archive = w.site.Archive.Archive
+	}
+	if p.Replica.HasArchive && p.MirrorsAnchors {
+		w.site.Anchors = map[wire.NodeID]store.Anchor{}
+	}
+	if p.ByOutcome {
+		w.site.Watcher, w.oldVoters = outcomeWatcher{w}, map[wire.Term]bool{}
 	}
 	w.ledger = ledger.New(rules, w.recorder)
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
@@ -149,23 +159,28 @@ func (w *world) foundOn(n *node, id wire.ClusterID) {
 	for where := range w.founders.All() {
 		members = append(members, memberAt(where))
 	}
-	if err := replica.Found(n.Disk, id, n.Place.Node(), members); err != nil {
+	if err := replica.Found(n.Disk, id, n.ID(), members); err != nil {
 		failure.Raise(failure.StaysUp, "replica %v cannot be founded: %v", n.Place, err)
 	}
 }
 
-func (w *world) addMachine(where place.Place) *node {
+func (w *world) addMachine(where place.Place) *node { return w.addMachineFor(where.Node(), where) }
+
+func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	config := w.plan.Replica
 	config.Timing.Timers = w.timers
 	config.Quotas = w.plan.Quotas()
-	config.Cluster, config.Node = cluster, where.Node()
+	config.Cluster, config.Node = cluster, id
+	if w.plan.Uneven {
+		drawOwnSizes(&config, chance.New(w.plan.Seed, "sizes", int(where)))
+	}
 	if int(config.Node) == w.plan.Keeper {
 		config.RetainBytes, config.DeleteOld = 0, false
 	}
-	if config.Self = memberAt(where); where > place.FirstRelay && where < place.FirstRelay+3 {
+	if config.Self = memberAt(place.Of(id)); where > place.FirstRelay && where < place.FirstRelay+3 {
 		config.Follow = config.Node - 1
 	}
-	n := &node{Machine: w.site.New(config), asked: map[request]question{}, credits: credits{}}
+	n := &node{Machine: w.site.New(where, config), asked: map[request]question{}, credits: credits{}}
 	w.ledger.Watch(where, n.Disk)
 	w.kafka.Host(n.Machine)
 	w.nodes[where] = n

@@ -56,6 +56,15 @@ func (a Anchor) Holding(frame wire.Mark) Anchor {
 	return a
 }
 
+// Recalling is the anchor with what the archive's copy of it knows, which may be more if the machine was rolled back.
+func (a Anchor) Recalling(copied Anchor) Anchor {
+	if copied.Reached.Compare(a.Reached) > 0 {
+		a.Reached = copied.Reached
+	}
+	a.Removed = a.Removed || copied.Removed
+	return a
+}
+
 // Accuses reports whether a disk has lost something, given its restarted manifest. An intact disk has held the anchor's frame,
 // though a later leader may have cut it off. A later term alone is no sign of that, since an old disk can have one too.
 // Nor would positions alone tell: an old disk may have a longer tail, which the anchor's leader then cut off.

@@ -51,10 +51,7 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 		f.Other = copied.anchor
 		return
 	}
-	if copied.anchor.Reached.Compare(f.Found.Reached) > 0 {
-		f.Found.Reached = copied.anchor.Reached
-	}
-	f.Found.Removed = f.Found.Removed || copied.anchor.Removed
+	f.Found = f.Found.Recalling(copied.anchor)
 }
 
 // Mirror copies the anchor to the archive as it changes, and once more when the context ends. It leaves the copy alone until

@@ -51,6 +51,7 @@ const (
 	InOrder          Check = "the appends of one connection are decided in order"
 	Answered         Check = "a node answers each write that it takes once, and in time"
 	LossNoticed      Check = "a disk that has forgotten is noticed whenever it can be"
+	RevertNoticed    Check = "a reverted replica stops at the first message from one that knows better"
 	Recoverable      Check = "a power loss now would keep all that the replica has promised"
 	KeepsAcked       Check = "within a term, a replica keeps what it has acknowledged"
 	KeepsNumber      Check = "an append in doubt keeps its number"

@@ -205,12 +205,17 @@ func (l *Ledger) commit(last *sealed) {
 		if l.look(frame); !l.onMajority(frame) && !l.excuse(frame) {
 			l.fail(failure.SyncedAtCommit, "%s", l.describeCopies(frame))
 		}
-		frame.committed, l.committed = true, append(l.committed, frame)
-		l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
-		l.apply(frame)
+		l.record(frame)
 		l.checkInheritance(frame)
-		frame.shed()
 	}
+}
+
+// record adds a frame to the committed log.
+func (l *Ledger) record(frame *sealed) {
+	frame.committed, l.committed = true, append(l.committed, frame)
+	l.recorder.Record(&trace.Event{Kind: trace.Committed, Frame: frame.Frame}, uint64(frame.Digest()))
+	l.apply(frame)
+	frame.shed()
 }
 
 // find is the number of the first committed frame that ends after the position.

@@ -48,3 +48,42 @@ func (m *Machine) writeAnchor(anchor store.Anchor) {
 		file.syncing = false
 	})
 }
+
+// seesAnchors reports whether the archive's copies of the anchors can be read and written promptly.
+func (m *Machine) seesAnchors() bool {
+	archive := m.site.Archive
+	return m.site.Anchors != nil && !m.config.Node.IsRelay() && !m.trouble.unmounted &&
+		archive.FailPercent == 0 && archive.WrongPercent == 0 && archive.Slowness == 0
+}
+
+// recallAnchor does what a host does at a start. Here a copy's ID stands in for its signature.
+func (m *Machine) recallAnchor(found *store.Anchor) (other store.Anchor) {
+	var copied store.Anchor
+	if m.seesAnchors() {
+		copied = m.site.Anchors[m.config.Node]
+	}
+	m.Recalled = copied
+	if found.ID == 0 || found.ID != copied.ID {
+		return copied
+	}
+	*found = found.Recalling(copied)
+	return store.Anchor{}
+}
+
+// mirrorAnchor copies the anchor to the archive as often as a host does, if it has changed.
+func (p *process) mirrorAnchor(mirrored store.Anchor) {
+	m := p.machine
+	if m.site.Anchors == nil {
+		return
+	}
+	m.site.Timeline.After(timing.AnchorArchivePause, func() {
+		if p.dead {
+			return
+		}
+		latest := m.Anchor()
+		if !p.frozen && m.seesAnchors() && (latest.Reached != mirrored.Reached || latest.Removed != mirrored.Removed) {
+			m.site.Anchors[m.config.Node], mirrored = latest, latest
+		}
+		p.mirrorAnchor(mirrored)
+	})
+}

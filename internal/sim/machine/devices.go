@@ -99,10 +99,12 @@ func (s *Site) AddArchive() {
 	random := chance.New(s.Seed, "archive", 0)
 	a := &Archive{Archive: disk.NewArchive(random.Uint64())}
 	a.Before = func(operation disk.Operation) error {
-		s.running.onDisk = false
+		t := s.running
+		t.onDisk = false
 		takes := random.Latency(s.Speeds.Archive) + chance.Between(random, 0, a.Slowness)
-		err := s.running.await(operation, s.running.overlap.Wait(takes))
-		if random.Percent(a.FailPercent) {
+		err := t.await(operation, t.overlap.Wait(takes))
+		isReverted := t.process.machine.site != s // Its connection has not outlived that.
+		if random.Percent(a.FailPercent) || isReverted {
 			return disk.ErrDevice
 		}
 		return err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tideline/internal/health"
+	"tideline/internal/raft"
 	"tideline/internal/replica"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
@@ -32,6 +33,8 @@ type Site struct {
 	Speeds     Speeds
 
 	Archive *Archive // Nil if there is none.
+	// Anchors are the archive's copies. It is nil if replicas make none.
+	Anchors map[wire.NodeID]store.Anchor
 
 	running        *task
 	spareScratches []*disk.Scratch
@@ -70,6 +73,8 @@ type Machine struct {
 	// Status is the replica's as of its last Flush, or nil while no replica is open. Its memory is used again.
 	Status *wire.Status
 	Clock  Clock
+	// Recalled is the archive's copy of the anchor as the latest process began, if it could be read.
+	Recalled store.Anchor
 
 	site           *Site
 	config         replica.Config
@@ -82,13 +87,14 @@ type Machine struct {
 	trouble        diskTrouble
 	beneathMount   *disk.Archive
 	bandwidth      timeline.Bandwidth // Of the disk.
+	lateness       time.Duration      // Of its timers. See RevertTo.
 }
 
 // New adds a machine with an empty disk and no process.
-func (s *Site) New(config replica.Config) *Machine {
-	number := int(config.Node)
+func (s *Site) New(where place.Place, config replica.Config) *Machine {
+	number := int(where.Node())
 	m := &Machine{
-		Place: place.Of(config.Node), site: s, config: config, powered: true,
+		Place: where, site: s, config: config, powered: true,
 		random: chance.New(s.Seed, "machine", number), diskRandom: chance.New(s.Seed, "disk", number),
 	}
 	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}
@@ -98,6 +104,12 @@ func (s *Site) New(config replica.Config) *Machine {
 	s.Network.Attach(m.Place, m, s.Speeds.NetworkBytes)
 	return m
 }
+
+// ID is the replica that the machine runs. It is not the number of its place if it is a twin.
+func (m *Machine) ID() wire.NodeID { return m.config.Node }
+
+// Log is that of the replica, which must be open.
+func (m *Machine) Log() *raft.Log { return m.process.replica.Log() }
 
 // Running reports whether there is a process, though it may be frozen or still recovering.
 func (m *Machine) Running() bool { return m.process != nil }

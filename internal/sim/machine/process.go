@@ -38,8 +38,8 @@ type process struct {
 
 // together stands in for calls that run at the same time. It makes them in the order that would least be expected, and lets
 // their round trips to the archive overlap.
-func (s *Site) together(count int, call func(int)) {
-	t := s.running
+func (m *Machine) together(count int, call func(int)) {
+	t := m.site.running
 	for i := count - 1; i >= 0; i-- {
 		t.overlap.NextCall()
 		call(i)
@@ -48,7 +48,7 @@ func (s *Site) together(count int, call func(int)) {
 }
 
 func (m *Machine) newProcess() *process {
-	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: m.site.together}}
+	p := &process{machine: m, devices: store.Devices{Disk: m.Disk, Together: m.together}}
 	if m.site.Archive != nil {
 		p.devices.Archive = mountPoint{m}
 	}
@@ -59,6 +59,7 @@ func (m *Machine) newProcess() *process {
 	config := m.config
 	if !config.Node.IsRelay() {
 		config.Anchor, p.devices.Anchor = new(m.Anchor()), m.holdAnchor
+		config.OtherAnchor = m.recallAnchor(config.Anchor)
 	}
 	p.startTask("open", &store.Job{
 		Run: func(store.Devices) { opened, err = replica.Open(config, m.Disk, seed) },
@@ -69,6 +70,7 @@ func (m *Machine) newProcess() *process {
 			}
 			p.replica = opened
 			m.SetAnchor(opened.Anchor())
+			p.mirrorAnchor(opened.Anchor())
 			p.schedule()
 		},
 	})
@@ -106,7 +108,7 @@ func (p *process) round() {
 	p.inbox = p.inbox[:0]
 
 	p.busyUntil = m.site.Timeline.Now() + m.random.Latency(m.site.Speeds.Step)
-	p.alarm.Set(max(m.Clock.when(effects.WakeAt), p.busyUntil))
+	p.alarm.Set(max(m.Clock.when(effects.WakeAt)+m.lateness, p.busyUntil))
 	p.carryOut(effects)
 }
 
@@ -125,7 +127,7 @@ func (p *process) report(before *wire.Status, effects *replica.Effects) {
 func (p *process) carryOut(effects *replica.Effects) {
 	m := p.machine
 	for _, envelope := range effects.ToPeers {
-		m.site.Network.Send(envelope)
+		m.site.Network.Send(m.Place, envelope)
 	}
 	for _, out := range effects.ToClients {
 		at, open := p.find(out.Connection)

@@ -41,7 +41,7 @@ type Stream struct {
 
 // Dial starts a connection.
 func (n *Network) Dial(from, to place.Place, client Endpoint) *Connection {
-	c := new(Connection)
+	c, to := new(Connection), n.route(from, to)
 	c.ToServer = Stream{pipe: pipe{link: n.link(from, to), reliable: true}, network: n, connection: c, last: math.MaxInt}
 	c.ToClient = Stream{pipe: pipe{link: n.link(to, from), reliable: true}, network: n, connection: c, last: math.MaxInt}
 	c.ToClient.receiver, c.ToClient.onArrival, c.ToServer.onArrival = client, c.ToClient.arrive, c.ToServer.arrive

@@ -19,9 +19,9 @@ const (
 	longestStraggle = 2 * time.Second
 )
 
-// Send carries an envelope from one replica to another, or loses it.
-func (n *Network) Send(envelope *wire.Envelope) {
-	l := n.link(place.Of(envelope.From), place.Of(envelope.To))
+// Send carries an envelope from a machine to the replica that it is for, or loses it.
+func (n *Network) Send(from place.Place, envelope *wire.Envelope) {
+	l := n.link(from, n.route(from, place.Of(envelope.To)))
 	if l.forge > 0 && l.random.Percent(l.forge) {
 		envelope = forge(l.random, envelope)
 	}
@@ -66,7 +66,7 @@ func (n *Network) trickle(lane *pipe, part health.Arrival, from, until time.Dura
 	part.Bytes = int(int64(part.MessageBytes) * part.Elapsed.Microseconds() / (until - from).Microseconds())
 	n.timeline.At(at, func() {
 		if host := n.hosts[l.to]; host != nil && !l.cut && !lane.blocked() {
-			host.PartArrived(l.from.Node(), part)
+			host.PartArrived(n.nodeAt(l.from), part)
 		}
 		n.trickle(lane, part, from, until)
 	})
@@ -108,7 +108,7 @@ func (n *Network) arrive(l *link, sent packet) {
 	default:
 		n.drop(l, sent, "refused")
 		if back := n.link(l.to, l.from); !back.cut {
-			n.carry(&back.lanes[wire.ControlLane], packet{}, 0, func(packet) { n.hosts[l.from].Refused(l.to.Node()) })
+			n.carry(&back.lanes[wire.ControlLane], packet{}, 0, func(packet) { n.hosts[l.from].Refused(n.nodeAt(l.to)) })
 		}
 	}
 }

@@ -47,6 +47,7 @@ type Network struct {
 	latency  time.Duration
 
 	hosts       [place.Limit]Host
+	twins       []twin
 	outlets     [place.Limit]timeline.Bandwidth
 	links       [place.Limit][place.Limit]*link
 	troubles    []*Trouble

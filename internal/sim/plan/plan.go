@@ -60,6 +60,8 @@ const (
 	Clients   Target = "clients"    // Both zones of clients.
 	East      Target = "east"       // The zone of half the clients, and of the one that makes expected appends.
 	West      Target = "west"       // The zone of the rest.
+	Twin      Target = "twin"       // The second machine of a replica.
+	Doubled   Target = "doubled"    // Its first.
 	OutsiderA Target = "outsider-a" // The first voter that the last rescue left out.
 	OutsiderB Target = "outsider-b" // The second.
 )
@@ -149,6 +151,23 @@ const (
 	Scatter Verb = "scatter damage over WHO at N"
 )
 
+// An operator's mistakes. They are skipped unless the plan sets by-outcome, or if they would impair a majority.
+const (
+	// Double starts a twin: a second machine with the same ID and address. Its disk is WHAT: empty, founded, a clone of the
+	// first one's, or an image of that with its anchor. There is one twin at a time.
+	Double Verb = "double WHO with a disk that is WHAT"
+	// Route says whose messages go to the twin, of those that are cut from both machines or from neither.
+	Route Verb = "route WHO to the twin"
+	// Retire stops one of the two for good. With an odd N the twin is the one that is kept, and restarts in the other's place.
+	Retire Verb = "retire a twin at N"
+	// Refound empties a directory and founds it again. With an odd N the anchor is lost too.
+	Refound Verb = "found WHO again at N"
+	// Snapshot takes an image of every machine, with its memory.
+	Snapshot Verb = "snapshot the machines"
+	// Revert has a machine go on from the last snapshot. With an odd N its steady clock leaps to the present.
+	Revert Verb = "revert WHO at N"
+)
+
 // What an operator does.
 const (
 	Replay   Verb = "replay the log of WHO" // From its start, in the background.
@@ -173,6 +192,7 @@ const (
 	ExpectSlowAppend  Verb = "expect an append within TIME" // A new one, where promise 5 does not apply.
 	ExpectResumption  Verb = "expect appends to resume"     // Within 5 seconds of the last rescue.
 	ExpectSteadiness  Verb = "expect steadiness over TIME"  // After a resumption: appends go on, and elections stop.
+	ExpectRecovery    Verb = "expect recovery"              // By outcome: an append is saved, if need be with the runbook's help.
 	ExpectNoElection  Verb = "expect no election in TIME"
 	ExpectNewLeader   Verb = "expect a new leader within TIME"
 	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
@@ -219,10 +239,11 @@ func Verbs() []Verb {
 		SpoilArchive, Unmount,
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
+		Double, Route, Retire, Refound, Snapshot, Revert,
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectSlowAppend, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
-		ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
+		ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
 		ExpectPrompt, ExpectSettled,
 	}

@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"tideline/internal/sim/plan"
@@ -9,10 +10,11 @@ import (
 
 func TestDrawnPlansSurviveTheirText(t *testing.T) {
 	for seed := range uint64(300) {
-		drawn := plan.Draw(seed)
-		parsed, err := plan.Parse(drawn.String())
-		if err != nil || !reflect.DeepEqual(parsed, drawn) {
-			t.Fatalf("seed %d: %v\ndrawn:\n%v\nparsed:\n%v", seed, err, drawn, parsed)
+		for _, drawn := range []*plan.Plan{plan.Draw(seed), plan.DrawMistakes(seed)} {
+			parsed, err := plan.Parse(drawn.String())
+			if err != nil || !reflect.DeepEqual(parsed, drawn) {
+				t.Fatalf("seed %d: %v\ndrawn:\n%v\nparsed:\n%v", seed, err, drawn, parsed)
+			}
 		}
 	}
 }
@@ -27,9 +29,13 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 		plan.ExpectConflict: true, plan.ExpectLate: true, plan.ExpectPrompt: true, plan.ExpectSettled: true,
 		plan.ExpectRestore: true, plan.ExpectForce: true, plan.ExpectMended: true, plan.ExpectSetAside: true,
 	}
+	mistakes := []plan.Verb{plan.Double, plan.Route, plan.Retire, plan.Refound, plan.Snapshot, plan.Revert, plan.ExpectRecovery}
 	for seed := range uint64(300) {
 		for _, step := range plan.Draw(seed).Steps {
 			seen[step.Verb] = true
+		}
+		for _, step := range plan.DrawMistakes(seed).Steps {
+			seen[step.Verb] = seen[step.Verb] || slices.Contains(mistakes, step.Verb)
 		}
 	}
 	for _, verb := range plan.Verbs() {

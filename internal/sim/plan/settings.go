@@ -41,6 +41,13 @@ type Settings struct {
 	MayHalt bool
 	// WholeCopies keeps a file-level copy from lacking a file, as it otherwise does half of the time.
 	WholeCopies bool
+	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
+	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.
+	ByOutcome bool
+	// Uneven gives each machine sizes of its own for segments, frames and retention.
+	Uneven bool
+	// MirrorsAnchors has replicas keep copies of their anchors in the archive, if there is one.
+	MirrorsAnchors bool
 }
 
 // Defaults are the settings that a plan's text leaves out: five replicas, light traffic, and limits small enough for a
@@ -98,7 +105,7 @@ func (s *Settings) list() []setting {
 		{"rehearse", &s.Rehearse}, {"by-reference", &s.ByReference}, {"whole-copies", &s.WholeCopies},
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
-		{"keeper", &s.Keeper},
+		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},

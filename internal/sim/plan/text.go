@@ -159,6 +159,7 @@ func (t Target) Parts() (parts []Target) {
 
 func checkTarget(target Target) error {
 	words := []Target{Leader, Follower, Learner, Relays, Source, It, Other, All, Others, Clients, East, West, OutsiderA, OutsiderB}
+	words = append(words, Twin, Doubled)
 	for _, part := range target.Parts() {
 		if !slices.Contains(words, part) && place.OfAddr(string(part)) == 0 {
 			return fmt.Errorf("%q is not a target", part)

@@ -1,0 +1,73 @@
+package raft
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+)
+
+// 3 is back before anyone misses it, and its new pulses are the first messages to pass.
+func TestANewPulseDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "3")
+	c.run("wait 250ms; kill 3; wait 20ms")
+	revert(true)
+	c.run("wait 300ms")
+	c.requireRebuilt("3")
+}
+
+// 3 forgets an acknowledgement and no pulse. The leader's heartbeat tells it of that before any pulse does.
+func TestAHeartbeatGivesAwayAForgottenAcknowledgement(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms", "3")
+	c.run("propose 1")
+	revert(false)
+	c.run("lose Pulse; wait 200ms; lose; wait 300ms")
+	c.requireRebuilt("3")
+}
+
+// 3 was back from a silence, so that 1 still kept its old echo, when 1 had the pulse that 3 then forgets.
+func TestAnEchoThatIsKeptHidesNoLaterPulse(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 1; wait 100ms; kill 2; partition 1; wait 1s", "3")
+	returned := c.machine("3")
+	returned.SetTime(returned.now + time.Nanosecond)
+	returned.pulseAt = 0
+	for _, envelope := range returned.Emit() {
+		c.machine("1").Receive(envelope)
+	}
+	c.run("kill 3; heal")
+	revert(false)
+	c.machine("3").pulseAt += time.Second // So it hears before it speaks.
+	c.run("wait 200ms")
+	c.requireRebuilt("3")
+}
+
+// withForgetfulLeader leaves 1 reverted to before a frame that it has committed with 2, and no pulse. 3 is down, so nobody replaces it.
+func withForgetfulLeader(t *testing.T, absence string) *cluster {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms; kill 3", "1")
+	c.run("propose 1; kill 1; wait " + absence)
+	revert(false)
+	return c
+}
+
+func TestAPulseShowsALeaderThatItHasForgottenAFrame(t *testing.T) {
+	c := withForgetfulLeader(t, "10ms")
+	c.run("wait 300ms")
+	c.requireRebuilt("1")
+}
+
+// It has sealed as much as it had forgotten, so its heartbeats look as they would if it had only been paused.
+func TestALeaderThatForgotNoPulseServesNoStaleRead(t *testing.T) {
+	bug := knownbug.Expect(t, "W24")
+	c := withForgetfulLeader(t, "1s")
+	old := c.machine("1")
+	old.Conditions.Wall = int64(time.Hour) // So that the frames differ.
+	ticket := old.BeginRead()
+	c.run("lose Pulse; propose 1; wait 200ms")
+	if old.Node != nil && old.ReadsReady() >= ticket && old.log.Commit().End < c.committed[len(c.committed)-1].End() {
+		bug.Errorf("a linearizable read lacks a committed frame")
+	}
+}

@@ -1,0 +1,39 @@
+package ledger
+
+import (
+	"fmt"
+
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/trace"
+	"tideline/internal/wire"
+)
+
+// In a run that is judged by its outcome, two frames may have one mark, and two disks may be one replica's. The ledger is then
+// told only of frames that a replica commits, and sees that they make one log.
+
+// Commits takes in a frame that a replica has committed. If another is committed there, it returns that one's mark.
+func (l *Ledger) Commits(replica place.Place, frame wire.Frame) (rival wire.Mark, conflicts bool) {
+	if frame.Start() < l.End() {
+		known := l.committed[l.find(frame.Start())]
+		return known.Mark(), identify(known.Frame) != identify(frame)
+	}
+	if frame.Start() > l.End() {
+		l.fail(failure.CommitIsReal, "replica %v commits %v, but the log ends at %v", replica, frame.Mark(), l.End())
+	}
+	if last := len(l.committed) - 1; last >= 0 && l.committed[last].Mark() != frame.After() {
+		return l.committed[last].Mark(), true
+	}
+	l.Saw(frame)
+	l.record(l.byMark[frame.Mark()])
+	return wire.Mark{}, false
+}
+
+// Excuse ends the history, for a reason that the caller has checked.
+func (l *Ledger) Excuse(format string, arguments ...any) {
+	if !l.forked {
+		l.recorder.Say(trace.Broken, 0, "excused: "+fmt.Sprintf(format, arguments...))
+		l.forked = true
+		l.OnFork()
+	}
+}

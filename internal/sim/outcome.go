@@ -1,0 +1,233 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/notice"
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/machine"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A run with twins or reverted machines is judged by its outcome: all replicas commit the same frames and end with them on their
+// disks, and the clients' history bears that log out. A fork is excused only from the term on of
+//
+//   - an unconfirmed election in which a machine voted that was rolled back whole, or had been outrun by its twin; or
+//   - a vote, an acknowledgement or a commit by a reverted run, in a quorum that it could not have been stopped by.
+//
+// Two checks keep those narrow. A machine that starts behind the archive's copy of its anchor must be Lost, and a reverted run must
+// stop at the first envelope from a replica that has had a pulse which it has forgotten.
+
+// outcomes is what such a run has seen of all machines.
+type outcomes struct {
+	furthest  wire.Mark          // The latest term, and the longest log.
+	oldVoters map[wire.Term]bool // Terms in which an old machine voted.
+	excusable wire.Term          // The latest term that can excuse a fork, or 0.
+	resealers place.Set          // Those that went on leading after a revert.
+}
+
+// past is what it has seen of one.
+type past struct {
+	boot     wire.Boot
+	pulsedAt uint64
+	checked  wire.Position // The run's commits have been compared up to here.
+	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
+	owed wire.Mark
+
+	wasReplaced bool // It has been told that another run counts instead, and has not been whole since.
+
+	since      *aftermath // Of the last snapshot, or nil.
+	isReverted bool
+	forgotten  *aftermath // What the revert took from this run.
+	wasTold    bool       // It has had an envelope from one of those hearers.
+}
+
+// outcomeWatcher is the machine.Watcher of such a run.
+type outcomeWatcher struct{ *world }
+
+func (w outcomeWatcher) Asked(_ *machine.Machine, _ replica.Connection, message wire.Message) {
+	if request, isRequest := message.(*wire.ClientRequest); isRequest && request.Action == wire.RetireID {
+		w.ledger.Retiring = append(w.ledger.Retiring, request.Client)
+	}
+}
+
+func (w outcomeWatcher) Operated(m *machine.Machine, job string, operation disk.Operation) {
+	w.nodes[m.Place].followWrites(job, operation)
+}
+
+func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events []replica.Event, effects *replica.Effects) {
+	n := w.nodes[m.Place]
+	for _, posted := range effects.Notices {
+		w.outcome.Notices[posted.Name]++
+	}
+	if w.relays.Has(n.Place) || w.ledger.Forked() {
+		return
+	}
+	if before == nil {
+		n.past.isReverted, n.past.checked = false, 0
+		n.past.owed = w.furthest
+		n.checkRecalled()
+	}
+	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
+	w.followMemory(n, handled(events, effects), effects)
+	w.noteExcuses(n, before, effects)
+	w.excuseStaleLeader(n, events)
+	w.checkCommits(n)
+	for _, out := range effects.ToClients {
+		if _, isRead := out.Message.(*wire.Entries); isRead && (before == nil || before.Standing != wire.Proven) {
+			n.mustBeProven()
+		}
+	}
+	w.noteWhole(n)
+}
+
+// checkRecalled judges a run as it begins. In a later term than the archive's copy of its anchor, its log may rightly have been cut.
+func (n *node) checkRecalled() {
+	reached, status := n.Recalled.Reached, n.Status
+	if status.Standing != wire.Lost && status.Term <= reached.Term && n.Log().Last().Compare(reached) < 0 {
+		failure.Raise(failure.LossNoticed, "replica %v starts %v at %v, and the archive has its anchor at %v",
+			n.Place, status.Standing, n.Log().Last(), reached)
+	}
+}
+
+// noteExcuses looks for the two things that can excuse a fork.
+func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effects) {
+	status := n.Status
+	isOld := (w.ledger.RolledBack | w.doubled).Has(place.Of(n.ID())) && !n.past.wasReplaced
+	counts := status.Role == wire.Leader && before != nil && status.Commit > before.Commit
+	for _, envelope := range effects.ToPeers {
+		_, isAck := envelope.Body.(*wire.Ack)
+		term, isVote := voteIn(envelope)
+		counts = counts || isAck || isVote
+		if isVote && isOld && status.Standing == wire.Unproven {
+			w.oldVoters[term] = true
+		}
+	}
+	isUnconfirmed := slices.ContainsFunc(effects.Notices, func(posted notice.Notice) bool { return posted.Name == notice.ElectionUnconfirmed })
+	if isUnconfirmed && w.oldVoters[status.Term] || counts && isOld && n.past.isReverted && !n.past.wasTold {
+		w.excusable = max(w.excusable, status.Term)
+	}
+	if status.Role == wire.Leader && n.past.isReverted {
+		w.resealers |= place.SetOf(n.Place)
+	}
+}
+
+func voteIn(envelope *wire.Envelope) (term wire.Term, isVote bool) {
+	switch body := envelope.Body.(type) {
+	case *wire.VoteRequest:
+		return body.Term, !body.Trial
+	case *wire.Ballot:
+		return body.Term, body.Granted && !body.Trial
+	}
+	return 0, false
+}
+
+// checkCommits passes over what the replica has only had in a snapshot. The disks are compared at the end.
+func (w *world) checkCommits(n *node) {
+	log := n.Log()
+	for at := n.past.checked; at < log.Commit().End && !w.ledger.Forked(); {
+		frame := log.FrameAt(at)
+		if frame == nil && at >= w.ledger.End() {
+			frame = n.frameOnDisk(at)
+		} else if frame == nil {
+			at = min(w.ledger.End(), log.CacheStart())
+			continue
+		}
+		if rival, conflicts := w.ledger.Commits(n.Place, frame); conflicts {
+			w.judgeFork(n, frame.Mark(), rival)
+		}
+		at = frame.End()
+	}
+	n.past.checked = log.Commit().End
+}
+
+// frameOnDisk reads a frame that has left the cache in the round in which it committed.
+func (n *node) frameOnDisk(at wire.Position) wire.Frame {
+	name, offset := store.SegmentName(at.Segment()), at.Within()+wire.StampBytes
+	frame, err := wire.ParseFrame(n.Disk.Visible(name, offset, wire.FrameLength(n.Disk.Visible(name, offset, wire.FrameHeaderBytes))))
+	if err != nil {
+		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has no frame there: %v", n.Place, at, err)
+	}
+	return frame
+}
+
+func (w *world) judgeFork(n *node, frame, rival wire.Mark) {
+	if w.excusable < min(frame.Term, rival.Term) {
+		failure.Raise(failure.OneFrame, "replica %v commits %v, in a log that lacks the committed frame %v\n%s", n.Place, frame, rival, w.describe())
+	}
+	w.ledger.Excuse("the loss of %v or %v, by what happened in term %d", frame, rival, w.excusable)
+}
+
+func (w *world) noteWhole(n *node) {
+	self, status := place.SetOf(n.Place), n.Status
+	isAhead := status.Term >= n.past.owed.Term && min(status.Commit, status.Durable) > n.past.owed.End
+	if (w.ledger.Impaired|w.newborn)&self&^w.doubled == 0 || status.Standing != wire.Proven || status.MissingBytes > 0 || !isAhead {
+		return
+	}
+	if n.admissionSaved() {
+		n.past.wasReplaced = false
+		w.newborn &^= self
+		w.ledger.RolledBack &^= self
+		if n.forgetRepairs(); len(n.damage) == 0 {
+			w.ledger.Impaired &^= self
+		}
+	}
+	n.savedProven = false
+}
+
+func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bool) {
+	const supervisorDelay = 100 * time.Millisecond
+	n := w.nodes[m.Place]
+	self := place.Of(n.ID())
+	switch {
+	case w.ledger.Forked():
+		return
+	case errors.Is(reason, replica.ErrReplaced) && (w.outcome.Faults[plan.Double] > 0 || n.past.isReverted):
+		if n.past.wasReplaced = true; w.plan.Seed%2 == 0 {
+			return // It stays stopped until the plan starts it.
+		}
+	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(self):
+		n.fate = removed
+	case errors.Is(reason, replica.ErrForked) && w.excusable != 0:
+		w.ledger.Excuse("replica %v has found a fork, by what happened in term %d", n.Place, w.excusable)
+	case errors.Is(reason, replica.ErrForked) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
+		w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
+	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted:
+	case errors.Is(reason, replica.ErrReverted) && w.outcome.Faults[plan.Double] > 0: // It heard of its twin's acknowledgements.
+	case errors.Is(reason, replica.ErrShutDown), deviceFailed:
+	case errors.Is(reason, store.ErrUnreadable), errors.Is(reason, store.ErrNoSpace):
+	default:
+		failure.Raise(failure.StaysUp, "replica %v exited: %v\n%s", m.Place, reason, w.describe())
+	}
+	w.timeline.After(supervisorDelay, func() {
+		if n.wanted {
+			w.start(n)
+		}
+	})
+}
+
+// expectRecovery is no test of promise 5. It sees that the run gets far enough for a loss to show.
+func (w *world) expectRecovery() {
+	for try := range 4 {
+		if w.ledger.Forked() || w.probe(w.now()+patience) {
+			return
+		}
+		if try > 0 && w.outcome.Notices[notice.HolderAwaited] > 0 { // See "Two frames under one mark" in the runbook.
+			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
+		}
+		w.mend(w.machines)
+		if w.plan.Replica.StrictRecovery && w.outcome.Notices[notice.FramesForgotten] > 0 {
+			w.endStrictRecovery()
+		}
+	}
+	if !w.ledger.Forked() {
+		failure.Raise(failure.Converges, "no append is saved\n%s", w.describe())
+	}
+}

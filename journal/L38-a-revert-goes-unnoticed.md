@@ -1,0 +1,18 @@
+# L38: a revert with memory went unnoticed among replicas that knew better
+
+2027-01-05
+
+**How it showed.** In `tideline sim --mistakes`. A follower was reverted, had forgotten frames that it had acknowledged, and stayed Proven for good while it talked to all four peers.
+It never caught up, and its vote would have counted for a log without those frames. That loss was not staged. A check that a reverted run stops when it hears a replica that knows better then failed in 6 of 400 seeds.
+
+| cause | fix (`raft/reverted.go`) | test, which failed before |
+| --- | --- | --- |
+| After a revert too brief for a silence, the replica's first new pulse replaced the echo that would have shown it. | A peer keeps its old echo if a new pulse remembers less than the last one. | `TestANewPulseDoesNotReplaceTheEchoThatShowsARevert` |
+| A heartbeat brought the leader's sighting of the forgotten acknowledgement, and it was recorded unchecked. The same sighting in a pulse was then no news. | Heartbeats are checked as pulses are. | `TestAHeartbeatGivesAwayAForgottenAcknowledgement` |
+| A peer that was keeping an old echo had since had the forgotten pulse. | The latest echo, in the pulse itself, is checked too. | `TestAnEchoThatIsKeptHidesNoLaterPulse` |
+| A leader that had forgotten frames and no pulse was stopped only if it sealed another frame. On a quiet log it served stale reads for good. | It stops when a pulse or an acknowledgement shows a frame of its term beyond its log. | `TestAPulseShowsALeaderThatItHasForgottenAFrame` |
+
+**Cost.** No format changes, and no message is added.
+
+**What is left.** A peer forgets its echo when it hears another run of that replica. And if a pulse that was on its way outlasts a brief revert, the replica's next pulse can look as if nothing had happened.
+Sightings and digests are then the only signs. The checker does not count such a peer as one that remembers.
