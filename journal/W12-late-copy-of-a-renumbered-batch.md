@@ -82,24 +82,55 @@ The rules rested on three habits of the stock clients. `TestAClientWithOtherHabi
   (`kafka/broker/receipts.go`). It samples 32 of each, evenly and with the last. Records are sent again in order, so a batch that begins among them meets a sample unless it is shorter than the stride, and such a one is doubted.
   The five must be consecutive, or begin the epoch, since an earlier one may be in doubt from another connection.
 - **A request was taken to be no older than its connection.** It can be, if the client does not wait for an answer and a frozen node has yet to accept it. Unless the client is Java, librdkafka or franz-go, its batches are now undated at first.
-  If the log refuses one for that, the door holds the answer until the connection has been silent for half a second, so that all which was waiting has been read. What comes after that is dated as before (`kafka/broker/backlog.go`).
+  If the log refuses one for that, the door holds the answer until the connection has been silent for 250 ms, so that all which was waiting has been read. What comes after that is dated as before (`kafka/broker/backlog.go`).
   An old request that is held up on its way until just after such a silence would still pass. Produce has nothing that a client must echo, so silence is the only evidence.
 
 The random model now runs with a client that names itself as Java, and with one that has no name. The simulator's producer names itself as Java, whose rules it follows, and its runs are unchanged.
 
-**Cost.** For a client other than Java and franz-go, the door walks each saved batch once more, and so expands a compressed one twice. It keeps up to 1.7 KB for each partition of the connection. Such a client can fail five batches in a partition
-when it raises its epoch, if their first records are dated no later than its saved ones and no receipt clears them. One that is not librdkafka either waits half a second and retries once when it begins anew after it may have been forgotten. No format changes.
+**Cost.** For a client other than Java and franz-go, the door walks each saved batch once more, and so expands a compressed one twice. It keeps up to 2.1 KB for each partition of the connection. Such a client can fail five batches in a partition
+when it raises its epoch, if their first records are dated no later than its saved ones and no receipt clears them. One that is not librdkafka either waits 250 ms and retries once, or three times if its connection is old, when it begins anew after it may have been forgotten. No format changes.
+
+### Review
+
+An independent review found three faults in that fix. Each has a test that fails without its cure.
+
+- **sarama was stuck.** The silence was half a second, which is also the timeout that docs/kafka.md advises for it. A real sarama with 490 ms, as if its link took 10 ms, was forgotten with the idle time cut short.
+  It then timed out on every try of every send, since each new connection held the answer again. The silence is now 250 ms, and it went on within 0.9 s (`TestAForgottenProducerIsAnsweredWithinItsTimeout`).
+- **A new double.** Once a connection had two equal records, its receipts cleared every batch, even one with the digest and date of a saved one. ae7ce19 refused that, but for librdkafka, and now it is refused again
+  (`TestAnotherClientsRenumberedBatchIsNotSavedTwiceThoughItHasEqualRecords`).
+- **librdkafka could fail for good.** Equal records were noticed only within an epoch. With one in each, as when other partitions keep failing, 16 of 20 failed. They are now noticed across epochs
+  (`TestAProducerOfEqualRecordsIsBelievedThoughEachEpochHasOne`).
+
+No format number is owed. Receipts live in one connection, and `Undated` goes no further than the door's own replica. Both change only what a leader is told, in values that ae7ce19 reads, and never how a frame is applied.
+A client that takes another's name misleads only the answers to its own batches.
+
+## A batch that is dated anew
+
+A renumbered batch with a later date passed for new. By its source, sarama 1.43 can send one: after a broken connection it builds the batch again, with the present time and epoch and its old number. sarama 1.62 resends the batch as it was.
+
+**Fix.** Unless the client is Java, librdkafka or franz-go, the door says that the date may be new (`wire.MayRedate`). The log then answers "unknown" if the contents are those of a batch in the window, whatever the date.
+No receipt clears a batch that has the contents with which one of the last five ended, unless the connection has saved two that ended alike. `TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice` fails without the fix.
+
+**Cost.** Such a producer of equal batches fails five in each partition if it raises its epoch soon after it connects. A real sarama wrote to 16 partitions, and was given a record that was too large just after all nodes had been restarted.
+With equal values 80 of 713 sends failed, in 4 s. With different values none did. One that writes too seldom to fail five times on a connection fails until it is forgotten (W15, `TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch`).
+`MayRedate` is a new value in an old field. A leader of ae7ce19 takes it for no receipt, and goes by the date as before.
 
 ## What is left
 
-Two kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.
+Three kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.
 
 - **Equal records** (`TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice`). A producer sends record R twice with one timestamp. Both are saved and acknowledged, and R comes on the same connection as number 0 of a new epoch.
   In one run the client read both answers, and this is a third R. In the other it gave up on the second, kept the connection, and has renumbered it. To save it is right in the first run and a double in the second.
-- **New dates** (`TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice`). R is saved, and the connection breaks after the answer is written. R comes with a later date as number 0 of a new epoch. In one run the client read the answer, and its
-  application has sent R again. In the other it did not, and has dated its retry anew.
+- **New dates** (`TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt`). R is saved, and the connection breaks after the answer is written. R comes with a later date as number 0 of a new epoch, in a batch with another record
+  or after its producer is forgotten. In one run the client read the answer, and its application has sent R again. In the other it did not, and has dated its retry anew.
+- **A late request** (`TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice`). A new connection brings number 0 of a forgotten producer, then after a silence number 0 again, and then number 1 with an earlier date. In one run the client is live
+  and its dates go back. In the other it sent all that long ago without reading anything, and number 1 has since been saved under another epoch. A longer silence only needs a longer delay, and the same goes for any count of failures,
+  since no answer holds anything that a later Produce must repeat. A TLS handshake does, so with security no request is older than its connection.
 
 "Unknown" is true in both runs, and that was tried for the first pair: it takes removing `repeats` from the receipts. A real librdkafka with its defaults wrote to 16 partitions for 6 s, and was given one record that was too large after 2 s.
 With different records only that one failed. With equal records and timestamps 28,418 of 51,921 failed, and they were still failing at the end, since each failure raises the epoch in every partition. So that was undone for a connection
-that has repeated a record, and again only the large one failed. It stopped a stock client for the sake of one with another setting. The second pair was not tried, since it takes the same answer to equal contents under any date,
-and so would do the same to more producers.
+that has repeated a record, and again only the large one failed. It stopped a stock client for the sake of one with another setting.
+
+For the second pair the log has no digest of a single record, so "unknown" means believing no date from such a client. That was tried with the sarama above: 80 of 722 sends failed though all values were different, where none does now.
+And each such producer that seldom writes would be stuck as in W15, whatever it sent. So it was undone. To read the last five batches back from the log would spare those, but for a forgotten producer, and has not been built.
+For the third pair it means that a forgotten producer can never again send a record that is dated before what was forgotten. That was not tried.

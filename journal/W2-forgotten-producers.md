@@ -88,6 +88,9 @@ No old frame is applied in another way, so replicas do not come to differ. And i
 
 It costs such a log what the bound costs any upgraded one. One new log in 16,384 draws so low a term, and gets a bound at its start, which doubts nobody. No format changes.
 
+**Review.** An independent review found no fault, by reading. ae7ce19 knows `BoundForgotten` and applies it in the same way, and only the leader's planner uses the bound of its election.
+So replicas of the two releases agree in a rolling upgrade, and no format number is owed. The double remains for as long as a replica of ae7ce19 that had no checkpoint leads.
+
 ## Who can still be stuck
 
 Each of these is told "unknown" every time, and goes on as a new producer. A test shows each.

@@ -27,3 +27,5 @@ Where an earlier release made the uploads there is no copy. The restore then sta
 **Tests.** `TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited` fails without the fix. It replaces a test that asked for equal bytes, which they still are not. `TestNeitherCopyOfAStateIsUsedIfItWasEdited` covers an editor.
 
 **Cost.** Such a log's states take twice the room in the archive, which is at most about a 64th of the log more. The archive has one more kind of object, which earlier releases ignore.
+
+**Review.** An independent review found no fault, by reading. A copy is read only for a hash that the log records, and is checked against it, so an editor gains nothing by adding one. The copy goes up before the plain name.

@@ -642,3 +642,18 @@ An independent review read the changes to tests in f223e78 and 6756b4c, and wrot
 | --- | --- |
 | `TestADamagedVoterOfAClusterThatShrankToTwoRejoins` also damages a frame after the removal | Fair, and as strict. With the old damage alone, which now lies before the checkpoint, the disk is not lost and the test stops at its own precondition. The old damage is kept, and without the checkpoint it fails as before. The case with no checkpoint is still expected to fail, in a test of its own. |
 | `TestDisksAreCuredThoughTheStateHasOutgrownItsReserve` | Stricter. Its workload is the same, and its failure is no longer excused. `TestDisksAreCuredThoughTheStateGrowsAfterTheyFill` adds the order that still fails. |
+
+## Producers with other habits, and states that differ
+
+An independent review read the changes to tests from f9ddc3b to fdf382e, and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestAClientWithOtherHabitsIsNotSavedTwice` moves to the replica, and loses its mark | Stricter. It has the three cases and one more, through a real door. Its frozen node passed only because the requests came close together. The case with a gap was missing, and is now `TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice`, which is expected to fail. |
+| `TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited` replaces a demand for equal bytes | Fair. The bytes still differ, but the harm was in the restore, which this tests in both orders. It fails if no copy is uploaded. |
+| `TestOnlyANewConnectionBeginsAForgottenProducerAnew` names its client Java | Fair. The hang-up that it requires is now only for clients that wait. One with no name is refused in the frozen case above. |
+| The simulator's producer names itself Java | As strict: it runs the very rules that it ran with no name. But the simulator does not drive receipts or the wait for silence, and never did. Only the random model and the tests of the door do. |
+| The planner's helpers use a high first term | Fair. Term 1 would now make every story an upgraded log, and add a command to it. The tests of upgrades keep their own terms. |
+| `TestTheLogIsToldThatAConnectionHasHadTheAnswerToNumberZero` adds a client with no name | Stricter, by one case. |
+
+That review itself replaced `TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice`, which was expected to fail in the planner alone. Its case now passes through a real door, as `TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice`.

@@ -116,3 +116,139 @@ func TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice(t *testing.T) {
 		bug.Errorf("the second record was saved under both epochs")
 	}
 }
+
+// librdkafka alone is believed there, since a refusal would make it fail in every partition.
+func TestAnotherClientsRenumberedBatchIsNotSavedTwiceThoughItHasEqualRecords(t *testing.T) {
+	f := newForgetful(t, 9)
+	equal := backdated(0, 1)[0]
+	f.expect(protocol.None, 0, equal, equal)
+	f.expect(protocol.None, 2, backdated(1, 3)...) // It gives up on this one, and keeps the connection.
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, backdated(1, 3)...)
+	f.epoch++
+	f.expect(protocol.None, 0, equal, equal, equal)
+}
+
+// Failures in other partitions raise its epoch after each batch, so no epoch has two equal records.
+func TestAProducerOfEqualRecordsIsBelievedThoughEachEpochHasOne(t *testing.T) {
+	for software, step := range map[string]int64{"librdkafka": 0, "": 1} {
+		f := newForgetful(t, 9)
+		f.connect(software)
+		failures := 0
+		for ; f.epoch < 20; f.epoch++ {
+			if f.submit(0, wire.Record{Value: []byte("ping"), Time: 1 + step*int64(f.epoch)}); f.answer() != protocol.None {
+				failures++
+			}
+		}
+		if failures > wire.ProducerWindow {
+			t.Errorf("%d batches of client %q failed", failures, software)
+		}
+	}
+}
+
+func dated(time int64, values ...string) (records []wire.Record) {
+	for _, value := range values {
+		records = append(records, wire.Record{Value: []byte(value), Time: time})
+	}
+	return records
+}
+
+func TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
+	for _, hangsUp := range []bool{true, false} {
+		f := newForgetful(t, 9)
+		f.expect(protocol.None, 0, dated(1, "a", "b")...)
+		f.expect(protocol.None, 2, dated(2, "c")...)
+		if hangsUp {
+			f.connect("")
+		}
+		f.epoch++
+		f.expect(protocol.UnknownServerError, 0, dated(3, "a", "b")...)
+		f.epoch++
+		f.expect(protocol.UnknownServerError, 0, dated(4, "c")...)
+		f.epoch++
+		f.expect(protocol.None, 0, dated(5, "d")...)
+	}
+}
+
+func TestAClientThatKeepsItsDatesMaySendTheSameContentsUnderANewEpoch(t *testing.T) {
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "ping")...)
+	for _, software := range []string{"apache-kafka-java", "kgo", "librdkafka"} {
+		f.connect(software)
+		f.epoch++
+		f.expect(protocol.None, 0, dated(1+int64(f.epoch), "ping")...)
+	}
+}
+
+// The log keeps only the digests of whole batches, and those only while it remembers their producer.
+func TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	for how, retry := range map[string][]string{"in another batch": {"a", "new"}, "after it was forgotten": {"a"}} {
+		f := newForgetful(t, 9)
+		f.expect(protocol.None, 0, dated(f.Now().Milliseconds(), "a")...)
+		if len(retry) == 1 {
+			f.idle()
+		}
+		f.connect("")
+		f.epoch++
+		if f.submit(0, dated(f.Now().Milliseconds()+1, retry...)...); f.answer() != protocol.None {
+			t.Errorf("a record that comes %s is no longer doubled: narrow the README's row", how)
+			continue
+		}
+		bug.Errorf("a record that came %s was saved under both epochs", how)
+	}
+}
+
+// forgottenLongAgo has saved a record under epoch 1, and returns it once a request could have outlasted the producer's row.
+func forgottenLongAgo(t *testing.T) (*forgetful, wire.Record) {
+	f := newForgetful(t, 9)
+	renumbered := dated(f.Now().Milliseconds(), "renumbered")[0]
+	f.epoch = 1
+	f.expect(protocol.None, 0, renumbered)
+	f.idleFor(replica.DefaultTiming().ClientIdle / state.PressedIdleDivisor)
+	f.connect("")
+	return f, renumbered
+}
+
+// A client that gave up first would connect again, and be kept waiting again, for ever.
+func TestAForgottenProducerIsAnsweredWithinItsTimeout(t *testing.T) {
+	const advisedTimeout, distantRoundTrip = 500 * time.Millisecond, 150 * time.Millisecond
+	f, _ := forgottenLongAgo(t)
+	f.epoch++
+	sentAt := f.doorTime
+	f.expect(protocol.NotEnoughReplicas, 0, dated(f.Now().Milliseconds(), "new")...)
+	if held := f.doorTime - sentAt; held+distantRoundTrip >= advisedTimeout {
+		t.Errorf("the answer was held for %v", held)
+	}
+}
+
+// These are the bytes and times of a live producer whose dates go back. But this one sent them all before the node thawed, and
+// its second try was held up on the way.
+func TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	f, renumbered := forgottenLongAgo(t)
+	f.epoch = 0
+	givenUp := dated(renumbered.Time+1000, "given up")
+	f.expect(protocol.NotEnoughReplicas, 0, givenUp...)
+	f.submit(0, givenUp...)
+	f.answer()
+	if f.submit(1, renumbered); f.answer() == protocol.None {
+		bug.Errorf("the record was saved under both epochs")
+	}
+}
+
+// Each batch looks like the saved one, dated anew. Failures count only on one connection, and clients close one that is idle.
+func TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch(t *testing.T) {
+	bug := knownbug.Expect(t, "W15")
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "ping")...)
+	for range 3 * wire.ProducerWindow {
+		f.connect("sarama")
+		f.epoch++
+		if f.submit(0, dated(1+int64(f.epoch), "ping")...); f.answer() == protocol.None {
+			return
+		}
+	}
+	bug.Errorf("%d batches failed", 3*wire.ProducerWindow)
+	f.expect(protocol.None, 0, dated(100, "other")...)
+}

@@ -1,6 +1,10 @@
 package state
 
-import "tideline/internal/wire"
+import (
+	"slices"
+
+	"tideline/internal/wire"
+)
 
 // doubts decides the batches that may be in the log although their numbers cannot show it. There are two kinds: those of
 // a producer that may have been forgotten, and those that a client has renumbered after it was answered Unchecked.
@@ -103,6 +107,9 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
 	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
+	if shown.HeardUntil == wire.MayRedate && slices.Contains(sender.digests[:], request.Digest) {
+		mayBeSaved = true // Its date proves nothing.
+	}
 	mayBeLate := false
 	if !sender.known() {
 		forgotten := p.forgottenOf(user, mark.ID)

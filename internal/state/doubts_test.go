@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -304,13 +303,5 @@ func TestAnExactCopyIsNoRetryOnceItsProducerHasHadTheAnswer(t *testing.T) {
 		if _, held := l.state.Holds(again); held != c.want.Saved() {
 			t.Errorf("%+v: a follower says that it is held: %v", c, held)
 		}
-	}
-}
-
-// A client that dates its records anew when it renumbers them sends the very bytes of one that repeats a record on purpose.
-func TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
-	bug := knownbug.Expect(t, "W12")
-	if producing(t, 1).decide(persisting(batchOf(1, 0, "old 0", 1), wire.Persistence{Rebatches: true})).Code == wire.OK {
-		bug.Errorf("the record was saved under both epochs")
 	}
 }

@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// lull is how long a connection must be silent to show that no old request waits in it.
-const lull = 500 * time.Millisecond
+// lull is how long a connection must be silent to show that no old request waits in it. The client waits that long for
+// its answer, so this and a round trip must be less than the shortest timeout that docs/kafka.md advises, which is 500 ms.
+const lull = 250 * time.Millisecond
 
 // backlog dates the requests of a client that may produce without waiting for any answer. Those can wait for any time in a
 // connection that a frozen node has yet to accept, so the connection's age says nothing of theirs.

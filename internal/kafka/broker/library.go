@@ -16,6 +16,9 @@ const (
 // keepsBatches reports whether the library is known to renumber a batch as it is. Any other may put its records into other batches.
 func (l library) keepsBatches() bool { return l == java || l == franzGo }
 
+// keepsDates reports whether the library is known to leave its records' times alone when it renumbers them.
+func (l library) keepsDates() bool { return l.keepsBatches() || l == librdkafka }
+
 // waitsForVersions reports whether the library is known to send nothing until its ApiVersions is answered.
 func (l library) waitsForVersions() bool { return l == java || l == franzGo || l == librdkafka }
 

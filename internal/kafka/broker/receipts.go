@@ -21,6 +21,8 @@ type receipts struct {
 	// repeats says that two saved records were equal, times and all. To doubt each match would then fail most of this producer's
 	// batches for good, so its acknowledgements are taken to have been heard.
 	repeats bool
+	// repeatsContents says the same of two batches that ended with the same contents, whatever their times.
+	repeatsContents bool
 }
 
 type receipt struct {
@@ -35,52 +37,72 @@ type receipt struct {
 
 // sample is the fingerprints of a batch's last record, and of one in every stride.
 type sample struct {
-	stride  int
-	records []uint64
+	stride   int
+	records  []uint64
+	ending   uint64 // The last record's, without its time.
+	checksum uint32 // See wire.Batch.RecordsChecksum.
+}
+
+func undatedFingerprint(record wire.RawRecord) uint64 {
+	record.Time = 0
+	return record.Fingerprint()
 }
 
 func sampleOf(batch wire.Batch) sample {
 	count := batch.Count()
 	s := sample{stride: (count + samplesPerBatch - 1) / samplesPerBatch, records: make([]uint64, 0, min(count, samplesPerBatch))}
+	s.checksum = batch.RecordsChecksum()
 	seen := 0
 	_ = batch.Scan(func(record wire.RawRecord) { // The log has checked it.
 		if seen++; seen%s.stride == 0 || seen == count {
 			s.records = append(s.records, record.Fingerprint())
 		}
+		if seen == count {
+			s.ending = undatedFingerprint(record)
+		}
 	})
 	return s
 }
 
-func (r *receipt) add(sent *submission, offset wire.Offset) {
+// add reports which kinds of repeat the batch shows.
+func (r *receipt) add(sent *submission, offset wire.Offset) (repeats, repeatsContents bool) {
+	newest := sampleOf(sent.batch)
+	if sent.mark != r.next && sent.mark.Epoch <= r.next.Epoch {
+		r.latest = nil // It may be a retry of one of them, and that is no repeat.
+	}
+	repeats = hasRepeat(fingerprintsOf(append(r.latest, newest)))
+	repeatsContents = r.endsWith(newest.ending)
 	if sent.mark != r.next {
 		r.latest, r.whole = nil, sent.mark.Sequence == 0
 	}
 	if len(r.latest) == wire.ProducerWindow {
 		r.latest = slices.Delete(r.latest, 0, 1)
 	}
-	r.latest = append(r.latest, sampleOf(sent.batch))
+	r.latest = append(r.latest, newest)
 	r.whole = r.whole || len(r.latest) == wire.ProducerWindow
 	r.until, r.failed = offset+wire.Offset(sent.batch.Count()), wire.Producer{}
 	r.next = sent.mark
 	r.next.Sequence += uint32(sent.batch.Count())
+	return repeats, repeatsContents
 }
 
-// sampled is all of the fingerprints, in order of value.
-func (r *receipt) sampled() (fingerprints []uint64) {
-	for _, s := range r.latest {
+func (r *receipt) endsWith(ending uint64) bool {
+	return slices.ContainsFunc(r.latest, func(s sample) bool { return s.ending == ending })
+}
+
+// fingerprintsOf returns them in order of value.
+func fingerprintsOf(samples []sample) (fingerprints []uint64) {
+	for _, s := range samples {
 		fingerprints = append(fingerprints, s.records...)
 	}
 	slices.Sort(fingerprints)
 	return fingerprints
 }
 
-func (r *receipt) hasRepeat() bool {
-	sampled := r.sampled()
-	return len(slices.Compact(sampled)) < len(sampled)
-}
+func hasRepeat(sorted []uint64) bool { return len(slices.Compact(sorted)) < len(sorted) }
 
 func (r *receipt) sampleBytes() (bytes int) {
-	const bytesEach = 48
+	const bytesEach = 128
 	for _, s := range r.latest {
 		bytes += bytesEach + 8*cap(s.records)
 	}
@@ -104,9 +126,10 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 	case followsAFailure:
 	case code == protocol.None:
 		r.bytes -= last.sampleBytes()
-		last.add(sent, offset)
+		repeats, repeatsContents := last.add(sent, offset)
 		r.bytes += last.sampleBytes()
-		r.repeats = r.repeats || last.hasRepeat()
+		r.repeats = r.repeats || repeats
+		r.repeatsContents = r.repeatsContents || repeatsContents
 	default:
 		last.failed = sent.mark
 	}
@@ -119,7 +142,7 @@ func (r *receipts) heardUntil(stream string) wire.Offset { return r.byStream[str
 // showNew reports whether a batch begins an epoch, and has no record of the batches up to heardUntil.
 //
 // The batch is not checked or paid for yet. So expandedBytes counts the work for its request, and bounds it.
-func (r *receipts) showNew(next *submission, expandedBytes *int) bool {
+func (r *receipts) showNew(next *submission, client library, expandedBytes *int) bool {
 	if next.mark.Sequence != 0 {
 		return false
 	}
@@ -128,7 +151,9 @@ func (r *receipts) showNew(next *submission, expandedBytes *int) bool {
 		return false
 	}
 	if r.repeats {
-		return true
+		// Only librdkafka is believed even if the whole batch is one of them, since its defaults make it hang up.
+		checksum := next.batch.RecordsChecksum()
+		return client == librdkafka || !slices.ContainsFunc(last.latest, func(s sample) bool { return s.checksum == checksum })
 	}
 	fitsBetweenSamples := slices.ContainsFunc(last.latest, func(s sample) bool { return next.batch.Count() < s.stride })
 	if fitsBetweenSamples || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.batch.Intact() {
@@ -140,10 +165,12 @@ func (r *receipts) showNew(next *submission, expandedBytes *int) bool {
 		return false
 	}
 	*expandedBytes += records.Size()
-	sampled, isNew := last.sampled(), true
+	sampled, isNew := fingerprintsOf(last.latest), true
+	comparesContents := !client.keepsDates() && !r.repeatsContents
 	err = records.Scan(func(record wire.RawRecord) {
 		_, found := slices.BinarySearch(sampled, record.Fingerprint())
-		isNew = isNew && !found
+		mayBeRedated := comparesContents && last.endsWith(undatedFingerprint(record))
+		isNew = isNew && !found && !mayBeRedated
 	})
 	return isNew && err == nil
 }
