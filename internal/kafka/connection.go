@@ -115,6 +115,11 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.alarm = time.AfterFunc(broker.Never, func() {
 		c.compute(func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
 	})
+	if d.keyring != nil {
+		// The replica dates a connection by its Hello, so that must not wait for a request, which may be a late produce.
+		// Without a login the client's ApiVersions brings it on.
+		c.interject(func(time.Duration) {})
+	}
 
 	var writer sync.WaitGroup
 	writer.Go(c.writeResponses)
