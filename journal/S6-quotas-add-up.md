@@ -103,3 +103,6 @@ voter, at most once in ten minutes (`TestALeaderWithTheSmallestDiskMakesWay`).
 
 **What is left.** The leader knows only its own disk. For a follower to report its room the pulse needs another field, and so a new protocol, which no older replica or Go client would accept.
 `TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders` is expected to fail.
+
+**Review.** An independent review found [three faults in the shares of the disk](S10-shares-of-the-disk.md), which are fixed. It found none, by reading, in the places for
+modest users, the kept frames or the pieces. A refused user can cause one handover for each replica in ten minutes, and no loop.

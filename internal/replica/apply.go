@@ -94,9 +94,7 @@ func (r *Replica) apply(bytes int) {
 }
 
 func (r *Replica) finishFrame(frame wire.Frame) {
-	if r.retentionKeepsUp() {
-		r.state.Spending.Forgive()
-	}
+	r.refundDropped()
 	r.upkeep.Applied(frame)
 	r.feed.Applied(frame)
 	r.settleRounds()

@@ -22,14 +22,28 @@ func spenderOf(request wire.Write) state.Spender {
 	return state.Spender{User: userOf(request)}
 }
 
-// exceedsDiskShare reports whether a write must be refused to leave room for other users.
-func (r *Replica) exceedsDiskShare(w *write) bool {
+// exceedsDiskShare reports whether a write must be refused to leave room for other users. Its size plays no part,
+// or a producer's small batches would be saved ahead of a large one that it is about to send again.
+func (r *Replica) exceedsDiskShare(request wire.Write) bool {
 	// A disk that something else has filled is left to find that it is full, so that a replica with room takes over.
 	room, known := r.store.Headroom(r.node.Log().Last().End)
 	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) || r.retentionKeepsUp() {
 		return false
 	}
-	return r.state.Spending.ExceedsShare(spenderOf(w.request), int64(slotFor(w, wire.FrameHeaderBytes)), room)
+	r.refundDropped()
+	return r.state.Spending.HasUsedShare(spenderOf(request), room)
+}
+
+// refundDropped takes what retention has freed off every count. A log can settle at a size beyond this replica's retain_mb,
+// and the counts would then grow for ever though the disk does not fill.
+func (r *Replica) refundDropped() {
+	first := r.store.Manifest().First
+	if r.retentionKeepsUp() {
+		r.state.Spending.Forgive()
+	} else if first > r.writes.refundedBefore {
+		r.state.Spending.Refund(int64(first-r.writes.refundedBefore) * int64(r.store.Room().FileBytes))
+	}
+	r.writes.refundedBefore = first
 }
 
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.

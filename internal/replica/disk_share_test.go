@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -180,5 +181,65 @@ func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
 	c.fillAs("mallory")
 	if code := c.appendAs("alice", 0); code != wire.OK {
 		bug.Errorf("another user's append gave %v", code)
+	}
+}
+
+// Retention drops as much as she writes, so she takes no room from anybody.
+func TestWhatRetentionHasDroppedCountsAgainstNobody(t *testing.T) {
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.HasArchive, config.DeleteOld = false, true
+		if config.Node == 3 {
+			config.RetainBytes = 12 * crampedSegment // The largest counts, so the others keep more than their own.
+		}
+	})
+	c.growTo(20, 0)
+	check(t, c.Wait(time.Minute))
+	c.leaveRoom(8, 0, 1, 2)
+	if c.leader().Node == 3 {
+		c.try(&wire.HandoverRequest{To: 1})
+	}
+	for c.leader().Commit.Segment() < 150 {
+		if code := c.appendAs("alice", crampedSegment/2); code != wire.OK {
+			t.Fatalf("in segment %d an append gave %v", c.leader().Commit.Segment(), code)
+		}
+		check(t, c.Wait(2*time.Second))
+	}
+}
+
+// A producer without numbers sends a refused batch again, which would then come after the smaller ones that followed it.
+func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
+	c := newShared(t, 10)
+	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment*3/4) })
+	check(t, c.Wait(time.Second)) // For the leader to pass on.
+	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment*3/4) })
+	if code := c.appendAs("mallory", 0); code != wire.DiskFull {
+		t.Errorf("the small append gave %v", code)
+	}
+}
+
+// The others go on without the old leader, which has yet to notice. Its table of client IDs is out of date.
+func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
+	c := newShared(t, 10)
+	for range 4 { // Until none passes on.
+		c.fillAs("alice")
+		check(t, c.Wait(time.Second))
+	}
+	old := c.Members[c.leader().Node-1]
+	alone := c.Cluster // Its clock stands still meanwhile.
+	alone.Members = []*lockstep.Member{old}
+	c.Members = slices.DeleteFunc(slices.Clone(c.Members), func(m *lockstep.Member) bool { return m == old })
+	numbered := func() *wire.AppendRequest {
+		request := lockstep.Append("billing@alice", 1, "alice", make([]byte, wire.BlockBytes))
+		request.Owner = "alice"
+		return request
+	}
+	c.leaveRoom(1000, 0, 1, 2)
+	for c.try(numbered()) != wire.OK {
+		check(t, c.Wait(time.Second))
+	}
+	results, err := alone.Write(numbered())
+	check(t, err)
+	if code := results[0].Code; code != wire.NotLeader {
+		t.Errorf("the retry gave %v", code)
 	}
 }

@@ -131,7 +131,7 @@ func (r *Replica) sealRound() bool {
 		prefetched--
 		head := w.queue.pop(served)
 		w.decidedAt = r.now
-		beyondShare := hasRoom && r.exceedsDiskShare(&head)
+		beyondShare := hasRoom && r.exceedsDiskShare(head.request)
 		if hasRoom && !beyondShare && r.isWide(head) {
 			r.beginPlacing(head)
 			break
@@ -306,11 +306,13 @@ func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (de
 		r.handOver(w, request)
 		return decision, false
 	}
+	if decision.Result.Code == wire.DiskFull && beyondShare {
+		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
+		decision.Result.Detail = r.explainDiskShare(w.request)
+		r.lookForRoom()
+		return decision, true
+	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.
-		if beyondShare {
-			decision.Result.Detail = r.explainDiskShare(w.request)
-			r.lookForRoom()
-		}
 		r.answer(w, decision.Result)
 		return decision, false
 	}

@@ -43,6 +43,8 @@ type writes struct {
 	readsSeen raft.ReadTicket
 	// repeatsRead is readsSeen as of the last look-up of the repeats.
 	repeatsRead raft.ReadTicket
+
+	refundedBefore wire.Segment // See refundDropped.
 }
 
 func (w *writes) idle() bool {

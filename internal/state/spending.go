@@ -8,7 +8,10 @@ import (
 
 // Spending is how much of the log each user has written, in the frames that this process has applied. It is no part of a
 // snapshot, and replicas need not agree on it. Each of them counts, so that an election does not wipe the slate.
-type Spending struct{ bytes map[Spender]*int64 }
+type Spending struct {
+	bytes  map[Spender]*int64
+	counts []*int64 // The map's values.
+}
 
 // Spender keeps a user's groups apart from its other writes, so that its consumers go on when its producers are refused.
 type Spender struct {
@@ -25,7 +28,17 @@ func (s *Spending) Of(spender Spender) int64 {
 }
 
 // Forgive starts every count again.
-func (s *Spending) Forgive() { clear(s.bytes) }
+func (s *Spending) Forgive() {
+	clear(s.bytes)
+	s.counts = s.counts[:0]
+}
+
+// Refund takes the same amount off every count, since nobody knows whose bytes were freed.
+func (s *Spending) Refund(freed int64) {
+	for _, bytes := range s.counts {
+		*bytes = max(*bytes-freed, 0)
+	}
+}
 
 // bill is what is left to pay of a frame's room on disk.
 type bill struct {
@@ -53,6 +66,7 @@ func (s *Spending) charge(frame *bill, command wire.Command) {
 		spender.User = strings.Clone(spender.User) // It may point into the frame.
 		bytes = new(int64)
 		s.bytes[spender] = bytes
+		s.counts = append(s.counts, bytes)
 	}
 	size := wire.EstimateSize(command)
 	*bytes += int64(size)
@@ -78,8 +92,8 @@ func spenderOf(command wire.Command) Spender {
 	return Spender{}
 }
 
-// ExceedsShare reports whether a spender may not write more, given the room that the disk has left for everybody.
-func (s *Spending) ExceedsShare(spender Spender, more, room int64) bool {
+// HasUsedShare reports whether a spender may not write more, given the room that the disk has left for everybody.
+func (s *Spending) HasUsedShare(spender Spender, room int64) bool {
 	held := s.Of(spender)
-	return spender.User != "" && more > shareLeft(held, held, held+room)
+	return spender.User != "" && shareLeft(held, held, held+room) <= 0
 }
