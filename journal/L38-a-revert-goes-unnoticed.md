@@ -7,7 +7,7 @@ It never caught up, and its vote would have counted for a log without those fram
 
 | cause | fix (`raft/reverted.go`) | test, which failed before |
 | --- | --- | --- |
-| After a revert too brief for a silence, the replica's first new pulse replaced the echo that would have shown it. | A peer keeps its old echo if a new pulse remembers less than the last one. | `TestANewPulseDoesNotReplaceTheEchoThatShowsARevert` |
+| After a revert too brief for a silence, the replica's first new pulse replaced the echo that would have shown it. | A peer keeps its old echo if a new pulse remembers less than the last one. | `TestANewPulseDoesNotReplaceTheEchoThatShowsARevert`, `TestAPulseForAnEarlierRunDoesNotReplaceTheEchoThatShowsARevert` |
 | A heartbeat brought the leader's sighting of the forgotten acknowledgement, and it was recorded unchecked. The same sighting in a pulse was then no news. | Heartbeats are checked as pulses are. | `TestAHeartbeatGivesAwayAForgottenAcknowledgement` |
 | A peer that was keeping an old echo had since had the forgotten pulse. | The latest echo, in the pulse itself, is checked too. | `TestAnEchoThatIsKeptHidesNoLaterPulse` |
 | A leader that had forgotten frames and no pulse was stopped only if it sealed another frame. On a quiet log it served stale reads for good. | It stops when a pulse or an acknowledgement shows a frame of its term beyond its log. | `TestAPulseShowsALeaderThatItHasForgottenAFrame` |

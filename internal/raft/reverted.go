@@ -88,11 +88,11 @@ func (l *leader) hasAnswered(round uint64) bool {
 
 // noteLapse keeps the old echo if a new pulse remembers less than the last one did. Its sender may have been reverted too briefly
 // for a silence, and this pulse would otherwise replace the echo that shows it.
-func (n *Node) noteLapse(from *peer, pulse *wire.Pulse) {
+func (n *Node) noteLapse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 	const firstPulses = 3 // A sender forgets this run, and counts from 1 again, whenever it hears a late envelope of an earlier one.
 	last := &from.pulse
 	isNew := pulse.SentAt > last.SentAt && pulse.Number > firstPulses
-	hasForgotten := pulse.Echo < last.Echo || pulse.Echo == last.Echo && pulse.Number <= last.Number
+	hasForgotten := !knowsThisRun || pulse.Echo < last.Echo || pulse.Echo == last.Echo && pulse.Number <= last.Number
 	if isNew && hasForgotten && from.silentSince == 0 {
 		from.silentSince, from.doubtedTerm = n.now, from.ledTerm
 	}

@@ -17,6 +17,16 @@ func TestANewPulseDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
 	c.requireRebuilt("3")
 }
 
+// The same, but 2 has restarted since the snapshot, so the new pulses are for its earlier run.
+func TestAPulseForAnEarlierRunDoesNotReplaceTheEchoThatShowsARevert(t *testing.T) {
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 1; wait 500ms", "3")
+	c.run("kill 1; start 2; wait 250ms; kill 3; wait 20ms")
+	revert(true)
+	c.run("wait 300ms")
+	c.requireRebuilt("3")
+}
+
 // 3 forgets an acknowledgement and no pulse. The leader's heartbeat tells it of that before any pulse does.
 func TestAHeartbeatGivesAwayAForgottenAcknowledgement(t *testing.T) {
 	c := &cluster{t: t}

@@ -38,7 +38,7 @@ type peer struct {
 	countsUntil time.Duration
 	pulse       wire.Pulse // Its latest.
 	pulsed      bool
-	knewThisRun bool // That pulse was addressed to this run.
+	knewThisRun bool // Some pulse of its has been addressed to this run.
 	pulsedAt    time.Duration
 	link        health.Link
 	owedPulse   bool
@@ -134,12 +134,14 @@ func (n *Node) receivePulse(from *peer, pulse *wire.Pulse, knowsThisRun bool) {
 		from.pulseSentAfter = time.Duration(pulse.Echo)
 		from.link.Pulse(n.now, &n.timers, time.Duration(pulse.Echo), time.Duration(pulse.EchoHeld))
 	}
-	if knowsThisRun && from.knewThisRun {
-		n.noteLapse(from, pulse)
+	if from.knewThisRun {
+		n.noteLapse(from, pulse, knowsThisRun)
 	}
-	from.knewThisRun = knowsThisRun
+	from.knewThisRun = from.knewThisRun || knowsThisRun
 	from.pulse, from.pulsed, from.pulsedAt = *pulse, true, n.now
-	from.advanceEcho(pulse)
+	if knowsThisRun || !from.knewThisRun || from.silentSince == 0 { // Otherwise it echoes the clock of an earlier run.
+		from.advanceEcho(pulse)
+	}
 	if pulse.Leads {
 		n.noteLeading(from, &pulse.Outline)
 	}

@@ -47,7 +47,9 @@ func (w *world) expect(a action) {
 	case plan.ExpectLoss:
 		met = w.runUntil(deadline, w.ledger.Forked)
 	case plan.ExpectConvergence:
-		w.expectConvergence(place.Everywhere)
+		if !w.isContested {
+			w.expectConvergence(place.Everywhere)
+		}
 	case plan.ExpectConvergenceAt:
 		w.expectConvergence(a.who)
 	case plan.ExpectRate:

@@ -142,6 +142,7 @@ func (w *world) revert(n *node, a action) bool {
 	w.ledger.RolledBack |= place.SetOf(n.Place)
 	n.past.since.isForgotten = true
 	n.past = past{boot: image.past.boot, checked: image.past.checked, owed: w.furthest, isReverted: true, forgotten: n.past.since}
+	n.past.wasProven = image.past.wasProven
 	return true
 }
 

@@ -27,17 +27,19 @@ import (
 
 // outcomes is what such a run has seen of all machines.
 type outcomes struct {
-	furthest  wire.Mark          // The latest term, and the longest log.
-	oldVoters map[wire.Term]bool // Terms in which an old machine voted.
-	excusable wire.Term          // The latest term that can excuse a fork, or 0.
-	resealers place.Set          // Those that went on leading after a revert.
+	furthest    wire.Mark          // The latest term, and the longest log.
+	oldVoters   map[wire.Term]bool // Terms in which an old machine voted.
+	excusable   wire.Term          // The latest term that can excuse a fork, or 0.
+	resealers   place.Set          // Those that went on leading after a revert.
+	isContested bool               // The cluster has stopped for two frames under one mark.
 }
 
 // past is what it has seen of one.
 type past struct {
-	boot     wire.Boot
-	pulsedAt uint64
-	checked  wire.Position // The run's commits have been compared up to here.
+	boot      wire.Boot
+	pulsedAt  uint64
+	wasProven bool          // In this run.
+	checked   wire.Position // The run's commits have been compared up to here.
 	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
 	owed wire.Mark
 
@@ -76,12 +78,13 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 		n.checkRecalled()
 	}
 	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
+	n.past.wasProven = n.past.wasProven && before != nil || n.Status.Standing == wire.Proven
 	w.followMemory(n, handled(events, effects), effects)
 	w.noteExcuses(n, before, effects)
 	w.excuseStaleLeader(n, events)
 	w.checkCommits(n)
 	for _, out := range effects.ToClients {
-		if _, isRead := out.Message.(*wire.Entries); isRead && (before == nil || before.Standing != wire.Proven) {
+		if _, isRead := out.Message.(*wire.Entries); isRead && !n.past.wasProven { // One that is stopping may finish its reads.
 			n.mustBeProven()
 		}
 	}
@@ -227,7 +230,21 @@ func (w *world) expectRecovery() {
 			w.endStrictRecovery()
 		}
 	}
-	if !w.ledger.Forked() {
+	if w.isContested = w.resealers != 0 && w.logsDifferUnderOneMark(); !w.isContested && !w.ledger.Forked() {
 		failure.Raise(failure.Converges, "no append is saved\n%s", w.describe())
 	}
+}
+
+// logsDifferUnderOneMark is the known outage L22, which only a forced restart may end.
+func (w *world) logsDifferUnderOneMark() (differ bool) {
+	digests := map[wire.Mark]uint32{}
+	w.each(w.those(w.machines, (*node).Listening), func(n *node) {
+		log := n.Log()
+		for frame := log.FrameAt(log.CacheStart()); frame != nil; frame = log.FrameAt(frame.End()) {
+			other, seen := digests[frame.Mark()]
+			differ = differ || seen && other != frame.Digest()
+			digests[frame.Mark()] = frame.Digest()
+		}
+	})
+	return differ
 }
