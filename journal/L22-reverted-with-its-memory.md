@@ -147,3 +147,6 @@ one that cannot be compared, is refused without `--trust-unchecked`. `force-rest
 
 **Cost.** Seed version 5, with eight bytes a frame, which is at most 0.2% of the log that is not archived. Version 4 is still read (`TestASeedOfVersion4IsStillPlanted`). `found` takes as long as reading the survivor's disk.
 It needs the flag for a survivor under a seed of version 4, or while the archive is damaged or out of reach.
+
+**Review.** An independent review followed the runbook with real processes, on directories and seeds that ae7ce19 wrote. The only honest survivor that was refused was the one with unarchived
+frames under a seed of version 4. Seeds 1 to 40 have the same trace as at ae7ce19. It found [L28](L28-two-sides-joined.md).

@@ -16,4 +16,4 @@ If a frame in doubt stands in for one that the next survivor has lost, it is lis
 **Cost.** Each time that another survivor takes over, it reads the frames that were added meanwhile.
 
 **What is left.** If damage has destroyed every frame in which a disk differs, and its later ones fit, it has the same bytes as a sound disk with that damage. Its tail is then kept as uncertain.
-In the same way a frame that the other side of a fork has committed can stand in for a lost one. Both are [L13](L13-unwitnessed-rollback.md).
+That is [L13](L13-unwitnessed-rollback.md). A frame of the other side of a fork that stands in for a lost one is now [reported](L28-two-sides-joined.md).

@@ -667,3 +667,13 @@ An independent review read the changes to tests in 465d0ba, 9cd1f96 and fd6685d,
 | `TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling` has a quota that its state fills | Fair, and stricter. It scales to a state that is at its quota, so that is the case to measure. The sum and the ceiling are the same, and its failure is no longer excused. Without the fix it was seen to fail with the same 1,601 MiB. |
 | `TestTenUsersCannotTakeAllConnections`, `TestOneUserCannotFillTheDisks` | Stricter. Their workloads are the same, and their failures are no longer excused. |
 | test/cost mutates recorded cases, and not its own worst | Fair. The budgets, the extremes and the 60 mutations stay, and 19 recorded cases are added. The short search no longer climbs, which the long one still does. The measure is not exact, but close: on busy cores, with one or four threads, `CreateTopics` ran 172.58 to 172.70 million blocks in seven runs, against a budget of 176.9. So chance will not fail it, but about 30 more blocks for each topic would. It does not run under the race detector. |
+
+## Comparing a survivor with a seed
+
+An independent review read the changes to tests in 63fb229, and did not write them.
+
+| change | verdict |
+| --- | --- |
+| The simulator's disasters passed `TrustUnchecked`, and the archive | Eased, and now mended. They no longer tried what an operator gets without flags, so a needless refusal could not show. They now give no flag to either step, which is stricter than before. The archive is what `found` gives too. |
+| `site.plant` refuses unchecked frames, except in `startDespiteDamage` | Stricter. The exception has the old behaviour, and is for an archive that has lost what a frame would be compared with, where the runbook asks for the flag. |
+| Two expected failures of L22 are now plain tests | Stricter. The steps and demands are the same. |

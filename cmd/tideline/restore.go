@@ -64,7 +64,7 @@ func newForceRestartCommand() *cobra.Command {
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
-	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive even with frames in doubt that nothing can check")
+	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
 			return usageErrorf("this may lose appends that clients were told were saved. If the missing disks can come "+
@@ -171,7 +171,10 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintf(out, "MENDED   %d segments that the archive lacked, by uploading them again.\n", salvage.PutBack)
 	}
 	if len(salvage.PutBackUnchecked) > 0 {
-		fmt.Fprintf(out, "         Segments %v went with frames in doubt, on your word alone.\n", salvage.PutBackUnchecked)
+		fmt.Fprintf(out, "         Segments %v went with unchecked frames, on your word alone.\n", salvage.PutBackUnchecked)
+	}
+	if salvage.JoinedUnchecked > 0 {
+		fmt.Fprintf(out, "JOINED   are the log before %v and the log after it, on your word alone.\n", salvage.JoinedUnchecked)
 	}
 	if len(salvage.OutOfReach) > 0 {
 		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since an earlier one is missing. They were committed, and go beyond what is kept.\n",

@@ -132,6 +132,9 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 			}
 			finder.add(found.frame)
 			s.addPrint(found.frame)
+			if !s.isTied(found) {
+				s.untiedEnd = found.frame.End()
+			}
 			s.need(found)
 			s.compare(found, survivors)
 			return true
@@ -374,8 +377,8 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 	}
 	for _, segment := range salvage.withheld {
 		if segment < log.Archived || len(salvage.OutOfReach) > 0 {
-			salvage.damaged("the archive lacks segment %d. The survivors have it, but with frames in doubt that nothing can check. "+
-				"Add another survivor with --with, or, if none was ever reverted with its memory, add --trust-unchecked", segment)
+			salvage.damaged("the archive lacks segment %d. The survivors have it, but with frames that nothing shows to be this log's. "+
+				"Add another survivor with --with, or, if no machine was ever rolled back or reverted, add --trust-unchecked", segment)
 		}
 	}
 	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.

@@ -34,6 +34,8 @@ type Salvage struct {
 	PutBack int
 	// PutBackUnchecked is those of them that could not be shown to be the committed ones.
 	PutBackUnchecked []wire.Segment
+	// JoinedUnchecked, if not 0, is the last place at which sources were joined that could not be shown to be one log.
+	JoinedUnchecked wire.Position
 	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since an earlier one is absent.
 	OutOfReach []wire.Segment
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
@@ -44,6 +46,9 @@ type Salvage struct {
 	commit     wire.Position  // How far its own frames and disk say that it is committed.
 	replayed   wire.Position  // Where the state that it started from ends, and the survivors' frames were followed from.
 	unproven   store.Ranges   // See joiner.
+	origins    origins
+	ties       ties
+	untiedEnd  wire.Position // Of the last frame that is kept from a survivor beyond its tie.
 	setAside   []wire.NodeID
 	holders    []holder
 	prints     fingerprints // Of the frames that are not in the archive.

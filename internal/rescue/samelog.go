@@ -245,6 +245,20 @@ func (s *Seed) whyUnchecked(found differences, first *state.State) error {
 	return errors.New("the seed was made without them")
 }
 
+// checkBeforeUploads is checkOneSide ahead of time. Uploads cannot be undone, and what they cover would no longer be compared.
+func (s *Salvage) checkBeforeUploads(survivors []survivor) error {
+	if len(survivors) == 1 {
+		return nil
+	}
+	trial := *s
+	trial.Damage = slices.Clone(s.Damage)
+	if err := trial.findGaps(survivors, nil); err != nil {
+		return err
+	}
+	s.untiedEnd = trial.untiedEnd // While the log may be of two sides, only a hash shows which the archive has.
+	return trial.checkOneSide(survivors)
+}
+
 // checkOneSide keeps a salvage from being pieced together from both sides of a fork.
 func (s *Salvage) checkOneSide(survivors []survivor) error {
 	if len(survivors) == 1 {

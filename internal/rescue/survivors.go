@@ -22,7 +22,7 @@ type Wreck struct {
 	SetAside func(wire.Frame)
 	// RefillArchive allows segments to be put back in an archive that has none of the log. Most likely it is the wrong one.
 	RefillArchive bool
-	// TrustUnchecked allows a segment to be put back though it has frames in doubt that nothing can check.
+	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
 	TrustUnchecked bool
 }
 
@@ -71,9 +71,11 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}
-	return best, errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
+	err = errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
 		best.checkOneSide(survivors), shelf.reportOtherFrames(best, survivors),
 		best.findStranded(survivors, wreck.SetAside))
+	best.reportJoins(wreck.TrustUnchecked)
+	return best, err
 }
 
 // mendedLog is longestLog once the archive's holes are filled. With each one the archive's log may reach further, and show more.
@@ -85,7 +87,10 @@ func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
 			return nil, nil, err
 		}
 		best.PutBack, best.PutBackUnchecked = earlier.PutBack, earlier.PutBackUnchecked
-		if shelf != nil {
+		if shelf != nil && earlier.PutBack == 0 {
+			err = best.checkBeforeUploads(survivors)
+		}
+		if shelf != nil && err == nil {
 			err = shelf.putBack(best, survivors, w.TrustUnchecked)
 		}
 		if err != nil || best.PutBack == earlier.PutBack {
@@ -100,9 +105,10 @@ func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
 
 // longestLog also returns the archive's shelf, unless the archive could not be used.
 func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
-	start, err := checkpointed(slices.MaxFunc(survivors, func(a, b survivor) int {
+	starter := slices.MaxFunc(survivors, func(a, b survivor) int {
 		return a.Manifest.Checkpoint.Mark.Compare(b.Manifest.Checkpoint.Mark)
-	}).Survey)
+	}).Survey
+	start, err := checkpointed(starter)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -119,12 +125,15 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	var taken roots
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
 		start, sources, taken = archived.State, append(sources, archived.Source), archived.roots
+		starter = nil
 	}
 	best, err := followEach(survivors, start)
 	if err != nil {
 		return nil, nil, err
 	}
 	best.Cluster, best.Source, best.roots = w.Cluster, strings.Join(sources, " and "), taken
+	best.origins.start, best.origins.starter = wire.Tip{Mark: start.Mark, Digest: start.Digest}, starter
+	best.origins.finisher = cmp.Or(best.origins.finisher, starter)
 	if archiveErr == nil && archived != nil {
 		archiveErr = w.checkHashes(archived.State, best.State)
 	}
@@ -132,6 +141,10 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	switch log := best.State; {
 	case archiveErr == nil && archived != nil:
 		best.Damage = append(best.Damage, archived.Damage...)
+		if end := archived.State.Mark.End; starter == nil || archived.State.Archived > log.Archived {
+			best.origins.archived = wire.Tip{Mark: archived.State.Mark, Digest: archived.State.Digest}
+			best.origins.archivedHash = archived.roots.segments[(end - 1).Segment()]
+		}
 		if archived.State.Archived > log.Archived {
 			log.Archived = archived.State.Archived
 			log.Hashes.Tree = archived.State.Hashes.Tree
@@ -140,9 +153,10 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
 	case archiveErr != nil:
 		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
-		return best, nil, nil
+		shelf = nil
 	}
-	return best, shelf, nil
+	best.ties, err = best.findTies(survivors)
+	return best, shelf, err
 }
 
 func (w Wreck) survey() (survivors []survivor, err error) {
@@ -267,6 +281,7 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 		commit = max(commit, s.Commit)
 	}
 	start, hasState := log.Mark.End, slices.ContainsFunc(survivors, survivor.hasState)
+	var from origins
 	var tail []wire.Frame // Not known to be committed.
 	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
 		frame := found.frame
@@ -275,13 +290,16 @@ func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*
 		if frame.After() != log.Mark || isLeftover || !extend(found) {
 			return false
 		}
+		from.finisher = found.from.Survey
 		ownCommit = max(ownCommit, frame.Commit())
 		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
 			certain, tail = tail[0].EndIndex(), tail[1:]
 		}
 		return true
 	})
-	return &Salvage{State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start}, err
+	return &Salvage{
+		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start, origins: from,
+	}, err
 }
 
 // outline ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.

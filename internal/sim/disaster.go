@@ -85,8 +85,7 @@ func (d *disaster) restore() error {
 }
 
 func (d *disaster) salvage(setAside func(wire.Frame), disks ...store.Disk) (*rescue.Salvage, error) {
-	// The operator knows that no machine was reverted with its memory, since the simulator never does that.
-	return rescue.FromSurvivors(rescue.Wreck{Cluster: cluster, Disks: disks, Archive: d.archive, SetAside: setAside, TrustUnchecked: true})
+	return rescue.FromSurvivors(rescue.Wreck{Cluster: cluster, Disks: disks, Archive: d.archive, SetAside: setAside})
 }
 
 // furthest is how far the best survivor has the committed log, unbroken from a position on.
@@ -166,7 +165,7 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 		return fmt.Errorf("%s has the log to %v, and %v is owed", salvage.Source, salvage.State.Mark, owed)
 	}
 	kept, seed := salvage.State.Entries(), salvage.Seed(successor, d.members)
-	seed.Archive = d.archive
+	seed.Archive, seed.RefuseUnchecked = d.archive, true
 	var next lockstep.Cluster
 	for i, member := range d.members {
 		config := d.plan.Replica

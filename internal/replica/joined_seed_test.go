@@ -1,0 +1,169 @@
+package replica_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/rescue"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// newSide is one side of a log that has forked within a term. It has committed these writes, from the position at on.
+func newSide(t *testing.T, writes ...wire.Write) *tail {
+	c := newTailOf(t, nil, writes[:1])
+	c.holderThatKnows()
+	c.paused.Results()
+	for _, write := range writes[1:] {
+		_, err := c.Write(write)
+		check(t, err)
+	}
+	check(t, c.Wait(time.Second))
+	return c
+}
+
+func appends(value string, count int) (writes []wire.Write) {
+	for range count {
+		writes = append(writes, lockstep.Append("", 0, "s", []byte(value)))
+	}
+	return writes
+}
+
+// diskOf is that of a running replica.
+func (c *tail) diskOf(member int) *disk.Disk { return c.disks[c.Members[member].Status().Node] }
+
+func loseFrames(from *disk.Disk, start wire.Position, count int) {
+	for at := start; count > 0; count-- {
+		from.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.StampBytes, 0)
+		from.FlipBit(store.SegmentName(at.Segment()), at.Within()+wire.BlockBytes/4, 0) // An index block has a checksum of its own.
+		if at += wire.BlockBytes; at.Within() == 64*wire.BlockBytes {
+			at = (at.Segment() + 1).Start()
+		}
+	}
+}
+
+func (c *tail) upload(archive store.Archive, segment wire.Segment) (object string) {
+	history := c.salvage(c.Members[0].Status().Node).State.History
+	upload := store.Upload{Segment: segment, History: history, ChunkBytes: 1 << 20}
+	_, err := upload.RunUnidentified(store.Devices{Disk: c.diskOf(0), Archive: archive})
+	check(c.t, err)
+	return store.ArchiveName(history, segment)
+}
+
+// isNoticed reports whether a forced restart refuses the disks, or says that they may be of two logs.
+func isNoticed(t *testing.T, archive store.Archive, disks ...store.Disk) bool {
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: disks, Archive: archive})
+	if errors.Is(err, rescue.ErrForked) {
+		return true
+	}
+	check(t, err)
+	return slices.ContainsFunc(salvage.Damage, func(damage string) bool {
+		return strings.Contains(damage, "--trust-unchecked") || strings.Contains(damage, "another log") ||
+			strings.Contains(damage, "another frame")
+	})
+}
+
+// The longer side has lost the only frame that the shorter one has after the fork.
+func TestTwoSidesThatShareNoFrameAreNotJoinedUnnoticed(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, other   []wire.Write
+		isCheckpoint bool
+		lost         int
+		isOneLog     bool
+	}{
+		"after the checkpoint":    {own: appends("right", 3), other: appends("wrong", 1), lost: 1},
+		"no entries":              {own: topics("right", 3), other: topics("wrong", 1), isCheckpoint: true, lost: 1},
+		"the index block is lost": {own: appends("right", 140), other: appends("wrong", 1), isCheckpoint: true, lost: 150},
+		"a later frame is shared": {own: appends("right", 3), other: appends("right", 2), lost: 1, isOneLog: true},
+		"a block confirms it":     {own: appends("right", 140), other: appends("right", 1), lost: 1, isOneLog: true},
+		"the index confirms it":   {own: appends("right", 3), other: appends("right", 1), isCheckpoint: true, lost: 1, isOneLog: true},
+	} {
+		long, short := newSide(t, test.own...), newSide(t, test.other...)
+		if test.isCheckpoint {
+			long.moveOn()
+			check(t, long.Wait(15*time.Second))
+		}
+		own, other := long.diskOf(0), short.diskOf(1)
+		survey, err := store.TakeSurvey(own)
+		if check(t, err); test.isCheckpoint != (survey.CheckpointMark().End > long.at) {
+			t.Fatalf("%s: the checkpoint is at %v, and the fork at %v", name, survey.CheckpointMark(), long.at)
+		}
+		loseFrames(own, long.at, test.lost)
+		for _, disks := range [][]store.Disk{{own, other}, {other, own}} {
+			if got := isNoticed(t, nil, disks...); got == test.isOneLog {
+				t.Errorf("%s: noticed: %t", name, got)
+			}
+		}
+	}
+}
+
+// The archive has the first segment, from either side, and the survivor's log does not record that.
+func TestASurvivorIsNotJoinedToTheOtherSidesArchiveUnnoticed(t *testing.T) {
+	for _, value := range []string{"right", "wrong"} {
+		for _, lost := range []int{0, 1, 62} {
+			c, archive := newSide(t, appends("right", 90)...), disk.NewArchive(1)
+			newSide(t, appends(value, 70)...).upload(archive, 0)
+			loseFrames(c.diskOf(0), c.at, lost)
+			sharesNothing := lost == 62 // That is the rest of the segment, so even the right one cannot be told from the wrong.
+			if got := isNoticed(t, archive, c.diskOf(0)); got != (value == "wrong" || sharesNothing) {
+				t.Errorf("with the %s segment and %d frames lost, noticed: %t", value, lost, got)
+			}
+		}
+	}
+}
+
+// The archive lacks the first segment, with its hash, and has the second from either side.
+func TestAHoleInTheArchiveIsNotFilledFromTheOtherSide(t *testing.T) {
+	for _, value := range []string{"right", "wrong"} {
+		c, archive := newSide(t, appends(value, 90)...), disk.NewArchive(1)
+		newSide(t, appends("right", 140)...).upload(archive, 1)
+		before := len(archive.Names())
+		isTold := isNoticed(t, archive, c.diskOf(0))
+		if isUp := len(archive.Names()) > before; isUp != (value == "right") || isTold == isUp {
+			t.Errorf("with the %s segment, put back: %t, noticed: %t", value, isUp, isTold)
+		}
+	}
+}
+
+// The archive has only the third segment. The operator has yet to choose a side.
+func TestTwoSurvivorsThatDifferPutNothingInTheArchive(t *testing.T) {
+	for _, lost := range []int{0, 1} {
+		long, short := newSide(t, appends("right", 200)...), newSide(t, appends("wrong", 1)...)
+		archive := disk.NewArchive(1)
+		long.upload(archive, 2)
+		before := len(archive.Names())
+		loseFrames(long.diskOf(0), long.at, lost)
+		isTold := isNoticed(t, archive, long.diskOf(0), short.diskOf(1))
+		if isUp := len(archive.Names()) > before; isUp || !isTold {
+			t.Errorf("with %d frames lost, put back: %t, noticed: %t", lost, isUp, isTold)
+		}
+	}
+}
+
+// The survivor died before it saved its manifest, so only its later frames say that the earlier ones are committed.
+func TestASeedIsNotPlantedOverAForkThatOnlyTheFramesShow(t *testing.T) {
+	for _, damaged := range []string{"checkpoint", "frame"} {
+		c, fork := newTail(t, "right"), newTail(t, "right")
+		holder := c.holderThatKnows()
+		check(t, c.Wait(15*time.Second))
+		c.paused.Results()
+		parting := c.member(holder).Status().Durable
+		for range 6 {
+			c.write("only here")
+		}
+		if damaged == "checkpoint" {
+			c.damageCheckpoint(holder)
+		} else {
+			loseFrames(c.disks[holder], parting, 1)
+		}
+		fork.moveOn()
+		if err := c.found(fork.salvage(fork.Members[1].Status().Node), holder, nil); !errors.Is(err, rescue.ErrForked) {
+			t.Errorf("with a damaged %s it gave %v", damaged, err)
+		}
+	}
+}
