@@ -56,10 +56,10 @@ One cost was charged to nobody, and is fixed. A link copied most of each large f
 In the round `quotas` of test/promises, with seed 11101, one user submitted 200,000 appends at once. Another had no offset committed for 12.5 s, and no HTTP append saved for 5.8 s.
 The machine's load average was up to 180. An independent review read that history, and found no queue in which the bystander stood behind the flood.
 
-- The flood's own appends waited up to 20 s. The bystander's HTTP appends had a median of 0.45 s just before it, and of 0.14 to 0.55 s during it. But that writer gives each try 0.5 s, so seven failed in a row.
-- The committer gives each try 1 s, and after a failure picks a replica at random, though only the leader coordinates. Of its 13 failures in a row, three took that second and ten took under 0.6 s.
+- The flood's own appends waited up to 20 s. Those HTTP appends of the bystander that succeeded had a median of 0.45 s just before it, and of 0.14 to 0.55 s during it. But that writer gives each try 0.5 s, so seven failed in a row.
+- The committer gives each try 1 s, and after a failure picks a replica at random, though only the leader coordinates. Of its 14 failures in a row, three took that second and eleven took under 0.6 s.
   Those were most likely sent to followers, but the history has no error codes.
-- The round was run again with six nodes and all clients on one core. The flood's appends again waited up to 20 s. No commit failed or took over 0.9 s, and no steady writer paused for over 1.8 s. On four cores it was 1.0 s.
+- The round was run again with six nodes and all clients on one core. The flood's appends again waited up to 20 s. No commit failed, none took over 0.9 s in the flood, and no steady writer paused for over 1.8 s. On four cores it was 1.0 s.
 
 So the flood takes processor time, which doubled the bystander's latency on that one core, and nothing was changed. The promise is still broken for a client whose timeout is that near to its usual latency.
 

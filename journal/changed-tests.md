@@ -666,7 +666,7 @@ An independent review read the changes to tests in 465d0ba, 9cd1f96 and fd6685d,
 | --- | --- |
 | `TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling` has a quota that its state fills | Fair, and stricter. It scales to a state that is at its quota, so that is the case to measure. The sum and the ceiling are the same, and its failure is no longer excused. Without the fix it was seen to fail with the same 1,601 MiB. |
 | `TestTenUsersCannotTakeAllConnections`, `TestOneUserCannotFillTheDisks` | Stricter. Their workloads are the same, and their failures are no longer excused. |
-| test/cost mutates recorded cases, and not its own worst | Fair. The budgets, the extremes and the 60 mutations stay, and 19 recorded cases are added. The short search no longer climbs, which the long one still does. The measure is not exact, but close: on busy cores, with one or four threads, `CreateTopics` ran 172.58 to 172.70 million blocks in seven runs, against a budget of 176.9. So chance will not fail it, but about 30 more blocks for each topic would. It does not run under the race detector. |
+| test/cost mutates recorded cases, and not its own worst | Fair. The budgets, the extremes and the 60 mutations stay, and 19 recorded cases are added. The short search no longer climbs, which the long one still does. The measure is not exact, but close: on busy cores, with 1 to 32 threads, `CreateTopics` ran 172.58 to 172.75 million blocks in nine runs, against a budget of 176.9. So chance will not fail it, but about 30 more blocks for each topic would. It does not run under the race detector. |
 
 ## Comparing a survivor with a seed
 
