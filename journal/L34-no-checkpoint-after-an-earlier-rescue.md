@@ -8,7 +8,7 @@ Those of the earlier cluster were not even counted as stranded, so `--set-aside`
 **Cause.** Only frames of the dead cluster itself were followed, to keep out what its forebear had left beyond the seed. An empty replica does not know the forebears under which the archive is filed.
 
 **Fix.** If no survivor has a state, a forebear's frames are followed and counted too, where the disk has them beneath its commit position or a seed (`Survey.MayBeItsLogs`).
-The hashes that a seed added, and no frame records, are computed again (`recordSkipped`). To keep nothing, for want of any state, is `DAMAGE`.
+The hashes that a seed added, and no frame records, are computed again (`recordSkipped`). If, with no state, the log does not reach the dead cluster's first frame, that is `DAMAGE`.
 
 **Tests.** `TestALogWithoutItsCheckpointIsReplayedAfterAnEarlierRescue`, `TestAnEmptyReplicaIsNoSurvivor`, and the stories under L34.
 

@@ -67,7 +67,8 @@ func checkArchiveAgrees(archived *state.State, survivors []survivor) error {
 
 // checkArchiveHasTheirFrames finds a fork within a term, which marks do not show. All frames differ from the fork on, so it is
 // enough to compare the last that both have committed.
-func (w Wreck) checkArchiveHasTheirFrames(archived *state.State, survivors []survivor) error {
+func (w Wreck) checkArchiveHasTheirFrames(salvage *Salvage, survivors []survivor) error {
+	archived := salvage.State
 	for _, s := range survivors {
 		shared := min(s.committed.End, archived.Mark.End)
 		if shared == 0 {
@@ -77,11 +78,29 @@ func (w Wreck) checkArchiveHasTheirFrames(archived *state.State, survivors []sur
 		if err != nil {
 			return err
 		}
-		if len(found.committed) > 0 {
+		recordsOther, err := s.recordsOtherHash(salvage.roots.segments) // It may have dropped those frames.
+		if err != nil {
+			return err
+		}
+		if len(found.committed) > 0 || recordsOther {
 			return errOtherArchive(s)
 		}
 	}
 	return nil
+}
+
+// recordsOtherHash reports whether a committed frame behind the survivor's damage has another hash for one of these segments.
+// Those before the damage are in its state, which checkHashes compares.
+func (s survivor) recordsOtherHash(hashes map[wire.Segment]wire.Hash) (differs bool, err error) {
+	err = s.Remains(s.disk, 0, func(frame wire.Frame) {
+		_ = frame.Commands(func(command wire.Command) { // What does not parse records nothing.
+			if record, ok := command.(*wire.ArchivedSegment); ok && !record.Hash.IsZero() && !s.doubts(frame.Start()) {
+				hash, isKnown := hashes[record.Segment]
+				differs = differs || isKnown && hash != record.Hash
+			}
+		})
+	})
+	return differs, err
 }
 
 func errOtherArchive(s survivor) error {

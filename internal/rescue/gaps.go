@@ -295,11 +295,15 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 	return nil
 }
 
-// hashesRecordedBeyond is what the archived segments that a log does not record say of the hashes of earlier ones.
+// hashesRecordedBeyond is what the few archived segments after each hole say of the hashes of earlier ones.
 func (s *shelf) hashesRecordedBeyond(log *state.State) (map[wire.Segment]wire.Hash, error) {
 	recorded := map[wire.Segment]wire.Hash{}
-	for segment, end := log.Archived, s.end(); segment < end; segment++ {
+	for segment, end, near := log.Deleted, s.end(), wire.Segment(0); segment < end; segment++ {
 		if !s.hasSegment(segment) {
+			near = segment + 1 + 2*store.UploadsAhead
+			continue
+		}
+		if segment >= near {
 			continue
 		}
 		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })

@@ -169,16 +169,24 @@ func archivedPrints(reader *store.ArchiveReader, archive store.Archive, log *sta
 
 // committedMark is the last mark that the survivor knows to be committed. Damage, even to its checkpoint, does not undo that knowledge.
 // Nor does a restart since, after which the frames behind the damage still say what their leader knew.
-func (s survivor) committedMark() (wire.Mark, error) {
-	mark := s.own.Commit
+// It also returns an early mark of each term before that, since two elections can have been held for one term.
+func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err error) {
+	for _, reign := range s.own.Reigns.Before(s.own.Commit.End) {
+		earlier = append(earlier, wire.Mark{Term: reign.Term, End: reign.Start + 1})
+	}
+	mark = s.own.Commit
 	raise := func(to wire.Mark) {
-		if to.End > mark.End {
-			mark = to
+		if to.End <= mark.End {
+			return
 		}
+		if to.Term != mark.Term {
+			earlier = append(earlier, to)
+		}
+		mark = to
 	}
 	raise(s.CheckpointMark())
 	var chain []wire.Mark // Those that the latest frame is known to follow, from the last that is committed.
-	err := s.Remains(s.disk, mark.End, func(frame wire.Frame) {
+	err = s.Remains(s.disk, mark.End, func(frame wire.Frame) {
 		if len(chain) == 0 || chain[len(chain)-1] != frame.After() {
 			chain = []wire.Mark{frame.After()}
 		}
@@ -194,7 +202,7 @@ func (s survivor) committedMark() (wire.Mark, error) {
 			raise(chain[0])
 		}
 	})
-	return mark, err
+	return mark, earlier, err
 }
 
 // checkPassesThrough returns ErrForked if the survivor has committed a mark that a log does not pass through.
@@ -202,7 +210,8 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 	committed := s.committed
 	// Then the survivor may only have gone further, or have overruled a tail that was never committed. Other checks decide on it.
 	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.Mark) > 0
-	if !mayExtend && outline(log, commit).Lacks(committed) {
+	lacks := outline(log, commit).Lacks
+	if !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacks)) {
 		return fmt.Errorf("%w: replica %d has committed a log to %v, which the seed's does not pass through", ErrForked, s.Manifest.Node, committed)
 	}
 	return nil

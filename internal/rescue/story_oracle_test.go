@@ -232,8 +232,8 @@ func (w *world) judgeReport(r *attempt) {
 			isBroken = true
 		case f.Start() < log.Mark.End && !known[f] && !archived[f]:
 			isBroken = true // Of two frames that nobody knows to be committed, an election too may choose either.
-		case !isBroken && slices.ContainsFunc(r.kept, func(k *sealed) bool { return k.Mark() == f.Mark() && !k.isCommitted && !onDisks[k] }):
-			w.end("damage hides where a reverted tail parted, so it is kept as uncertain")
+		case !isBroken && isSilent && f.Start() < log.Mark.End && w.seed%3 != plain && !showParting(r.kept, truth, onDisks, archived):
+			w.end("damage hides where two logs parted")
 		case !isBroken && onDisks[f] && w.seed%3 == plain:
 			w.fail("shortened: %v is committed, follows what is kept, and is on a disk", f)
 		case !isBroken && isSilent:
@@ -250,16 +250,39 @@ func (w *world) judgeReport(r *attempt) {
 			w.fail("uncertain: %v was never committed, and only the last %d entries are called uncertain", f, report.Uncertain)
 		}
 		isGone := f.Start().Segment() < log.Deleted || log.GivenUp.Overlaps(f.Start(), f.End())
-		if !isGone && !onDisks[f] && !archived[f] && isSilent && !names(report, f) &&
-			slices.ContainsFunc(w.frames.byEnd[f.End()], func(other *sealed) bool { return other.Mark() == f.Mark() && other.isCommitted && onDisks[other] }) {
-			w.end("damage hides that a survivor of the other side of a fork stands in")
+		if isGone || onDisks[f] || archived[f] || isInObject(r.archive, f) || names(report, f) || !isSilent && f.Start().Segment() < log.Archived {
+			continue
 		}
-		if !isGone && !onDisks[f] && !archived[f] && !isInObject(r.archive, f) && !names(report, f) &&
-			(isSilent || f.Start().Segment() >= log.Archived) {
-			w.fail("unnamed: %v is kept, and is whole nowhere", f)
+		w.excuseStandIn(f, given, report)
+		w.fail("unnamed: %v is kept, and is whole nowhere", f)
+	}
+}
+
+// showParting reports whether the devices have a frame of each log at one position, and those differ.
+func showParting(kept, truth []*sealed, onDisks, archived holdings) bool {
+	return slices.ContainsFunc(kept, func(k *sealed) bool {
+		return onDisks[k] && slices.ContainsFunc(truth, func(f *sealed) bool {
+			return f != k && f.Start() == k.Start() && (onDisks[f] || archived[f])
+		})
+	})
+}
+
+// excuseStandIn ends the story if another frame of that term has taken the place of a lost one, and either the report has frames
+// in doubt, or the disk had no doubt of it. That is the promises' exception.
+func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, report *Salvage) {
+	for _, d := range given {
+		survey, err := store.TakeSurvey(d)
+		w.must(err)
+		for _, f := range w.frames.all {
+			isRival := f.Term() == lost.Term() && f.Start() < lost.End() && lost.Start() < f.End() && f.isOn(d)
+			if isRival && (hasDoubts(report) || f.isCommitted || !survey.Doubted().Overlaps(placeOf(f.Frame))) {
+				w.end("a reverted leader's frame stands in for a lost one")
+			}
 		}
 	}
 }
+
+func hasDoubts(report *Salvage) bool { return len(report.InDoubt) > 0 || report.EmptyInDoubt > 0 }
 
 func isInObject(archive *disk.Archive, f *sealed) bool {
 	return archive != nil && slices.ContainsFunc(archive.Names(), func(name string) bool {

@@ -305,7 +305,7 @@ func (w *world) carryOn(r *attempt) {
 		if w.running[id] == nil {
 			w.fail("halted: replica %d of the new cluster", id)
 		}
-		w.judgeReplica(id, givenUp, mayBeLost)
+		w.judgeReplica(id, givenUp, mayBeLost, hasDoubts(r.report))
 	}
 	if w.noteCommits(); w.archive != nil {
 		w.judgeUploads(w.archive, before, w.committed.log(), mayBeLost)
@@ -347,7 +347,7 @@ func (w *world) fillIn(r *attempt) (givenUp wire.Spans) {
 	return nil
 }
 
-func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(*sealed) bool) {
+func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(*sealed) bool, isTold bool) {
 	m, served := w.running[id], map[wire.Index]wire.Batch{}
 	read := func(from, until wire.Index) error {
 		m.Connect()
@@ -372,6 +372,9 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		isDeleted := !isLocal && w.archive == nil
 		w.must(f.Batches(func(want wire.Delivery) {
 			if got := served[want.Index]; got != nil && !bytes.Equal(got, want.Batch) {
+				if mayBeLost(f) && w.seed%3 != plain && isTold {
+					w.end("a frame in doubt is believed, with no copy of the true one left")
+				}
 				w.fail("served: replica %d gives %.120q in place of %v", id, got, f)
 			}
 		}))

@@ -28,9 +28,11 @@ type Wreck struct {
 
 type survivor struct {
 	*store.Survey
-	disk      store.Disk
-	own       *wire.Outline
-	committed wire.Mark // See committedMark.
+	disk store.Disk
+	own  *wire.Outline
+	// committed and earlier are marks that it knows to be committed. See committedMark.
+	committed wire.Mark
+	earlier   []wire.Mark
 }
 
 func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
@@ -39,7 +41,7 @@ func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
 		return survivor{}, err
 	}
 	s := survivor{Survey: survey, disk: disk, own: own}
-	s.committed, err = s.committedMark()
+	s.committed, s.earlier, err = s.committedMark()
 	// The manifest lags behind the frames, and what they show to be committed is in no doubt.
 	s.Manifest.SureTo = max(s.Manifest.SureTo, s.committed.End)
 	return s, err
@@ -61,9 +63,10 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if best.State.Mark.End == 0 && !slices.ContainsFunc(survivors, survivor.hasState) {
-		// Nor can such a directory say which clusters came before its own, so their part of the archive was not looked for.
-		best.damaged("no survivor has been sent any of the log, or has it still. Use another, or `tideline restore`")
+	if log := best.State; !slices.ContainsFunc(survivors, survivor.hasState) && log.History.ReignEnding(log.Mark.End).Cluster != wreck.Cluster {
+		// Nothing then says where the cluster's seed ended, nor under which earlier cluster the archive has the rest.
+		best.damaged("no survivor has a checkpoint, and what is kept does not reach this cluster's first frame. The archive or " +
+			"another survivor may have more: add that with --with, or compare what `tideline restore` keeps")
 	}
 	if shelf != nil {
 		err = shelf.findHoles(best)
@@ -120,7 +123,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	shelf, archived, archiveErr := w.fromArchive(start)
 	if archived != nil {
 		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start),
-			w.checkArchiveHasTheirFrames(archived.State, survivors))
+			w.checkArchiveHasTheirFrames(archived, survivors))
 	}
 	var taken roots
 	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
