@@ -18,3 +18,18 @@ By reading as well: elections, standing, runs, evidence and founding in package 
 | [W24](W24-a-revert-between-two-pulses.md): a leader that was reverted between two pulses answered a stale read. | narrowed, and open |
 
 A twin that hears of the other's acknowledgements may stop with the message for a revert. That is safe, and the checker allows it.
+
+**Sweeps.** Seeds 201 to 3,200 had no unexcused fork once L37 and L39 were fixed. Four failed: one more form of L38, since fixed; two that stopped for two frames under one mark, which is the open L22;
+and one in which a stopping replica finished a read, which the checker now allows. About one run in twenty ends as excused. Those were not read one by one.
+
+**What the sweep catches.** Each defence was undone in turn. The draw changed a little between these tries.
+
+| undone | caught |
+| --- | --- |
+| only a named run counts, and a replaced one is stopped, with the check of sightings off | seed 14. With any of those left on, not in 300 to 500 seeds. |
+| a first election needs every founder | seed 45 |
+| the echo of a pulse | seed 4 |
+| the archive's copy of this anchor, and of another | seeds 19 and 83 |
+| L39 | seed 839 |
+| L37 | by the first draw, which found it, and not by the present one in 800 seeds. Its scenario catches it in every seed. |
+| the voters' memory of restarted runs; the digests of frames; a founded disk that hears of a log is Lost | not in a few hundred seeds each. Only the tests of package `raft` show these. |
