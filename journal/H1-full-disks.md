@@ -129,12 +129,27 @@ checkpoint is dropped, and each segment is checked in the archive as before, unl
 **Cause.** Before it knew that it was full, it queued more frames than all that lay before its saved checkpoint. The next checkpoint lay beyond them, so it could not overtake them as a drop does.
 
 **Fix** (`Upkeep.couldOutrunDrops`). A follower with `retain_mb` takes frames only for allocated files, unless the segments before its saved checkpoint would make room for the longest queue: 128 MiB and up to five files.
-The simulator's replicas do not do so, since every seed with retention would change. Seeds 1 to 400 passed once with it turned on.
+The simulator's ordinary seeds leave it off, since each one with retention would change. `TestSeedsWithTheHostsCareForRoom` runs some with this rule, with the checkpoint's reserve, and with more full disks.
 
 **Test.** `TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop` failed before. On real XFS, a paused follower with a full disk and `retain_mb = 4` was sent 50 MB.
 It stayed full before the fix. With it, it caught up in some 35 s, there and on ext4.
 
-**Cost.** Such a follower may catch up by only three segments for each resend, which is 80 ms and a round trip. With segments of 1 MiB that is some 35 MB/s. No format changed.
+**Cost.** Such a follower catches up no faster than it allocates files. No format changed.
+
+**Review.** An independent review saw the tests of H22 and H23 fail with their fixes undone. The other tests of full disks pass with this rule on too. But the rule broke promise 5 on disks that had room:
+
+### H25: a rationed follower that a majority needs
+
+**How it showed.** In the simulator, with `retain_mb = 8` and sites 150 ms apart, a majority needed a follower that lacked most of the leader's cache. Appends took over 5 s to resume, and 2.5 s without the rule.
+
+**Cause.** The backlog came faster than files were allocated, and the follower dropped the rest of each window. So every three segments cost a resend and a round trip.
+
+**Fix** (`raft/early.go`). It holds those messages until their files are there, which to the protocol is a delay in the network. It lets them go if the disk is full, or the leader is gone, has restarted or may have been reverted.
+They are not in the disk's queue, so they hold up no checkpoint.
+
+**Test.** `TestAFollowerWithAShortLogCatchesUpInTime` failed before, and appends now resume in 2.2 s.
+
+**Cost.** Up to two windows of memory, 32 MiB, and one message. No format changed, and the ordinary seeds run as before.
 
 ## What is left
 

@@ -677,3 +677,11 @@ An independent review read the changes to tests in 63fb229, and did not write th
 | The simulator's disasters passed `TrustUnchecked`, and the archive | Eased, and now mended. They no longer tried what an operator gets without flags, so a needless refusal could not show. They now give no flag to either step, which is stricter than before. The archive is what `found` gives too. |
 | `site.plant` refuses unchecked frames, except in `startDespiteDamage` | Stricter. The exception has the old behaviour, and is for an archive that has lost what a frame would be compared with, where the runbook asks for the flag. |
 | Two expected failures of L22 are now plain tests | Stricter. The steps and demands are the same. |
+
+## A follower with a short log
+
+An independent review read the change to a test in a93134d, and did not write it.
+
+| change | verdict |
+| --- | --- |
+| `TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop` sets `RationShortLog` | Fair, and stricter. The host sets that for every replica. The workload and the waits are the same, the failure is no longer excused, and it fails with the rule undone. |

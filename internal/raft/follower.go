@@ -38,6 +38,7 @@ type follower struct {
 	copied debt
 
 	newsAfter wire.Position // See AskForNews.
+	early     earlyFrames
 }
 
 // debt is a position that a log has yet to reach, and since when.
@@ -67,7 +68,7 @@ func (f *follower) receive(from *peer, envelope *wire.Envelope) {
 		f.receiveHeartbeat(from, body)
 	case *wire.Replicate:
 		f.hear(from)
-		f.receiveFrames(from, body)
+		f.receiveOrHold(from, body)
 	case *wire.Forwarded:
 		if from.id == f.leader {
 			f.probeAnswered(body.Probe)
@@ -224,6 +225,7 @@ func (n *Node) Stalled() bool {
 }
 
 func (f *follower) advance() {
+	f.takeEarlyFrames()
 	if f.leader != 0 {
 		f.judgeLeader()
 	}

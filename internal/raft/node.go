@@ -58,6 +58,7 @@ type Conditions struct {
 	SyncTime   time.Duration // How long the disk is taking to write and sync.
 	DiskHung   bool
 	NoReserve  bool   // The next segment's file is not allocated yet, so a leader seals no writes.
+	Rationed   bool   // The disk takes frames only for allocated files, and is not known to be full. See early.go.
 	HasGap     bool   // Some older log is missing or not yet verified.
 	Leaving    bool   // The replica is shutting down, so it should not lead.
 	StateBytes uint64 // The size of the latest checkpoint.

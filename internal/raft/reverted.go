@@ -109,7 +109,11 @@ func (r *recollection) advanceEcho(pulse *wire.Pulse) {
 // It has not yet had the chance to find that out.
 func (r *recollection) mayReuseMarks(envelope *wire.Envelope) bool {
 	_, hasFrames := envelope.Body.(*wire.Replicate)
-	return hasFrames && r.silentSince != 0 && envelope.Term == r.doubtedTerm
+	return hasFrames && r.isDoubtedIn(envelope.Term)
+}
+
+func (r *recollection) isDoubtedIn(term wire.Term) bool {
+	return r.silentSince != 0 && term == r.doubtedTerm
 }
 
 // echoesForgottenPulse reports whether an envelope shows that this run has been reverted.

@@ -234,7 +234,7 @@ func (r *Replica) reportConditions(wall int64) {
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
-		NoReserve: !r.store.HasReserve(), Room: r.store.Room(),
+		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), Rationed: r.store.Rationed(),
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }

@@ -43,6 +43,9 @@ func (s *Store) Full() bool { return s.full }
 // Ration says whether to take on frames only for segments that are allocated, even while the disk is not known to be full.
 func (s *Store) Ration(rationed bool) { s.rationed = rationed }
 
+// Rationed reports whether a frame may be refused only because its file has yet to be allocated.
+func (s *Store) Rationed() bool { return s.rationed && !s.full }
+
 // DropsCouldClearQueue reports whether the segments before the saved checkpoint would make room for the longest queue of frames.
 func (s *Store) DropsCouldClearQueue() bool {
 	first, before := s.saved.First, s.saved.Checkpoint.Mark.End.Segment()

@@ -106,6 +106,7 @@ func (s *Settings) list() []setting {
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
+		{"reserve-at-start", &config.ReserveAtStart}, {"ration-short-log", &config.RationShortLog},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
 		{"frames-in-flight", &limits.FramesInFlight}, {"uncommitted-bytes", &limits.UncommittedBytes},
