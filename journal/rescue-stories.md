@@ -16,7 +16,7 @@ The oracle learns each frame as it is written, and finds what a device holds by 
 - the new cluster takes appends, gives up nothing of which it had a copy, and serves the same entries from every replica.
 
 It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-survivors-tail.md), [L34](L34-no-checkpoint-after-an-earlier-rescue.md),
-[L35](L35-forks-that-a-rescue-missed.md) and [W21](W21-two-logs-joined-into-one.md).
+[L35](L35-forks-that-a-rescue-missed.md), [L36](L36-an-upload-replaced-what-was-given-up.md) and [W21](W21-two-logs-joined-into-one.md).
 
     go test ./internal/rescue -run TestStories -stories 1..500
     go test ./internal/rescue -run TestStories -stories 7..7 -stories.trace

@@ -185,7 +185,8 @@ func isOfTwoFrames(damage string) bool { return strings.Contains(damage, "Two fr
 
 // refusesTheArchive is true of damage which says that objects are there, and why they are not used.
 func refusesTheArchive(damage string) bool {
-	return strings.Contains(damage, "edited or damaged") || strings.Contains(damage, "none can take it")
+	return strings.Contains(damage, "edited or damaged") || strings.Contains(damage, "none can take it") ||
+		strings.Contains(damage, "could not be used")
 }
 
 // names reports whether the report says that a frame which is kept cannot be read, or may be another.

@@ -243,11 +243,13 @@ func (u Upload) scan(read Medium, rest Range) ([]wire.Frame, error) {
 func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 	read := UnverifiedArchive(archive, u.History)
 	differs := false
-	for rest := WholeSegment(u.Segment); len(ours) > 0; {
+	for rest := WholeSegment(u.Segment); rest.From < rest.To; {
 		var err error
 		rest.From, err = read.Scan(rest, u.ChunkBytes, func(theirs wire.Frame, _ []byte) bool {
-			differs = !bytes.Equal(theirs, ours[0])
-			ours = ours[1:]
+			// A frame beyond ours is one that this log has given up. The object may have the last copy.
+			if differs = len(ours) == 0 || !bytes.Equal(theirs, ours[0]); !differs {
+				ours = ours[1:]
+			}
 			return !differs
 		})
 		if differs {

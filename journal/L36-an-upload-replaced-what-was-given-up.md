@@ -1,0 +1,14 @@
+# L36: an upload replaced the archive's copy of frames that had been given up
+
+2027-01-05
+
+**How it showed.** In the [rescue stories](rescue-stories.md). A forced restart could not use the archive, which had a segment that the log did not record. The end of that segment was given up, and the replica that
+uploaded it panicked. If all of it was given up, the object, which was the last copy, was replaced with zeros.
+
+**Cause.** `checkSameLog`, in `store/archive.go`, compared the object with the uploader's frames, and assumed that it had no more than those.
+
+**Fix.** A further whole frame counts as a difference, as one in the middle always did. So nothing is uploaded.
+
+**Test.** `TestAnUploadNeverReplacesFramesThatItHasGivenUp`.
+
+**Cost.** Archiving then stops, and says so, until the operator has moved that object away.
