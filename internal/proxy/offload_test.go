@@ -70,7 +70,11 @@ func TestALoadThatIsOnlyJustWithinReachSeldomMovesClients(t *testing.T) {
 	changes := 0
 	for range 10 * time.Minute / offloadPeriod {
 		before := r.On()
-		r.load(offloadPeriod, 50, late)
+		took := late
+		if before {
+			took = timely // Only the leader alone falls behind with this load. The proxies carry it.
+		}
+		r.load(offloadPeriod, 50, took)
 		if r.On() != before {
 			changes++
 		}
