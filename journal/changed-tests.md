@@ -685,3 +685,14 @@ An independent review read the change to a test in a93134d, and did not write it
 | change | verdict |
 | --- | --- |
 | `TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop` sets `RationShortLog` | Fair, and stricter. The host sets that for every replica. The workload and the waits are the same, the failure is no longer excused, and it fails with the rule undone. |
+
+## Full links
+
+An independent review read the changes to tests in a8ec95d, and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestANodeThatIsCatchingUpDoesNotWaitForOldBundles` does not count a frame that is taken at once | Fair. The fourth frame now comes whole, which is no wait. It still fails if a node that is catching up waits for old bundles. |
+| `TestAFollowerThatLacksTheBundlesCatchesUpInTime` became `TestAFollowerCatchesUpInTimeThroughATinyWindow`, with seed 6 | Fair as a record of what is open, but it dropped the first reproducer. That is back under its old name, and must pass. It fails before the commit. Since one seed in six of its plan misses, a change to the core may fail it by chance. |
+| The helper of the offload tests reports the proxies' writes too | Stricter. It does what the replica now does, and no expectation changed. |
+| `TestUpstreamIgnoresTheLeadersEarlierRun` passes no earlier choice | As strict. Only the signature changed. |

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tideline/internal/wire"
 )
 
 // overload plays a client whose tries are answered in rounds.
@@ -95,4 +97,57 @@ func TestAWayThatStaysLongGetsALargerWindowInTheEnd(t *testing.T) {
 		}
 	}
 	t.Error("the window did not grow in 20 s")
+}
+
+// heavyWriter is a client that always has a backlog, and whose first answer took this long.
+func heavyWriter(first time.Duration) *Caller {
+	c := New(Config{Seeds: []string{addrOf(1)}}, [2]uint64{1, 1})
+	c.appends.bytes, c.route.window.pressed = heavyBacklog, true
+	c.now = queueMemory
+	c.adaptWindow(1000, first, false, new(wire.Result))
+	return c
+}
+
+func (c *Caller) windowBytes() int { return DefaultFlightBytes + c.route.window.earned }
+
+// answerNext lets one append's share of a round trip pass, and answers it.
+func (c *Caller) answerNext(took time.Duration) {
+	c.now += took / time.Duration(c.windowBytes()/1000)
+	c.adaptWindow(1000, took, false, new(wire.Result))
+}
+
+// growsWithin reports whether the window reaches 1 MiB in time, on a way of 450 ms that varies a little.
+func (c *Caller) growsWithin(limit time.Duration) bool {
+	for end, answers := c.now+limit, 0; c.now < end && c.windowBytes() < 1<<20; answers++ {
+		c.answerNext(450*time.Millisecond + time.Duration(answers%40)*time.Millisecond)
+	}
+	return c.windowBytes() >= 1<<20
+}
+
+// The client's quickest answer once rose only until the answers were just tolerated. Any jitter then kept its window small.
+func TestAWayThatStaysLongGetsItsWholeWindowInTheEnd(t *testing.T) {
+	if c := heavyWriter(10 * time.Millisecond); !c.growsWithin(queueMemory + 5*time.Second) {
+		t.Errorf("the window is %d bytes", c.windowBytes())
+	}
+}
+
+func TestALateSuccessDoesNotMakeTheWaySeemShort(t *testing.T) {
+	c := heavyWriter(time.Second)
+	c.route.window.lately = lately{current: 450 * time.Millisecond, previous: 450 * time.Millisecond, unqueued: time.Second, halfBegan: c.now}
+	c.adaptWindow(1000, time.Millisecond, true, new(wire.Result))
+	if !c.growsWithin(5 * time.Second) {
+		t.Errorf("the window is %d bytes", c.windowBytes())
+	}
+}
+
+// A bulk load keeps a queue of its own on a slow link. If that were taken for the way, the next would be added to it.
+func TestAClientsOwnQueueIsNotTakenForALongerWay(t *testing.T) {
+	const way, timePerByte = 10 * time.Millisecond, time.Microsecond
+	for c := heavyWriter(way); c.now < 10*queueMemory; {
+		took := way + time.Duration(c.windowBytes())*timePerByte
+		if took > 2*toleratedQueue {
+			t.Fatalf("after %v an answer takes %v", c.now, took)
+		}
+		c.answerNext(took)
+	}
 }

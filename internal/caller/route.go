@@ -150,7 +150,7 @@ func (c *Caller) writeAnswered(p *peer, result *wire.Result) bool {
 	call := tries[at].call
 	r.window.inFlight -= call.write.size
 	if result.Code.Saved() {
-		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result)
+		c.adaptWindow(call.write.size, c.now-tries[at].sentAt, result.ID != tries[at].id, result)
 		if result.UseProxy && !r.useProxy {
 			c.visit(p) // A node tells of new relays when it is pinged, and they may be the reason.
 		}

@@ -420,7 +420,7 @@ func (c *Caller) moveWhenDrained() {
 	if !c.flowing() && !r.window.waitsForCommits {
 		r.window.earned = 0
 	}
-	r.window = window{earned: r.window.earned, quickest: r.window.quickest}
+	r.window = window{earned: r.window.earned, quickest: r.window.quickest, lately: r.window.lately}
 	r.peer, r.next = r.next, nil
 	r.takenAt = c.now
 	r.latency = latency{}

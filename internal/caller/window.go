@@ -24,7 +24,35 @@ type window struct {
 	// every route has a queue from its first answer on, and a client that took that for the way's length would add to it.
 	quickest   time.Duration
 	answeredAt time.Duration
+	lately     lately
 }
+
+// lately is what the latest answers say of the way's length. It outlasts a move too.
+type lately struct {
+	// The quickest answers under the leader of this term, in this half of queueMemory and in the one before.
+	term              wire.Term
+	halfBegan         time.Duration
+	current, previous time.Duration
+	// unqueued is the quickest since the window last had to be at its least. So it has none of this client's own queue in it.
+	unqueued time.Duration
+}
+
+func (l *lately) observe(now, took time.Duration, term wire.Term) {
+	switch {
+	case term > l.term:
+		l.term, l.halfBegan, l.current, l.previous = term, now, took, took
+	case now-l.halfBegan >= queueMemory/2:
+		l.halfBegan, l.current, l.previous = now, took, l.current
+	default:
+		l.current = min(l.current, took)
+	}
+	l.unqueued = min(l.unqueued, took)
+}
+
+func (l *lately) quickest() time.Duration { return min(l.current, l.previous, l.unqueued) }
+
+// heavyBacklog takes seconds to pass through the least window, on a way that is longer than toleratedQueue.
+const heavyBacklog = 256 << 10
 
 // queueMemory is about how long answers must stay slow before that is put down to a longer way.
 const queueMemory = 20 * time.Second
@@ -41,7 +69,8 @@ func (c *Caller) windowOpen() bool {
 }
 
 // adaptWindow takes in how long an append of this size took to be saved, and what the leader says of that time.
-func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) {
+// A late success answers an earlier try than the one that was timed, so it may seem to have taken no time at all.
+func (c *Caller) adaptWindow(size int, took time.Duration, late bool, result *wire.Result) {
 	w := &c.route.window
 	c.route.slowest = max(took, c.route.slowest-c.route.slowest/8)
 	// A wait for slow disks is no queue. An overloaded leader's queue comes before that, and does count.
@@ -50,6 +79,14 @@ func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) 
 	atLeader := result.LeaderTime - slowCommit
 	if w.quickest == 0 || took < w.quickest {
 		w.quickest = max(took, 1)
+	}
+	// The fading below is slow, and stops where answers are only just tolerated, which leaves the window no room to grow.
+	// That is enough for a light writer. A heavy one would fall behind for good, as when the next leader is far away.
+	if !late {
+		w.lately.observe(c.now, took, c.latestTerm())
+	}
+	if c.appends.bytes >= heavyBacklog {
+		w.quickest = max(w.quickest, w.lately.quickest())
 	}
 	queued := took - w.quickest
 	elapsed := min(c.now-w.answeredAt, took, queueMemory)
@@ -76,6 +113,7 @@ func (c *Caller) adaptWindow(size int, took time.Duration, result *wire.Result) 
 		w.earned = max(w.earned-size/2, leastEarned)
 	default:
 		w.earned = leastEarned
+		w.lately.unqueued = took
 		// Sending less has not helped, so perhaps the way itself has become longer.
 		w.quickest += time.Duration(min(queued, queueMemory).Microseconds() * elapsed.Nanoseconds() / queueMemory.Microseconds())
 	}

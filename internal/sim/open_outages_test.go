@@ -75,8 +75,7 @@ throttle leader to 1000000 bytes a second
 expect 100 percent of appends to take at most 2500ms`)
 }
 
-// replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
-func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
+func loadPlan(t *testing.T, name string) *plan.Plan {
 	t.Helper()
 	script, err := os.ReadFile(filepath.Join("testdata", name+".plan"))
 	if err != nil {
@@ -86,6 +85,13 @@ func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name stri
 	if err != nil {
 		t.Fatal(err)
 	}
+	return written
+}
+
+// replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
+func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
+	t.Helper()
+	written := loadPlan(t, name)
 	switch got := sim.Run(written, nil); {
 	case got.Failure == nil:
 	case got.Failure.Check == check && got.Step == len(written.Steps)-1:
@@ -105,6 +111,34 @@ func TestAppendsResumeThroughARelayBetweenDistantSites(t *testing.T) {
 func TestAFollowerCatchesUpInTimeThroughATinyWindow(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "catch-up-by-repairs")
+}
+
+// The seed that first showed it. Its follower lacked the bundles too, and waited for them before each repair.
+func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
+	t.Parallel()
+	if got := sim.Run(loadPlan(t, "catch-up-by-repairs").WithSeed(7027011), nil); got.Failure != nil {
+		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
+	}
+}
+
+// The leader stays, so the writer cannot tell a longer way from a queue until it has lasted.
+func TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H27"), 1, failure.Expected, `
+set as in production
+set writers 0
+set readers 0
+set producers 1
+set entries-a-second 500
+set entries-per-append 10
+set entry-bytes 1000
+set blank-entries true
+set sync-time 2ms
+expect 1 appends
+wait 1s
+delay 1,2,3,4,5 by 100ms
+wait 8s
+expect 100 percent of appends to take at most 5s`)
 }
 
 // The leader's frames in flight take just over 250 ms to commit, which is how long clients wait before they look for another node.
