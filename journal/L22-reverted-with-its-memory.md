@@ -27,7 +27,7 @@ A reverted replica does not read the archive's copy of its anchor.
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | A reverted leader reached one follower that had not heard it since the snapshot. That one later took its frames for the committed ones. | Only the leader's echo was checked, and this follower had none to give. | A follower that restarts, or is back from a silence, gets no frames until a majority has answered a new round of heartbeats. | `TestARevertedLeaderLeavesNoFrameWithAPeerThatKnowsNothing` |
-| A leader forgot a frame but no pulse, or restarted before it met anyone. | Frames were matched by their marks alone. | `Replicate` and `Ack` carry a digest. A leader whose own term has two frames under one mark has been reverted. If the term is earlier, the follower stops as forked. | `TestALeaderThatIsRevertedBetweenTwoPulsesCommitsNothing`, `TestARevertedLeaderCountsNoAcknowledgementOfAnotherFrame`, `TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne` |
+| A leader forgot a frame but no pulse, or restarted before it met anyone. | Frames were matched by their marks alone. | `Replicate` and `Ack` carry a digest. A leader whose own term has two frames under one mark has been reverted. If the term is earlier, the follower stops ([W29](W29-a-false-report-of-lost-entries.md)). | `TestALeaderThatIsRevertedBetweenTwoPulsesCommitsNothing`, `TestARevertedLeaderCountsNoAcknowledgementOfAnotherFrame`, `TestAFrameUnderAReusedMarkIsNeverTakenForTheCommittedOne` |
 | The frames that a reverted leader had dropped would fill the gap beneath its next snapshot. | A cut leaves frames on the disk, and a fill looks there first. | They are erased before the cut. | `TestErasedFramesFillNoGap`, `TestARevertedLeaderReusesNoMark` |
 
 That costs about five bytes in each of those messages, in protocol 7, and one round trip to a majority before a returning follower is sent frames.
@@ -40,7 +40,7 @@ Four paths still went by marks alone.
 | how it showed | fix | test |
 | --- | --- | --- |
 | It was sent a snapshot, filled the gap from its own disk, and kept another frame than its peers. | The frames are in doubt: see below. | `TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot` |
-| A snapshot that ended within its log committed its frames where they lay. | The snapshot's digest is compared, and the replica stops as forked. | `TestASnapshotCommitsNoOtherFrameUnderItsMark` |
+| A snapshot that ended within its log committed its frames where they lay. | The snapshot's digest is compared, and the replica stops. | `TestASnapshotCommitsNoOtherFrameUnderItsMark` |
 | It borrowed the next frames of the true log. A leader compares only the last digest, so nothing would have shown the one beneath. | A loan carries the digest of the frame that it follows. | `TestALoanExtendsNoLogWithAnotherFrame` |
 | It was elected with the votes of the committed frame's holders, under strict recovery too. | A ballot carries the voter's last digest. If that differs, it is a refusal, and the election cannot end unconfirmed. | `TestAVoteByMarksElectsNoLogWithAnotherFrame` |
 

@@ -134,7 +134,13 @@ func (f *follower) receiveFrames(leader *peer, message *wire.Replicate) {
 		}
 		return
 	}
-	if reused, found := f.findReusedMark(wire.Tip{Mark: message.After, Digest: message.AfterDigest}, message.Frames); found {
+	after := wire.Tip{Mark: message.After, Digest: message.AfterDigest}
+	reused, found := f.findReusedMark(after, message.Frames)
+	if found {
+		leader.compared.noteReused(f.hard.Term, reused)
+	}
+	f.noteAgreement(&leader.compared, after)
+	if found {
 		f.send(leader, &wire.Reject{Attempt: message.Attempt, Last: f.log.Last(), Commit: f.log.Commit(), Reused: reused})
 		return
 	}
@@ -276,6 +282,9 @@ func (n *Node) Join(base Base, term wire.Term) (replaced bool) {
 	}
 	switch commit := n.log.Commit(); {
 	case n.log.hasOtherFrameAt(wire.Tip{Mark: base.Mark, Digest: base.Digest}):
+		if base.Mark.End > commit.End {
+			n.rival = &Rival{Mark: base.Mark}
+		}
 		n.expelled = &wire.Expel{}
 		return false
 	case n.log.Passes(base.Mark):

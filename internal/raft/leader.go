@@ -117,7 +117,7 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 		return
 	}
 	if reused, found := l.reusedMarkIn(envelope.Body); found {
-		l.settleReusedMark(p, reused)
+		l.settleReusedMark(p, reused, envelope.Body)
 		return
 	}
 	switch body := envelope.Body.(type) {

@@ -128,6 +128,7 @@ type Node struct {
 	held     []*wire.Envelope // Waiting for the hard state to be durable.
 	expelled *wire.Expel
 	parting  *wire.Expel // See stopAsLost.
+	rival    *Rival
 }
 
 // role is the part of a node's state that exists only while it follows, stands or leads.
@@ -213,7 +214,7 @@ func (n *Node) Receive(envelope *wire.Envelope) bool {
 	}
 	switch body := envelope.Body.(type) {
 	case *wire.Expel:
-		n.receiveExpel(body)
+		n.receiveExpel(from, envelope.Term, body)
 	case *wire.VoteRequest:
 		n.receiveVoteRequest(from, body)
 	case *wire.Borrow:

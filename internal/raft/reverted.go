@@ -207,11 +207,13 @@ func (l *leader) reusedMarkIn(body wire.Body) (reused wire.Mark, found bool) {
 	return wire.Mark{}, false
 }
 
-// settleReusedMark stops this leader if it sealed both frames. If an earlier one did, that is a fork like any other.
-func (l *leader) settleReusedMark(p *progress, reused wire.Mark) {
-	switch {
+// settleReusedMark stops this leader if it sealed both frames. If an earlier one did, it stops the follower (see rival.go).
+func (l *leader) settleReusedMark(p *progress, reused wire.Mark, answer wire.Body) {
+	switch reject, isReject := answer.(*wire.Reject); {
 	case reused.Term == l.hard.Term:
 		l.endRevertedRun(p.id)
+	case isReject && l.mustCompareCommit(p, reject):
+		l.SendTo(p.id, p.boot, l.replicateAfter(p, reject.Commit))
 	case l.established():
 		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
 	}

@@ -231,6 +231,9 @@ func TestASnapshotCommitsNoOtherFrameUnderItsMark(t *testing.T) {
 	if old.Expelled() == nil {
 		t.Error("it takes its own frame for the snapshot's last")
 	}
+	if rival := old.Rival(); rival == nil || rival.CommitAgrees {
+		t.Errorf("it has compared only an uncommitted frame, and concludes %+v", rival)
+	}
 }
 
 // 1 and 2 commit a frame. 2 comes back from a backup that nothing could notice, and knows that much.

@@ -58,8 +58,9 @@ type peer struct {
 	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
 	// the only holder of committed frames that this replica wants.
 	deliveredAt, neededAt time.Duration
-	recollection          // See reverted.go.
-	reign                 // See turns.go.
+	compared              comparison // See rival.go.
+	recollection                     // See reverted.go.
+	reign                            // See turns.go.
 }
 
 func (n *Node) find(id wire.NodeID) *peer {

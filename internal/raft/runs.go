@@ -153,11 +153,12 @@ func (n *Node) checkOwnRun() {
 	}
 }
 
-func (n *Node) receiveExpel(expel *wire.Expel) {
+func (n *Node) receiveExpel(from *peer, term wire.Term, expel *wire.Expel) {
 	if expel.Replaced {
 		n.stopAsLost(expel)
 	} else {
 		n.expelled = expel
+		n.rival = n.rivalOf(from, term)
 	}
 }
 

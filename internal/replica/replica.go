@@ -33,6 +33,9 @@ var ErrReverted = errors.New("this machine was reverted to a snapshot of its mem
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
 
+// ErrRivalFrames is the Halt of a replica that has other frames than the cluster under one mark, and does not know them to be committed.
+var ErrRivalFrames = errors.New("this replica has other frames than the cluster in one term, and does not know that they were ever committed")
+
 // ErrSuperseded is the Halt of a replica that has outlived its cluster, and whose entries may not be the new one's.
 var ErrSuperseded = errors.New("this replica's cluster was given up for dead")
 
@@ -250,11 +253,23 @@ func (r *Replica) checkHalt() {
 	case expelled != nil && expelled.Replaced:
 		r.halt = fmt.Errorf("%w: two machines are running as replica %d, and this one no longer counts. Keep one of them "+
 			"stopped for good", ErrReplaced, r.config.Node)
+	case expelled != nil && r.node.Rival() != nil:
+		r.halt = explainRival(r.node.Rival(), r.node.Log().Commit())
 	case expelled != nil:
-		r.halt = fmt.Errorf("%w: its log is committed to %v, and the leader's differs. The others resumed while a disk "+
-			"among them had been rolled back. Save the entries that you need with `tideline inspect`, then empty this "+
+		r.halt = fmt.Errorf("%w: its log is committed to %v, and the leader's differs. The others went on after a machine "+
+			"among them had been rolled back or reverted. Save the entries that you need with `tideline inspect`, then empty this "+
 			"directory to rejoin", ErrForked, r.node.Log().Commit())
 	}
+}
+
+func explainRival(rival *raft.Rival, commit wire.Mark) error {
+	committed := "All that it knows to be committed is in the cluster's log"
+	if !rival.CommitAgrees {
+		committed = "What it knows to be committed could not be compared, and the cluster may have lost some of that"
+	}
+	return fmt.Errorf("%w: its log is committed to %v, and differs at %v, as when a leader was reverted with its memory. %s. "+
+		"See 'A replica with other frames' in the runbook before you append anything again, or empty this directory",
+		ErrRivalFrames, commit, rival.Mark, committed)
 }
 
 // leaving is the course of a shutdown.

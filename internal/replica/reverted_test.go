@@ -28,6 +28,8 @@ type tail struct {
 	paused    *lockstep.Member // The first leader, as it was when it went down.
 	successor wire.ClusterID   // Set by a forced restart.
 	archive   store.Archive    // Nil if there is none.
+
+	keepsFrames bool // Otherwise the caches hold none.
 }
 
 // If there is more, the leader is cut off, and seals a frame for each value.
@@ -44,7 +46,14 @@ func newArchivedTail(t *testing.T, archive store.Archive, value string, more ...
 }
 
 func newTailOf(t *testing.T, archive store.Archive, writes []wire.Write) *tail {
-	c := &tail{t: t, disks: make(map[wire.NodeID]*disk.Disk), archive: archive}
+	c := &tail{t: t, archive: archive}
+	c.begin(writes)
+	return c
+}
+
+func (c *tail) begin(writes []wire.Write) {
+	t := c.t
+	c.disks = make(map[wire.NodeID]*disk.Disk)
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	for _, member := range members {
 		c.disks[member.ID] = disk.New(uint64(member.ID))
@@ -69,7 +78,6 @@ func newTailOf(t *testing.T, archive store.Archive, writes []wire.Write) *tail {
 	}
 	c.paused = leader
 	c.stop(c.leader)
-	return c
 }
 
 func (c *tail) start(id wire.NodeID) {
@@ -78,6 +86,9 @@ func (c *tail) start(id wire.NodeID) {
 	config.StrictRecovery = c.strict
 	config.HasArchive = c.archive != nil
 	config.Limits.SegmentBytes, config.Limits.CacheBytes = 64*wire.BlockBytes, 1
+	if c.keepsFrames {
+		config.Limits.CacheBytes = 1 << 20
+	}
 	check(c.t, c.Start(config, store.Devices{Disk: c.disks[id], Archive: c.archive}))
 }
 

@@ -185,6 +185,11 @@ func (w *world) noteWhole(n *node) {
 	n.savedProven = false
 }
 
+// isFork reports whether a replica stopped because its log contradicts the cluster's.
+func isFork(reason error) bool {
+	return errors.Is(reason, replica.ErrForked) || errors.Is(reason, replica.ErrRivalFrames)
+}
+
 func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 	const supervisorDelay = 100 * time.Millisecond
 	n := w.nodes[m.Place]
@@ -198,9 +203,9 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 		}
 	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(self):
 		n.fate = removed
-	case errors.Is(reason, replica.ErrForked) && w.excusable != 0:
+	case isFork(reason) && w.excusable != 0:
 		w.ledger.Excuse("replica %v has found a fork, by what happened in term %d", n.Place, w.excusable)
-	case errors.Is(reason, replica.ErrForked) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
+	case errors.Is(reason, replica.ErrRivalFrames) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
 		w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
 	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted:
 	case errors.Is(reason, replica.ErrReverted) && w.outcome.Faults[plan.Double] > 0: // It heard of its twin's acknowledgements.

@@ -252,7 +252,7 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 		n.fate = refused
 	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(m.Place):
 		n.fate = removed
-	case errors.Is(reason, replica.ErrForked) && w.ledger.ExcuseFork():
+	case isFork(reason) && w.ledger.ExcuseFork():
 		n.fate = forked
 	case errors.Is(reason, replica.ErrShutDown):
 		n.bequeathed = n.parting

@@ -201,7 +201,7 @@ type ReadAnswer struct {
 	Commit Tip
 }
 
-// Expel tells a replica to stop: it was removed or replaced, or else it holds committed entries that the cluster has lost.
+// Expel tells a replica to stop: it was removed or replaced, or else it holds frames that contradict the committed log, and cannot drop them.
 type Expel struct {
 	Removed       bool
 	Replaced      bool   // Another run of the same replica has been admitted.
