@@ -18,7 +18,7 @@ has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` onl
 - `found` does not reset an anchor of the same cluster. A replica that is founded again is then behind it, and is rebuilt.
 - A replica that cannot save its anchor stops, as it does when its disk fails. A hung or full device holds back its log.
 
-**The tests.** The scenarios `old-machines-boot-first`, `old-machines-of-a-smaller-cluster`, `removed-replica-boots-again` and
+**The tests.** The scenarios `old-machines-boot-first`, `old-machines-of-a-smaller-cluster`, `old-machines-of-a-cluster-that-shrank`, `removed-replica-boots-again` and
 `anchor-goes-missing`; drawn seeds open with such stories too. `test/anchor_test.go` has real processes. The planted bugs `anchor-ignored`,
 `missing-anchor-forgiven` and `anchor-stands-still` take the fix out.
 
