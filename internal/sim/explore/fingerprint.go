@@ -15,6 +15,8 @@ var irrelevant = []string{
 	"attempt", "windowStart", "next", "probeAt", "toldCommit", "diskLag", "sightings", "config", "Conditions", "pulse",
 	"pulsedLast", "request", "monitor", "surroundings", "timers", "link", "probes", "report", "replicatedBytes", "judgedBytes",
 	"chased", "quorumHeld", "pulsesSent", "preVoteAskedAt", "memory", "recollection",
+	"namedWhenHeard", // It matters only once a peer has fallen silent, and time stands still. Even an ignored envelope sets it.
+	"compared",       // It only explains why a replica stops.
 }
 
 // hasher hashes every other field by reflection, so one that is added to the consensus code is never forgotten here.
