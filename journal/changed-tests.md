@@ -696,3 +696,12 @@ An independent review read the changes to tests in a8ec95d, and wrote none of th
 | `TestAFollowerThatLacksTheBundlesCatchesUpInTime` became `TestAFollowerCatchesUpInTimeThroughATinyWindow`, with seed 6 | Fair as a record of what is open, but it dropped the first reproducer. That is back under its old name, and must pass. It fails before the commit. Since one seed in six of its plan misses, a change to the core may fail it by chance. |
 | The helper of the offload tests reports the proxies' writes too | Stricter. It does what the replica now does, and no expectation changed. |
 | `TestUpstreamIgnoresTheLeadersEarlierRun` passes no earlier choice | As strict. Only the signature changed. |
+
+## The black-box check's impostors and archives
+
+An independent review read these changes to `test/promises` in 65e8b37 and 78ae678, and wrote neither.
+
+| change | verdict |
+| --- | --- |
+| The forged "superseded" of `relay-key` names a leader | Stricter. A replica that believes the sender now stops whatever it has seen, and before only if it had never found a leader, which these replicas had. So the old probe could hardly fail. The bytes match `wire.Result`, and `rehearsals` is not staged unless the same bytes stop a replica under a true successor's key. |
+| `signatures` and `rehearsals` fill the archive with 30 appends of 1 MB, and not with a flood of 2 s | As strict. Every probe is the same, and both still demand three archived segments of 2 MB, or are not staged. The flood was only there to make those, and how much it wrote depended on the machine. The appends' outcomes are ignored, which that demand covers. Neither round now has an overload, on which no verdict of theirs rested. |
