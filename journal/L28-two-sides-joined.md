@@ -20,4 +20,4 @@ Survivors are compared before any upload.
 **Cost.** Honest sources need the flag if nothing ties them, as when one survivor's last frame is just the one that the other has lost, and no index covers it yet. That looks the same as a fork.
 With two survivors and an archive, what is not archived is read twice as often. No format changes.
 
-**Not covered.** A [spare frame](L32-a-spare-frame-was-given-up.md) from the archive is refused if the index or a survivor contradicts it, but needs no tie.
+**Review.** An independent review showed that a spare frame from the archive needs a tie too: [L43](L43-a-spare-frame-of-the-other-side.md).

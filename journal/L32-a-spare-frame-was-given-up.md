@@ -14,3 +14,5 @@ A survivor that has never been started has no key to seal a frame with. If all a
 **Test.** `TestAFrameThatOnlyAnUnrecordedSegmentHasIsKept`.
 
 **Cost.** The seed grows by those frames. Its format is the same.
+
+**Review.** An independent review found that nothing had to show the segment to be this log's: [L43](L43-a-spare-frame-of-the-other-side.md).

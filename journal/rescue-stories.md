@@ -21,7 +21,8 @@ It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-
     go test ./internal/rescue -run TestStories -stories 1..500
     go test ./internal/rescue -run TestStories -stories 7..7 -stories.trace
 
-**Its limits.** The last 990 fresh stories had one failure, 9503, in a forked log. A segment was put back, the archive then proved to hold the other side, and the log that was kept ended before that segment. The report said so.
+**Its limits.** The last 990 fresh stories had one failure, 9503, and there the oracle was wrong. The segment that was put back had the very bytes that the archive had lost, as its hash had shown.
+The log that was kept ended before it, with `DAMAGE`. Such an upload is now allowed.
 It has no anchors, signatures, relays or earlier releases, and the archive never lies. Where something was reverted, any `DAMAGE` counts as telling of a shorter log.
 A story ends unjudged if a reverted leader's frame has taken the place of one that is whole nowhere, and either the report has something `DOUBTED` or no disk could tell.
 The indexes that are then listed are those of the frame that is there, which need not be those of the lost one. A change in the replicas' timing changes the stories, and those that are listed for a bug may then no longer meet it.

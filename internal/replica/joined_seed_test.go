@@ -167,3 +167,19 @@ func TestASeedIsNotPlantedOverAForkThatOnlyTheFramesShow(t *testing.T) {
 		}
 	}
 }
+
+// The archive has only the second segment, from either side. The survivor has lost the end of the first, and some or all of the second.
+func TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed(t *testing.T) {
+	for _, value := range []string{"right", "wrong"} {
+		for _, lost := range []int{62 + 1, 62 + 64} {
+			c, archive := newSide(t, topics("right", 140)...), disk.NewArchive(1)
+			newSide(t, topics(value, 140)...).upload(archive, 1)
+			c.moveOn()
+			check(t, c.Wait(15*time.Second))
+			loseFrames(c.diskOf(0), c.at, lost)
+			if got := isNoticed(t, archive, c.diskOf(0)); got != (value == "wrong" || lost == 62+64) {
+				t.Errorf("with the %s segment and %d frames lost, noticed: %t", value, lost, got)
+			}
+		}
+	}
+}

@@ -149,6 +149,9 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 		if spare != nil && keeper >= 0 {
 			finder.add(spare)
 			s.addPrint(spare)
+			if spare.End() > spares.tiedTo {
+				s.untiedEnd = spare.End()
+			}
 			s.need(copyOf{frame: spare, from: survivors[keeper]}) // It has no seal, so the seed carries it.
 			rest.From = spare.End()
 			continue
@@ -186,6 +189,7 @@ type spares struct {
 	shelf  *shelf
 	next   wire.Segment // The one after that which was read last.
 	frames []wire.Frame
+	tiedTo wire.Position // How far those frames are shown to be the log's.
 }
 
 // frameAt returns nil unless the archive has all of the segment in which a range starts.
@@ -204,6 +208,7 @@ func (p *spares) frameAt(rest store.Range, salvage *Salvage, survivors []survivo
 		}
 		if p.frames != nil {
 			salvage.roots.add(p.shelf, segment, store.HashOfSegment(p.frames))
+			p.tiedTo = salvage.lastKnown(p.frames, survivors)
 		}
 	}
 	at, found := slices.BinarySearchFunc(p.frames, rest.From, func(frame wire.Frame, start wire.Position) int {

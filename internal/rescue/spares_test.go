@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
+	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
@@ -47,6 +50,37 @@ func TestAFrameThatOnlyAnUnrecordedSegmentHasIsKept(t *testing.T) {
 	if !bytes.Equal(s.archive.Stored(object, spare.Address().Within(), len(spare)), spare) {
 		t.Error("the archive's copy was written over")
 	}
+}
+
+// The same, but the object's first frame is damaged, so it is not used, and its third is given up. The operator follows the runbook.
+func TestADamagedObjectWithAFrameThatWasGivenUpStaysUntilItIsMoved(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.archive.Before = func(o disk.Operation) error {
+		if o.Name == s.objectOf(3) {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	s.append(60)
+	s.die(1, 2, 3, 4)
+	s.archive.Before = nil
+	frames, object := s.framesOf(0), s.objectOf(4)
+	lost := frames[slices.IndexFunc(frames, func(frame wire.Frame) bool { return frame.Start() >= wire.Segment(4).Start()+2*wire.BlockBytes })]
+	s.harm(0, lost)
+	s.archive.FlipBit(object, wire.StampBytes, 0)
+	s.startDespiteDamage(s.fromSurvivor(0))
+	s.giveUp(s.losses())
+	must(t, s.Wait(20*time.Second))
+	if !bytes.Equal(s.archive.Stored(object, lost.Address().Within(), len(lost)), lost) {
+		t.Fatal("the frame's last copy was written over")
+	}
+	if !slices.ContainsFunc(s.Members, func(m *lockstep.Member) bool { return m.Posted[notice.ArchiveFailed] }) {
+		t.Error("nobody says that archiving has stopped")
+	}
+	s.archive.Remove(object)
+	s.rebuilds()
 }
 
 // The survivor's first frames are those of the cluster before its own.

@@ -190,6 +190,10 @@ func (w *world) salvage(r *attempt) {
 	if r.archive != nil {
 		// With the hashes of the kept side lost, nothing tells it from the side that the archive and another survivor have.
 		isHashLost := slices.ContainsFunc(r.report.Damage, func(damage string) bool { return strings.Contains(damage, "is lost too") })
+		// An object that is again what it was before its loss is right, even if the log that is kept ends before it.
+		before = append(before, slices.DeleteFunc(w.archive.Names(), func(name string) bool {
+			return !bytes.Equal(w.archive.Stored(name, 0, 1<<30), r.archive.Stored(name, 0, 1<<30))
+		})...)
 		w.judgeUploads(r.archive, before, r.kept, func(*sealed) bool { return w.seed%3 == withForks && isHashLost })
 	}
 }

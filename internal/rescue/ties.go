@@ -163,6 +163,19 @@ func (s *Salvage) isTied(found copyOf) bool {
 	return found.frame.End() <= s.ties[found.from.Survey] || s.isInDoubt(found)
 }
 
+// lastKnown is the end of the latest frame of one object that is shown to be the log's, or else 0.
+func (s *Salvage) lastKnown(frames []wire.Frame, survivors []survivor) wire.Position {
+	for _, frame := range slices.Backward(frames) {
+		isShared := slices.ContainsFunc(survivors, func(from survivor) bool {
+			return frame.End() <= s.ties[from.Survey] && !from.Manifest.Doubted.Overlaps(placeOf(frame)) && from.has(frame)
+		})
+		if isRight, _ := s.askIndex(frame, survivors); isRight || isShared || frame.Tip() == s.origins.start {
+			return frame.End()
+		}
+	}
+	return 0
+}
+
 // reportJoins tells of the parts that are not shown to be of the same log as its end.
 func (s *Salvage) reportJoins(trustUnchecked bool) {
 	end := s.untiedEnd

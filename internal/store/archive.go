@@ -125,6 +125,9 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 		return record, nil, err
 	}
 	if !u.Mending {
+		if err := u.checkNoLastCopy(devices.Archive); err != nil {
+			return record, nil, err
+		}
 		if err := u.checkSameLog(devices.Archive, frames); err != nil {
 			return record, nil, err
 		}
@@ -237,6 +240,30 @@ func (u Upload) scan(read Medium, rest Range) ([]wire.Frame, error) {
 	return frames, nil
 }
 
+// ErrLastCopy reports an object that the log never recorded, so that nobody looked there before its frames were given up.
+var ErrLastCopy = errors.New("the archive may have the last copy of a frame that was given up")
+
+// checkNoLastCopy refuses to replace such an object, whatever damage lies before the frame.
+func (u Upload) checkNoLastCopy(archive Archive) error {
+	read, whole := UnverifiedArchive(archive, u.History), WholeSegment(u.Segment)
+	isOurs := func(frame wire.Frame, _ []byte) bool { return u.History.Holds(frame) }
+	for _, span := range u.GivenUp.Shared(wire.Spans{{From: whole.From, To: whole.To}}) {
+		at, rest := span.From, Range{span.From, span.To}
+		frames, err := read.collect(rest, 1, isOurs)
+		if len(frames) == 0 && errors.Is(err, ErrDamaged) {
+			at, err = read.nextFrame(read, rest, isOurs)
+		}
+		if len(frames) == 0 && err != nil {
+			return err
+		}
+		if at < span.To {
+			return fmt.Errorf("%w, at %v. Move %s out of the archive, and no other object. Archiving then goes on",
+				ErrLastCopy, at, ArchiveName(u.History, u.Segment))
+		}
+	}
+	return nil
+}
+
 // checkSameLog protects the archive from a cluster that was founded again without CheckArchiveUnused seeing it. It also
 // keeps apart a dead cluster and its successor, which file a segment under one name if it ends in a survivor's uncommitted tail.
 // If the segment's object has a whole frame that differs from ours, it belongs to another log and is not merely damaged.
@@ -246,7 +273,7 @@ func (u Upload) checkSameLog(archive Archive, ours []wire.Frame) error {
 	for rest := WholeSegment(u.Segment); rest.From < rest.To; {
 		var err error
 		rest.From, err = read.Scan(rest, u.ChunkBytes, func(theirs wire.Frame, _ []byte) bool {
-			// A frame beyond ours is one that this log has given up. The object may have the last copy.
+			// Ours end early if the rest was given up.
 			if differs = len(ours) == 0 || !bytes.Equal(theirs, ours[0]); !differs {
 				ours = ours[1:]
 			}

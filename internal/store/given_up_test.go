@@ -27,7 +27,7 @@ func TestAnUploadNeverReplacesFramesThatItHasGivenUp(t *testing.T) {
 		upload.GivenUp = wire.Spans{{From: from, To: last.End()}}
 		_, err := upload.RunUnidentified(devices)
 		stored := archive.Stored(store.ArchiveName(history, 0), last.Address().Within(), len(last))
-		if !errors.Is(err, store.ErrArchiveTaken) || !bytes.Equal(stored, last) {
+		if !errors.Is(err, store.ErrLastCopy) || !bytes.Equal(stored, last) {
 			t.Errorf("with the log given up from %v, the upload gave %v, and left %d bytes of the last frame", from, err, len(stored))
 		}
 	}

@@ -1,0 +1,14 @@
+# L43: a spare frame of the other side of a fork was kept without a word
+
+2027-01-05
+
+**How it showed.** In a review of [L32](L32-a-spare-frame-was-given-up.md). The log had forked within a term, the survivor had lost a segment, and the archive had the other side's object for it, unrecorded.
+Its frames had no entries, so the index could not contradict them. They went into the seed.
+
+**Cause.** A spare frame was taken unless something contradicted it. [L28](L28-two-sides-joined.md) had ended that for every other source.
+
+**Fix** (`lastKnown` in `rescue/ties.go`). That frame, or a later one of its object, must be one that the index, the state's digest or a tied survivor identifies. Otherwise it is `DAMAGE`, or with `--trust-unchecked` `JOINED`.
+
+**Test.** `TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed`.
+
+**Cost.** An honest spare frame needs the flag if the survivors have lost the rest of its segment, and the index says nothing of that.
