@@ -17,8 +17,8 @@ Expiring the leader's queue was tried and undone: 25 misses in 100 after 4.6 s, 
 If a split vote comes first, that is too long: 1 seed in 1,000. Calling them distant sooner would hold back sound replicas at a third site, and was not tried.
 If every link was slow until the majority's recovered, the first of them is also [spared](H7-racing-a-slow-leader.md) for up to 1.6 s more: 2 seeds in 300, and none at `373dcb2`.
 
-**Full links.** The causes [have since been traced](H7-full-links.md), and most are fixed. The round `crowded` shows it on real TCP. The simulator does not. In three runs on four busy cores, with and without the latest changes, a writer paused for 9 to 12 s (22 s in the audit), and there
-were up to two elections. The cause is only partly traced. In one writer's history nothing was answered for seconds, while its backlog grew as long as its timeout. Three things were tried:
+**Full links.** The causes [have since been traced](H7-full-links.md), and most are fixed. The round `crowded` shows it on real TCP. The simulator does not. Before that, in three runs on four busy cores, a writer paused for 9 to 12 s (22 s in the audit), and there
+were up to two elections. The cause was then only partly traced. In one writer's history nothing was answered for seconds, while its backlog grew as long as its timeout. Three things were tried:
 
 - Refusing stale appends sooner was kept. Fewer ended as unknown (3,000 to 6,000, against 9,000), but the pauses stayed.
 - Larger windows whenever commits were slow made the pauses 30 s, and were undone.

@@ -694,7 +694,8 @@ An independent review read the changes to tests in a8ec95d, and wrote none of th
 | --- | --- |
 | `TestANodeThatIsCatchingUpDoesNotWaitForOldBundles` does not count a frame that is taken at once | Fair. The fourth frame now comes whole, which is no wait. It still fails if a node that is catching up waits for old bundles. |
 | `TestAFollowerThatLacksTheBundlesCatchesUpInTime` became `TestAFollowerCatchesUpInTimeThroughATinyWindow`, with seed 6 | Fair as a record of what is open, but it dropped the first reproducer. That is back under its old name, and must pass. It fails before the commit. Since one seed in six of its plan misses, a change to the core may fail it by chance. |
-| The helper of the offload tests reports the proxies' writes too | Stricter. It does what the replica now does, and no expectation changed. |
+| The helper of the offload tests reports the proxies' writes too | It does what the replica now does. This verdict first called it stricter, with no expectation changed, and missed that it made `TestALoadThatIsOnlyJustWithinReachSeldomMovesClients` fail every time. CI found that. See the next row. |
+| In 6ea3556, that test's writes are timely while proxies carry them | Fair, and as strict, by a second independent review. The test was wrong from a8ec95d on. Its load is one that only the leader alone cannot carry, but the helper reported the proxies' writes as late too, so the leader rightly never resumed. That is the case of `TestALeaderThatIsStillBackedUpDoesNotTakeItsClientsBack`. At ae7ce19 those writes were not reported at all. The rates, the ten minutes and the bounds of 3 to 10 changes are the same, and so are the counts, here and at ae7ce19: 9 as it is, 480 with `resumeBackoff` at 1, 17 with it at 2, and 1 if the leader never resumes. The last three fail. |
 | `TestUpstreamIgnoresTheLeadersEarlierRun` passes no earlier choice | As strict. Only the signature changed. |
 
 ## The black-box check's impostors and archives
