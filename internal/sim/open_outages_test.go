@@ -121,6 +121,12 @@ func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
 	}
 }
 
+// Every replica is filling a gap, a frame at a time, and none can yet serve the group's next read.
+func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H28"), failure.Converges, "gaps-on-every-replica")
+}
+
 // The leader stays, so the writer cannot tell a longer way from a queue until it has lasted.
 func TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong(t *testing.T) {
 	t.Parallel()
