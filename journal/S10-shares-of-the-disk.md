@@ -7,10 +7,20 @@ An independent review found these in [the fix of S6](S6-quotas-add-up.md#one-use
 | | how it showed | cause | fix | test |
 | --- | --- | --- | --- | --- |
 | W27 | A leader that had been replaced, and did not know yet, refused the retry of an append that its successor had saved. | It answered at once, as for full disks, which can commit nothing. | The refusal waits for its round, which confirms the leader. | `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` |
-| S10 | A lone user was refused although retention dropped as much as it wrote. | The counts started again only within this replica's own `retain_mb`. Under `delete_old` the largest counts, so they grew for ever. | Each dropped segment is taken off every count. | `TestWhatRetentionHasDroppedCountsAgainstNobody` |
+| S10 | A lone user was refused although retention dropped as much as it wrote. | The counts started again only within this replica's own `retain_mb`. Under `delete_old` the largest counts, so they grew for ever. | The counts shrink as segments are dropped. | `TestWhatRetentionHasDroppedCountsAgainstNobody` |
 | S11 | A small append was saved just after a large one was refused. A Kafka producer without idempotence would send the large one again, out of order. | The size of the write counted toward the share. | Only what the user has written counts. | `TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare` |
 
-**Cost.** Such a refusal takes a round trip to a majority. A user can pass its share by the writes that it has in flight. While a slow archive
-still frees segments, each of several heavy users is credited with all of them.
+**Cost.** Such a refusal takes a round trip to a majority. A user can pass its share by the writes that it has in flight.
+
+**Review.** A second independent review found that the fix of S10 let the disks fill again. Each dropped segment was taken off every count in full. So two users who each wrote as much
+as a slow archive took were never refused, and left nothing for a third. To share the dropped bytes out was not enough, since a file also holds room that nobody was charged for.
+So the counts now shrink, in proportion, only to what the log has grown by. `TestTwoUsersCannotFillTheDisksBehindASlowArchive` fails without that.
+It found no fault in the fixes of W27 and S11.
+
+## What is left
+
+**S12.** A leader that has handed over for want of room does not do so again for ten minutes, even if it is elected again. It cannot tell that from a round of handovers among disks that are
+all short, which one refused user could keep going. To know better it needs the others' room, as [S6](S6-quotas-add-up.md) does. `TestALeaderWithTheSmallestDiskMakesWayAgain` is expected to fail.
 
 When room comes back in the middle of a pipeline, a later batch can still be saved before a refused one is sent again, as after full disks. Numbered appends and idempotent producers keep their order.
+That breaks no promise. The order of P12 is promised to Kafka producers with [the advised settings](../docs/kafka.md#settings-for-the-promises), which include idempotence. Without it the refusal is true, and the retry is a new append.

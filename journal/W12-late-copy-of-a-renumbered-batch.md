@@ -117,7 +117,15 @@ No receipt clears a batch that has the contents with which one of the last five 
 
 **Cost.** Such a producer of equal batches fails five in each partition if it raises its epoch soon after it connects. A real sarama wrote to 16 partitions, and was given a record that was too large just after all nodes had been restarted.
 With equal values 80 of 713 sends failed, in 4 s. With different values none did. One that writes too seldom to fail five times on a connection fails until it is forgotten (W15, `TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch`).
-`MayRedate` is a new value in an old field. A leader of ae7ce19 takes it for no receipt, and goes by the date as before.
+`MayRedate` is a new bit in an old field. A leader of ae7ce19 takes such a value for no receipt, and goes by the date as before.
+
+**Review (W17).** A second independent review found that this fix missed the commonest case. The door said `MayRedate` only when it had no receipt. But a connection that has acknowledged earlier batches has one,
+which knows nothing of a batch that timed out there, or that was saved through another node. The log saw that the receipt fell short, went by the date, and saved the batch twice.
+The door now says both, and the log believes no date for contents in the window unless the receipt reaches the last batch. `TestARedatedBatchIsNotSavedTwiceAfterTheNodeSaidThatItTimedOut` and
+`TestARedatedBatchIsNotSavedTwiceOnAConnectionWithAnOlderReceipt` fail without that. Under a leader of ae7ce19 such a client's receipts now count for nothing, so a first batch that is dated no later than a saved one fails as unknown.
+
+It found no safe way to shorten W15. Time proves nothing, since a client that was cut off retries after any time. Nor does the epoch, which failures in other partitions raise.
+And failures on different connections do not show that the client heard any of them. Each would turn an outage that a new producer ends into a silent double.
 
 ## What is left
 

@@ -706,3 +706,11 @@ An independent review read these changes to `test/promises` in 65e8b37 and 78ae6
 | --- | --- |
 | The forged "superseded" of `relay-key` names a leader | Stricter. A replica that believes the sender now stops whatever it has seen, and before only if it had never found a leader, which these replicas had. So the old probe could hardly fail. The bytes match `wire.Result`, and `rehearsals` is not staged unless the same bytes stop a replica under a true successor's key. |
 | `signatures` and `rehearsals` fill the archive with 30 appends of 1 MB, and not with a flood of 2 s | As strict. Every probe is the same, and both still demand three archived segments of 2 MB, or are not staged. The flood was only there to make those, and how much it wrote depended on the machine. The appends' outcomes are ignored, which that demand covers. Neither round now has an overload, on which no verdict of theirs rested. |
+
+## A batch that is dated anew
+
+A second independent review read the replacement of `TestARecordThatIsRenumberedAndRedatedIsNotSavedTwice` in 6a10efb, and did not write it.
+
+| change | verdict |
+| --- | --- |
+| `TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice` replaces it, with no mark | Fair, but it hid a case. The old test gave the planner no word from a door, which is also what librdkafka's new records look like, so it could never pass. The new one has its bytes, and demands "unknown". But a door with an older receipt still sent what the old test did, and no test showed that any more. That is W17, which is fixed and has two tests. |

@@ -34,16 +34,27 @@ func (r *Replica) exceedsDiskShare(request wire.Write) bool {
 	return r.state.Spending.HasUsedShare(spenderOf(request), room)
 }
 
-// refundDropped takes what retention has freed off every count. A log can settle at a size beyond this replica's retain_mb,
-// and the counts would then grow for ever though the disk does not fill.
+// refunds is what refundDropped has seen of the log on this disk.
+type refunds struct {
+	begun     bool
+	first     wire.Segment
+	leastHeld int64 // In segments, since the counts began.
+}
+
+// refundDropped lowers the counts to what the log has grown by, whenever retention frees some of it. A log can settle at a size
+// beyond this replica's retain_mb, and the counts would then grow for ever though the disk does not fill. To subtract the freed
+// files would give back more than was charged, so that users who outrun a slow archive were never refused.
 func (r *Replica) refundDropped() {
-	first := r.store.Manifest().First
-	if r.retentionKeepsUp() {
+	seen, first := &r.writes.refunds, r.store.Manifest().First
+	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
+	if !seen.begun || r.retentionKeepsUp() {
 		r.state.Spending.Forgive()
-	} else if first > r.writes.refundedBefore {
-		r.state.Spending.Refund(int64(first-r.writes.refundedBefore) * int64(r.store.Room().FileBytes))
+		seen.begun, seen.leastHeld = true, held
+	} else if first > seen.first {
+		seen.leastHeld = min(seen.leastHeld, held)
+		r.state.Spending.ShrinkTo((held - seen.leastHeld) * int64(r.store.Room().FileBytes))
 	}
-	r.writes.refundedBefore = first
+	seen.first = first
 }
 
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.

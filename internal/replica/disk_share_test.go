@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -241,5 +243,55 @@ func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
 	check(t, err)
 	if code := results[0].Code; code != wire.NotLeader {
 		t.Errorf("the retry gave %v", code)
+	}
+}
+
+// It cannot tell that from a round of handovers among disks that are all short, which must end.
+func TestALeaderWithTheSmallestDiskMakesWayAgain(t *testing.T) {
+	bug := knownbug.Expect(t, "S12")
+	c := newShared(t, 1000)
+	short := c.leader().Node
+	c.leaveRoom(10, int(short)-1)
+	c.fillAs("alice")
+	check(t, c.Wait(time.Minute))
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Fatalf("under the next leader her append gave %v", code)
+	}
+	if code := c.try(&wire.HandoverRequest{To: short}); code != wire.OK {
+		t.Fatalf("the handover gave %v", code)
+	}
+	c.appendAs("alice", 0)
+	check(t, c.Wait(5*time.Second))
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		bug.Errorf("a majority has room, and her append gave %v", code)
+	}
+}
+
+// Each of the two writes as much as the archive takes, so together they gain on it.
+func TestTwoUsersCannotFillTheDisksBehindASlowArchive(t *testing.T) {
+	c := newCramped(t)
+	c.resumes()
+	c.leaveRoom(40, 0, 1, 2)
+	cluster, start, turn := c.leader().Cluster, c.leader().Commit.Segment(), 0
+	c.archive.Before = func(operation disk.Operation) error {
+		limit := cluster.String() + "/" + store.SegmentName(start+wire.Segment(turn/2))
+		if strings.HasSuffix(operation.Name, ".segment") && operation.Name > limit {
+			return disk.ErrDevice
+		}
+		return nil
+	}
+	users := []string{"mallory", "trudy"}
+	c.untilRefused(func() wire.Code {
+		if turn++; turn > 400 {
+			t.Fatal("the disks do not fill")
+		}
+		check(t, c.Wait(time.Second))
+		return c.appendAs(users[turn%2], crampedSegment/2)
+	})
+	for _, user := range users {
+		c.fillAs(user)
+	}
+	if saved := c.fillAs("alice"); saved == 0 {
+		t.Errorf("after %d appends nothing was left for a third user", turn)
 	}
 }

@@ -28,6 +28,8 @@ type forgetful struct {
 	version int16
 
 	doorTime time.Duration
+	// losesResults tells the door "unknown", too late for it to try again.
+	losesResults bool
 }
 
 // connect opens a new connection for a client of this name.
@@ -85,6 +87,9 @@ func (f *forgetful) submit(sequence int, records ...wire.Record) {
 	id := request.ID
 	results, err := f.Write(request)
 	check(f.t, err)
+	if f.losesResults {
+		results[0], f.doorTime = &wire.Result{Code: wire.Unknown}, f.doorTime+2*time.Second
+	}
 	results[0].ID = id
 	f.door.FromReplica(f.doorTime, recoded(f.t, results[0]))
 }

@@ -170,6 +170,30 @@ func TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
 	}
 }
 
+// The connection's receipt is for an earlier batch, and knows nothing of the one that was saved through another node.
+func TestARedatedBatchIsNotSavedTwiceOnAConnectionWithAnOlderReceipt(t *testing.T) {
+	f := newForgetful(t, 9)
+	first := f.door
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("")
+	f.expect(protocol.None, 1, dated(2, "b")...) // The client never reads this answer.
+	f.door = first
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(3, "b")...)
+	f.epoch++
+	f.expect(protocol.None, 0, dated(4, "c")...)
+}
+
+func TestARedatedBatchIsNotSavedTwiceAfterTheNodeSaidThatItTimedOut(t *testing.T) {
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.losesResults = true
+	f.expect(protocol.RequestTimedOut, 1, dated(2, "b")...)
+	f.losesResults = false
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(3, "b")...)
+}
+
 func TestAClientThatKeepsItsDatesMaySendTheSameContentsUnderANewEpoch(t *testing.T) {
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(1, "ping")...)

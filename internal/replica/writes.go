@@ -44,7 +44,7 @@ type writes struct {
 	// repeatsRead is readsSeen as of the last look-up of the repeats.
 	repeatsRead raft.ReadTicket
 
-	refundedBefore wire.Segment // See refundDropped.
+	refunds refunds
 }
 
 func (w *writes) idle() bool {

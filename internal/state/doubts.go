@@ -107,7 +107,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
 	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
-	if shown.HeardUntil == wire.MayRedate && slices.Contains(sender.digests[:], request.Digest) {
+	if shown.HeardUntil&wire.MayRedate != 0 && !sender.wasHeard(shown) && slices.Contains(sender.digests[:], request.Digest) {
 		mayBeSaved = true // Its date proves nothing.
 	}
 	mayBeLate := false

@@ -110,9 +110,14 @@ func (p *producer) hasUndatedBatch() bool {
 func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 	if shown := request.Persistence; p.known() && shown.Rebatches {
 		// The digests rule nothing out, since the records may be in another batch now. Only the door has compared the records.
-		return shown.HeardUntil != p.offsets[0]+wire.Offset(p.counts[0])
+		return !p.wasHeard(shown)
 	}
 	return slices.Contains(p.digests[:], request.Digest) || p.hasUndatedBatch()
+}
+
+// wasHeard reports whether the door's receipt reaches the end of the last batch saved.
+func (p *producer) wasHeard(shown wire.Persistence) bool {
+	return shown.HeardUntil&^wire.MayRedate == p.offsets[0]+wire.Offset(p.counts[0])
 }
 
 func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {

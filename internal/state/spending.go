@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math/bits"
 	"strings"
 
 	"tideline/internal/wire"
@@ -33,10 +34,20 @@ func (s *Spending) Forgive() {
 	s.counts = s.counts[:0]
 }
 
-// Refund takes the same amount off every count, since nobody knows whose bytes were freed.
-func (s *Spending) Refund(freed int64) {
+// ShrinkTo lowers the counts until they add up to no more than a limit. It keeps their proportions, since nobody knows whose
+// bytes were freed.
+func (s *Spending) ShrinkTo(limit int64) {
+	var total int64
 	for _, bytes := range s.counts {
-		*bytes = max(*bytes-freed, 0)
+		total += *bytes
+	}
+	if total <= limit {
+		return
+	}
+	for _, bytes := range s.counts {
+		high, low := bits.Mul64(uint64(*bytes), uint64(limit))
+		kept, _ := bits.Div64(high, low, uint64(total))
+		*bytes = int64(kept)
 	}
 }
 

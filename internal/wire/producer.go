@@ -55,9 +55,9 @@ const ProducerWindow = 5
 // Undated is a door's Persistence.ConnectedAt for a batch that may have been sent before its connection was accepted.
 const Undated Sequence = 1 << 31
 
-// MayRedate is a door's Persistence.HeardUntil for a batch that may have been dated anew when it was renumbered. No stream
-// reaches that offset, so to a leader of ae7ce19 it says no more than 0 does.
-const MayRedate Offset = 1<<64 - 1
+// MayRedate is set in Persistence.HeardUntil for a batch that may have been dated anew when it was renumbered. No stream
+// reaches such an offset, so to a leader of ae7ce19 it says no more than 0 does.
+const MayRedate Offset = 1 << 63
 
 // Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
 type Persistence struct {
@@ -82,7 +82,7 @@ type Persistence struct {
 	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
 	// HeardUntil is the offset up to which this very connection has acknowledged its batches, if this batch has none of their
-	// records. Otherwise it is 0 or MayRedate. It is sent only with Rebatches.
+	// records. Otherwise it is 0. MayRedate may be set in either. It is sent only with Rebatches.
 	HeardUntil Offset
 	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
 	// to 0 if the door has said Undated.

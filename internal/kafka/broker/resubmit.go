@@ -55,8 +55,9 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
 		if s.idempotent && c.receipts.showNew(s, c.library, &x.expandedBytes) {
 			s.persistence.HeardUntil = c.receipts.heardUntil(stream)
-		} else if s.idempotent && s.mark.Epoch > 0 && s.mark.Sequence == 0 && !c.library.keepsDates() {
-			s.persistence.HeardUntil = wire.MayRedate
+		}
+		if s.idempotent && s.mark.Epoch > 0 && s.mark.Sequence == 0 && !c.library.keepsDates() {
+			s.persistence.HeardUntil |= wire.MayRedate // Only the log knows whether the receipt covers all that is saved.
 		}
 		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {
 			s.persistence.ConnectedAt = wire.Undated
