@@ -15,3 +15,4 @@ Each greedy user in turn gets three fifths of the connections that are left, and
 **Appended bytes have no quota, and that is no fault.** The design bounds what a request costs and the state that a lagging replica must be sent. Entries are
 not in that state, and an append has at most 8 MiB. For the log itself the design has another rule: nothing is dropped without an archive or the operator's word, a
 full disk refuses appends, and promise 5 assumes room. A quota on bytes would be a new feature, and any default would one day refuse an honest writer.
+That no longer holds at the end of the disk, where users now [get shares](S6-quotas-add-up.md#one-user-filled-the-disks).

@@ -123,7 +123,7 @@ the operator can vouch for it with `--trust-unchecked`. Frames without entries a
 
 **Tests.** That one, and `TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord`. Both failed before.
 
-**Cost.** An honest survivor can need that flag. The simulator gives it, since it reverts no memory.
+**Cost.** An honest survivor can need that flag. The simulator's disasters do without it.
 
 Two suspicions of the last review were tested.
 

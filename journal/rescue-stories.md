@@ -2,7 +2,7 @@
 
 2027-01-05
 
-Nearly every review of `force-restart`, `restore` and `found --seed` found another loss. The simulator never reverts a machine with its memory, nor destroys every copy, so it could not.
+Nearly every review of `force-restart`, `restore` and `found --seed` found another loss. The simulator's disasters never revert a machine with its memory, nor destroy every copy, so they could not.
 
 `TestStories`, in `internal/rescue`, draws a story from a seed: a cluster's life in lockstep, its death, and its rescue, up to three times over. A life has stopped replicas, leaders that are cut off,
 replacements, retention, an archive that lags, and frames without entries. A third of the stories revert a minority with its memory, by telling the story twice, and another third also a majority, which forks the log.
