@@ -714,3 +714,11 @@ A second independent review read the replacement of `TestARecordThatIsRenumbered
 | change | verdict |
 | --- | --- |
 | `TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice` replaces it, with no mark | Fair, but it hid a case. The old test gave the planner no word from a door, which is also what librdkafka's new records look like, so it could never pass. The new one has its bytes, and demands "unknown". But a door with an older receipt still sent what the old test did, and no test showed that any more. That is W17, which is fixed and has two tests. |
+
+## The fingerprints of the exhaustive search
+
+An independent review read the change in 43841bc, and did not write it.
+
+| change | verdict |
+| --- | --- |
+| The search ignores the fields `namedWhenHeard` and `compared` | Fair. `TestProductsHoldJustTheStatesThatAPlainSearchReaches` failed in CI once 210d5e9 had added the first, since an envelope that is otherwise ignored sets it. It is read only for a peer that has fallen silent, and in the search no time passes. The second only words the reason for a stop. Neither changes what a replica does there, and the test's bounds and demands are the same. |
