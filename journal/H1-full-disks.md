@@ -151,15 +151,26 @@ They are not in the disk's queue, so they hold up no checkpoint.
 
 **Cost.** Up to two windows of memory, 32 MiB, and one message. No format changed, and the ordinary seeds run as before.
 
+## H24: a full relay
+
+**How it showed.** A relay whose disk filled before it had copied the record of what is archived dropped nothing more, and copied nothing more.
+
+**Cause.** A relay without room leaves its source, so it was sent neither frames nor a snapshot. It could also queue more frames than it had segments to drop, as in H22.
+
+**Fix** (`raft/news.go`). After 20 s it asks a node that would do as its source for a snapshot, and only reads there what may be dropped, as a follower does. It too is rationed while its log is short.
+It keeps its source while it waits for a file, and holds the frames that come early.
+
+**Tests.** `TestAFullRelayDropsWhatIsArchived` and `TestAFullRelayWaitsForTheArchiveThroughARestart` fail without the request. It was not tried on a full real file system.
+
+**Cost.** While it stays full and the log moves, it is sent the state as often as a full follower. The request is a `SnapshotAck` of term 0, so no encoding changed.
+An earlier release ignores it, and a relay that asks such a node stays full, as before, until that is upgraded.
+
 ## What is left
 
-Each has a test that is expected to fail.
+This has a test that is expected to fail.
 
 **A state that grows after the last block is gone** (`TestDisksAreCuredThoughTheStateGrowsAfterTheyFill`). Appends go on in the spare segments, and can outgrow the checkpoint's reserve there.
 To refuse them whenever that reserve cannot be enlarged would stop a log that lives well on reused files, and then nothing would be dropped either. To give the checkpoint a spare segment's room
 would take back what the leader has counted on for elections and for the cure.
-
-**H24: a full relay** (`TestAFullRelayDropsWhatIsArchived`). A relay without room leaves its source, so it is sent neither frames nor a snapshot. If all that it knows to be archived is gone already, it drops no more.
-It cannot ask for a snapshot as a follower does, since its source decides when to send one. To drop what it does not know to be archived could fail its readers. No fix was tried.
 
 **Review of the growing of files.** An independent review read it for changes of leader, restarts and allocations in flight, and found no fault. Each test fails with its rule undone. The simulator gives all replicas one size, so only those tests drive it.

@@ -72,7 +72,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	replicaConfig := settings.Replica()
 	replicaConfig.Secret = rand.Text()
 	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
-	replicaConfig.RationShortLog = !settings.ID.IsRelay() // A relay without room leaves its source.
+	replicaConfig.RationShortLog = !settings.ID.IsGateway()
 	replicaConfig.Relays = machine.relays.read(log)
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {

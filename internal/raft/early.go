@@ -2,11 +2,11 @@ package raft
 
 import "tideline/internal/wire"
 
-// A rationed disk takes frames only for files that it has allocated, and a backlog can arrive faster than that. If the follower
+// A rationed disk takes frames only for files that it has allocated, and a backlog can arrive faster than that. If the node
 // dropped those messages, each few segments would cost it a resend and a round trip, and a majority that needs it would wait.
 // So it holds them until the file is there. To the protocol that is only a delay in the network.
 
-// earlyFrames are messages from the present leader that came before their files were allocated, oldest first.
+// earlyFrames are messages from the present leader or source that came before their files were allocated, oldest first.
 type earlyFrames struct {
 	messages []*wire.Replicate
 	bytes    int
@@ -19,46 +19,54 @@ func slotBytes(frames []wire.Frame) (total int) {
 	return total
 }
 
-func (f *follower) awaitsFile() bool {
-	return f.Conditions.Rationed && !f.storage.HasRoom(f.log.Last().End)
+func (n *Node) awaitsFile() bool {
+	return n.Conditions.Rationed && !n.storage.HasRoom(n.log.Last().End)
+}
+
+// mustWait reports whether a message that has just been looked at has frames that may fit once a file is allocated.
+func (n *Node) mustWait(message *wire.Replicate) bool {
+	return len(message.Frames) > 0 && n.awaitsFile() && !n.log.Passes(message.Frames[len(message.Frames)-1].Mark())
+}
+
+// receiveOrHold gives a message to receive, unless earlier ones wait. It holds it if any of its frames must wait. Call release first.
+func (e *earlyFrames) receiveOrHold(n *Node, message *wire.Replicate, receive func(*wire.Replicate)) {
+	if len(e.messages) == 0 || len(message.Frames) == 0 {
+		if receive(message); !n.mustWait(message) {
+			return
+		}
+	}
+	// The sender has no more than a window in flight, unless it starts over.
+	if e.bytes < 2*n.config.WindowBytes {
+		e.messages = append(e.messages, message)
+		e.bytes += slotBytes(message.Frames)
+	}
+}
+
+// release also empties the queue if the disk turns out to be full, since the frames are then refused like any others.
+func (e *earlyFrames) release(n *Node, receive func(*wire.Replicate)) {
+	for len(e.messages) > 0 && !n.awaitsFile() {
+		message := e.messages[0]
+		if receive(message); n.mustWait(message) {
+			return
+		}
+		e.messages[0] = nil
+		e.messages = e.messages[1:]
+		e.bytes -= slotBytes(message.Frames)
+	}
 }
 
 func (f *follower) receiveOrHold(leader *peer, message *wire.Replicate) {
 	f.takeEarlyFrames()
-	if len(f.early.messages) == 0 || len(message.Frames) == 0 {
-		if f.receiveFrames(leader, message); !f.mustWait(message) {
-			return
-		}
-	}
-	// The leader sends no more than a window without an acknowledgement, unless it starts over.
-	if f.early.bytes < 2*f.config.WindowBytes {
-		f.early.messages = append(f.early.messages, message)
-		f.early.bytes += slotBytes(message.Frames)
-	}
+	f.early.receiveOrHold(f.Node, message, func(message *wire.Replicate) { f.receiveFrames(leader, message) })
 }
 
-// mustWait reports whether a message that has just been looked at has frames that may fit once a file is allocated.
-func (f *follower) mustWait(message *wire.Replicate) bool {
-	return len(message.Frames) > 0 && f.awaitsFile() && !f.log.Passes(message.Frames[len(message.Frames)-1].Mark())
-}
-
-// takeEarlyFrames also empties the queue if the disk turns out to be full, since the frames are then refused like any others.
 func (f *follower) takeEarlyFrames() {
-	early := &f.early
-	if len(early.messages) == 0 {
+	if len(f.early.messages) == 0 {
 		return
 	}
 	leader := f.find(f.leader)
 	if leader == nil || f.Leader() == 0 || leader.boot != f.leaderBoot || leader.isDoubtedIn(f.hard.Term) {
-		*early = earlyFrames{} // They might not be accepted if they arrived now.
+		f.early = earlyFrames{} // They might not be accepted if they arrived now.
 	}
-	for len(early.messages) > 0 && !f.awaitsFile() {
-		message := early.messages[0]
-		if f.receiveFrames(leader, message); f.mustWait(message) {
-			return
-		}
-		early.messages[0] = nil
-		early.messages = early.messages[1:]
-		early.bytes -= slotBytes(message.Frames)
-	}
+	f.early.release(f.Node, func(message *wire.Replicate) { f.receiveFrames(leader, message) })
 }

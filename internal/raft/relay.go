@@ -23,6 +23,8 @@ type relay struct {
 	attempt uint64
 	told    wire.Position // What the source last heard that this relay has taken.
 	visitAt time.Duration // Of the source.
+	early   earlyFrames
+	news    relayNews
 
 	// It keeps up if it reaches, in good time, what its source says is committed.
 	chased       debt
@@ -56,8 +58,15 @@ func (n *Node) receiveRelaying(envelope *wire.Envelope) bool {
 	switch body := envelope.Body.(type) {
 	case *wire.ReadQuery:
 		n.receiveRelayQuery(envelope, body.Number)
-	case *wire.Fetch, *wire.SnapshotAck:
+	case *wire.Fetch:
 		return n.visitor(envelope.From) != nil
+	case *wire.SnapshotAck:
+		v := n.visitor(envelope.From)
+		if v != nil && body.IsRequest() {
+			v.newsAfter, v.newsAskedAt = body.Mark.End, n.now
+			return false
+		}
+		return v != nil
 	case *wire.Forward:
 		return !isRelay
 	case *wire.Forwarded:
@@ -99,7 +108,8 @@ func (r *relay) receive(from *peer, envelope *wire.Envelope) {
 	case *wire.Replicate:
 		if from.id == r.source {
 			r.keepProof(body.Proof)
-			r.receiveFrames(body)
+			r.early.release(r.Node, r.receiveFrames)
+			r.early.receiveOrHold(r.Node, body, r.receiveFrames)
 		}
 	case *wire.SnapshotChunk:
 		if from.id == r.source {
@@ -160,7 +170,7 @@ func (r *relay) stopIfForked(sourceCommit wire.Tip) bool {
 
 func (r *relay) receiveFrames(message *wire.Replicate) {
 	if !r.log.Passes(message.After) {
-		if message.Attempt == r.attempt { // Some were lost. Later messages of the same attempt say nothing new.
+		if message.Attempt == r.attempt && !r.awaitsFile() { // Some were lost. Later messages of the same attempt say nothing new.
 			r.attempt, r.visitAt = r.attempt+1, r.now
 		}
 		return
@@ -187,6 +197,7 @@ func (r *relay) advance() {
 	if r.chased.at != 0 && r.chased.end <= r.log.Commit().End {
 		r.currentUntil = r.chased.at + r.timers.Patience
 	}
+	r.early.release(r.Node, r.receiveFrames)
 	r.chooseSource()
 	if !r.isGateway() && r.hard.Standing != wire.Proven && r.ReadsReady() >= r.admission {
 		r.board.Info(notice.Admitted, "caught up at %v: this relay now answers readers", r.log.Commit())
@@ -224,6 +235,9 @@ func (r *relay) emit() {
 			Readers: uint64(r.Conditions.Readers), Proof: r.CommitProof(),
 			Follows: follows && !r.isGateway(), Attempt: r.attempt, Curious: touring && (follows || r.source == 0),
 		})
+	}
+	if touring {
+		r.askForNews()
 	}
 }
 

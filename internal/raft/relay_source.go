@@ -34,6 +34,7 @@ type sourcing struct {
 // prospect is what a node that might be a source last said.
 type prospect struct {
 	leader wire.NodeID // 0 if it has nothing to offer.
+	commit wire.Position
 	// steadyAt is when it will have been in touch and level for a while. Until then it is only a last resort.
 	steadyAt     time.Duration
 	shunnedUntil time.Duration
@@ -50,7 +51,7 @@ func (r *relay) noteProspect(from *peer, envelope *wire.Envelope, beacon *wire.B
 	if from.id == r.source {
 		from.touchUntil = r.now + r.timers.ElectionTimeout
 	}
-	known.leader = 0
+	known.leader, known.commit = 0, beacon.Commit.End
 	if envelope.Standing == wire.Proven {
 		known.leader = beacon.Leader
 	}
@@ -138,7 +139,8 @@ func (r *relay) best() wire.NodeID {
 }
 
 func (r *relay) chooseSource() {
-	if !r.storage.HasRoom(r.log.Last().End) {
+	willSoonHaveRoom := r.Conditions.Rationed && !r.Conditions.DiskHung
+	if !r.storage.HasRoom(r.log.Last().End) && !willSoonHaveRoom {
 		r.follow(0)
 		return
 	}
@@ -202,6 +204,7 @@ func (r *relay) follow(source wire.NodeID) {
 		old.owedPulse = true
 	}
 	r.chased = debt{}
+	r.early = earlyFrames{}
 	r.beacon.Commit = wire.Tip{}
 	if source != 0 {
 		if r.isGateway() {

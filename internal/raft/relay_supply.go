@@ -26,6 +26,10 @@ type visitor struct {
 	queries    []relayQuery
 
 	showedFalseProof bool // In its latest visit.
+
+	// Its latest request for a snapshot to read. See news.go.
+	newsAfter   wire.Position
+	newsAskedAt time.Duration
 }
 
 // relayQuery waits for a linearizable read of this node's own, which began after the query arrived.

@@ -37,8 +37,8 @@ type snapshotRequest struct {
 
 // SnapshotSource is the node from which this one takes a snapshot, or 0.
 func (n *Node) SnapshotSource() wire.NodeID {
-	if n.config.ID.IsRelay() {
-		return n.Source()
+	if r, isRelay := n.role.(*relay); isRelay {
+		return cmp.Or(r.news.from, r.source)
 	}
 	source, _ := n.snapshotAsked()
 	return source
@@ -182,12 +182,17 @@ type SnapshotWanted struct {
 	After wire.Position // The snapshot must reach this far.
 }
 
-// SnapshotsWanted lists the replicas that have chosen this node as their source, and its relays that have fallen out of
-// its cache.
+// SnapshotsWanted lists the replicas that have chosen this node as their source, its relays that have fallen out of
+// its cache, and those that ask for news.
 func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
 	relays, _ := n.relaysBehind()
 	for _, id := range relays {
 		wanted = append(wanted, SnapshotWanted{Node: id, After: n.log.CacheStart()})
+	}
+	for _, v := range n.visitors {
+		if v.newsAfter != 0 && n.now-v.newsAskedAt < 5*n.tourPause()/2 && !slices.Contains(relays, v.Self.ID) {
+			wanted = append(wanted, SnapshotWanted{Node: v.Self.ID, After: v.newsAfter})
+		}
 	}
 	for _, p := range n.peers {
 		if p.pulse.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -43,12 +42,10 @@ func TestAFullReplicaGivesUpAFrameThatEndedASegment(t *testing.T) {
 	}
 }
 
-// The burst fills the relay's disk before it comes to the record of what is archived.
-func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
-	bug := knownbug.Expect(t, "H24")
-	var config replica.Config
-	c := newCrampedWith(t, func(each *replica.Config) {
-		each.Limits.CacheBytes = 64 * crampedSegment
+// newFullRelay adds a relay as member 3, and returns its config. Its disk is full, and it has dropped all that it may.
+func newFullRelay(t *testing.T) (c *cramped, config replica.Config) {
+	c = newCrampedWith(t, func(each *replica.Config) {
+		each.Limits.CacheBytes, each.RationShortLog = 64*crampedSegment, true
 		config = *each
 	})
 	config.Node, config.Self, config.Seeds = wire.FirstRelay, wire.Member{ID: wire.FirstRelay}, []wire.NodeID{1, 2, 3}
@@ -56,19 +53,54 @@ func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
 	check(t, c.Start(config, store.Devices{Disk: c.disks[3], Archive: c.archive}))
 	c.resumes()
 	c.fill(3)
+	return c, config
+}
+
+func (c *cramped) appendHalfSegments(count int) {
 	var burst []wire.Write
-	for range 50 {
+	for range count {
 		burst = append(burst, lockstep.Append("", 0, "s", make([]byte, crampedSegment/2)))
 	}
 	_, err := c.Write(burst...)
-	check(t, err)
+	check(c.T, err)
+}
+
+// The burst fills the relay's disk before it comes to the record of what is archived.
+func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
+	c, _ := newFullRelay(t)
+	c.appendHalfSegments(50)
 	check(t, c.Wait(time.Minute))
-	if status := c.Members[3].Status(); status.DiskFull {
-		bug.Errorf("the relay has synced to %v of %v, and keeps the segments from %d", status.Durable, c.leader().Commit, status.FirstLocal)
+	if status := c.Members[3].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+		t.Errorf("the relay has synced to %v of %v, and keeps the segments from %d", status.Durable, c.leader().Commit, status.FirstLocal)
 	}
 	c.disks[3].Capacity *= 4
 	check(t, c.Wait(10*time.Second))
 	if status := c.Members[3].Status(); status.DiskFull || status.Durable < c.leader().Commit {
 		t.Errorf("with room, the relay has synced to %v", status.Durable)
+	}
+}
+
+// The second burst takes the relay out of its source's cache too.
+func TestAFullRelayWaitsForTheArchiveThroughARestart(t *testing.T) {
+	for _, burst := range []int{20, 150} {
+		c, config := newFullRelay(t)
+		c.archive.Before = func(disk.Operation) error { return disk.ErrDevice }
+		unarchived := c.leader().Commit.Segment()
+		c.appendHalfSegments(burst)
+		check(t, c.Wait(time.Minute))
+		if status := c.Members[3].Status(); !status.DiskFull || status.FirstLocal > unarchived {
+			t.Errorf("burst of %d: segment %d is not archived, and the relay keeps those from %d", burst, unarchived, status.FirstLocal)
+		}
+
+		c.Members = c.Members[:3]
+		check(t, c.Start(config, store.Devices{Disk: c.disks[3], Archive: c.archive}))
+		c.resumes()
+		check(t, c.Wait(time.Minute))
+		if status := c.Members[3].Status(); status.DiskFull || status.Entries != c.leader().Entries {
+			t.Fatalf("burst of %d: the relay has %d of %d entries", burst, status.Entries, c.leader().Entries)
+		}
+		if batches, err := c.Read(c.Members[3]); err != nil || len(batches) != int(c.leader().Entries) {
+			t.Errorf("burst of %d: it gave %d of %d entries: %v", burst, len(batches), c.leader().Entries, err)
+		}
 	}
 }

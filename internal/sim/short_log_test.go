@@ -21,6 +21,9 @@ func drawAsShipped(seed uint64) *plan.Plan {
 	}
 	if seed%2 == 0 {
 		who := chance.Pick(random, plan.Follower, plan.Follower, plan.Leader, plan.All)
+		if seed%4 == 0 {
+			p.Relays, who = max(p.Relays, 1), "1001"
+		}
 		fill := plan.Step{Verb: plan.FillDisk, Who: who, For: chance.Scale(random, 500*time.Millisecond, 4*time.Second)}
 		first := slices.IndexFunc(p.Steps, func(step plan.Step) bool { return step.Note == "Faults." })
 		p.Steps = slices.Insert(p.Steps, first, fill, plan.Step{Verb: plan.Wait, Time: fill.For / 2})

@@ -17,6 +17,13 @@ type SnapshotAck struct {
 	Received uint64
 }
 
+// RequestSnapshot is how a relay asks for a snapshot that reaches a position. No snapshot's mark has term 0, so a release
+// that does not know this request ignores it.
+func RequestSnapshot(after Position) *SnapshotAck { return &SnapshotAck{Mark: Mark{End: after}} }
+
+// IsRequest reports whether this came from RequestSnapshot.
+func (a *SnapshotAck) IsRequest() bool { return a.Mark.Term == 0 }
+
 // Fetch asks any replica for committed frames in [From, To), as many as make about MaxBytes.
 type Fetch struct {
 	From, To Position
