@@ -722,3 +722,16 @@ An independent review read the change in 43841bc, and did not write it.
 | change | verdict |
 | --- | --- |
 | The search ignores the fields `namedWhenHeard` and `compared` | Fair. `TestProductsHoldJustTheStatesThatAPlainSearchReaches` failed in CI once 210d5e9 had added the first, since an envelope that is otherwise ignored sets it. It is read only for a peer that has fallen silent, and in the search no time passes. The second only words the reason for a stop. Neither changes what a replica does there, and the test's bounds and demands are the same. |
+
+## The rescue stories' excuses
+
+An independent review judged the excuses in the stories' oracle, and the flags that 9d83af9 took from the simulator's disasters. It wrote neither.
+
+| change | verdict |
+| --- | --- |
+| `excuseStandIn` | Too wide, and now narrowed. Any `DOUBTED` line excused any lost frame, which hid [W22](W22-the-wrong-entries-in-doubt.md), and a stand-in of which its disk had no doubt needed no word at all. Now some report must list the lost entries, or tell of a join. |
+| `showParting` | It does excuse a silent loss, that of L13, but only where no position has a frame of each log. It overlooked the kept log's frames in the archive, and now counts them. |
+| `refusesTheArchive` | Fair. It needs `DAMAGE` that says so, and covers only segments that the log does not record. Since [L36](L36-an-upload-replaced-what-was-given-up.md) the object is not replaced. |
+| An upload may lie beyond the kept log | Made by this review, for story 9503. It allows only the very bytes that the archive had lost. |
+| `TestAnUploadNeverReplacesFramesThatItHasGivenUp` expects `ErrLastCopy` | Made by this review. The steps and the demand on the object are the same. |
+| The disasters give no `TrustUnchecked`, and set `RefuseUnchecked` | Stricter. Each flag could only turn a refusal into a pass. 500 fresh seeds passed without them. |

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/rescue"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -181,5 +182,101 @@ func TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed(t *testing.T) {
 				t.Errorf("with the %s segment and %d frames lost, noticed: %t", value, lost, got)
 			}
 		}
+	}
+}
+
+// The committed frame, which has entry 1, is lost with its index block. The reverted leader has one without entries in its place.
+func TestAFrameInDoubtHidesNoEntriesOfTheOneThatIsLost(t *testing.T) {
+	c := newTail(t, "right")
+	c.moveOn()
+	c.packIndex()
+	check(t, c.Wait(15*time.Second))
+	loseFrames(c.diskOf(0), c.at, 1)
+	loseFrames(c.diskOf(0), c.at+4*wire.BlockBytes, 140)
+	c.disks[c.leader] = newTailOf(t, nil, topics("wrong", 1)).disks[c.leader]
+	salvage := c.salvage(c.Members[0].Status().Node, c.leader)
+	if salvage.EmptyInDoubt != 1 || !slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) {
+		t.Errorf("%v and %d frames without entries are in doubt, and the damage is %q", salvage.InDoubt, salvage.EmptyInDoubt, salvage.Damage)
+	}
+}
+
+// One survivor has lost a frame, and goes on from the reverted leader's. The index is then made from that frame, and proves nothing.
+func TestAFrameThatTheNextSurvivorHasLostIsListedAsInDoubt(t *testing.T) {
+	c, reverted := newSide(t, appends("right", 3)...), newTail(t, "wrong")
+	loseFrames(c.diskOf(0), c.at, 1)
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0), reverted.disks[reverted.leader]}})
+	if check(t, err); !slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) {
+		t.Errorf("%d entries are kept, and %v are in doubt", salvage.State.Entries(), salvage.InDoubt)
+	}
+}
+
+// The reverted leader's second frame has no entries, and follows entry 1. The log has that entry only later.
+func TestAFrameWithoutEntriesIsCheckedAgainstTheEntryBeforeIt(t *testing.T) {
+	c := newSide(t, topics("right", 3)...)
+	c.moveOn()
+	check(t, c.Wait(15*time.Second))
+	loseFrames(c.diskOf(0), c.at, 2)
+	c.disks[c.leader] = newTailOf(t, nil, append(appends("wrong", 1), topics("wrong", 1)...)).disks[c.leader]
+	if salvage := c.salvage(c.Members[0].Status().Node, c.leader); salvage.EmptyInDoubt > 0 {
+		t.Errorf("the frame is kept, and the damage is %q", salvage.Damage)
+	}
+}
+
+// The archive has one side's state, and the segment in which that ends from either side.
+func TestAnArchivedStateDoesNotRestOnTheOtherSidesFrames(t *testing.T) {
+	c := newSide(t, appends("right", 3)...)
+	log := c.salvage(c.Members[0].Status().Node).State
+	for _, value := range []string{"right", "wrong"} {
+		archive := disk.NewArchive(1)
+		newSide(t, appends(value, 70)...).upload(archive, 0)
+		check(t, archive.Put(store.StateName(forkedCluster, 0), log.Freeze().Encode()))
+		salvage, err := rescue.FromArchive(archive, forkedCluster)
+		if check(t, err); strings.HasSuffix(salvage.Source, store.StateSuffix) != (value == "right") {
+			t.Errorf("with the %s segment, the source is %s", value, salvage.Source)
+		}
+	}
+}
+
+// The archive lacks the first segment, and its second records the hash of that. The survivor has no frame to compare with the second.
+func TestAHoleIsNotFilledAgainstTheHashThatALaterSegmentRecords(t *testing.T) {
+	for _, value := range []string{"right", "wrong"} {
+		grow := func(value string, segments wire.Segment) (*tail, *disk.Archive) {
+			archive := disk.NewArchive(1)
+			c := newArchivedTail(t, archive, value)
+			c.holderThatKnows()
+			c.paused.Results()
+			for c.Members[0].Status().Commit < segments.Start()+2*wire.BlockBytes {
+				c.write("later")
+			}
+			check(t, c.Wait(time.Duration(segments-1)*time.Second))
+			return c, archive
+		}
+		c, _ := grow(value, 1)
+		_, archive := grow("right", 2)
+		history := c.salvage(c.Members[0].Status().Node).State.History
+		archive.Remove(store.ArchiveName(history, 0))
+		archive.Remove(store.HashesName(history, hashtree.Above(0, 0)))
+		loseFrames(c.diskOf(0), wire.Segment(1).Start(), 2)
+		wreck := rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0)}, Archive: archive, TrustUnchecked: true}
+		salvage, err := rescue.FromSurvivors(wreck)
+		if check(t, err); (salvage.PutBack > 0) != (value == "right") {
+			t.Errorf("with the %s segment, %d were put back, and the damage is %q", value, salvage.PutBack, salvage.Damage)
+		}
+	}
+}
+
+// Only the frames behind the survivor's damage differ from the seed's. The manifest alone would leave them in doubt, which the flag overrides.
+func TestFramesBehindDamageShowAForkWithinATerm(t *testing.T) {
+	c, fork := newTail(t, "right"), newSide(t, append(appends("right", 1), appends("wrong", 10)...)...)
+	holder := c.holderThatKnows()
+	check(t, c.Wait(15*time.Second))
+	c.paused.Results()
+	parting := c.member(holder).Status().Durable
+	for range 6 {
+		c.write("only here")
+	}
+	loseFrames(c.disks[holder], parting, 1)
+	if err := c.found(fork.salvage(fork.Members[1].Status().Node), holder, nil); !errors.Is(err, rescue.ErrForked) {
+		t.Errorf("it gave %v", err)
 	}
 }

@@ -99,9 +99,24 @@ type gapFinder struct {
 	next     wire.Position
 	previous wire.Frame
 	gaps     []gap
+	seams    []seam
+}
+
+// seam is a place at which the log before and the log after disagree on the next index. One of the frames there is another log's.
+type seam struct {
+	at            wire.Position
+	before, after wire.Index
+}
+
+// meet compares the last frame with what starts at a position.
+func (f *gapFinder) meet(at wire.Position, first wire.Index) {
+	if f.previous != nil && f.next == at && f.previous.EndIndex() != first {
+		f.seams = append(f.seams, seam{at, f.previous.EndIndex(), first})
+	}
 }
 
 func (f *gapFinder) add(frame wire.Frame) {
+	f.meet(frame.Start(), frame.FirstIndex())
 	f.skipTo(frame.Start(), frame)
 	f.next = frame.End()
 	f.previous = frame
@@ -168,6 +183,8 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 		}
 		rest.From = search.To
 	}
+	finder.meet(log.Mark.End, log.Entries())
+	s.reportSeams(finder.seams)
 	finder.skipTo(log.Mark.End, nil)
 	for _, g := range finder.gaps {
 		s.damaged("%s is whole neither here nor in the archive; it cannot be read unless another survivor brings it",

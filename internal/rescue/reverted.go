@@ -70,6 +70,16 @@ func (s *Salvage) weighDoubt(found copyOf, survivors []survivor) bool {
 	return true
 }
 
+// reportSeams lists the entries that a frame in doubt has displaced, and does not number as its own.
+func (s *Salvage) reportSeams(seams []seam) {
+	for _, seam := range seams {
+		entries := Entries{min(seam.before, seam.after), max(seam.before, seam.after)}
+		s.InDoubt = append(s.InDoubt, entries)
+		s.damaged("the frames that meet at %v are of two logs, and disagree on the entries from index %d before index %d. One stands "+
+			"in for a frame that is lost. Add another survivor with --with, or leave out the one that was reverted", seam.at, entries.From, entries.To)
+	}
+}
+
 // isInDoubt reports whether a survivor's frame lies beneath the state that the log goes on from, and is not known to be
 // committed. That state may be the survivor's own snapshot, or may come from another survivor or the archive.
 func (s *Salvage) isInDoubt(found copyOf) bool {

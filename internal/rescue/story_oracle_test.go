@@ -168,7 +168,8 @@ func (w *world) knownCommitted(held holdings) holdings {
 
 var (
 	namedRange    = regexp.MustCompile(`the log from (\d+)\+(\d+) to (\d+)\+(\d+)`)
-	accusation    = regexp.MustCompile(`so it was edited|another log|Two frames`)
+	namedEntries  = regexp.MustCompile(`from index (\d+) before index (\d+)`)
+	accusation    = regexp.MustCompile(`so it was edited|another log|Two frames|of two logs`)
 	namedSegments = regexp.MustCompile(`segments (\d+) to (\d+)`)
 )
 
@@ -233,7 +234,7 @@ func (w *world) judgeReport(r *attempt) {
 			isBroken = true
 		case f.Start() < log.Mark.End && !known[f] && !archived[f]:
 			isBroken = true // Of two frames that nobody knows to be committed, an election too may choose either.
-		case !isBroken && isSilent && f.Start() < log.Mark.End && w.seed%3 != plain && !showParting(r.kept, truth, onDisks, archived):
+		case !isBroken && isSilent && f.Start() < log.Mark.End && w.seed%3 != plain && !showParting(r, truth, onDisks, archived):
 			w.end("damage hides where two logs parted")
 		case !isBroken && onDisks[f] && w.seed%3 == plain:
 			w.fail("shortened: %v is committed, follows what is kept, and is on a disk", f)
@@ -260,27 +261,45 @@ func (w *world) judgeReport(r *attempt) {
 }
 
 // showParting reports whether the devices have a frame of each log at one position, and those differ.
-func showParting(kept, truth []*sealed, onDisks, archived holdings) bool {
-	return slices.ContainsFunc(kept, func(k *sealed) bool {
-		return onDisks[k] && slices.ContainsFunc(truth, func(f *sealed) bool {
+func showParting(r *attempt, truth []*sealed, onDisks, archived holdings) bool {
+	keptInArchive := inArchive(r.archive, r.kept)
+	return slices.ContainsFunc(r.kept, func(k *sealed) bool {
+		return (onDisks[k] || keptInArchive[k]) && slices.ContainsFunc(truth, func(f *sealed) bool {
 			return f != k && f.Start() == k.Start() && (onDisks[f] || archived[f])
 		})
 	})
 }
 
-// excuseStandIn ends the story if another frame of that term has taken the place of a lost one, and either the report has frames
-// in doubt, or the disk had no doubt of it. That is the promises' exception.
+// excuseStandIn ends the story if another frame of that term has taken the place of a lost one, and a report has told of that.
+// It may be that of an earlier rescue, whose cluster then came to believe the frame. That is the promises' exception.
 func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, report *Salvage) {
-	for _, d := range given {
-		survey, err := store.TakeSurvey(d)
-		w.must(err)
-		for _, f := range w.frames.all {
-			isRival := f.Term() == lost.Term() && f.Start() < lost.End() && lost.Start() < f.End() && f.isOn(d)
-			if isRival && (hasDoubts(report) || f.isCommitted || !survey.Doubted().Overlaps(placeOf(f.Frame))) {
-				w.end("a reverted leader's frame stands in for a lost one")
-			}
+	hasRival := slices.ContainsFunc(w.frames.all, func(f *sealed) bool {
+		return f.Term() == lost.Term() && f.Start() < lost.End() && lost.Start() < f.End() && slices.ContainsFunc(given, f.isOn)
+	})
+	tells := func(report *Salvage) bool {
+		return hasDoubts(report) && listsEntriesOf(report, lost) || slices.ContainsFunc(report.Damage, isOfAJoin)
+	}
+	if hasRival && (tells(report) || slices.ContainsFunc(w.reports, tells)) {
+		w.end("a reverted leader's frame stands in for a lost one")
+	}
+}
+
+func isOfAJoin(damage string) bool { return strings.Contains(damage, "come from different sources") }
+
+// listsEntriesOf reports whether each of a frame's indexes is listed as in doubt, or as in a gap.
+func listsEntriesOf(report *Salvage, f *sealed) bool {
+	listed := slices.Clone(report.InDoubt)
+	for _, damage := range report.Damage {
+		if n := numbersIn(namedEntries, damage); n != nil {
+			listed = append(listed, Entries{wire.Index(n[0]), wire.Index(n[1])})
 		}
 	}
+	for i := f.FirstIndex(); i < f.EndIndex(); i++ {
+		if !slices.ContainsFunc(listed, func(e Entries) bool { return e.From <= i && i < e.To }) {
+			return false
+		}
+	}
+	return true
 }
 
 func hasDoubts(report *Salvage) bool { return len(report.InDoubt) > 0 || report.EmptyInDoubt > 0 }

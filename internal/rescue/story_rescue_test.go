@@ -271,6 +271,7 @@ func (w *world) plant(r *attempt) {
 // carryOn runs the next cluster, and requires that each replica comes to serve all that is left of the log that was kept.
 func (w *world) carryOn(r *attempt) {
 	w.id, w.voters, w.disks, w.archive, w.haunting = r.seed.Cluster, r.voters, r.disks, r.archive, nil
+	w.reports = append(w.reports, r.report)
 	w.nextID, w.committed = max(w.nextID, slices.Max(r.voters)), nil
 	for _, f := range r.kept {
 		w.committed, f.isCommitted = f, true

@@ -95,7 +95,8 @@ type world struct {
 	limits  replica.Limits
 	retain  int64
 
-	committed *sealed // The last frame that is known to be.
+	committed *sealed    // The last frame that is known to be.
+	reports   []*Salvage // Those that a cluster has carried on from.
 	haunting  []*ghost
 	requests  wire.RequestID
 }
