@@ -9,6 +9,6 @@ Its frames had no entries, so the index could not contradict them. They went int
 
 **Fix** (`lastKnown` in `rescue/ties.go`). That frame, or a later one of its object, must be one that the index, the state's digest or a tied survivor identifies. Otherwise it is `DAMAGE`, or with `--trust-unchecked` `JOINED`.
 
-**Test.** `TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed`.
+**Test.** `TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed`. Story 32375 meets it too, with frames that have entries and a lost index block.
 
 **Cost.** An honest spare frame needs the flag if the survivors have lost the rest of its segment, and the index says nothing of that.

@@ -729,7 +729,7 @@ An independent review judged the excuses in the stories' oracle, and the flags t
 
 | change | verdict |
 | --- | --- |
-| `excuseStandIn` | Too wide, and now narrowed. Any `DOUBTED` line excused any lost frame, which hid [W22](W22-the-wrong-entries-in-doubt.md), and a stand-in of which its disk had no doubt needed no word at all. Now some report must list the lost entries, or tell of a join. |
+| `excuseStandIn` | Too wide, and now narrowed. Any `DOUBTED` line excused any lost frame, which hid [W22](W22-the-wrong-entries-in-doubt.md), and a stand-in of which its disk had no doubt needed no word at all. Now some report must list the lost entries, or tell of a join. The stand-in may be a spare frame of the archive, as in story 32375. |
 | `showParting` | It does excuse a silent loss, that of L13, but only where no position has a frame of each log. It overlooked the kept log's frames in the archive, and now counts them. |
 | `refusesTheArchive` | Fair. It needs `DAMAGE` that says so, and covers only segments that the log does not record. Since [L36](L36-an-upload-replaced-what-was-given-up.md) the object is not replaced. |
 | An upload may lie beyond the kept log | Made by this review, for story 9503. It allows only the very bytes that the archive had lost. |

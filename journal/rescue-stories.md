@@ -23,6 +23,7 @@ It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-
 
 **Its limits.** The last 990 fresh stories had one failure, 9503, and there the oracle was wrong. The segment that was put back had the very bytes that the archive had lost, as its hash had shown.
 The log that was kept ended before it, with `DAMAGE`. Such an upload is now allowed.
+A review narrowed [the excuses](changed-tests.md#the-rescue-stories-excuses), and told about 1,700 more. Two failed, 30007 and 32375, and in each a report had told of the loss.
 It has no anchors, signatures, relays or earlier releases, and the archive never lies. Where something was reverted, any `DAMAGE` counts as telling of a shorter log.
 A story ends unjudged if a reverted leader's frame has taken the place of one that is whole nowhere, and this report or an earlier rescue's lists the lost entries, or tells of a join.
 It also does if damage hides every frame at which two logs part, which is [L13](L13-unwitnessed-rollback.md). A change in the replicas' timing changes the stories, and those that are listed for a bug may then no longer meet it.

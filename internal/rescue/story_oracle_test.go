@@ -255,7 +255,7 @@ func (w *world) judgeReport(r *attempt) {
 		if isGone || onDisks[f] || archived[f] || isInObject(r.archive, f) || names(report, f) || !isSilent && f.Start().Segment() < log.Archived {
 			continue
 		}
-		w.excuseStandIn(f, given, report)
+		w.excuseStandIn(f, given, r.archive, report)
 		w.fail("unnamed: %v is kept, and is whole nowhere", f)
 	}
 }
@@ -272,9 +272,10 @@ func showParting(r *attempt, truth []*sealed, onDisks, archived holdings) bool {
 
 // excuseStandIn ends the story if another frame of that term has taken the place of a lost one, and a report has told of that.
 // It may be that of an earlier rescue, whose cluster then came to believe the frame. That is the promises' exception.
-func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, report *Salvage) {
+func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Archive, report *Salvage) {
 	hasRival := slices.ContainsFunc(w.frames.all, func(f *sealed) bool {
-		return f.Term() == lost.Term() && f.Start() < lost.End() && lost.Start() < f.End() && slices.ContainsFunc(given, f.isOn)
+		return f.Term() == lost.Term() && f.Start() < lost.End() && lost.Start() < f.End() &&
+			(slices.ContainsFunc(given, f.isOn) || isInObject(archive, f))
 	})
 	tells := func(report *Salvage) bool {
 		return hasDoubts(report) && listsEntriesOf(report, lost) || slices.ContainsFunc(report.Damage, isOfAJoin)
