@@ -14,5 +14,9 @@ It never caught up, and its vote would have counted for a log without those fram
 
 **Cost.** No format changes, and no message is added.
 
+**Review.** An independent review found a fifth way, in seed 4215. An envelope from a peer's replaced run was turned away before its echo was checked. It is now checked first, and
+`TestAnEndedRunsEchoShowsARevert` failed before. By reading, none of the new signs can accuse a replica that was only frozen, slow, cut off or restarted: an echo is held only against the run that it
+is addressed to, a heartbeat's sighting is one that the leader's pulses carry too, and no log has more of a term than its only leader has. A lapse that is noted in error holds back frames for one exchange of pulses.
+
 **What is left.** A peer forgets its echo when it hears another run of that replica. And if a pulse that was on its way outlasts a brief revert, the replica's next pulse can look as if nothing had happened.
 Sightings and digests are then the only signs. The checker does not count such a peer as one that remembers.

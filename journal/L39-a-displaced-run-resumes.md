@@ -15,5 +15,18 @@ fallen silent if the log has since named another.
 
 **Tests.** `runs_a_displaced_run_gets_no_benefit_of_the_doubt.txt` and `runs_an_ended_run_casts_no_doubt.txt`, in `raft/testdata`. Each fails without its half of the fix.
 
-**Cost.** By reading, a sound replica can still be doubted, if a late envelope of its ended run reaches a candidate just as that stands, and the election comes to nothing. If a bare majority then needs that
-replica, it waits for another voter, or until that replica restarts. No seed has shown it.
+**Cost.** A sound replica that is doubted in error now stalls a bare majority, where it used to cost an unconfirmed election.
+
+**Review.** An independent review staged that stall in two ways, with no twin and nothing rolled back.
+
+One needed no late envelope. A candidate listed a restarted run, and nobody heard it stand. The old leader admitted the next run of that replica, and died. The candidate then doubted that run
+for good, by the memory of its own election. It no longer holds that against a Proven run: had it won, its log would have a frame of that term, so no run has counted.
+`TestALostElectionCastsNoDoubtOnALaterRun` failed before, under strict recovery too.
+
+## What is left
+
+A late envelope of an ended run, which was never admitted, reaches a candidate just as that stands. The candidate lists that run, gets the others' votes, and dies before they have its first frame.
+They and the living run then elect nobody, until another voter comes, or that run or all those voters restart. `TestALateEnvelopeOfAnEndedRunStallsNoBareMajority` is expected to fail.
+
+Those voters have the same messages as the ones in the fork above, so no rule of theirs can tell the two apart, and they wait. A cure needs the living run to save the boot numbers of its earlier runs,
+and to name them in its ballots. That changes the manifest and the protocol, and has not been tried.

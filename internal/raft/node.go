@@ -91,6 +91,7 @@ type Node struct {
 	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
 	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
 	backers      []wire.Backer // See noteBackers.
+	ownBackers   []wire.Run    // Those of them that only its own elections have listed.
 
 	roster
 	memory

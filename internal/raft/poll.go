@@ -44,9 +44,9 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
 		startedAt: n.now, askedAt: n.now, votes: []vote{own},
 	}
-	p.earlierBackers = slices.Clone(n.backers)
+	p.earlierBackers = n.backersToTell()
 	if !request.Trial {
-		n.noteBackers(request)
+		n.noteOwnBackers(request)
 	}
 	p.countWaitsEndedBy(n.now)
 	return p

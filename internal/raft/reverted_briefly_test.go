@@ -81,3 +81,56 @@ func TestALeaderThatForgotNoPulseServesNoStaleRead(t *testing.T) {
 		bug.Errorf("a linearizable read lacks a committed frame")
 	}
 }
+
+// The only envelope that knows better is a late one, from a run of 2 that has since been replaced.
+func TestAnEndedRunsEchoShowsARevert(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; wait 200ms")
+	ended := c.machine("2")
+	late := ended.envelope(3, c.machine("3").boot, ended.pulseFor(ended.find(3)))
+	c.run("start 2; wait 500ms")
+
+	c.machine("3").Receive(late)
+	if c.machine("3").Reverted() {
+		t.Fatal("a late pulse stops a replica that has forgotten nothing")
+	}
+	late.Echo++ // A pulse that 3 does not remember.
+	c.machine("3").reverted = true
+	c.machine("3").Receive(late)
+	c.run("wait 20ms")
+	c.requireRebuilt("3")
+}
+
+// 2 forgets a vote for 1 and no pulse. 1 has had that ballot, and its pulses say nothing of it.
+func TestAReplicaThatForgotOnlyAVoteDoesNotVoteAgain(t *testing.T) {
+	bug := knownbug.Expect(t, "W24")
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
+	c.run("lose Pulse Replicate Heartbeat; stand 1")
+	revert(false)
+	c.run("lose Replicate Heartbeat; wait 400ms; partition 2 3; wait 400ms")
+	one, three := c.machine("1"), c.machine("3")
+	if c.machine("2").Node == nil {
+		return
+	}
+	three.standForElection(one.Term(), false)
+	c.settle()
+	if one.lastLed != 0 && one.lastLed == three.lastLed {
+		bug.Errorf("two replicas have led one term")
+	}
+}
+
+// The snapshot has the frame, so the leader's log is as long as anyone's. Only its commit position has gone back.
+func TestALeaderThatForgotOnlyACommitServesNoStaleRead(t *testing.T) {
+	bug := knownbug.Expect(t, "W24")
+	c := &cluster{t: t}
+	revert := c.snapshot("cluster 3; elect 1; wait 100ms; kill 3; stall 2; propose 1", "1")
+	c.run("unstall 2")
+	revert(false)
+	old := c.machine("1")
+	ticket := old.BeginRead()
+	c.run("lose Ack; wait 20ms")
+	if old.Node != nil && old.ReadsReady() >= ticket && frameCount(old.log.Commit().End) < len(c.committed) {
+		bug.Errorf("a linearizable read lacks a committed frame")
+	}
+}

@@ -116,6 +116,33 @@ func (n *Node) noteBackers(request *wire.VoteRequest) {
 	for _, run := range request.Restarted {
 		n.backers = append(n.backers, wire.Backer{Run: run, Term: request.Term})
 	}
+	n.ownBackers = slices.DeleteFunc(n.ownBackers, func(run wire.Run) bool {
+		return !n.hasBacker(run) || request.Restarted.Has(run.Node, run.Boot)
+	})
+}
+
+// noteOwnBackers is noteBackers for an election that this replica stands in.
+func (n *Node) noteOwnBackers(request *wire.VoteRequest) {
+	own := slices.DeleteFunc(slices.Clone(request.Restarted), func(run wire.Run) bool {
+		return n.hasBacker(run) && !slices.Contains(n.ownBackers, run)
+	})
+	n.noteBackers(request)
+	n.ownBackers = append(n.ownBackers, own...)
+}
+
+// hasBacker reports whether a run is remembered from a term that this log lacks.
+func (n *Node) hasBacker(run wire.Run) bool {
+	return slices.ContainsFunc(n.backers, func(b wire.Backer) bool { return b.Run == run && b.Term > n.log.Last().Term })
+}
+
+// backersToTell leaves out a run that would cast doubt on a Proven one, if only this replica's own elections have listed it.
+// Had it won, its log would have reached that term. So the run has counted for nothing.
+func (n *Node) backersToTell() []wire.Backer {
+	return slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
+		living := n.find(b.Node)
+		castsDoubt := living != nil && living.boot != b.Boot && living.standing == wire.Proven
+		return castsDoubt && b.Term > n.log.Last().Term && slices.Contains(n.ownBackers, b.Run)
+	})
 }
 
 func (p *poll) addBackers(backers []wire.Backer) {
@@ -171,8 +198,10 @@ func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
 		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
 	}
 	isReplaced := envelope.FromBoot == from.replacedBoot
-	if isReplaced && isPulse {
-		// What it saw of this disk is still true, and it may be the only one that saw it.
+	// What it heard of this run, and saw of this disk, is still true, and it may be the only one that knows.
+	if isReplaced && n.echoesForgottenPulse(envelope) {
+		n.endRevertedRun(from.id)
+	} else if isReplaced && isPulse {
 		for _, sighting := range pulse.Sightings {
 			if sighting.Node == n.config.ID {
 				n.recordSighting(sighting)

@@ -36,7 +36,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Granted = true
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
-		ballot.Backers = n.backers
+		ballot.Backers = n.backersToTell()
 		ballot.Last = n.log.lastTip()
 		n.noteBackers(request)
 		n.hard.Vote = from.id
@@ -59,7 +59,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 	if ballot.Granted {
 		ballot.Lacks = n.lackedOf(&request.Outline)
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
-		ballot.Backers = n.backers
+		ballot.Backers = n.backersToTell()
 		ballot.Last = n.log.lastTip()
 	}
 
