@@ -735,3 +735,12 @@ An independent review judged the excuses in the stories' oracle, and the flags t
 | An upload may lie beyond the kept log | Made by this review, for story 9503. It allows only the very bytes that the archive had lost. |
 | `TestAnUploadNeverReplacesFramesThatItHasGivenUp` expects `ErrLastCopy` | Made by this review. The steps and the demand on the object are the same. |
 | The disasters give no `TrustUnchecked`, and set `RefuseUnchecked` | Stricter. Each flag could only turn a refusal into a pass. 500 fresh seeds passed without them. |
+
+## An operator's mistakes
+
+An independent review read the changes to tests in 210d5e9, and did not write them.
+
+| change | verdict |
+| --- | --- |
+| `TestDrawnPlansSurviveTheirText` also takes the plans of `--mistakes` | Stricter. The 300 ordinary plans are checked as before. |
+| `TestEveryFaultIsDrawn` also looks in those plans | As strict. They count only for the seven new verbs, so every older verb must still come from the ordinary draw. |

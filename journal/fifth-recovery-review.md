@@ -21,8 +21,11 @@ A twin that hears of the other's acknowledgements may stop with the message for 
 
 **Sweeps.** Seeds 201 to 3,200 had no unexcused fork once L37 and L39 were fixed. Four failed: one more form of L38, since fixed; two that stopped for two frames under one mark, which is the open L22;
 and one in which a stopping replica finished a read, which the checker now allows. About one run in twenty ends as excused. Those were not read one by one.
-Of seeds 3,201 to 4,700, only 4215 fails, and still does. A reverted replica went on after a late pulse from a peer's ended run, which knew better.
-By reading, a replaced run's envelopes are turned away before their echo is checked. Nothing had forked when the check ended that run.
+Of seeds 3,201 to 4,700, only 4215 failed. It was a fifth form of L38, since fixed.
+
+**The excuses.** A later review sorted the 32 excused runs of seeds 1 to 600. Seven ended at a reverted leader that could have answered a stale read (W24, or the exception), and 25 at a fork after an unconfirmed election.
+The excuse for those asked only that an old machine had voted. It now has the terms of the ordinary sweep (`sim/excuses.go`), and a replica that finds a fork by itself is no longer excused.
+Seeds 1 to 2,500 pass, 114 of them as excused. With sightings and evidence ignored, seeds 43, 171 and 308 fork, which the old excuse let pass.
 
 **What the sweep catches.** Each defence was undone in turn. The draw changed a little between these tries.
 

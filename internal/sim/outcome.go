@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -17,21 +16,17 @@ import (
 )
 
 // A run with twins or reverted machines is judged by its outcome: all replicas commit the same frames and end with them on their
-// disks, and the clients' history bears that log out. A fork is excused only from the term on of
-//
-//   - an unconfirmed election in which a machine voted that was rolled back whole, or had been outrun by its twin; or
-//   - a vote, an acknowledgement or a commit by a reverted run, in a quorum that it could not have been stopped by.
+// disks, and the clients' history bears that log out. See excuses.go for the forks that are excused.
 //
 // Two checks keep those narrow. A machine that starts behind the archive's copy of its anchor must be Lost, and a reverted run must
 // stop at the first envelope from a replica that has had a pulse which it has forgotten.
 
 // outcomes is what such a run has seen of all machines.
 type outcomes struct {
-	furthest    wire.Mark          // The latest term, and the longest log.
-	oldVoters   map[wire.Term]bool // Terms in which an old machine voted.
-	excusable   wire.Term          // The latest term that can excuse a fork, or 0.
-	resealers   place.Set          // Those that went on leading after a revert.
-	isContested bool               // The cluster has stopped for two frames under one mark.
+	excuses
+	furthest    wire.Mark // The latest term, and the longest log.
+	resealers   place.Set // Those that went on leading after a revert.
+	isContested bool      // The cluster has stopped for two frames under one mark.
 }
 
 // past is what it has seen of one.
@@ -43,7 +38,14 @@ type past struct {
 	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
 	owed wire.Mark
 
-	wasReplaced bool // It has been told that another run counts instead, and has not been whole since.
+	log wire.Outline // As of its latest pulse.
+	// heard is the furthest commit that this run has been told of. So was heardWhenAsked, as it was asked to vote in a term.
+	heard, heardWhenAsked wire.Position
+	askedIn               wire.Term
+
+	began       wire.Mark // The term and the end of the log, as this run started.
+	wasAccused  bool      // This run has been shown a sighting of its disk beyond that.
+	wasReplaced bool      // It has been told that another run counts instead, and has not been whole since.
 
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
@@ -74,12 +76,16 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 	}
 	if before == nil {
 		n.past.isReverted, n.past.checked = false, 0
+		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
+		n.past.began, n.past.wasAccused = wire.Mark{Term: n.Status.Term, End: n.Log().Last().End}, false
 		n.past.owed = w.furthest
 		n.checkRecalled()
 	}
 	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
 	n.past.wasProven = n.past.wasProven && before != nil || n.Status.Standing == wire.Proven
 	w.followMemory(n, handled(events, effects), effects)
+	w.noteTrouble(n)
+	w.noteHearsay(n, handled(events, effects))
 	w.noteExcuses(n, before, effects)
 	w.excuseStaleLeader(n, events)
 	w.checkCommits(n)
@@ -98,38 +104,6 @@ func (n *node) checkRecalled() {
 		failure.Raise(failure.LossNoticed, "replica %v starts %v at %v, and the archive has its anchor at %v",
 			n.Place, status.Standing, n.Log().Last(), reached)
 	}
-}
-
-// noteExcuses looks for the two things that can excuse a fork.
-func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effects) {
-	status := n.Status
-	isOld := (w.ledger.RolledBack | w.doubled).Has(place.Of(n.ID())) && !n.past.wasReplaced
-	counts := status.Role == wire.Leader && before != nil && status.Commit > before.Commit
-	for _, envelope := range effects.ToPeers {
-		_, isAck := envelope.Body.(*wire.Ack)
-		term, isVote := voteIn(envelope)
-		counts = counts || isAck || isVote
-		if isVote && isOld && status.Standing == wire.Unproven {
-			w.oldVoters[term] = true
-		}
-	}
-	isUnconfirmed := slices.ContainsFunc(effects.Notices, func(posted notice.Notice) bool { return posted.Name == notice.ElectionUnconfirmed })
-	if isUnconfirmed && w.oldVoters[status.Term] || counts && isOld && n.past.isReverted && !n.past.wasTold {
-		w.excusable = max(w.excusable, status.Term)
-	}
-	if status.Role == wire.Leader && n.past.isReverted {
-		w.resealers |= place.SetOf(n.Place)
-	}
-}
-
-func voteIn(envelope *wire.Envelope) (term wire.Term, isVote bool) {
-	switch body := envelope.Body.(type) {
-	case *wire.VoteRequest:
-		return body.Term, !body.Trial
-	case *wire.Ballot:
-		return body.Term, body.Granted && !body.Trial
-	}
-	return 0, false
 }
 
 // checkCommits passes over what the replica has only had in a snapshot. The disks are compared at the end.
@@ -162,10 +136,11 @@ func (n *node) frameOnDisk(at wire.Position) wire.Frame {
 }
 
 func (w *world) judgeFork(n *node, frame, rival wire.Mark) {
-	if w.excusable < min(frame.Term, rival.Term) {
+	term := w.excusingTerm(frame, rival)
+	if term == 0 {
 		failure.Raise(failure.OneFrame, "replica %v commits %v, in a log that lacks the committed frame %v\n%s", n.Place, frame, rival, w.describe())
 	}
-	w.ledger.Excuse("the loss of %v or %v, by what happened in term %d", frame, rival, w.excusable)
+	w.ledger.Excuse("the loss of %v or %v, by what happened in term %d", frame, rival, term)
 }
 
 func (w *world) noteWhole(n *node) {
@@ -203,8 +178,6 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 		}
 	case errors.Is(reason, replica.ErrRemoved) && w.mayBeRemoved(self):
 		n.fate = removed
-	case isFork(reason) && w.excusable != 0:
-		w.ledger.Excuse("replica %v has found a fork, by what happened in term %d", n.Place, w.excusable)
 	case errors.Is(reason, replica.ErrRivalFrames) && w.resealers != 0: // It has an uncommitted frame under a mark that was used twice.
 		w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}})
 	case errors.Is(reason, replica.ErrReverted) && n.past.isReverted:

@@ -104,7 +104,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		w.site.Anchors = map[wire.NodeID]store.Anchor{}
 	}
 	if p.ByOutcome {
-		w.site.Watcher, w.oldVoters = outcomeWatcher{w}, map[wire.Term]bool{}
+		w.site.Watcher, w.excuses = outcomeWatcher{w}, newExcuses()
 	}
 	w.ledger = ledger.New(rules, w.recorder)
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
