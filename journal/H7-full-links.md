@@ -21,7 +21,7 @@ Four of the replicas made the setbacks that set it off.
 The machine was shared, and in the sound runs its clients offered less than in the rest, so these figures flatter the fix. The rounds `slow`, `saturated` and `distant` held, once each.
 
 **Cost.** No format changes. In an overload an append can be refused after half of its timeout. If the way to the leader becomes over 200 ms longer, a heavy writer keeps a small window for
-up to 20 s, unless the leader has changed ([H27](H27-a-longer-way.md)). The first result that overtakes frames may wait for its connection to be dialled.
+up to 20 s, unless the leader has changed or the delay is steady ([H27](H27-a-longer-way.md)). The first result that overtakes frames may wait for its connection to be dialled.
 
 **Review.** The second rule starved a heavy writer for good after a failover to a distant leader, which is [H27](H27-a-longer-way.md). With sites that were all 150 ms apart from the start, its rate was unchanged.
 The first rule refuses only an append that holds no number and has no try in doubt, so it cannot misreport one, reorder the rest or leave a gap in their numbers. As after any refusal, later appends can be saved

@@ -151,3 +151,59 @@ func TestAClientsOwnQueueIsNotTakenForALongerWay(t *testing.T) {
 		c.answerNext(took)
 	}
 }
+
+// answerFor answers a full window for a while, and returns the largest that it became.
+func (c *Caller) answerFor(span time.Duration, took func() time.Duration) (largest int) {
+	for end := c.now + span; c.now < end && largest < 1<<20; {
+		c.route.window.inFlight = c.windowBytes()
+		c.answerNext(took())
+		largest = max(largest, c.windowBytes())
+	}
+	return largest
+}
+
+func always(took time.Duration) func() time.Duration { return func() time.Duration { return took } }
+
+func TestASteadyDelayIsSoonTakenForALongerWay(t *testing.T) {
+	c := heavyWriter(10 * time.Millisecond)
+	for _, way := range []time.Duration{300 * time.Millisecond, 550 * time.Millisecond} {
+		if largest := c.answerFor(12*way, always(way)); largest < 1<<20 {
+			t.Errorf("on a way of %v the window reached only %d bytes", way, largest)
+		}
+		c.route.window.earned = 64 << 10
+	}
+}
+
+func TestAQueueThatComesAndGoesIsNotTakenForALongerWay(t *testing.T) {
+	c := heavyWriter(10 * time.Millisecond)
+	wavering := func() time.Duration { return 600*time.Millisecond + c.now%time.Second/5 }
+	if largest := c.answerFor(queueMemory/2, wavering); largest > 8*DefaultFlightBytes {
+		t.Errorf("the window reached %d bytes", largest)
+	}
+}
+
+// Its link has slowed, and it had not been using all of its window. So for a while it sends as much as before.
+func TestAClientsOwnSteadyQueueIsNotTakenForALongerWay(t *testing.T) {
+	c := heavyWriter(10 * time.Millisecond)
+	w := &c.route.window
+	w.earned = 8 << 20
+	for end := c.now + queueMemory/2; c.now < end; {
+		w.inFlight = min(400_000, c.windowBytes())
+		c.now += time.Millisecond
+		c.adaptWindow(1000, time.Duration(w.inFlight)*time.Microsecond, false, new(wire.Result))
+		if w.quickest > 100*time.Millisecond {
+			t.Fatalf("the way is taken to be %v long", w.quickest)
+		}
+	}
+}
+
+// Other writers make the same mistake, and fill whatever room this one leaves, so each time the queue is longer and steady again.
+func TestASharedQueueIsNotTakenForALongerWayTwice(t *testing.T) {
+	const first = 400 * time.Millisecond
+	c := heavyWriter(10 * time.Millisecond)
+	w := &c.route.window
+	c.answerFor(queueMemory/2, func() time.Duration { return first + min(w.lately.current, w.lately.previous)/first*first })
+	if w.quickest > first+toleratedQueue {
+		t.Errorf("the way is taken to be %v long", w.quickest)
+	}
+}

@@ -35,6 +35,11 @@ type lately struct {
 	current, previous time.Duration
 	// unqueued is the quickest since the window last had to be at its least. So it has none of this client's own queue in it.
 	unqueued time.Duration
+
+	// These notice a longer way early: see longer_way.go.
+	steady   steady
+	step     step
+	toLeader time.Duration // What the last quick answer spent on the way to the leader and back.
 }
 
 func (l *lately) observe(now, took time.Duration, term wire.Term) {
@@ -84,6 +89,7 @@ func (c *Caller) adaptWindow(size int, took time.Duration, late bool, result *wi
 	// That is enough for a light writer. A heavy one would fall behind for good, as when the next leader is far away.
 	if !late {
 		w.lately.observe(c.now, took, c.latestTerm())
+		w.noticeLongerWay(c.now, took, atLeader, c.config.FlightBytes+w.earned)
 	}
 	if c.appends.bytes >= heavyBacklog {
 		w.quickest = max(w.quickest, w.lately.quickest())

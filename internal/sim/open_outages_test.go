@@ -127,10 +127,9 @@ func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H28"), failure.Converges, "gaps-on-every-replica")
 }
 
-// The leader stays, so the writer cannot tell a longer way from a queue until it has lasted.
-func TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong(t *testing.T) {
-	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H27"), 1, failure.Expected, `
+// heavyWriterIsDelayed is a plan in which a writer of 500 KB a second finds its way to the same leader longer.
+func heavyWriterIsDelayed(steps string) string {
+	return `
 set as in production
 set writers 0
 set readers 0
@@ -141,10 +140,28 @@ set entry-bytes 1000
 set blank-entries true
 set sync-time 2ms
 expect 1 appends
-wait 1s
-delay 1,2,3,4,5 by 100ms
-wait 8s
-expect 100 percent of appends to take at most 5s`)
+` + steps + `
+expect 100 percent of appends to take at most 5s`
+}
+
+func TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []string{"delay 1,2,3,4,5 by 100ms", "delay clients by 200ms"} {
+		written, err := plan.Parse(heavyWriterIsDelayed("wait 1s\n" + delay + "\nwait 8s"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := sim.Run(written.WithSeed(0), nil); got.Failure != nil {
+			t.Errorf("with %q it ended at step %d with %v", delay, got.Step, got.Failure)
+		}
+	}
+}
+
+// All of the delay is at the leader, so the writer cannot tell it from the leader's queue until it has lasted.
+func TestAHeavyWriterKeepsUpWhenEveryFollowerBecomesDistant(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H27"), 1, failure.Expected,
+		heavyWriterIsDelayed("hand over to 1\nwait 1s\ndelay 2,3,4,5 by 200ms\nwait 2s"))
 }
 
 // The leader's frames in flight take just over 250 ms to commit, which is how long clients wait before they look for another node.
