@@ -53,4 +53,4 @@ With the writers' own links throttled, two runs saved within 1% of what they did
 
 When only the followers become distant, the answers are just those of a leader with a steady queue, so the window stays at its least for about 7 s, as it did at `ae7ce19`.
 A longer way whose delay varies by over 50 ms still takes 10 to 20 s. A cure would have the leader say how long its commits take when nothing is queued,
-which changes the protocol. `TestAHeavyWriterKeepsUpWhenEveryFollowerBecomesDistant` is expected to fail.
+which changes the protocol. `TestAHeavyWriterKeepsUpWhenEveryFollowerBecomesDistant` is expected to fail. So is `TestALongerWayWhoseDelayVariesIsSoonNoticed`.

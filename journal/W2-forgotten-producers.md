@@ -90,6 +90,7 @@ It costs such a log what the bound costs any upgraded one. One new log in 16,384
 
 **Review.** An independent review found no fault, by reading. ae7ce19 knows `BoundForgotten` and applies it in the same way, and only the leader's planner uses the bound of its election.
 So replicas of the two releases agree in a rolling upgrade, and no format number is owed. The double remains for as long as a replica of ae7ce19 that had no checkpoint leads.
+`TestALaterDatedBatchIsNotSavedTwiceUnderALeaderOfTheLastRelease` applies the frames that such a leader sealed, and is expected to fail.
 
 ## Who can still be stuck
 

@@ -22,7 +22,7 @@ its disks if `segment_mb` had been lowered. Nor are sizes all that can differ: a
 
 **Fix.** The harm came from one upload overwriting the other. In a log that a6f969f may have begun, going by its first term, each state now also goes up under a name with its hash (`store.StateCopyName`). If the state under the plain name is not the
 one that the log records, a restore reads the copy that is. It reports nothing if the other has a copy too. It trusts only bytes with the recorded hash, as before. One record is enough, since two segments can go up with different states of one frame.
-Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state, and names both possible causes.
+Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state, and names both possible causes. `TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited` is expected to fail.
 
 **Tests.** `TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited` fails without the fix. It replaces a test that asked for equal bytes, which they still are not. `TestNeitherCopyOfAStateIsUsedIfItWasEdited` covers an editor.
 

@@ -17,3 +17,4 @@ If a frame in doubt stands in for one that the next survivor has lost, it is lis
 
 **What is left.** If damage has destroyed every frame in which a disk differs, and its later ones fit, it has the same bytes as a sound disk with that damage. Its tail is then kept as uncertain.
 That is [L13](L13-unwitnessed-rollback.md). A frame of the other side of a fork that stands in for a lost one is now [reported](L28-two-sides-joined.md).
+`TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` is expected to fail: the tail is kept, though there the join is reported too.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/wire"
 )
 
@@ -205,5 +206,19 @@ func TestASharedQueueIsNotTakenForALongerWayTwice(t *testing.T) {
 	c.answerFor(queueMemory/2, func() time.Duration { return first + min(w.lately.current, w.lately.previous)/first*first })
 	if w.quickest > first+toleratedQueue {
 		t.Errorf("the way is taken to be %v long", w.quickest)
+	}
+}
+
+// The delay has nothing to do with what the client sends. If it stood still, the window would be 1 MiB within 4 s.
+func TestALongerWayWhoseDelayVariesIsSoonNoticed(t *testing.T) {
+	bug := knownbug.Expect(t, "H27")
+	c := heavyWriter(10 * time.Millisecond)
+	varying := func() time.Duration { return 300*time.Millisecond + c.now%time.Second/10 }
+	c.answerFor(8*time.Second, varying)
+	if window := c.windowBytes(); window <= 8*DefaultFlightBytes {
+		bug.Errorf("after 8 s on a way of 300 to 400 ms, the window is %d bytes", window)
+	}
+	if largest := c.answerFor(2*queueMemory, varying); largest < 1<<20 {
+		t.Errorf("in the end the window reached only %d bytes", largest)
 	}
 }

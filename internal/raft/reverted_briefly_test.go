@@ -134,3 +134,33 @@ func TestALeaderThatForgotOnlyACommitServesNoStaleRead(t *testing.T) {
 		bug.Errorf("a linearizable read lacks a committed frame")
 	}
 }
+
+// 2 forgets a vote for 1, and pulses that 1 has had. But 1 drops its echo when a late pulse of 2's earlier run arrives.
+func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
+	bug := knownbug.Expect(t, "L38")
+	earlier := &cluster{t: t}
+	earlier.run("cluster 3 strict")
+	ended := earlier.machine("2")
+	late := ended.envelope(1, earlier.machine("1").boot, ended.pulseFor(ended.enrol(1)))
+
+	for _, arrives := range []bool{false, true} {
+		c := &cluster{t: t}
+		revert := c.snapshot("cluster 3 strict; start 2; wait 1s; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
+		c.run("lose Replicate Heartbeat; stand 1; wait 250ms")
+		one, three := c.machine("1"), c.machine("3")
+		if arrives {
+			one.Receive(late)
+		}
+		revert(false)
+		c.run("wait 400ms; partition 2 3; wait 400ms")
+		if !arrives || c.machine("2").Node == nil {
+			c.requireRebuilt("2")
+			continue
+		}
+		three.standForElection(one.Term(), false)
+		c.settle()
+		if one.lastLed != 0 && one.lastLed == three.lastLed {
+			bug.Errorf("the reverted replica voted again, and two replicas have led one term")
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/sim/disk"
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -99,5 +100,19 @@ func TestNeitherCopyOfAStateIsUsedIfItWasEdited(t *testing.T) {
 		if len(got.Damage) == 0 || strings.HasSuffix(got.Source, store.StateSuffix) == bothEdited {
 			t.Errorf("with both edited %v, a restore used %s: %q", bothEdited, got.Source, got.Damage)
 		}
+	}
+}
+
+// ae7ce19 uploaded each state under its plain name alone, so the second upload has replaced the one that the log records.
+func TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited(t *testing.T) {
+	bug := knownbug.Expect(t, "W20")
+	l := newUpgradedLog(t)
+	l.seal()
+	recorded, other := l.upload(0, l.encoded(true)), l.upload(1, l.encoded(false))
+	for _, record := range []*wire.ArchivedSegment{recorded, other} {
+		l.archive.Remove(store.StateCopyName(store.StateName(upgradedCluster, 1), record.StateHash))
+	}
+	if got := l.restore(recorded); len(got.Damage) > 0 {
+		bug.Errorf("nobody has edited the archive, and a restore used %s: %q", got.Source, got.Damage)
 	}
 }
