@@ -20,4 +20,4 @@ is addressed to, a heartbeat's sighting is one that the leader's pulses carry to
 
 **What is left.** A peer forgets its echo when it hears another run of that replica. And if a pulse that was on its way outlasts a brief revert, the replica's next pulse can look as if nothing had happened.
 Sightings and digests are then the only signs. The checker does not count such a peer as one that remembers.
-`TestALatePulseOfAnEarlierRunHidesNoRevert` shows the first case as a second vote in one term, and is expected to fail.
+`TestALatePulseOfAnEarlierRunHidesNoRevert` and `TestAPulseThatOutlastsABriefRevertDoesNotHideIt` show each case as a second vote in one term, and are expected to fail.

@@ -164,3 +164,46 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 		}
 	}
 }
+
+// 2 forgets a vote for 1, and a pulse that 1 has had. An older pulse of 1's is still on its way, and 2's next one echoes that, as
+// it would if nothing had happened. So 1 replaces the echo that shows the revert.
+func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
+	bug := knownbug.Expect(t, "L38")
+	for _, arrives := range []bool{false, true} {
+		c := &cluster{t: t}
+		revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
+		one, three := c.machine("1"), c.machine("3")
+		c.run("lose Pulse; wait 20ms")
+		onItsWay := one.envelope(2, c.machine("2").boot, one.pulseFor(one.find(2)))
+		one.notePulseSent()
+		c.machine("2").pulseTo(one)
+		c.run("lose Pulse Replicate Heartbeat; stand 1; kill 2; wait 20ms")
+		revert(true)
+		two := c.machine("2")
+		two.SetTime(c.now - two.startAt)
+		if arrives {
+			two.Receive(onItsWay)
+		}
+		two.pulseTo(one)
+		c.run("lose Replicate Heartbeat; wait 400ms; partition 2 3; wait 400ms")
+		if !arrives || two.Node == nil {
+			c.requireRebuilt("2")
+			continue
+		}
+		three.standForElection(one.Term(), false)
+		c.settle()
+		if one.lastLed != 0 && one.lastLed == three.lastLed {
+			bug.Errorf("the reverted replica voted again, and two replicas have led one term")
+		}
+	}
+}
+
+// pulseTo sends its next pulse now, and only one peer gets it.
+func (m *machine) pulseTo(peer *machine) {
+	m.pulseAt = 0
+	for _, envelope := range m.Emit() {
+		if envelope.To == peer.id {
+			peer.Receive(envelope)
+		}
+	}
+}
