@@ -23,6 +23,9 @@ One needed no late envelope. A candidate listed a restarted run, and nobody hear
 for good, by the memory of its own election. It no longer holds that against a Proven run: had it won, its log would have a frame of that term, so no run has counted.
 `TestALostElectionCastsNoDoubtOnALaterRun` failed before, under strict recovery too.
 
+A second review read that change for a way back to the fork, and found none. A winner seals its first frame in the step in which it wins, and a candidate that votes or stands again can no longer win the earlier term.
+A run that another's election has listed too is still told of.
+
 ## What is left
 
 A late envelope of an ended run, which was never admitted, reaches a candidate just as that stands. The candidate lists that run, gets the others' votes, and dies before they have its first frame.

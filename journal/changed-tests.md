@@ -744,3 +744,18 @@ An independent review read the changes to tests in 210d5e9, and did not write th
 | --- | --- |
 | `TestDrawnPlansSurviveTheirText` also takes the plans of `--mistakes` | Stricter. The 300 ordinary plans are checked as before. |
 | `TestEveryFaultIsDrawn` also looks in those plans | As strict. They count only for the seven new verbs, so every older verb must still come from the ordinary draw. |
+
+## Full relays, longer ways, and the last excuses
+
+An independent review read these changes, and wrote none of them but the three narrowings.
+
+| change | verdict |
+| --- | --- |
+| `TestAFullRelayDropsWhatIsArchived` loses its mark, and sets `RationShortLog` (3aaa859) | Stricter. The host now sets that for relays too. The burst and the wait are the same, and the relay must also have synced all that is committed. |
+| `TestAHeavyWriterKeepsUpWhenEveryLinkBecomesLong` loses its mark (2b84a89) | Stricter. It has the same plan, seed and limit, and a second delay. What is left of H27 has a test of its own. |
+| `TestASnapshotCommitsNoOtherFrameUnderItsMark` (9cd7079) | Stricter. It only adds a demand. |
+| The simulator knows `ErrRivalFrames` (9cd7079) | As strict in the ordinary sweep, where the same stops had the other name. Stricter under `--mistakes`, where a false `ErrForked` now fails. |
+| The excuses of `--mistakes` (3fc60e9) | Stricter but for one bound, which is now back. An unconfirmed election could excuse a fork between two frames that were both of later terms, if its old voter went on to acknowledge one. |
+| An upload that has the bytes which the archive had lost (165afd1) | Too wide, and now narrowed. The whole object went unjudged, so the other side of a fork could have been put back under the kept log. Now only its frames beyond that log are excused. Story 9503 passes. |
+| `excuseStandIn` takes an earlier report, and a stand-in from the archive (9a451b7, 81b3d19) | Fair, and now narrowed. An earlier report excused even frames that were sealed after it, and now only those within the log that it kept. Stories 30007 and 32375 pass. A report of a join still excuses a stand-in at any position. |
+| `TestAnUploadNeverReplacesFramesThatItHasGivenUp` expects `ErrLastCopy` (165afd1) | As strict. It demands one exact error, as before, and the same bytes in the object. |

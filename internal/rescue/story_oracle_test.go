@@ -280,7 +280,9 @@ func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Ar
 	tells := func(report *Salvage) bool {
 		return hasDoubts(report) && listsEntriesOf(report, lost) || slices.ContainsFunc(report.Damage, isOfAJoin)
 	}
-	if hasRival && (tells(report) || slices.ContainsFunc(w.reports, tells)) {
+	// A report says nothing of frames that were sealed after it.
+	toldEarlier := func(report *Salvage) bool { return lost.Start() < report.State.Mark.End && tells(report) }
+	if hasRival && (tells(report) || slices.ContainsFunc(w.reports, toldEarlier)) {
 		w.end("a reverted leader's frame stands in for a lost one")
 	}
 }
@@ -314,7 +316,11 @@ func isInObject(archive *disk.Archive, f *sealed) bool {
 
 // judgeObject requires that a segment which has been uploaded has only the log's frames.
 func (w *world) judgeObject(archive *disk.Archive, name string, log []*sealed, mayDiffer func(*sealed) bool) {
-	for _, frame := range framesIn(archive.Stored(name, 0, 1<<30)) {
+	w.judgeFrames(name, framesIn(archive.Stored(name, 0, 1<<30)), log, mayDiffer)
+}
+
+func (w *world) judgeFrames(name string, frames []wire.Frame, log []*sealed, mayDiffer func(*sealed) bool) {
+	for _, frame := range frames {
 		at := slices.IndexFunc(log, func(f *sealed) bool { return f.End() > frame.Start() })
 		if f := w.frames.find(frame.Tip()); at < 0 || log[at] != f && !mayDiffer(log[at]) {
 			w.fail("archived: %s was given %v, which is not in the log that is kept", name, f)

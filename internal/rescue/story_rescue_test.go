@@ -190,11 +190,17 @@ func (w *world) salvage(r *attempt) {
 	if r.archive != nil {
 		// With the hashes of the kept side lost, nothing tells it from the side that the archive and another survivor have.
 		isHashLost := slices.ContainsFunc(r.report.Damage, func(damage string) bool { return strings.Contains(damage, "is lost too") })
-		// An object that is again what it was before its loss is right, even if the log that is kept ends before it.
-		before = append(before, slices.DeleteFunc(w.archive.Names(), func(name string) bool {
-			return !bytes.Equal(w.archive.Stored(name, 0, 1<<30), r.archive.Stored(name, 0, 1<<30))
-		})...)
-		w.judgeUploads(r.archive, before, r.kept, func(*sealed) bool { return w.seed%3 == withForks && isHashLost })
+		mayDiffer := func(*sealed) bool { return w.seed%3 == withForks && isHashLost }
+		// An object that is again what it was before its loss may go on beyond the log that is kept. It must not contradict that.
+		for _, name := range w.archive.Names() {
+			stored := r.archive.Stored(name, 0, 1<<30)
+			if strings.HasSuffix(name, ".segment") && !slices.Contains(before, name) && bytes.Equal(stored, w.archive.Stored(name, 0, 1<<30)) {
+				isBeyond := func(frame wire.Frame) bool { return frame.Start() >= log.Mark.End }
+				w.judgeFrames(name, slices.DeleteFunc(framesIn(stored), isBeyond), r.kept, mayDiffer)
+				before = append(before, name)
+			}
+		}
+		w.judgeUploads(r.archive, before, r.kept, mayDiffer)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // In a run that is judged by its outcome, a fork is excused in two cases. The first has the terms of the ordinary sweep:
 //
-//   - a leader was elected unconfirmed, with a log that lacks the lost frame;
+//   - a leader was elected unconfirmed, with a log that lacks the lost frame, in a term that is not before both frames';
 //   - a voter had restarted on an old machine, and its replica had acknowledged that frame, before a rollback or as a twin;
 //   - no peer had told that voter that its disk had come further;
 //   - no voter had heard, by the time of its vote, that the frame was committed; and
@@ -146,6 +146,9 @@ func (e *excuses) hasAcknowledged(id wire.NodeID, frame wire.Mark, exceptIn wire
 
 // explainsLoss reports whether an election may have lost a frame in favour of another.
 func (e *excuses) explainsLoss(term wire.Term, lost, kept wire.Mark, wasCommittedFirst bool) bool {
+	if term < min(lost.Term, kept.Term) {
+		return false // Both were sealed in later terms. Its log lacks them, as it lacks all that came after.
+	}
 	won := e.elections[term]
 	tookOtherSide := lost.Term != term && won.log.Lacks(lost) && (kept.Term >= term || !won.log.Lacks(kept))
 	wasForgotten := slices.ContainsFunc(won.oldVoters, func(id wire.NodeID) bool { return e.hasAcknowledged(id, lost, term) })

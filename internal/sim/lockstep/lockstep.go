@@ -38,6 +38,7 @@ type Member struct {
 	*replica.Replica
 	IsHung bool // No job that it starts ever ends.
 	Posted map[notice.Name]bool
+	Boot   wire.Boot // As its envelopes give it.
 
 	id      wire.NodeID
 	devices store.Devices
@@ -106,6 +107,7 @@ func (c *Cluster) round() error {
 			m.inbox = append(m.inbox, replica.JobDone{Job: job})
 		}
 		for _, envelope := range effects.ToPeers {
+			m.Boot = envelope.FromBoot
 			c.inTransit = append(c.inTransit, parcel{envelope, c.now + c.Transit})
 		}
 		c.deliver()

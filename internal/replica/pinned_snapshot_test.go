@@ -1,0 +1,54 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/replica"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// asksForAnySnapshot plays a relay's stolen key for 100 ms. It visits each replica, and asks for a snapshot however old.
+func (c *cramped) asksForAnySnapshot() {
+	for _, m := range c.Members {
+		now := replica.Now{Steady: c.Now(), Wall: c.Now().Milliseconds()}
+		tell := func(boot wire.Boot, body wire.Body) {
+			envelope := &wire.Envelope{From: wire.FirstRelay, FromBoot: 1, To: m.Status().Node, ToBoot: boot, Body: body}
+			m.Step(now, replica.FromPeer{Envelope: envelope})
+		}
+		tell(0, &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}})
+		tell(m.Boot, wire.RequestSnapshot(1))
+	}
+	check(c.T, c.Wait(100*time.Millisecond))
+}
+
+// Replica 3 is away while the log leaves the caches. The others keep the snapshots that they took for the thief before that.
+func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
+	bug := knownbug.Expect(t, "S13")
+	var config replica.Config
+	c := newCrampedWith(t, func(each *replica.Config) { config = *each })
+	c.Members = c.Members[:2]
+	for range 30 {
+		c.asksForAnySnapshot()
+	}
+	for range 10 {
+		c.appendHalfSegments(1)
+		c.asksForAnySnapshot()
+	}
+	for range 30 {
+		c.asksForAnySnapshot()
+	}
+	check(t, c.Start(config, store.Devices{Disk: c.disks[2], Archive: c.archive}))
+	for range 300 {
+		c.asksForAnySnapshot()
+	}
+	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
+		bug.Errorf("after 30 s the replica has %d of %d entries", got, c.leader().Entries)
+	}
+	check(t, c.Wait(30*time.Second))
+	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
+		t.Errorf("without the thief, the replica has %d of %d entries", got, c.leader().Entries)
+	}
+}

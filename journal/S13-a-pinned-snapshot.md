@@ -1,0 +1,9 @@
+# S13: a relay's key keeps an old snapshot in place
+
+**How it showed.** An independent review of [H24](H1-full-disks.md#h24-a-full-relay) played a relay that asks every replica, ten times a second, for a snapshot that reaches position 1.
+A replica that came back from behind the caches was sent nothing for as long as that went on. It caught up afterwards.
+
+**Cause.** A node has one snapshot for all who want one, and keeps it while it is of use to any of them. Before H24's fix the node itself said how far a relay's must reach.
+Now the relay says so, and an old snapshot always meets a low enough request.
+
+**Test.** `TestARelaysKeyKeepsNoSnapshotFromAReplica` is expected to fail. No fix has been merged.
