@@ -30,6 +30,7 @@ Seeds are from single searches, so take them as orders of magnitude.
 | --- | --- | --- |
 | `vote-not-saved`, `checkpoint-name-unsynced`, `gap-forgotten` | *Rehearsals*: recovery from a copy of the disk, as if the power went now. One run tries a hundred instants, and is not ended by them. | over 20; 1 |
 | `stamps-unread`, `manifest-single-copy` | The same with a flipped bit. | over 40; 1 |
+| `manifest-single-copy`, again | The anchor had come to mask it: the replica was Lost, and so broke no promise. The rehearsal now also requires a manifest that has just been synced to outlast the flipped bit. | over 6,000; 1 |
 | `read-old-round`, `unproven-commits`, `admit-without-frame`, `any-boot`, `take-over-unelected` | The rules of conduct. | over 20; 1 or 2 |
 | `renumber-in-doubt` | Watching the client's numbers on the wire. | over 20; 1 |
 | `wake-up-lost` | Silence breaks no rule of order, and the next append hid it. Readers that must reach the end, and quiet endings. | over 20; 1 |

@@ -74,7 +74,7 @@ func (w *world) checkPromises(n *node, round conduct.Round) {
 			if body.Granted && !body.Trial {
 				n.voted = candidacy{body.Term, envelope.To}
 				w.checkVotersLog(n, envelope.Standing, w.rehearse(n))
-				w.rehearseDamage(n)
+				w.rehearseDamage(n, false)
 			}
 		}
 	}

@@ -35,7 +35,8 @@ func (w *world) rehearseSometimes(n *node, job string, operation disk.Operation)
 	if w.rehearsals.OneIn(oneIn) {
 		w.rehearse(n)
 	} else if w.rehearsals.OneIn(2 * oneIn) {
-		w.rehearseDamage(n)
+		synced := operation.Verb == disk.Sync && !n.WriteFailed()
+		w.rehearseDamage(n, synced && job != "open" && operation.Name == "manifest")
 	} else if operation.Verb == disk.Write && w.rehearsals.OneIn(2*oneIn) {
 		w.rehearseRestart(n)
 	}
@@ -61,11 +62,12 @@ func (w *world) rehearseRestart(n *node) {
 
 // rehearseDamage also flips a bit in something that recovery reads, often in the last synced write. The replica must
 // then know that it is Lost, or keep its promises all the same.
-func (w *world) rehearseDamage(n *node) {
+func (w *world) rehearseDamage(n *node, manifestJustSynced bool) {
 	if !w.mayRehearse(n) {
 		return
 	}
-	copied, victim := n.Disk.AfterPowerLoss(w.rehearsals.Uint64()), block{name: "manifest"}
+	powerLoss := w.rehearsals.Uint64()
+	copied, victim := n.Disk.AfterPowerLoss(powerLoss), block{name: "manifest"}
 	back := wire.Position(chance.Scale(w.rehearsals, 1, 8) * wire.BlockBytes)
 	if w.rehearsals.OneIn(3) || n.syncedEnd < back {
 		victim.offset = int64(w.rehearsals.Below(4) * wire.BlockBytes)
@@ -80,9 +82,22 @@ func (w *world) rehearseDamage(n *node) {
 	if err == nil && found.Manifest.Hard.Standing != wire.Lost {
 		err = n.keptBy(&found.Manifest)
 	}
+	if err == nil && manifestJustSynced && victim.name == "manifest" {
+		err = w.judgeSecondCopy(n, found.Manifest.Generation, n.Disk.AfterPowerLoss(powerLoss))
+	}
 	if err != nil {
 		failure.Raise(failure.LossNoticed, "replica %v, after a power loss and damage at %v: %v", n.Place, victim, err)
 	}
+}
+
+// judgeSecondCopy requires a synced manifest to outlast one damaged block. The anchor would notice an older generation,
+// so no promise would break, but the replica would be Lost for nothing.
+func (w *world) judgeSecondCopy(n *node, recovered uint64, undamaged *disk.Disk) error {
+	found, err := w.recoverFrom(undamaged, n)
+	if err == nil && found.Manifest.Generation != recovered {
+		return fmt.Errorf("it recovers generation %d of the manifest, and %d without the damage", recovered, found.Manifest.Generation)
+	}
+	return err
 }
 
 // recoverFrom returns a state and frames that last only until the next call.
