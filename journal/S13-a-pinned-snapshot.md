@@ -4,6 +4,10 @@
 A replica that came back from behind the caches was sent nothing for as long as that went on. It caught up afterwards.
 
 **Cause.** A node has one snapshot for all who want one, and keeps it while it is of use to any of them. Before H24's fix the node itself said how far a relay's must reach.
-Now the relay says so, and an old snapshot always meets a low enough request.
+With it the relay said so, and an old snapshot always met a low enough request.
 
-**Test.** `TestARelaysKeyKeepsNoSnapshotFromAReplica` is expected to fail. No fix has been merged.
+**Fix.** A relay's snapshot must also reach the start of the cache, as for a relay that is behind.
+
+**Test.** `TestARelaysKeyKeepsNoSnapshotFromAReplica` fails without that.
+
+**Cost.** A full relay's transfer starts again if the whole cache turns over before it ends.

@@ -191,7 +191,8 @@ func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
 	}
 	for _, v := range n.visitors {
 		if v.newsAfter != 0 && n.now-v.newsAskedAt < 5*n.tourPause()/2 && !slices.Contains(relays, v.Self.ID) {
-			wanted = append(wanted, SnapshotWanted{Node: v.Self.ID, After: v.newsAfter})
+			// A snapshot is kept while anyone can use it. One from before the cache would keep out those who need a newer one.
+			wanted = append(wanted, SnapshotWanted{Node: v.Self.ID, After: max(v.newsAfter, n.log.CacheStart())})
 		}
 	}
 	for _, p := range n.peers {

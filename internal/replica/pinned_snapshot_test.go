@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -24,9 +23,8 @@ func (c *cramped) asksForAnySnapshot() {
 	check(c.T, c.Wait(100*time.Millisecond))
 }
 
-// Replica 3 is away while the log leaves the caches. The others keep the snapshots that they took for the thief before that.
+// Replica 3 is away while the log leaves the caches. The others must not keep the snapshots that they took for the thief before that.
 func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
-	bug := knownbug.Expect(t, "S13")
 	var config replica.Config
 	c := newCrampedWith(t, func(each *replica.Config) { config = *each })
 	c.Members = c.Members[:2]
@@ -45,7 +43,7 @@ func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
 		c.asksForAnySnapshot()
 	}
 	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
-		bug.Errorf("after 30 s the replica has %d of %d entries", got, c.leader().Entries)
+		t.Errorf("after 30 s the replica has %d of %d entries", got, c.leader().Entries)
 	}
 	check(t, c.Wait(30*time.Second))
 	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
