@@ -127,6 +127,12 @@ func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H28"), failure.Converges, "gaps-on-every-replica")
 }
 
+// The window holds the throughput under the least that counts as load, so the leader is blamed for the writers' queue.
+func TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H29"), failure.Steady, "load-below-the-floor")
+}
+
 // heavyWriterIsDelayed is a plan in which a writer of 500 KB a second finds its way to the same leader longer.
 func heavyWriterIsDelayed(steps string) string {
 	return `
