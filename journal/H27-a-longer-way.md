@@ -25,7 +25,7 @@ It is never raised above an answer that was timed with the least window, so the 
 `TestALateSuccessDoesNotMakeTheWaySeemShort` and `TestAClientsOwnQueueIsNotTakenForALongerWay` each fail without their part of it.
 
 **Cost.** After an election in an overload, a heavy writer takes the queue for the way until it has had a quicker answer, as it did at `ae7ce19`. So it does if no answer is quick for 20 s.
-The round `crowded` has not been played with this change.
+The round `crowded` was not played with this change alone.
 
 **Review.** An independent review read the fix and found no new fault in it. It helps only a writer with 256 KiB unanswered, so one whose buffer is smaller still has only the slow fading.
 What it left was worse than before the fixes for full links, so the review added what follows.
@@ -47,7 +47,7 @@ If only the time at the leader has grown, that must last 6.7 s. It is not done a
 `TestAQueueThatComesAndGoesIsNotTakenForALongerWay`, `TestAClientsOwnSteadyQueueIsNotTakenForALongerWay`, `TestASharedQueueIsNotTakenForALongerWayTwice` and `TestAStandingQueueIsNotTakenForALongerWay` each fail without one of the guards.
 
 **Cost.** Heavy writers can take a steady shared queue for the way sooner, and add 200 ms to it. With 30 simulated writers on throttled replicas, four runs ended exactly as before.
-With the writers' own links throttled, two runs saved within 1% of what they did. The round `crowded` has not been played with this change.
+With the writers' own links throttled, two runs saved within 1% of what they did. The round `crowded` has since been played once with both changes, in [the audit](../docs/audit.md#on-one-machine) of `ad79748`, and held.
 
 ## What is left
 
