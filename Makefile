@@ -6,7 +6,7 @@
 .NOTPARALLEL:
 
 .PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
-.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side
+.PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile-real
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
@@ -22,7 +22,7 @@ build:
 
 # The tests of open bugs are expected to fail, and what they saw is printed last. See internal/knownbug.
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
-test: forget-known-bugs tools lint deploy unit-timed race-timed side-by-side unit-real race-real clients browser
+test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients browser
 	@sort -u "$$KNOWN_BUGS_SEEN"
 
 forget-known-bugs:
@@ -52,14 +52,14 @@ lint:
 	go tool staticcheck ./...
 
 # Every package is in exactly one of four groups, by how much of the machine it can share:
-#   virtual  The long tests in virtual time, which a busy machine cannot change.
+#   virtual  The long tests in virtual time, which a busy machine cannot change. test/cost counts work, and times nothing.
 #   bench    Real replicas, one small cluster at a time, of which no speed is asked.
 #   real     The other packages that start real replicas. Each runs a test on each core, so they run one at a time.
 #   timed    The rest, and so any new package. They are short, and some wait on real sockets, disks and clocks.
 PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
 PURE = $(shell $(PACKAGES) | grep -v ' .*/localtest' | cut -d ' ' -f 1)
 REAL = $(shell $(PACKAGES) | grep ' .*/localtest' | cut -d ' ' -f 1)
-IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% caller feed kafka/broker raft replica rescue store)
+IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% caller feed kafka/broker raft replica rescue store) tideline/test/cost
 
 packages-virtual = $(filter $(IN_VIRTUAL_TIME),$(PURE))
 packages-timed = $(filter-out $(IN_VIRTUAL_TIME),$(PURE))
@@ -92,8 +92,17 @@ endif
 
 # Each of these alone leaves most cores idle for much of its time. The benchmark's replicas get cores of their own.
 # The seeds are passed on, since a job that sees fewer cores would choose fewer.
-side-by-side:
-	@test/side-by-side 'unit-bench race-bench' unit-virtual race-virtual 'sweep mutant-replay SEEDS=$(SEEDS)'
+# Two jobs need the program, so it is built before either begins.
+side-by-side: build
+	@test/side-by-side 'unit-bench race-bench' 'lint deploy compile-real' unit-virtual race-virtual \
+		'sweep SEEDS=$(SEEDS)' mutant-replay
+
+# This only fills Go's cache. -p 1 would compile these one package at a time, on an idle machine.
+compile-real:
+	go test -c -o /dev/null $(packages-real)
+ifeq ($(shell go env CGO_ENABLED),1)
+	go test -c -o /dev/null -race $(packages-real)
+endif
 
 sweep: build
 	bin/tideline sim --seeds $(SEEDS)

@@ -91,6 +91,7 @@ func (c *trio) expectDroppedAreIn(archive *disk.Archive, least wire.Segment) {
 }
 
 func TestAnUnmountedArchiveTakesNoSegments(t *testing.T) {
+	t.Parallel()
 	for odd := range 3 { // One of them leads.
 		shared := disk.NewArchive(1)
 		c := newTrio(t, shared)
@@ -106,6 +107,7 @@ func TestAnUnmountedArchiveTakesNoSegments(t *testing.T) {
 }
 
 func TestNothingIsArchivedWhileNoMajoritySharesAnArchive(t *testing.T) {
+	t.Parallel()
 	c := newTrio(t, nil)
 	c.archives = [3]*disk.Archive{disk.NewArchive(1), disk.NewArchive(2), disk.NewArchive(3)}
 	c.retain(2, false, 0, 1, 2)
@@ -122,6 +124,7 @@ func TestNothingIsArchivedWhileNoMajoritySharesAnArchive(t *testing.T) {
 
 // A copy has the marker too, so uploads to it are recorded. The others must notice before they drop those segments.
 func TestUploadsToACopyOfTheArchiveAreMadeAgain(t *testing.T) {
+	t.Parallel()
 	shared := disk.NewArchive(1)
 	c := newTrio(t, shared)
 	c.retain(2, false, 0, 1, 2)
@@ -140,6 +143,7 @@ func TestUploadsToACopyOfTheArchiveAreMadeAgain(t *testing.T) {
 
 // The error says to make an empty object of the marker's name.
 func TestAnArchiveThatLostItsMarkerIsUsedOnceThatIsMadeAgain(t *testing.T) {
+	t.Parallel()
 	shared := disk.NewArchive(1)
 	c := newTrio(t, shared)
 	c.retain(2, false, 0, 1, 2)
@@ -159,6 +163,7 @@ func TestAnArchiveThatLostItsMarkerIsUsedOnceThatIsMadeAgain(t *testing.T) {
 }
 
 func TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies(t *testing.T) {
+	t.Parallel()
 	for name, harm := range map[string]func(*disk.Archive, string){
 		"a bad sector":  func(a *disk.Archive, object string) { a.Spoil(object, 2*wire.BlockBytes) },
 		"a flipped bit": func(a *disk.Archive, object string) { a.FlipBit(object, 2*wire.BlockBytes+50, 0) },
@@ -187,6 +192,7 @@ func TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies(t *testing.T
 }
 
 func TestDeletionNeedsTheSettingsOfEveryVoter(t *testing.T) {
+	t.Parallel()
 	for odd := range 3 { // One of them leads.
 		c := newTrio(t, nil)
 		expect := func(when string, want wire.Segment) {
@@ -221,6 +227,7 @@ func TestDeletionNeedsTheSettingsOfEveryVoter(t *testing.T) {
 
 // A disk that is sized for the retention has no room for the old log beside as much again of the new.
 func TestDeletionKeepsPaceAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
 	c := newTrio(t, nil)
 	const larger, kept = 4, 6
 	resize := func(bytes int) {
@@ -250,6 +257,7 @@ func TestDeletionKeepsPaceAfterAnUpgrade(t *testing.T) {
 
 // A copied directory lists all of its log as missing until it is verified. It may still have the only good copy.
 func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
+	t.Parallel()
 	shared := disk.NewArchive(1)
 	c := newTrio(t, shared)
 	c.restart(0, 1, 2)
@@ -267,6 +275,7 @@ func TestCopiedDirectoriesDropNothingThatTheArchiveLacks(t *testing.T) {
 
 // An old segment that is damaged on every disk may count for less than it holds, but never for more.
 func TestDamageInAnOldSegmentNeitherHastensNorStopsDeletion(t *testing.T) {
+	t.Parallel()
 	t.Run("unnoticed", func(t *testing.T) { deleteBeyondDamage(t, time.Hour) })
 	t.Run("found by the scrub", func(t *testing.T) { deleteBeyondDamage(t, 10*time.Millisecond) })
 }
@@ -300,6 +309,7 @@ func deleteBeyondDamage(t *testing.T, scrubPause time.Duration) {
 
 // The leader measures an old segment as far as its damage, and must read on once that is repaired.
 func TestARepairedOldSegmentCountsInFull(t *testing.T) {
+	t.Parallel()
 	if sound := keptAfterARepair(t, false); sound != 7 {
 		t.Fatalf("with no damage the replicas keep from segment %d, and not 7", sound)
 	}

@@ -14,6 +14,7 @@ import (
 
 // A node that is behind keeps its producers, and passes their writes on. By its own state every connection is old.
 func TestANodeThatIsBehindHangsUpOnAForgottenProducerOnlyOnce(t *testing.T) {
+	t.Parallel()
 	f := &forgetful{t: t}
 	for id := wire.NodeID(1); id <= 3; id++ {
 		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id)

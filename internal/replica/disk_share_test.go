@@ -57,6 +57,7 @@ func (c *cramped) fillAs(user string) (saved int) {
 
 // Alice has appended nothing, and must not be refused for what mallory has.
 func TestOneUserCannotFillTheDisks(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 4)
 	c.fillAs("mallory")
 	if code := c.appendAs("alice", 0); code != wire.OK {
@@ -65,6 +66,7 @@ func TestOneUserCannotFillTheDisks(t *testing.T) {
 }
 
 func TestAUserLeavesAPartOfTheDisksWhateverItWrites(t *testing.T) {
+	t.Parallel()
 	for name, write := range map[string]func(*cramped) wire.Code{
 		"empty entries": func(c *cramped) wire.Code { return c.appendAs("mallory", 0) },
 		"large entries": func(c *cramped) wire.Code { return c.appendAs("mallory", crampedSegment/3) },
@@ -85,6 +87,7 @@ func TestAUserLeavesAPartOfTheDisksWhateverItWrites(t *testing.T) {
 }
 
 func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 20)
 	c.fillAs("mallory")
 	check(t, c.Wait(time.Second)) // For the leader to pass on.
@@ -111,6 +114,7 @@ func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 }
 
 func TestDisksAreSharedOnlyWhileRetentionIsBehind(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.resumes()
 	c.leaveRoom(12, 0, 1, 2)
@@ -133,6 +137,7 @@ func TestDisksAreSharedOnlyWhileRetentionIsBehind(t *testing.T) {
 
 // Something else has filled it. To refuse her would keep that replica from ever finding that it is full.
 func TestALeaderWhoseDiskIsFilledLeavesNoUserRefused(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 1000)
 	for range 40 {
 		c.appendAs("alice", crampedSegment/2)
@@ -148,6 +153,7 @@ func TestALeaderWhoseDiskIsFilledLeavesNoUserRefused(t *testing.T) {
 }
 
 func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 1000)
 	c.leaveRoom(10, int(c.leader().Node)-1)
 	refused := 0
@@ -163,6 +169,7 @@ func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
 }
 
 func TestAUserThatIsRefusedCausesOneHandoverForEachReplica(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 10)
 	term := c.leader().Term
 	c.fillAs("mallory")
@@ -177,6 +184,7 @@ func TestAUserThatIsRefusedCausesOneHandoverForEachReplica(t *testing.T) {
 
 // No pulse says how much room a disk has, so the leader knows only its own.
 func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "S6")
 	c := newShared(t, 10)
 	c.leaveRoom(1000, int(c.leader().Node)-1)
@@ -188,6 +196,7 @@ func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
 
 // Retention drops as much as she writes, so she takes no room from anybody.
 func TestWhatRetentionHasDroppedCountsAgainstNobody(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) {
 		config.HasArchive, config.DeleteOld = false, true
 		if config.Node == 3 {
@@ -210,6 +219,7 @@ func TestWhatRetentionHasDroppedCountsAgainstNobody(t *testing.T) {
 
 // A producer without numbers sends a refused batch again, which would then come after the smaller ones that followed it.
 func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 10)
 	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment*3/4) })
 	check(t, c.Wait(time.Second)) // For the leader to pass on.
@@ -221,6 +231,7 @@ func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
 
 // The others go on without the old leader, which has yet to notice. Its table of client IDs is out of date.
 func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
+	t.Parallel()
 	c := newShared(t, 10)
 	for range 4 { // Until none passes on.
 		c.fillAs("alice")
@@ -248,6 +259,7 @@ func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
 
 // It cannot tell that from a round of handovers among disks that are all short, which must end.
 func TestALeaderWithTheSmallestDiskMakesWayAgain(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "S12")
 	c := newShared(t, 1000)
 	short := c.leader().Node
@@ -269,6 +281,7 @@ func TestALeaderWithTheSmallestDiskMakesWayAgain(t *testing.T) {
 
 // Each of the two writes as much as the archive takes, so together they gain on it.
 func TestTwoUsersCannotFillTheDisksBehindASlowArchive(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.resumes()
 	c.leaveRoom(40, 0, 1, 2)

@@ -40,6 +40,7 @@ func (c *tail) packIndex() {
 
 // The second entry is in the frame that the first leader holds in doubt.
 func TestAForcedRestartTellsOfAFrameInDoubt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isWrong, isPacked, hasBlock, wantsGap, wantsDoubt bool }{
 		"wrong":                 {isWrong: true, wantsGap: true},
 		"right":                 {},
@@ -71,6 +72,7 @@ func TestAForcedRestartTellsOfAFrameInDoubt(t *testing.T) {
 
 // Damage ends this survivor's log at the frame, so only its manifest still says that the frame is committed.
 func TestASeedIsNotPlantedOverACommittedFrameThatLiesBeforeDamage(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.holderThatKnows()
 	next := c.member(holder).Status().Durable
@@ -88,6 +90,7 @@ func TestASeedIsNotPlantedOverACommittedFrameThatLiesBeforeDamage(t *testing.T) 
 
 // Only committed frames are packed, so each side must have committed its own: the log has forked.
 func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
+	t.Parallel()
 	c, fork := newTail(t, "right"), newTail(t, "wrong")
 	holder := c.holderThatKnows()
 	fork.moveOn()
@@ -100,6 +103,7 @@ func TestASeedIsNotPlantedOverAnOlderFrameOfAForkedLog(t *testing.T) {
 // Both logs fill the first segment in one term, so the reverted leader has all of it, and it ends in frames that are in doubt.
 // The archive has only the second, so a forced restart looks for the first on the survivor.
 func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.holderThatKnows()
 	c.paused.Results() // Or the answer to its first frame would pass for that to the next write.
@@ -127,6 +131,7 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 
 // The same, but the reverted leader's frames only create topics, so the index has no digest of them.
 func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.holderThatKnows()
 	c.paused.Results()
@@ -156,6 +161,7 @@ func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
 // The log records the first segment as archived, with its hash, and then the object is lost. The first leader has all of
 // that segment, and does not know the end of it to be committed.
 func TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		value   string
 		rejoins bool
@@ -202,6 +208,7 @@ func TestAForcedRestartMendsTheArchiveOnlyWithTheSegmentThatWasHashed(t *testing
 // The reverted leader has met nobody, so its frames are its uncommitted tail. The log goes on from another survivor's
 // checkpoint, and that one has lost the first segment, of which the log has no hash.
 func TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.holderThatKnows()
 	c.paused.Results()
@@ -230,6 +237,7 @@ func TestAForcedRestartChecksATailThatLiesBeneathAnotherCheckpoint(t *testing.T)
 // Nothing is reverted. The first survivor has all of the first segment, and does not know it to be committed. The second has lost
 // that segment, and has a checkpoint beyond it. The archive has the next two, which reach further than either survivor.
 func TestAForcedRestartKeepsTheArchivesEntriesWhicheverSurvivorIsFirst(t *testing.T) {
+	t.Parallel()
 	more := slices.Repeat([]string{"after"}, 64)
 	c := newTail(t, "right", more...)
 	for id := range wire.NodeID(5) {

@@ -57,6 +57,7 @@ func (c *tail) requireCommittedFrameIsRead() {
 
 // This is the runbook's way out when two logs differ under one mark.
 func TestAForcedRestartKeepsNoOtherSurvivorsFrameUnderAReusedMark(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.stopAFollower()
 	c.revertLeader()
@@ -66,6 +67,7 @@ func TestAForcedRestartKeepsNoOtherSurvivorsFrameUnderAReusedMark(t *testing.T) 
 
 // The rest of the new cluster is up before the survivor that the seed was made from. That majority never held the committed frame.
 func TestAFrameBeneathASeedIsNotBelievedBeforeEveryVoterHasLooked(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.stopAFollower()
 	c.revertLeader()
@@ -77,6 +79,7 @@ func TestAFrameBeneathASeedIsNotBelievedBeforeEveryVoterHasLooked(t *testing.T) 
 }
 
 func TestAForcedRestartLiftsNoDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	holder := c.Members[0].Status().Node
@@ -87,6 +90,7 @@ func TestAForcedRestartLiftsNoDoubt(t *testing.T) {
 }
 
 func TestASeedTakesAFrameThatIsKnownToBeCommittedOverOneInDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.write("later")
 	c.write("later")
@@ -104,6 +108,7 @@ func (c *tail) holderThatKnows() wire.NodeID {
 }
 
 func TestASeedJoinsNoFramesOfTwoLogsUnderOneMark(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.holderThatKnows()
 	c.disks[c.leader] = newTail(t, "wrong", "after").disks[c.leader]
@@ -113,6 +118,7 @@ func TestASeedJoinsNoFramesOfTwoLogsUnderOneMark(t *testing.T) {
 
 // The reverted leader's log is the longer, so it is the one that the runbook picks.
 func TestASeedIsNotPlantedOverAnotherFrameThatIsKnownToBeCommitted(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.holderThatKnows()
 	reverted := newTail(t, "wrong", "after").disks[c.leader]
@@ -126,6 +132,7 @@ func TestASeedIsNotPlantedOverAnotherFrameThatIsKnownToBeCommitted(t *testing.T)
 }
 
 func TestAForcedRestartKeepsALastCopyThatIsInDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	holder := c.Members[0].Status().Node
@@ -137,6 +144,7 @@ func TestAForcedRestartKeepsALastCopyThatIsInDoubt(t *testing.T) {
 }
 
 func TestInspectCallsNoFrameInDoubtCommitted(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	c.revertLeader()
@@ -158,6 +166,7 @@ func TestInspectCallsNoFrameInDoubtCommitted(t *testing.T) {
 
 // A scan makes its own pointers, so no digest would keep the frame from a reader.
 func TestARebuildOfTheIndexScansNoFrameInDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	c.revertLeader()
@@ -178,6 +187,7 @@ func TestARebuildOfTheIndexScansNoFrameInDoubt(t *testing.T) {
 }
 
 func TestAReaderIsNeverGivenAFrameInDoubt(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.stopAFollower()
 	c.moveOn()
@@ -198,6 +208,7 @@ func TestAReaderIsNeverGivenAFrameInDoubt(t *testing.T) {
 
 // What every replica cannot find, `tideline give-up` offers to give up.
 func TestALastCopyThatIsInDoubtCannotBeGivenUp(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.stopAFollower()
 	c.moveOn()
@@ -215,6 +226,7 @@ func TestALastCopyThatIsInDoubtCannotBeGivenUp(t *testing.T) {
 
 // Four of five are up, and one of them has the committed frame. But the fifth might have another under that mark.
 func TestALastCopyThatIsInDoubtIsReadWhileAVoterIsDown(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "L22")
 	c := newTail(t, "right")
 	c.moveOn()
@@ -235,6 +247,7 @@ func TestALastCopyThatIsInDoubtIsReadWhileAVoterIsDown(t *testing.T) {
 
 // Such a peer goes on pulsing, and never finishes a search.
 func TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	c.damageRunningCopies()
@@ -252,6 +265,7 @@ func TestAPeerWithAHungDiskKeepsNoLastCopyInDoubtForGood(t *testing.T) {
 }
 
 func TestReplicasThatCouldRenameNothingResumeOnlyWithEveryVoter(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	for _, directory := range c.disks {
 		directory.Before = func(o disk.Operation) error {
@@ -279,6 +293,7 @@ func TestReplicasThatCouldRenameNothingResumeOnlyWithEveryVoter(t *testing.T) {
 
 // The seed needs the reverted disk for its earlier frames, and takes the contested one from a survivor that is the last to start.
 func TestASurvivorThatAnotherContradictsWaitsForEveryVoter(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.write("later")
 	c.write("later")
@@ -293,6 +308,7 @@ func TestASurvivorThatAnotherContradictsWaitsForEveryVoter(t *testing.T) {
 
 // Whichever frame the seed took, the other may be the one that was acknowledged.
 func TestAForcedRestartReportsTwoFramesThatNobodyKnowsToBeCommitted(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	holder := c.stopAFollower()
 	c.revertLeader()

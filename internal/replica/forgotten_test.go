@@ -114,6 +114,7 @@ func recoded[M wire.Message](t *testing.T, message M) M {
 }
 
 func TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name           string
 		version        int16
@@ -159,6 +160,7 @@ func TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes(t *testing.T) {
 }
 
 func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	date := f.Now()
 	if code := f.send(0, "once", date); code != protocol.None {
@@ -184,6 +186,7 @@ func TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch(t *testing.T) {
 
 // A frozen node may have read these requests or not. Either way they come on a connection from before the producer was forgotten.
 func TestOnlyANewConnectionBeginsAForgottenProducerAnew(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	f.connect("apache-kafka-java")
 	date := f.Now()
@@ -207,6 +210,7 @@ func TestOnlyANewConnectionBeginsAForgottenProducerAnew(t *testing.T) {
 // One failure makes librdkafka raise its epoch in every partition. Two batches often share a millisecond, and if that failed the
 // second, it would raise the epoch again.
 func TestLibrdkafkaRaisesItsEpochWithoutFailingWhatItKnowsToBeNew(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	connect := func() {
 		f.door = broker.New(broker.Config{Node: 1, Software: "librdkafka"})
@@ -239,6 +243,7 @@ func TestLibrdkafkaRaisesItsEpochWithoutFailingWhatItKnowsToBeNew(t *testing.T) 
 
 // The requests are those of TestAForgottenProducersRetryIsNotSavedUnderAnyEpoch, but each batch is a new one with the same contents and date.
 func TestAForgottenProducerCanGoOnSendingEqualBatches(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W2")
 	f := newForgetful(t, 9)
 	date := f.Now()
@@ -259,6 +264,7 @@ func TestAForgottenProducerCanGoOnSendingEqualBatches(t *testing.T) {
 
 // Failures count only on one connection, and clients close one that is idle.
 func TestAForgottenProducerThatBackdatesCanGoOnThoughItSeldomWrites(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W2")
 	f := newForgetful(t, 9)
 	date := f.Now()
@@ -278,6 +284,7 @@ func TestAForgottenProducerThatBackdatesCanGoOnThoughItSeldomWrites(t *testing.T
 
 // The requests are those of TestAForgottenProducersRetryIsNotSavedHoweverOftenItComes, but these records were never saved.
 func TestAForgottenKafkaJSProducerCanSendTheSameRecordsAgain(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W2")
 	f := newForgetful(t, 7)
 	if code := f.send(0, "old", f.Now()); code != protocol.None {

@@ -52,6 +52,7 @@ func topics(prefix string, count int) (writes []wire.Write) {
 }
 
 func TestASeedIsComparedWithASurvivorWhoseCheckpointIsDamaged(t *testing.T) {
+	t.Parallel()
 	for value, want := range map[string]error{"right": nil, "wrong": rescue.ErrForked} {
 		c, fork := newTail(t, "right"), newTail(t, value)
 		holder := c.holderThatKnows()
@@ -66,6 +67,7 @@ func TestASeedIsComparedWithASurvivorWhoseCheckpointIsDamaged(t *testing.T) {
 
 // Each side has committed frames of terms that the other lacks, and the seed's term is the higher.
 func TestASeedIsNotPlantedOverAForkOfAnEarlierTerm(t *testing.T) {
+	t.Parallel()
 	for _, isDamaged := range []bool{false, true} {
 		c, fork := newTail(t, "right"), newTail(t, "right")
 		holder := c.holderThatKnows()
@@ -85,6 +87,7 @@ func TestASeedIsNotPlantedOverAForkOfAnEarlierTerm(t *testing.T) {
 
 // The survivor's log ends within a segment that the seed's side has archived, so the seed has no digests of it.
 func TestASurvivorIsComparedWithTheArchive(t *testing.T) {
+	t.Parallel()
 	for value, want := range map[string]error{"right": nil, "wrong": rescue.ErrForked} {
 		archive := disk.NewArchive(1)
 		c, fork := newArchivedTail(t, disk.NewArchive(1), "right"), newArchivedTail(t, archive, value)
@@ -108,6 +111,7 @@ func TestASurvivorIsComparedWithTheArchive(t *testing.T) {
 
 // The frame may have been acknowledged, though this survivor has not heard so.
 func TestASeedIsNotPlantedOverAnotherFrameInDoubtWithoutTheOperatorsWord(t *testing.T) {
+	t.Parallel()
 	c, fork := newTail(t, "right"), newTail(t, "wrong")
 	holder := c.stopAFollower()
 	fork.moveOn()
@@ -117,6 +121,7 @@ func TestASeedIsNotPlantedOverAnotherFrameInDoubtWithoutTheOperatorsWord(t *test
 }
 
 func TestASeedIsNotMadeFromBothSidesOfAFork(t *testing.T) {
+	t.Parallel()
 	c, fork := newTail(t, "right"), newTail(t, "wrong")
 	holder := c.holderThatKnows()
 	fork.moveOn()
@@ -133,6 +138,7 @@ func TestASeedIsNotMadeFromBothSidesOfAFork(t *testing.T) {
 // Both leaders' frames only create topics, so nothing in the index tells them apart. The first segment is not in the archive, and
 // hides the next, which reaches further than the survivor.
 func TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		prefix                   string
 		trusts, hasList, wantsUp bool
@@ -183,6 +189,7 @@ func TestAForcedRestartArchivesUncheckedFramesOnlyOnTheOperatorsWord(t *testing.
 
 // The state comes from one side, which has lost the frame. So only its index contradicts the other side's.
 func TestAGapIsNotFilledFromTheOtherSideOfAFork(t *testing.T) {
+	t.Parallel()
 	for value, want := range map[string]error{"right": nil, "wrong": rescue.ErrForked} {
 		c, fork := newTail(t, "right"), newTail(t, value)
 		holder := c.holderThatKnows()

@@ -37,6 +37,7 @@ func (s *proofSite) save(values ...string) {
 // Nothing can keep machines that never hear of the real cluster from founding a log under its ID. Here they even have its
 // replicas' IDs, and a log of the same shape or a longer one. Then a node of that log comes among the real ones.
 func TestTwoFoundingsUnderOneIDNeverMix(t *testing.T) {
+	t.Parallel()
 	for age := range 4 * time.Nanosecond { // Either log may have the higher term.
 		for _, values := range [][]string{{"x"}, {"x", "x", "x", "x"}} {
 			t.Run(fmt.Sprint(int(age), values), func(t *testing.T) {
@@ -60,6 +61,7 @@ func TestTwoFoundingsUnderOneIDNeverMix(t *testing.T) {
 
 // The client calls on a replica with an empty disk, which cannot yet say which log it will have.
 func TestAClientIsToldTheFoundingBeforeAnyCommit(t *testing.T) {
+	t.Parallel()
 	s := foundedWith(t, 0, "a")
 	s.Members = s.Members[1:]
 	check(t, s.Start(configFor(1), store.Devices{Disk: disk.New(4)}))

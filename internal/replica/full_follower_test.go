@@ -14,6 +14,7 @@ import (
 
 // The uncommitted frame ends a segment. So the frame that replaces it belongs before the files that are allocated after the restart.
 func TestAFullReplicaGivesUpAFrameThatEndedASegment(t *testing.T) {
+	t.Parallel()
 	var configs []replica.Config
 	c := newCrampedWith(t, func(config *replica.Config) {
 		config.Limits.CacheBytes = 64 * crampedSegment
@@ -67,6 +68,7 @@ func (c *cramped) appendHalfSegments(count int) {
 
 // The burst fills the relay's disk before it comes to the record of what is archived.
 func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
+	t.Parallel()
 	c, _ := newFullRelay(t)
 	c.appendHalfSegments(50)
 	check(t, c.Wait(time.Minute))
@@ -82,6 +84,7 @@ func TestAFullRelayDropsWhatIsArchived(t *testing.T) {
 
 // The second burst takes the relay out of its source's cache too.
 func TestAFullRelayWaitsForTheArchiveThroughARestart(t *testing.T) {
+	t.Parallel()
 	for _, burst := range []int{20, 150} {
 		c, config := newFullRelay(t)
 		c.archive.Before = func(disk.Operation) error { return disk.ErrDevice }

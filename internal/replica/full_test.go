@@ -93,6 +93,7 @@ func (c *cramped) resumes() bool {
 }
 
 func TestALargeAppendDoesNotBlockTheCureOfFullDisks(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.growTo(6, crampedSegment*3/4)
 	c.fill(0, 1, 2)
@@ -106,6 +107,7 @@ func TestALargeAppendDoesNotBlockTheCureOfFullDisks(t *testing.T) {
 
 // The append would be moved to the last spare segment and end it, which would leave no room for the cure.
 func TestAnAppendDoesNotTakeTheLastSpareSegment(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.fill(0, 1, 2)
 	var burst []wire.Write
@@ -121,6 +123,7 @@ func TestAnAppendDoesNotTakeTheLastSpareSegment(t *testing.T) {
 
 // The burst is more than the spare segments hold, and comes before any replica has found that its disk is full.
 func TestABurstOfAppendsDoesNotUseUpTheReserve(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.fill(0, 1, 2)
 	var burst []wire.Write
@@ -135,6 +138,7 @@ func TestABurstOfAppendsDoesNotUseUpTheReserve(t *testing.T) {
 }
 
 func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.fill(0, 1, 2)
 	for c.append(0) == wire.OK {
@@ -158,6 +162,7 @@ func TestGroupsGoOnWhileDisksAreFullAndLeaveRoomForTheCure(t *testing.T) {
 
 // A file holds one segment and a little more, so an append that is larger than that needs room of its own.
 func TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	c.fill(0, 1, 2)
 	if _, err := c.Write(lockstep.Append("", 0, "s", make([]byte, 2*crampedSegment))); err != nil || !c.resumes() {
@@ -167,6 +172,7 @@ func TestAnAppendLargerThanASegmentDoesNotBlockTheCureOfFullDisks(t *testing.T) 
 
 // The follower has used its last room, so it can hear what is archived only from a snapshot, for which it has no room.
 func TestAFullFollowerDropsWhatASnapshotSaysIsArchived(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	follower := int(c.leader().Node) % 3
 	c.fill(follower)
@@ -185,6 +191,7 @@ func TestAFullFollowerDropsWhatASnapshotSaysIsArchived(t *testing.T) {
 
 // The leader has room, so its own reserve does not hold the burst back. What the followers have reserved must.
 func TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	leader := int(c.leader().Node) - 1
 	c.fill((leader+1)%3, (leader+2)%3)
@@ -204,6 +211,7 @@ func TestABurstDoesNotUseUpTheReserveOfFollowersThatFillFirst(t *testing.T) {
 
 // A majority has room, so the leader goes on, and the one follower takes frames that it then cannot write.
 func TestAFollowerThatTookFramesWithoutRoomIsCured(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string][]int{"a burst": slices.Repeat([]int{crampedSegment / 8}, 40), "one append": {2 * crampedSegment}} {
 		c := newCramped(t)
 		follower := int(c.leader().Node) % 3
@@ -227,6 +235,7 @@ func TestAFollowerThatTookFramesWithoutRoomIsCured(t *testing.T) {
 }
 
 func TestAnAppendLargerThanASegmentIsRefusedOnlyWithoutRoomForIt(t *testing.T) {
+	t.Parallel()
 	c := newCramped(t)
 	if code := c.append(3 * crampedSegment); code != wire.OK {
 		t.Errorf("with room, it gave %v", code)
@@ -245,6 +254,7 @@ func TestAnAppendLargerThanASegmentIsRefusedOnlyWithoutRoomForIt(t *testing.T) {
 
 // A wide append is decided in slices, and nothing else is meanwhile. So it must not begin unless it can end.
 func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
+	t.Parallel()
 	for _, before := range []int{0, crampedSegment, 2 * crampedSegment} {
 		c := newCramped(t)
 		c.growTo(6, crampedSegment/2)
@@ -265,6 +275,7 @@ func TestAWideAppendHoldsUpNoWriteWhenTheDisksFill(t *testing.T) {
 
 // The leader's segments would overrun files of the followers' own size.
 func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) {
 		if config.Node != 1 {
 			config.Limits.SegmentBytes /= 4
@@ -291,6 +302,7 @@ func TestABurstDoesNotUseUpTheReserveOfFollowersWithSmallerFiles(t *testing.T) {
 
 // The followers cannot grow their files for the new leader, so neither appends nor groups may use the little room that those have.
 func TestALeaderWithLargerFilesLeavesFullFollowersTheirReserve(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) {
 		if config.Node != 3 {
 			config.Limits.SegmentBytes /= 4
@@ -319,6 +331,7 @@ func TestALeaderWithLargerFilesLeavesFullFollowersTheirReserve(t *testing.T) {
 
 // The follower has no room for the record of what is archived, and is not so far behind as to be sent a snapshot.
 func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 4 * crampedSegment })
 	index := int(c.leader().Node) % 3
 	c.fill(index)
@@ -338,6 +351,7 @@ func TestAFullFollowerDropsWhatIsArchivedWhileTheLogIsQuiet(t *testing.T) {
 
 // The follower can drop two segments at first, and its backlog is many more. With a burst, it has already taken frames that found no room.
 func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
+	t.Parallel()
 	for _, burst := range []int{0, 40} {
 		c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 64 * crampedSegment })
 		index := int(c.leader().Node) % 3
@@ -363,6 +377,7 @@ func TestAFullFollowerCatchesUpOnMoreThanItHasRoomFor(t *testing.T) {
 
 // The burst is more than the follower's whole log. If it took those frames, the checkpoint that frees the rest would wait behind them.
 func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes, config.RationShortLog = 4*crampedSegment, true })
 	index := int(c.leader().Node) % 3
 	c.resumes()
@@ -386,6 +401,7 @@ func TestAFollowerIsCuredThoughItTookMoreFramesThanItCanDrop(t *testing.T) {
 
 // Nothing after the checkpoint can be dropped, so the file for the next one must have been allocated.
 func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint = time.Hour }, store.ReserveCheckpoint)
 	c.fill(0, 1, 2)
 	c.growTo(7, 0)
@@ -396,6 +412,7 @@ func TestDisksThatFillBeforeTheirFirstCheckpointAreCured(t *testing.T) {
 
 // Nothing was reserved when these directories were made, as with a replica that joins or is rebuilt.
 func TestARunningReplicaReservesRoomForItsFirstCheckpoint(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.Timing.Checkpoint, config.ReserveAtStart = time.Hour, true })
 	c.fill(0, 1, 2)
 	c.growTo(7, 0)
@@ -425,6 +442,7 @@ func (c *cramped) outgrowReserve() {
 }
 
 func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
+	t.Parallel()
 	c := newUncheckpointed(t)
 	c.outgrowReserve()
 	c.fill(0, 1, 2)
@@ -436,6 +454,7 @@ func TestDisksAreCuredThoughTheStateHasOutgrownItsReserve(t *testing.T) {
 
 // The log still has room while the state grows, as it has in its spare segments, but no checkpoint file can be enlarged.
 func TestDisksAreCuredThoughTheStateGrowsAfterTheyFill(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "H1")
 	c := newUncheckpointed(t)
 	for _, directory := range c.disks {
@@ -481,6 +500,7 @@ func keptForAFollower(t *testing.T, quota int64) (most, stateBytes int) {
 }
 
 func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
+	t.Parallel()
 	const usual, unsettled = upkeep.CacheStretch * crampedSegment, crampedSegment / 4
 	most, stateBytes := keptForAFollower(t, 0)
 	if bound := usual + 4*stateBytes; most <= usual+unsettled || most > bound+unsettled {
@@ -490,6 +510,7 @@ func TestTheFramesThatAreKeptForAFollowerAreBounded(t *testing.T) {
 
 // A run at full size would take gigabytes, so this measures what is kept for each byte of a small state, and scales that.
 func TestTheFramesThatAreKeptForAFollowerFitUnderTheCeiling(t *testing.T) {
+	t.Parallel()
 	most, stateBytes := keptForAFollower(t, 80<<10) // The streams fill this quota.
 	perStateByte := float64(most-upkeep.CacheStretch*crampedSegment) / float64(stateBytes)
 	largestState := float64(state.DefaultQuotas().TotalBytes)

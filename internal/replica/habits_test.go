@@ -30,6 +30,7 @@ func (f *forgetful) expect(want protocol.Code, sequence int, records ...wire.Rec
 
 // Each client here breaks a rule of the stock ones with their defaults.
 func TestAClientWithOtherHabitsIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	t.Run("rebatches and is not librdkafka", func(t *testing.T) {
 		f := newForgetful(t, 9)
 		f.expect(protocol.None, 0, backdated(0, 1)...)
@@ -94,6 +95,7 @@ func TestAClientWithOtherHabitsIsNotSavedTwice(t *testing.T) {
 
 // Otherwise each failure would make librdkafka raise its epoch, and fail in every other partition.
 func TestAProducerOfEqualRecordsRaisesItsEpochWithoutFailing(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	f.connect("librdkafka")
 	equal := backdated(0, 1)[0]
@@ -105,6 +107,7 @@ func TestAProducerOfEqualRecordsRaisesItsEpochWithoutFailing(t *testing.T) {
 
 // The requests are those of the test above, but this client has given up on the second, and kept the connection.
 func TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
 	f := newForgetful(t, 9)
 	f.connect("librdkafka")
@@ -119,6 +122,7 @@ func TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice(t *testing.T) {
 
 // librdkafka alone is believed there, since a refusal would make it fail in every partition.
 func TestAnotherClientsRenumberedBatchIsNotSavedTwiceThoughItHasEqualRecords(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	equal := backdated(0, 1)[0]
 	f.expect(protocol.None, 0, equal, equal)
@@ -131,6 +135,7 @@ func TestAnotherClientsRenumberedBatchIsNotSavedTwiceThoughItHasEqualRecords(t *
 
 // Failures in other partitions raise its epoch after each batch, so no epoch has two equal records.
 func TestAProducerOfEqualRecordsIsBelievedThoughEachEpochHasOne(t *testing.T) {
+	t.Parallel()
 	for software, step := range map[string]int64{"librdkafka": 0, "": 1} {
 		f := newForgetful(t, 9)
 		f.connect(software)
@@ -154,6 +159,7 @@ func dated(time int64, values ...string) (records []wire.Record) {
 }
 
 func TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	for _, hangsUp := range []bool{true, false} {
 		f := newForgetful(t, 9)
 		f.expect(protocol.None, 0, dated(1, "a", "b")...)
@@ -172,6 +178,7 @@ func TestABatchThatIsRenumberedAndRedatedIsNotSavedTwice(t *testing.T) {
 
 // The connection's receipt is for an earlier batch, and knows nothing of the one that was saved through another node.
 func TestARedatedBatchIsNotSavedTwiceOnAConnectionWithAnOlderReceipt(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	first := f.door
 	f.expect(protocol.None, 0, dated(1, "a")...)
@@ -185,6 +192,7 @@ func TestARedatedBatchIsNotSavedTwiceOnAConnectionWithAnOlderReceipt(t *testing.
 }
 
 func TestARedatedBatchIsNotSavedTwiceAfterTheNodeSaidThatItTimedOut(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(1, "a")...)
 	f.losesResults = true
@@ -195,6 +203,7 @@ func TestARedatedBatchIsNotSavedTwiceAfterTheNodeSaidThatItTimedOut(t *testing.T
 }
 
 func TestAClientThatKeepsItsDatesMaySendTheSameContentsUnderANewEpoch(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(1, "ping")...)
 	for _, software := range []string{"apache-kafka-java", "kgo", "librdkafka"} {
@@ -206,6 +215,7 @@ func TestAClientThatKeepsItsDatesMaySendTheSameContentsUnderANewEpoch(t *testing
 
 // The log keeps only the digests of whole batches, and those only while it remembers their producer.
 func TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
 	for how, retry := range map[string][]string{"in another batch": {"a", "new"}, "after it was forgotten": {"a"}} {
 		f := newForgetful(t, 9)
@@ -236,6 +246,7 @@ func forgottenLongAgo(t *testing.T) (*forgetful, wire.Record) {
 
 // A client that gave up first would connect again, and be kept waiting again, for ever.
 func TestAForgottenProducerIsAnsweredWithinItsTimeout(t *testing.T) {
+	t.Parallel()
 	const advisedTimeout, distantRoundTrip = 500 * time.Millisecond, 150 * time.Millisecond
 	f, _ := forgottenLongAgo(t)
 	f.epoch++
@@ -249,6 +260,7 @@ func TestAForgottenProducerIsAnsweredWithinItsTimeout(t *testing.T) {
 // These are the bytes and times of a live producer whose dates go back. But this one sent them all before the node thawed, and
 // its second try was held up on the way.
 func TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
 	f, renumbered := forgottenLongAgo(t)
 	f.epoch = 0
@@ -263,6 +275,7 @@ func TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice(t *testing.T) {
 
 // Each batch looks like the saved one, dated anew. Failures count only on one connection, and clients close one that is idle.
 func TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W15")
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(1, "ping")...)
@@ -280,6 +293,7 @@ func TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch(t *testing.T) {
 // The client logs in, sends these requests, and then renumbers its record through another node. The replica dates the connection
 // when it takes in the door's greeting, which for a node that froze at the login can be after the producer was forgotten.
 func TestAnOldRequestIsNotSavedTwiceThoughItsNodeFrozeAtTheLogin(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W16")
 	f := newForgetful(t, 9)
 	f.connect("apache-kafka-java")

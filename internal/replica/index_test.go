@@ -12,6 +12,7 @@ import (
 
 // Each append has three blocks' worth of batches, and a stream gets only one block in each round of commits.
 func TestAStreamCannotOutrunItsIndex(t *testing.T) {
+	t.Parallel()
 	const appends, batches = 30, 3 * 1024
 	directory, config := disk.New(1), configFor(1)
 	check(t, replica.Found(directory, config.Cluster, 1, []wire.Member{{ID: 1}}))

@@ -71,6 +71,7 @@ func isNoticed(t *testing.T, archive store.Archive, disks ...store.Disk) bool {
 
 // The longer side has lost the only frame that the shorter one has after the fork.
 func TestTwoSidesThatShareNoFrameAreNotJoinedUnnoticed(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		own, other   []wire.Write
 		isCheckpoint bool
@@ -105,6 +106,7 @@ func TestTwoSidesThatShareNoFrameAreNotJoinedUnnoticed(t *testing.T) {
 
 // The archive has the first segment, from either side, and the survivor's log does not record that.
 func TestASurvivorIsNotJoinedToTheOtherSidesArchiveUnnoticed(t *testing.T) {
+	t.Parallel()
 	for _, value := range []string{"right", "wrong"} {
 		for _, lost := range []int{0, 1, 62} {
 			c, archive := newSide(t, appends("right", 90)...), disk.NewArchive(1)
@@ -120,6 +122,7 @@ func TestASurvivorIsNotJoinedToTheOtherSidesArchiveUnnoticed(t *testing.T) {
 
 // The archive lacks the first segment, with its hash, and has the second from either side.
 func TestAHoleInTheArchiveIsNotFilledFromTheOtherSide(t *testing.T) {
+	t.Parallel()
 	for _, value := range []string{"right", "wrong"} {
 		c, archive := newSide(t, appends(value, 90)...), disk.NewArchive(1)
 		newSide(t, appends("right", 140)...).upload(archive, 1)
@@ -133,6 +136,7 @@ func TestAHoleInTheArchiveIsNotFilledFromTheOtherSide(t *testing.T) {
 
 // The archive has only the third segment. The operator has yet to choose a side.
 func TestTwoSurvivorsThatDifferPutNothingInTheArchive(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{0, 1} {
 		long, short := newSide(t, appends("right", 200)...), newSide(t, appends("wrong", 1)...)
 		archive := disk.NewArchive(1)
@@ -148,6 +152,7 @@ func TestTwoSurvivorsThatDifferPutNothingInTheArchive(t *testing.T) {
 
 // The survivor died before it saved its manifest, so only its later frames say that the earlier ones are committed.
 func TestASeedIsNotPlantedOverAForkThatOnlyTheFramesShow(t *testing.T) {
+	t.Parallel()
 	for _, damaged := range []string{"checkpoint", "frame"} {
 		c, fork := newTail(t, "right"), newTail(t, "right")
 		holder := c.holderThatKnows()
@@ -171,6 +176,7 @@ func TestASeedIsNotPlantedOverAForkThatOnlyTheFramesShow(t *testing.T) {
 
 // The archive has only the second segment, from either side. The survivor has lost the end of the first, and some or all of the second.
 func TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed(t *testing.T) {
+	t.Parallel()
 	for _, value := range []string{"right", "wrong"} {
 		for _, lost := range []int{62 + 1, 62 + 64} {
 			c, archive := newSide(t, topics("right", 140)...), disk.NewArchive(1)
@@ -187,6 +193,7 @@ func TestASpareFrameOfTheOtherSideIsNotKeptUnnoticed(t *testing.T) {
 
 // The committed frame, which has entry 1, is lost with its index block. The reverted leader has one without entries in its place.
 func TestAFrameInDoubtHidesNoEntriesOfTheOneThatIsLost(t *testing.T) {
+	t.Parallel()
 	c := newTail(t, "right")
 	c.moveOn()
 	c.packIndex()
@@ -202,6 +209,7 @@ func TestAFrameInDoubtHidesNoEntriesOfTheOneThatIsLost(t *testing.T) {
 
 // One survivor has lost a frame, and goes on from the reverted leader's. The index is then made from that frame, and proves nothing.
 func TestAFrameThatTheNextSurvivorHasLostIsListedAsInDoubt(t *testing.T) {
+	t.Parallel()
 	c, reverted := newSide(t, appends("right", 3)...), newTail(t, "wrong")
 	loseFrames(c.diskOf(0), c.at, 1)
 	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0), reverted.disks[reverted.leader]}})
@@ -212,6 +220,7 @@ func TestAFrameThatTheNextSurvivorHasLostIsListedAsInDoubt(t *testing.T) {
 
 // The reverted leader's second frame has no entries, and follows entry 1. The log has that entry only later.
 func TestAFrameWithoutEntriesIsCheckedAgainstTheEntryBeforeIt(t *testing.T) {
+	t.Parallel()
 	c := newSide(t, topics("right", 3)...)
 	c.moveOn()
 	check(t, c.Wait(15*time.Second))
@@ -224,6 +233,7 @@ func TestAFrameWithoutEntriesIsCheckedAgainstTheEntryBeforeIt(t *testing.T) {
 
 // The archive has one side's state, and the segment in which that ends from either side.
 func TestAnArchivedStateDoesNotRestOnTheOtherSidesFrames(t *testing.T) {
+	t.Parallel()
 	c := newSide(t, appends("right", 3)...)
 	log := c.salvage(c.Members[0].Status().Node).State
 	for _, value := range []string{"right", "wrong"} {
@@ -239,6 +249,7 @@ func TestAnArchivedStateDoesNotRestOnTheOtherSidesFrames(t *testing.T) {
 
 // The archive lacks the first segment, and its second records the hash of that. The survivor has no frame to compare with the second.
 func TestAHoleIsNotFilledAgainstTheHashThatALaterSegmentRecords(t *testing.T) {
+	t.Parallel()
 	for _, value := range []string{"right", "wrong"} {
 		grow := func(value string, segments wire.Segment) (*tail, *disk.Archive) {
 			archive := disk.NewArchive(1)
@@ -267,6 +278,7 @@ func TestAHoleIsNotFilledAgainstTheHashThatALaterSegmentRecords(t *testing.T) {
 
 // Only the frames behind the survivor's damage differ from the seed's. The manifest alone would leave them in doubt, which the flag overrides.
 func TestFramesBehindDamageShowAForkWithinATerm(t *testing.T) {
+	t.Parallel()
 	c, fork := newTail(t, "right"), newSide(t, append(appends("right", 1), appends("wrong", 10)...)...)
 	holder := c.holderThatKnows()
 	check(t, c.Wait(15*time.Second))

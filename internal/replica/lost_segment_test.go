@@ -51,6 +51,7 @@ func archivedLog(t *testing.T) (c *lockstep.Cluster, archive *disk.Archive, entr
 
 // The index is in the log, so a lost segment takes some of its blocks along, and those lead to much else.
 func TestALostSegmentCostsOnlyItsOwnEntries(t *testing.T) {
+	t.Parallel()
 	_, _, entries := archivedLog(t)
 	for one := range entries[len(entries)-1].segment + 1 {
 		for _, lost := range [][]wire.Segment{{one}, {one, one + 1}, {one / 2, one}} {

@@ -25,6 +25,7 @@ func (c *cramped) asksForAnySnapshot() {
 
 // Replica 3 is away while the log leaves the caches. The others must not keep the snapshots that they took for the thief before that.
 func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
+	t.Parallel()
 	var config replica.Config
 	c := newCrampedWith(t, func(each *replica.Config) { config = *each })
 	c.Members = c.Members[:2]

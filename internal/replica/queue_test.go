@@ -17,6 +17,7 @@ var wideOpen = admitsUpTo(math.MaxInt)
 func (q *queue) popNext() write { return q.pop(q.next(wideOpen)) }
 
 func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
+	t.Parallel()
 	q, pushed, popped := newQueue(10), 0, 0
 	for round := range 50 {
 		for range round * 7 % 30 {
@@ -33,6 +34,7 @@ func TestAConnectionKeepsItsOrderAcrossTheFrontLine(t *testing.T) {
 }
 
 func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
+	t.Parallel()
 	q, flood, huge, small := newQueue(1000), origin{connection: 1}, origin{connection: 2}, origin{connection: 3}
 	for range frontTurns { // This fills the front line.
 		q.push(queued(origin{connection: 4}, 1000, 0))
@@ -60,6 +62,7 @@ func TestAFloodDelaysAnotherClientByOneTurn(t *testing.T) {
 }
 
 func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
+	t.Parallel()
 	q, importer := newQueue(1000), origin{connection: 1}
 	for i := range 10 {
 		q.push(queued(importer, 50_000, i))
@@ -81,6 +84,7 @@ func TestASparseWriteOvertakesBacklogsButCannotStarveThem(t *testing.T) {
 }
 
 func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
+	t.Parallel()
 	q, random := newQueue(100), rand.New(rand.NewPCG(1, 1))
 	var pushed, popped [8]int
 	for step := range 200_000 {
@@ -103,6 +107,7 @@ func TestEveryConnectionKeepsItsOrderWhateverTheSizes(t *testing.T) {
 }
 
 func TestALightWriterOvertakesBacklogsThatStandInTheFrontLine(t *testing.T) {
+	t.Parallel()
 	const heavy, each = 4, 100
 	q, light := newQueue(1000), origin{connection: heavy}
 	for i := range heavy * each {

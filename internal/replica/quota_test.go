@@ -14,6 +14,7 @@ import (
 
 // Only frames age the log, and a refusal makes none.
 func TestDeadIDsMakeWayInALogThatNobodyElseWritesTo(t *testing.T) {
+	t.Parallel()
 	const quota, pressedIdle = 3, 2 * time.Second
 	var c lockstep.Cluster
 	for id := range wire.NodeID(3) {

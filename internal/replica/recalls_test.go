@@ -45,6 +45,7 @@ func tryOnce(t *testing.T, c *lockstep.Cluster, at *lockstep.Member, value strin
 }
 
 func TestARetryOfASavedAppendDoesNotWaitBehindOtherWrites(t *testing.T) {
+	t.Parallel()
 	for _, atLeader := range []bool{true, false} {
 		c, leader, entry := distantCluster(t)
 		if atLeader {
@@ -61,6 +62,7 @@ func TestARetryOfASavedAppendDoesNotWaitBehindOtherWrites(t *testing.T) {
 }
 
 func TestOnlyATrueAndCurrentRetryIsCalledSaved(t *testing.T) {
+	t.Parallel()
 	c, leader, follower := distantCluster(t)
 	if result := tryOnce(t, c, follower, "other"); result == nil || result.Code != wire.SequenceConflict {
 		t.Errorf("other contents were answered %+v", result)
@@ -75,6 +77,7 @@ func TestOnlyATrueAndCurrentRetryIsCalledSaved(t *testing.T) {
 
 // A request that waits for a late ID goes to the queue if it gets none, and a follower could not pass one of this size on.
 func TestALateIDLetsNoOversizedRequestIn(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
 	for _, m := range s.Members {

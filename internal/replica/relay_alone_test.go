@@ -14,6 +14,7 @@ import (
 
 // The relay joins by a snapshot, and the log then stays quiet.
 func TestARelayOfASoleVoterAwaitsNoHolder(t *testing.T) {
+	t.Parallel()
 	var c lockstep.Cluster
 	voter, relay, directory := configFor(1), configFor(wire.FirstRelay), disk.New(1)
 	voter.Seeds, relay.Seeds = nil, []wire.NodeID{1}

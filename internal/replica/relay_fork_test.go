@@ -47,6 +47,7 @@ func configFor(id wire.NodeID) replica.Config {
 }
 
 func TestARelayFromAnotherHistoryExplainsItselfAndAnswersNoRead(t *testing.T) {
+	t.Parallel()
 	relayHas := []string{"a", "b", "b"}
 	for _, clusterHas := range [][]string{
 		{"a", "c"},                // The cluster's log is shorter.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits(t *testing.T) {
+	t.Parallel()
 	var c lockstep.Cluster
 	for id := range wire.NodeID(3) {
 		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id+1)
@@ -56,6 +57,7 @@ func TestAKafkaRetryIsAnsweredAsSoonAsItsOriginalCommits(t *testing.T) {
 
 // The others may have elected a leader, which has saved a later batch. That would show that this copy is no retry.
 func TestALeaderThatIsCutOffDoesNotCallFranzGosNumberZeroSaved(t *testing.T) {
+	t.Parallel()
 	var c lockstep.Cluster
 	for id := range wire.NodeID(3) {
 		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id+1)

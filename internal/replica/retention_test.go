@@ -13,6 +13,7 @@ import (
 
 // The segment size follows retain_mb, so after that has changed, the log has segments of two sizes.
 func TestRetentionCountsBytesWhenTheSegmentSizeChanges(t *testing.T) {
+	t.Parallel()
 	const large, small = 64 * wire.BlockBytes, 4 * wire.BlockBytes
 	for _, row := range []struct {
 		name                     string

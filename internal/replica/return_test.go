@@ -14,6 +14,7 @@ import (
 
 // One intact disk of two is no majority, so replica 2 cannot show that nothing was committed without it.
 func TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost(t *testing.T) {
+	t.Parallel()
 	for _, isEmptied := range []bool{false, true} {
 		s := newProofSite(t)
 		s.anchored = true
@@ -31,6 +32,7 @@ func TestAClusterThatShrankToTwoStopsWhenEitherDiskIsLost(t *testing.T) {
 
 // The damage would hide the removal from replica 1, but for the checkpoint that follows it.
 func TestADamagedVoterOfAClusterThatShrankToTwoRejoins(t *testing.T) {
+	t.Parallel()
 	for _, listed := range [][]wire.NodeID{{1, 2}, {1, 2, 3}} {
 		if !shrinkAndDamage(t, nil).rejoinsWith(listed...) {
 			t.Errorf("it does not rejoin while its config lists %v", listed)
@@ -40,6 +42,7 @@ func TestADamagedVoterOfAClusterThatShrankToTwoRejoins(t *testing.T) {
 
 // The damage hides the removal from replica 1. It waits for 3 to confirm that 2 is a member, since 2 might be the one that was removed.
 func TestADamagedVoterRejoinsThoughNoCheckpointSaysThatItsClusterShrankToTwo(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "S5")
 	refuseCheckpoints := func(o disk.Operation) error {
 		if o.Verb == disk.Allocate && strings.HasPrefix(o.Name, "checkpoint") {
@@ -88,6 +91,7 @@ func (s *proofSite) rejoinsWith(listed ...wire.NodeID) bool {
 }
 
 func TestARelayIsFoundHoweverLongItWasAway(t *testing.T) {
+	t.Parallel()
 	for _, days := range []time.Duration{29, 31, 3000} {
 		if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay, Peer: "relay:1", Ago: days * 24 * time.Hour}, 10*time.Second) {
 			t.Errorf("after %d days it is not found", days)
@@ -97,6 +101,7 @@ func TestARelayIsFoundHoweverLongItWasAway(t *testing.T) {
 
 // Messages here go by ID, so the address that the replicas remember is given to another relay.
 func TestARelayIsFoundThoughItMovedWhileItWasAway(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "H16")
 	if !isOrphanFound(t, wire.RelaySeen{ID: wire.FirstRelay + 1, Peer: "relay:1"}, time.Minute) {
 		bug.Errorf("it is not found")

@@ -154,6 +154,7 @@ func (c *tail) requireCommittedFrameEverywhere() {
 }
 
 func TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		c := newTail(t, "right")
 		c.moveOn()
@@ -172,6 +173,7 @@ func TestAFrameUnderAReusedMarkIsNotKeptBeneathASnapshot(t *testing.T) {
 }
 
 func TestTheLastCopyOfAFrameIsKeptBeneathASnapshot(t *testing.T) {
+	t.Parallel()
 	for _, oneIsDown := range []bool{false, true} {
 		c := newTail(t, "right")
 		if oneIsDown {
@@ -186,6 +188,7 @@ func TestTheLastCopyOfAFrameIsKeptBeneathASnapshot(t *testing.T) {
 
 // The only other copy is in doubt too, so nobody can tell which was committed. Under strict recovery it need not even be in reach.
 func TestAFrameInDoubtIsNotBelievedAgainstAnother(t *testing.T) {
+	t.Parallel()
 	for _, strict := range []bool{false, true} {
 		c := newTail(t, "right")
 		holder := c.stopAFollower()
@@ -211,6 +214,7 @@ func TestAFrameInDoubtIsNotBelievedAgainstAnother(t *testing.T) {
 
 // To the four that are up, this looks just as if the frame were the last copy of the committed one.
 func TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "L13")
 	c := newTail(t, "right")
 	c.stopAFollower()

@@ -36,6 +36,7 @@ func (c *tail) lastWords(id wire.NodeID) error {
 }
 
 func TestARevertedLeaderDoesNotSayThatCommittedEntriesAreLost(t *testing.T) {
+	t.Parallel()
 	for _, sealed := range [][]string{{"wrong"}, {"wrong", "and longer"}} {
 		c := newCachedTail(t, "right")
 		c.moveOn()
@@ -61,6 +62,7 @@ func (c *tail) commitAndSealAnother(value string) wire.NodeID {
 
 // Both sides have committed in one term. The first difference that the leader finds is in the holder's uncommitted tail.
 func TestAHolderOfLostEntriesIsToldSoThoughItsTailDiffersToo(t *testing.T) {
+	t.Parallel()
 	for _, first := range []string{"right", "wrong"} {
 		c, fork := newCachedTail(t, "right"), newCachedTail(t, first)
 		holder := c.commitAndSealAnother("ours")

@@ -13,6 +13,7 @@ import (
 
 // A repair that a crash cut short may be only in the cache, where it hides the damage beneath it.
 func TestTheScrubSyncsWhatItChecks(t *testing.T) {
+	t.Parallel()
 	directory, config := disk.New(1), configFor(1)
 	check(t, replica.Found(directory, config.Cluster, 1, []wire.Member{{ID: 1}}))
 	config.Seeds = nil

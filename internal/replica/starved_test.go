@@ -6,6 +6,7 @@ import (
 )
 
 func TestAConnectionThatIsAlwaysRefusedGetsRoomInTheEnd(t *testing.T) {
+	t.Parallel()
 	const turnBytes, limit, size, retryEvery = 1000, 100_000, 100, 100 * time.Millisecond
 	q := newQueue(turnBytes)
 	try := func(user string, connection Connection, now time.Duration) bool {
@@ -49,6 +50,7 @@ func TestAConnectionThatIsAlwaysRefusedGetsRoomInTheEnd(t *testing.T) {
 
 // The queue serves 100 writes a second, and each eager connection tries again before every one of them.
 func TestAConnectionThatBacksOffIsNotStarvedByTheStarved(t *testing.T) {
+	t.Parallel()
 	const turnBytes, limit, size, step, begins = 1000, 100_000, 100, 10 * time.Millisecond, 10 * time.Second
 	for _, load := range []struct {
 		eager   int

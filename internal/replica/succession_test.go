@@ -21,6 +21,7 @@ func (s *proofSite) tell(event replica.Event) *replica.Effects {
 }
 
 func TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
 	if halt := s.tell(replica.Superseded{}).Halt; halt != nil {
@@ -32,6 +33,7 @@ func TestAClusterWithALeaderStopsOnlyForASuccessorThatHasOne(t *testing.T) {
 }
 
 func TestAReplicaLooksForItsLeaderBeforeItStopsForASuccessor(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	check(t, s.Start(configFor(1), store.Devices{Disk: s.disks[0]}))
 	check(t, s.Wait(time.Second))
@@ -46,6 +48,7 @@ func TestAReplicaLooksForItsLeaderBeforeItStopsForASuccessor(t *testing.T) {
 
 // A leader's message is taken apart before Raft sees it, and its proof is believed unchecked.
 func TestARemovedReplicaPlantsNoEvidence(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
 	s.removeLast()
@@ -71,6 +74,7 @@ func (s *proofSite) removeLast() {
 
 // Replica 1 has lost its disk, and so does not know of the removal. If it believed the lie it would pass it on.
 func TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
 	s.removeLast()
@@ -86,6 +90,7 @@ func TestARemovedReplicaPlantsNoEvidenceThroughAnEmptyDisk(t *testing.T) {
 
 // The thief calls on a node before any replica does, and says that all the others have been removed.
 func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
+	t.Parallel()
 	for _, example := range []struct {
 		name      string
 		isEmptied bool
@@ -142,6 +147,7 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 
 // The same, but the empty replica hears nobody else for long. It could be joining a cluster that has a single voter.
 func TestARemovedReplicaPlantsNoEvidenceThroughANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "S5")
 	s := newProofSite(t)
 	s.Members = nil

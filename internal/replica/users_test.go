@@ -13,6 +13,7 @@ func queuedBy(user string, connection Connection, size, place int) write {
 }
 
 func TestAUserWithManyConnectionsGetsOneUsersShare(t *testing.T) {
+	t.Parallel()
 	const turnBytes, limit = 1000, 10_000_000
 	// Alice waits for as many turns as she takes herself.
 	const mostTurnsAhead = 11
@@ -54,6 +55,7 @@ type admitsUpTo int
 func (g admitsUpTo) Admits(bytes int) bool { return bytes <= int(g) }
 
 func TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser(t *testing.T) {
+	t.Parallel()
 	q, window := newQueue(1000), admitsUpTo(50_000)
 	q.push(queuedBy("mallory", 1, 100_000, 0))
 	for range 100 {
@@ -73,6 +75,7 @@ func TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser(t *testing.T) {
 }
 
 func TestTheOtherUsersTakeTurnsWhileOneWaitsForTheWindow(t *testing.T) {
+	t.Parallel()
 	q, window := newQueue(1000), admitsUpTo(50_000)
 	q.push(queuedBy("mallory", 1, 100_000, 0))
 	for place := range 1000 {

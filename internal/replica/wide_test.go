@@ -34,6 +34,7 @@ func startLoneLeader(t *testing.T, limits replica.Limits) *lockstep.Cluster {
 
 // Each round of the cluster is one Flush. What a Flush does for a wide append shows in the streams that it adds.
 func TestAWideAppendIsAppliedInSlicesBesideSmallOnesAndSeenWhole(t *testing.T) {
+	t.Parallel()
 	const streams = 50_000
 	limits := replica.DefaultLimits()
 	c := startLoneLeader(t, limits)
@@ -57,6 +58,7 @@ func TestAWideAppendIsAppliedInSlicesBesideSmallOnesAndSeenWhole(t *testing.T) {
 }
 
 func TestAWideAppendIsDecidedInSlices(t *testing.T) {
+	t.Parallel()
 	const streams = 50_000
 	limits := replica.DefaultLimits()
 	c := startLoneLeader(t, limits)
@@ -78,6 +80,7 @@ func TestAWideAppendIsDecidedInSlices(t *testing.T) {
 
 // Every stream is due an index block at once. Those must all be written, but not in one frame.
 func TestTheIndexBlocksOfAWideAppendAreSpreadOverFrames(t *testing.T) {
+	t.Parallel()
 	const streams, mostFrameBytes = 30_000, 256 << 10
 	limits := replica.DefaultLimits()
 	limits.IndexFanout = 1
@@ -102,6 +105,7 @@ func TestTheIndexBlocksOfAWideAppendAreSpreadOverFrames(t *testing.T) {
 
 // A window's worth of small writes is tens of milliseconds of work. Followers took a leader that did that in one Flush for distant.
 func TestOneFlushDecidesOnlyAPartOfABacklog(t *testing.T) {
+	t.Parallel()
 	const requests, mostInOneFlush = 20_000, 3000
 	c := startLoneLeader(t, replica.DefaultLimits())
 	leader := c.Members[0]

@@ -59,6 +59,7 @@ func (s *proofSite) show(proof wire.CommitProof) {
 }
 
 func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.anchored = true
 	s.restart(0)
@@ -81,6 +82,7 @@ func TestANewKeyGenerationUndoesAForgedProof(t *testing.T) {
 
 // The thief has a copy of a data directory, and tries as the key every run of bytes in its manifest.
 func TestABackupHoldsNothingThatForgesAProof(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.anchored = true
 	s.restart(0)
@@ -105,6 +107,7 @@ func TestABackupHoldsNothingThatForgesAProof(t *testing.T) {
 }
 
 func TestAReplicaSaysThatAProofIsFalse(t *testing.T) {
+	t.Parallel()
 	s := newProofSite(t)
 	s.restart(0)
 	lie := wire.Mark{Term: 1, End: 1 << 50}

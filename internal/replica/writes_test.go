@@ -10,6 +10,7 @@ import (
 
 // The queue is bounded by sizeOf, so no part of a request that a client can inflate may be left out of it.
 func TestAWriteCountsForAllThatItHolds(t *testing.T) {
+	t.Parallel()
 	long := strings.Repeat("x", 1<<20)
 	conditions := slices.Repeat([]wire.Condition{{Stream: long[:wire.MaxNameBytes]}}, wire.MaxStreamsPerRead)
 	for _, request := range []wire.Write{
@@ -25,6 +26,7 @@ func TestAWriteCountsForAllThatItHolds(t *testing.T) {
 }
 
 func TestARelayCannotPinALargeBundleWithOneSmallWrite(t *testing.T) {
+	t.Parallel()
 	appendOf := func(stream string, bytes int) wire.BundledWrite {
 		part := wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(wire.Record{Value: make([]byte, bytes)})}
 		return wire.BundledWrite{Request: &wire.AppendRequest{Append: wire.Append{Batches: []wire.StreamBatch{part}}}}
@@ -39,6 +41,7 @@ func TestARelayCannotPinALargeBundleWithOneSmallWrite(t *testing.T) {
 
 // The windows count sizeOf, so they bound the time that a frame takes only if that does.
 func TestAnAppendOfManyTinyBatchesFillsAWindow(t *testing.T) {
+	t.Parallel()
 	part := wire.StreamBatch{Stream: "s", Batch: wire.NewBatch(wire.Record{})}
 	for _, batches := range []int{8192, 120_000} {
 		size := sizeOf(&wire.AppendRequest{Append: wire.Append{Batches: slices.Repeat([]wire.StreamBatch{part}, batches)}})
@@ -50,6 +53,7 @@ func TestAnAppendOfManyTinyBatchesFillsAWindow(t *testing.T) {
 
 // Several in one turn kept the leader from answering pulses, and its followers then took it for distant.
 func TestAnAppendToAThousandStreamsNearlyFillsAWindowByItself(t *testing.T) {
+	t.Parallel()
 	request := new(wire.AppendRequest)
 	for stream := range rune(1024) {
 		request.Batches = append(request.Batches, wire.StreamBatch{Stream: string(stream)})
@@ -60,6 +64,7 @@ func TestAnAppendToAThousandStreamsNearlyFillsAWindowByItself(t *testing.T) {
 }
 
 func TestAConditionCountsAsMuchAsAnotherStream(t *testing.T) {
+	t.Parallel()
 	request := &wire.AppendRequest{Conditions: make([]wire.Condition, wire.MaxStreamsPerRead)}
 	if size := sizeOf(request); size < DefaultLimits().UsualFlightBytes/2 {
 		t.Errorf("an append that looks up %d rows counts as %d bytes", len(request.Conditions), size)

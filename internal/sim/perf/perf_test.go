@@ -71,6 +71,7 @@ const loneClient = "seconds = 2\nwarmup_seconds = 1\n[[producers]]\ncount = 1\n"
 // An append needs a round trip between voters and three syncs: of its frame, of the floor above it, and of
 // the generation file's name.
 func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		profile     string
 		settings    []string
@@ -90,6 +91,7 @@ func TestALoneClientWaitsForTheNetworkAndTheDisk(t *testing.T) {
 
 // Whichever resource is scarce sets the rate, and the report shows which it was.
 func TestTheScarceResourceSetsTheRate(t *testing.T) {
+	t.Parallel()
 	// The writers take over a second to settle on their routes, and until then no one resource is full.
 	const flood = "seconds = 1\nwarmup_seconds = 2\n[[producers]]\ncount = 20\nin_flight = 25\n"
 	for _, test := range []struct {
@@ -116,6 +118,7 @@ func TestTheScarceResourceSetsTheRate(t *testing.T) {
 
 // With every voter slow there is no way round, so each fault must show in full.
 func TestSlowMachinesAreSlow(t *testing.T) {
+	t.Parallel()
 	const steady = "seconds = 5\nwarmup_seconds = 1\n[[producers]]\ncount = 10\nrate = 500\n[[faults]]\nat_s = 2\ntarget = 'all'\n"
 	for fault, least := range map[string]score.Milliseconds{
 		"do = 'slow_network'\ndelay_ms = 30":    90, // To the followers, back to the leader, and to the client.
@@ -134,6 +137,7 @@ func TestSlowMachinesAreSlow(t *testing.T) {
 
 // These are the files with which package bench tests itself on real processes.
 func TestEveryKeyOfAWorkload(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"every-client", "every-fault", "slow-machines"} {
 		t.Run(name, func(t *testing.T) {
 			result := passes(t, options(t, load(t, "../../bench/testdata/"+name+".toml"), 2, "rack"))
@@ -148,6 +152,7 @@ func TestEveryKeyOfAWorkload(t *testing.T) {
 }
 
 func TestASeedGivesTheSameFigures(t *testing.T) {
+	t.Parallel()
 	figures := func(seed uint64) []byte {
 		run := options(t, load(t, "../../bench/testdata/slow-machines.toml"), 2, "vms")
 		run.Seed = seed
@@ -169,6 +174,7 @@ func TestASeedGivesTheSameFigures(t *testing.T) {
 }
 
 func TestProfilesAreChecked(t *testing.T) {
+	t.Parallel()
 	for _, name := range perf.ProfileNames() {
 		if profile, err := perf.LoadProfile(name); err != nil || profile.About == "" {
 			t.Errorf("the profile %s does not load, or does not say what it is: %v", name, err)

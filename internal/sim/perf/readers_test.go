@@ -8,6 +8,7 @@ import (
 
 // The load is light, so a slow node still keeps up with the log, and has no reason to send its readers away.
 func TestReadersLeaveASlowNodeWithinASecond(t *testing.T) {
+	t.Parallel()
 	const steady = "seconds = 4\nwarmup_seconds = 1\n[streams]\ncount = 10\n[[producers]]\ncount = 10\nrate = 1000\n" +
 		"[[consumers]]\ncount = 200\nstreams = 1\n[[faults]]\nat_s = 1\ntarget = 'follower'\n"
 	healthy := passes(t, options(t, parse(t, steady+"do = 'slow_network'\ndelay_ms = 0.01"), 0, "rack"))
@@ -24,6 +25,7 @@ func TestReadersLeaveASlowNodeWithinASecond(t *testing.T) {
 }
 
 func TestAReaderOfEverythingKeepsUpWhereOneConnectionCannotCarryTheLog(t *testing.T) {
+	t.Parallel()
 	const ledger = "seconds = 2\nwarmup_seconds = 2\n[[producers]]\ncount = 20\nrate = 3000\nsizes = [[10000, 1]]\n" +
 		"[[consumers]]\ncount = 1\nstreams = 'all'\n"
 	result := passes(t, options(t, parse(t, ledger), 0, "rack", "network.connection_mb_s=24"))
@@ -33,6 +35,7 @@ func TestAReaderOfEverythingKeepsUpWhereOneConnectionCannotCarryTheLog(t *testin
 // A relay that is late after an election, or that follows a replica which is itself catching up, falls out of every cache
 // at Harrowgate's rate. This load is light, so the test looks at the causes.
 func TestRelaysFollowAnElectionAtOnceAndAvoidAReplicaThatHasJustReturned(t *testing.T) {
+	t.Parallel()
 	const freeze = "seconds = 4\nwarmup_seconds = 1\n[[producers]]\ncount = 40\nrate = 1000\n" +
 		"[[faults]]\nat_s = 1\nfor_s = 2\ndo = 'pause'\ntarget = 'leader'\n"
 	var notices strings.Builder
@@ -63,6 +66,7 @@ func TestRelaysFollowAnElectionAtOnceAndAvoidAReplicaThatHasJustReturned(t *test
 }
 
 func TestAGatewayTakesInLittleMoreThanItsOwnClientsWrites(t *testing.T) {
+	t.Parallel()
 	const steady = "seconds = 1\nwarmup_seconds = 1\n[[producers]]\ncount = 100\nrate = 1000\nsizes = [[10000, 1]]\n"
 	run := options(t, parse(t, steady), 1, "rack")
 	run.Gateways = 4
