@@ -18,6 +18,18 @@ It never caught up, and its vote would have counted for a log without those fram
 `TestAnEndedRunsEchoShowsARevert` failed before. By reading, none of the new signs can accuse a replica that was only frozen, slow, cut off or restarted: an echo is held only against the run that it
 is addressed to, a heartbeat's sighting is one that the leader's pulses carry too, and no log has more of a term than its only leader has. A lapse that is noted in error holds back frames for one exchange of pulses.
 
-**What is left.** A peer forgets its echo when it hears another run of that replica. And if a pulse that was on its way outlasts a brief revert, the replica's next pulse can look as if nothing had happened.
-Sightings and digests are then the only signs. The checker does not count such a peer as one that remembers.
-`TestALatePulseOfAnEarlierRunHidesNoRevert` and `TestAPulseThatOutlastsABriefRevertDoesNotHideIt` show each case as a second vote in one term, and are expected to fail.
+## An echo was replaced unchecked
+
+**How it showed.** A peer forgot its echo when it heard another run of that replica. And if a pulse that was on its way outlasted a brief revert, the replica's next pulse could look as if nothing had happened.
+Either let it vote twice in one term. `tideline sim --mistakes --seed 332032` was the second case, at `e42393b`. A forgotten pulse with the number 13 arrived late, and just after it a new one with the
+number 14, which answered a pulse from before the revert.
+
+**Cause.** A peer had one echo, and replaced it unless it saw a reason not to. No such reason need show.
+
+**Fix** (`raft/reminder.go`). It is now the other way round. A peer keeps [each stamp](W24-a-revert-between-two-pulses.md) until a later envelope names it as its previous one, or answers a pulse that echoed it.
+It keeps them for each of the last eight runs that it has heard.
+
+**Tests.** `TestALatePulseOfAnEarlierRunHidesNoRevert` and `TestAPulseThatOutlastsABriefRevertDoesNotHideIt` were expected to fail, and pass. `TestANewPulseThatSeemsToFollowAForgottenOneHidesNothing` is that seed's case.
+The simulator's checker had excused both cases, and no longer does.
+
+**Cost.** That of [W24](W24-a-revert-between-two-pulses.md).

@@ -15,7 +15,7 @@ By reading as well: elections, standing, runs, evidence and founding in package 
 | [L37](L37-a-replaced-machine-restarts.md): a replaced machine, restarted by its supervisor, forked the log. | fixed |
 | [L39](L39-a-displaced-run-resumes.md): a displaced run resumed unconfirmed beside its twin, and forked the log. | fixed |
 | [L38](L38-a-revert-goes-unnoticed.md): in four ways a revert went unnoticed among replicas that knew better. | fixed |
-| [W24](W24-a-revert-between-two-pulses.md): a leader that was reverted between two pulses answered a stale read. | narrowed, and open |
+| [W24](W24-a-revert-between-two-pulses.md): a leader that was reverted between two pulses answered a stale read. | narrowed, and since fixed |
 
 A twin that hears of the other's acknowledgements may stop with the message for a revert. That is safe, and the checker allows it.
 

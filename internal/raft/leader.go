@@ -128,6 +128,7 @@ func (l *leader) receive(from *peer, envelope *wire.Envelope) {
 	case *wire.HeartbeatReply:
 		if body.Round > p.round && body.Round <= l.round {
 			p.round, p.repliedAt = body.Round, l.now
+			p.confirmations.add(body.Round, envelope.Reminder.Acked)
 		}
 	case *wire.Forward:
 		l.receiveProbe(p, body.Probe)

@@ -359,14 +359,17 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	if n.stillLost {
 		standing = wire.Lost
 	}
-	var echo uint64
-	if p := n.find(to); p != nil && p.boot == boot {
-		echo = p.echo
-	}
-	return &wire.Envelope{
+	envelope := &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Echo: echo, Body: body,
+		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Body: body,
 	}
+	if p := n.find(to); p != nil {
+		if p.boot == boot {
+			envelope.Echo = p.echo
+		}
+		n.remind(p, envelope)
+	}
+	return envelope
 }
 
 // after draws a moment that lies within a range from now.

@@ -37,6 +37,8 @@ type progress struct {
 	repliedAt  time.Duration
 	toldCommit wire.Position
 	toldAdmit  bool
+
+	confirmations confirmations // See read.go.
 }
 
 func (l *leader) progressOf(id wire.NodeID) *progress {

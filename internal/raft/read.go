@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/wire"
@@ -82,6 +83,42 @@ func (l *leader) confirmedRound() uint64 {
 	return quorumValue(l, func(p *progress) uint64 { return p.round })
 }
 
+// confirmations are a follower's answers to heartbeats. One counts for reads only once the leader has committed all that the follower
+// had acknowledged by then. A leader that was reverted with its memory may have committed that before, and told only its client.
+type confirmations struct {
+	counted uint64
+	waiting []confirmation
+}
+
+type confirmation struct {
+	round uint64
+	acked wire.Position
+}
+
+func (c *confirmations) add(round uint64, acked wire.Position) {
+	c.waiting = append(c.waiting[:min(len(c.waiting), maxAnswers)], confirmation{round, acked})
+}
+
+// latest is the last round that counts under a commit position.
+func (c *confirmations) latest(commit wire.Position) uint64 {
+	done := 0
+	for ; done < len(c.waiting) && c.waiting[done].acked <= commit; done++ {
+		c.counted = c.waiting[done].round
+	}
+	c.waiting = slices.Delete(c.waiting, 0, done)
+	return c.counted
+}
+
+// readableRound is the last round whose queries may be answered.
+func (l *leader) readableRound() uint64 {
+	return quorumValue(l, func(p *progress) uint64 {
+		if p.id == l.config.ID {
+			return p.round
+		}
+		return p.confirmations.latest(l.log.Commit().End)
+	})
+}
+
 // wantsRound keeps one round in flight while queries wait, so that a flood of reads shares few rounds.
 func (l *leader) wantsRound() bool {
 	return len(l.queries) > 0 && l.queries[len(l.queries)-1].round > l.round && l.confirmedRound() == l.round
@@ -93,7 +130,7 @@ func (l *leader) answerQueries() {
 	if len(l.queries) == 0 || !l.established() || l.changing() {
 		return
 	}
-	for confirmed := l.confirmedRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
+	for confirmed := l.readableRound(); len(l.queries) > 0 && l.queries[0].round <= confirmed; l.queries = l.queries[1:] {
 		q := l.queries[0]
 		answer := wire.ReadAnswer{Number: q.number, Commit: l.log.commitTip()}
 		if q.from == l.config.ID {

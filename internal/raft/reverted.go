@@ -15,16 +15,17 @@ import (
 // does not remember sending that pulse has been reverted. It checks that first, so it acts on no word of a peer that knows better.
 // Times are in nanoseconds, so it is caught whether its clock went back with it, has since caught up, or leapt ahead.
 // A peer that has restarted has nothing to echo, but it has saved its sightings, and those are checked too.
-// A revert that spans no pulse leaves no such trace, so leader and follower also compare their frames' digests.
+// Other envelopes are echoed too (reminder.go). And since a replica may restart before anyone can tell it, frames are compared by digests.
 
 // rememberedPulses covers several minutes. An echo from before them is taken on trust.
 const rememberedPulses = 4096
 
 // memory is a node's part in that.
 type memory struct {
-	pulseTimes  []time.Duration // In order.
-	lastLed     wire.Term       // The latest term that this run has led.
-	furthestAck wire.Mark       // The term and position of its furthest acknowledgement.
+	pulseTimes  sendingTimes
+	stampTimes  sendingTimes // See reminder.go.
+	lastLed     wire.Term    // The latest term that this run has led.
+	furthestAck wire.Mark    // The term and position of its furthest acknowledgement.
 	isReverted  bool
 }
 
@@ -36,14 +37,7 @@ type recollection struct {
 	doubtedTerm wire.Term // The last that it had led by then.
 }
 
-func (n *Node) notePulseSent() {
-	if len(n.pulseTimes) == 2*rememberedPulses {
-		n.pulseTimes = slices.Delete(n.pulseTimes, 0, rememberedPulses)
-	}
-	if count := len(n.pulseTimes); count == 0 || n.pulseTimes[count-1] != n.now {
-		n.pulseTimes = append(n.pulseTimes, n.now)
-	}
-}
+func (n *Node) notePulseSent() { n.pulseTimes.add(n.now, rememberedPulses) }
 
 // noteSilence is called as a peer is heard, and before that is recorded.
 func (n *Node) noteSilence(p *peer) {
@@ -120,13 +114,12 @@ func (r *recollection) isDoubtedIn(term wire.Term) bool {
 func (n *Node) echoesForgottenPulse(envelope *wire.Envelope) bool {
 	isForThisRun := envelope.ToBoot == n.config.Boot
 	pulse, isPulse := envelope.Body.(*wire.Pulse) // Its own echo is the latest, even while the envelope keeps an old one.
-	return isForThisRun && (n.hasForgottenPulse(envelope.Echo) || isPulse && n.hasForgottenPulse(pulse.Echo))
+	return isForThisRun && (n.hasForgottenPulse(envelope.Echo) || isPulse && n.hasForgottenPulse(pulse.Echo) ||
+		slices.ContainsFunc(envelope.Reminder.Echoes, n.hasForgottenStamp))
 }
 
 func (n *Node) hasForgottenPulse(sentAt uint64) bool {
-	at, found := slices.BinarySearch(n.pulseTimes, time.Duration(sentAt))
-	isTooOld := at == 0 && len(n.pulseTimes) >= rememberedPulses
-	return sentAt != 0 && !found && !isTooOld
+	return n.pulseTimes.lacks(sentAt, rememberedPulses)
 }
 
 // showsForgottenAck reports whether an envelope says that this Proven run has acknowledged more than it remembers.

@@ -3,8 +3,6 @@ package raft
 import (
 	"testing"
 	"time"
-
-	"tideline/internal/knownbug"
 )
 
 // 3 is back before anyone misses it, and its new pulses are the first messages to pass.
@@ -71,14 +69,14 @@ func TestAPulseShowsALeaderThatItHasForgottenAFrame(t *testing.T) {
 
 // It has sealed as much as it had forgotten, so its heartbeats look as they would if it had only been paused.
 func TestALeaderThatForgotNoPulseServesNoStaleRead(t *testing.T) {
-	bug := knownbug.Expect(t, "W24")
 	c := withForgetfulLeader(t, "1s")
 	old := c.machine("1")
 	old.Conditions.Wall = int64(time.Hour) // So that the frames differ.
 	ticket := old.BeginRead()
-	c.run("lose Pulse; propose 1; wait 200ms")
+	c.commandNode("propose", old)
+	c.run("lose Pulse; wait 200ms")
 	if old.Node != nil && old.ReadsReady() >= ticket && old.log.Commit().End < c.committed[len(c.committed)-1].End() {
-		bug.Errorf("a linearizable read lacks a committed frame")
+		t.Errorf("a linearizable read lacks a committed frame")
 	}
 }
 
@@ -103,7 +101,6 @@ func TestAnEndedRunsEchoShowsARevert(t *testing.T) {
 
 // 2 forgets a vote for 1 and no pulse. 1 has had that ballot, and its pulses say nothing of it.
 func TestAReplicaThatForgotOnlyAVoteDoesNotVoteAgain(t *testing.T) {
-	bug := knownbug.Expect(t, "W24")
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
 	c.run("lose Pulse Replicate Heartbeat; stand 1")
@@ -116,13 +113,12 @@ func TestAReplicaThatForgotOnlyAVoteDoesNotVoteAgain(t *testing.T) {
 	three.standForElection(one.Term(), false)
 	c.settle()
 	if one.lastLed != 0 && one.lastLed == three.lastLed {
-		bug.Errorf("two replicas have led one term")
+		t.Errorf("two replicas have led one term")
 	}
 }
 
 // The snapshot has the frame, so the leader's log is as long as anyone's. Only its commit position has gone back.
 func TestALeaderThatForgotOnlyACommitServesNoStaleRead(t *testing.T) {
-	bug := knownbug.Expect(t, "W24")
 	c := &cluster{t: t}
 	revert := c.snapshot("cluster 3; elect 1; wait 100ms; kill 3; stall 2; propose 1", "1")
 	c.run("unstall 2")
@@ -131,13 +127,12 @@ func TestALeaderThatForgotOnlyACommitServesNoStaleRead(t *testing.T) {
 	ticket := old.BeginRead()
 	c.run("lose Ack; wait 20ms")
 	if old.Node != nil && old.ReadsReady() >= ticket && frameCount(old.log.Commit().End) < len(c.committed) {
-		bug.Errorf("a linearizable read lacks a committed frame")
+		t.Errorf("a linearizable read lacks a committed frame")
 	}
 }
 
 // 2 forgets a vote for 1, and pulses that 1 has had. But 1 drops its echo when a late pulse of 2's earlier run arrives.
 func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
-	bug := knownbug.Expect(t, "L38")
 	earlier := &cluster{t: t}
 	earlier.run("cluster 3 strict")
 	ended := earlier.machine("2")
@@ -160,7 +155,7 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 		three.standForElection(one.Term(), false)
 		c.settle()
 		if one.lastLed != 0 && one.lastLed == three.lastLed {
-			bug.Errorf("the reverted replica voted again, and two replicas have led one term")
+			t.Errorf("the reverted replica voted again, and two replicas have led one term")
 		}
 	}
 }
@@ -168,7 +163,6 @@ func TestALatePulseOfAnEarlierRunHidesNoRevert(t *testing.T) {
 // 2 forgets a vote for 1, and a pulse that 1 has had. An older pulse of 1's is still on its way, and 2's next one echoes that, as
 // it would if nothing had happened. So 1 replaces the echo that shows the revert.
 func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
-	bug := knownbug.Expect(t, "L38")
 	for _, arrives := range []bool{false, true} {
 		c := &cluster{t: t}
 		revert := c.snapshot("cluster 3 strict; elect 3; wait 100ms; partition 1 2; wait 1s", "2")
@@ -193,7 +187,7 @@ func TestAPulseThatOutlastsABriefRevertDoesNotHideIt(t *testing.T) {
 		three.standForElection(one.Term(), false)
 		c.settle()
 		if one.lastLed != 0 && one.lastLed == three.lastLed {
-			bug.Errorf("the reverted replica voted again, and two replicas have led one term")
+			t.Errorf("the reverted replica voted again, and two replicas have led one term")
 		}
 	}
 }

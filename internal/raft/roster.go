@@ -58,9 +58,10 @@ type peer struct {
 	// deliveredAt is when this replica last took frames or part of a snapshot from it. neededAt is when it was last
 	// the only holder of committed frames that this replica wants.
 	deliveredAt, neededAt time.Duration
-	compared              comparison // See rival.go.
-	recollection                     // See reverted.go.
-	reign                            // See turns.go.
+	compared              comparison      // See rival.go.
+	acquaintances         []*acquaintance // Its runs, the last heard first. See reminder.go.
+	recollection                          // See reverted.go.
+	reign                                 // See turns.go.
 }
 
 func (n *Node) find(id wire.NodeID) *peer {
@@ -101,13 +102,14 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
 			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true,
-			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot,
+			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot, acquaintances: p.acquaintances,
 		}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
 	if p.standing != wire.Proven && envelope.Standing != wire.Unproven {
 		p.standing = envelope.Standing
 	}
+	n.keepStamp(p, envelope)
 	n.noteSilence(p)
 	p.heardAt, p.namedWhenHeard = n.now, n.namedRun(p.id)
 	return p
@@ -186,8 +188,8 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
 		SyncTime: uint64(n.Conditions.SyncTime), DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(),
 		CacheStart: n.log.CacheStart(), StateBytes: n.Conditions.StateBytes,
-		AtSnapshot: n.endsAtSnapshot(),
-		Sightings:  n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
+		AtSnapshot: n.endsAtSnapshot(), ReadsReminders: true,
+		Sightings: n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
 	}
 	pulse.SnapshotFrom, pulse.SnapshotAfter = n.snapshotAsked()
 	pulse.AdmittedAt = n.admittedAt

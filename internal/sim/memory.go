@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 
 	"tideline/internal/replica"
@@ -12,29 +11,57 @@ import (
 
 // aftermath is what one run has done since a snapshot that could give away a revert to it.
 type aftermath struct {
-	boot   wire.Boot
-	pulses map[uint64]bool // By the time of their sending.
-	// hearers are the runs that have had any of those, and have heard no other run of that replica since. Each comes with the time
-	// of its own last pulse before that.
+	boot wire.Boot
+	sent map[uint64]bool // Its envelopes, by the time at which they were made.
+	// hearers are the runs that have had any of those. Each comes with the time of its own last envelope before that.
 	hearers map[wire.Boot]uint64
-	// isForgotten says that the revert has happened. A run that hears a new pulse first is misled: the forgotten one is then old news.
-	isForgotten bool
-	misled      map[wire.Boot]bool
 }
 
 func newAftermath(boot wire.Boot) *aftermath {
-	return &aftermath{boot: boot, pulses: map[uint64]bool{}, hearers: map[wire.Boot]uint64{}, misled: map[wire.Boot]bool{}}
+	return &aftermath{boot: boot, sent: map[uint64]bool{}, hearers: map[wire.Boot]uint64{}}
+}
+
+// madeAt is when an envelope was made, by its sender's clock, or 0 if it does not say.
+func madeAt(envelope *wire.Envelope) uint64 {
+	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
+		return pulse.SentAt
+	}
+	return envelope.Reminder.Stamp
+}
+
+// awaitsDisk reports whether an envelope may have been made some rounds before it was sent.
+func awaitsDisk(envelope *wire.Envelope) bool {
+	switch body := envelope.Body.(type) {
+	case *wire.VoteRequest:
+		return !body.Trial
+	case *wire.Ballot:
+		return !body.Trial
+	}
+	return false
+}
+
+// passesCompact reports whether the protocol sees an envelope late, or never.
+func passesCompact(envelope *wire.Envelope) bool {
+	switch envelope.Body.(type) {
+	case *wire.Replicate, *wire.BundleCopy, *wire.RepairRequest, *wire.Repair:
+		return true
+	}
+	return false
 }
 
 func (a *aftermath) noteHeard(hearer *past, envelope *wire.Envelope) {
-	switch pulse, isPulse := envelope.Body.(*wire.Pulse); {
-	case a == nil:
-	case envelope.FromBoot != a.boot:
-		delete(a.hearers, hearer.boot)
-	case isPulse && !a.pulses[pulse.SentAt] && a.isForgotten && a.hearers[hearer.boot] == 0:
-		a.misled[hearer.boot] = true
-	case isPulse && a.pulses[pulse.SentAt] && !a.misled[hearer.boot]:
-		a.hearers[hearer.boot] = cmp.Or(a.hearers[hearer.boot], hearer.pulsedAt)
+	if a == nil || envelope.FromBoot != a.boot || !a.sent[madeAt(envelope)] {
+		return
+	}
+	if _, hasHeard := a.hearers[hearer.boot]; !hasHeard {
+		a.hearers[hearer.boot] = hearer.spokeAt
+	}
+}
+
+// dropHearer is for a run that has itself been reverted.
+func (a *aftermath) dropHearer(boot wire.Boot) {
+	if a != nil {
+		delete(a.hearers, boot)
 	}
 }
 
@@ -43,7 +70,7 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 	p := &n.past
 	for _, event := range events {
 		from, isPeer := event.(replica.FromPeer)
-		if !isPeer || slices.Contains(n.Log().Membership().Removed, from.Envelope.From) {
+		if !isPeer || passesCompact(from.Envelope) || slices.Contains(n.Log().Membership().Removed, from.Envelope.From) {
 			continue
 		}
 		sender := &w.nodes[place.Of(from.Envelope.From)].past
@@ -53,50 +80,41 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 			n.checkRevertNoticed(from.Envelope)
 		}
 	}
+	before := p.spokeAt
 	for _, envelope := range effects.ToPeers {
 		p.boot = envelope.FromBoot
-		if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-			if p.pulsedAt = pulse.SentAt; p.since != nil && p.since.boot == p.boot {
-				p.since.pulses[pulse.SentAt] = true
-			}
+		at := madeAt(envelope)
+		p.spokeAt = max(p.spokeAt, at)
+		if p.since != nil && p.since.boot == p.boot && at > before && !awaitsDisk(envelope) {
+			p.since.sent[at] = true
 		}
 	}
 }
 
-// checkRevertNoticed goes by what the sender has heard, if the envelope shows that it was sent after that, and else by its echo.
+// checkRevertNoticed goes by what the sender has heard, if the envelope shows that it was made after that, and else by its echo.
 func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	forgotten := n.past.forgotten
-	heardAfter := forgotten.hearers[envelope.FromBoot]
-	knowsBetter := forgotten.pulses[envelope.Echo]
-	switch body := envelope.Body.(type) {
-	case *wire.Pulse:
-		knowsBetter = knowsBetter || heardAfter != 0 && body.SentAt > heardAfter
-		if !knowsBetter {
-			// This pulse has outlasted the revert. With it the replica can answer as if it had forgotten nothing.
-			delete(forgotten.hearers, envelope.FromBoot)
-		}
-	case *wire.Replicate, *wire.BundleCopy, *wire.RepairRequest, *wire.Repair:
-		return // The protocol sees these late, or never.
-	}
-	n.past.wasTold = n.past.wasTold || forgotten.hearers[envelope.FromBoot] != 0
+	heardAfter, hasHeard := forgotten.hearers[envelope.FromBoot]
+	knowsBetter := forgotten.sent[envelope.Echo] || hasHeard && madeAt(envelope) > heardAfter && !awaitsDisk(envelope)
+	n.past.wasTold = n.past.wasTold || knowsBetter
 	if knowsBetter && n.Status.Standing != wire.Lost {
 		failure.Raise(failure.RevertNoticed, "replica %v is still %v after a %T from %d", n.Place, n.Status.Standing, envelope.Body, envelope.From)
 	}
 }
 
-// excuseStaleLeader ends the history if a reverted leader that lacks committed frames is confirmed by a follower which has had no
-// pulse from it since the snapshot. Its linearizable reads are then stale.
+// excuseStaleLeader ends the history if a reverted leader that lacks committed frames is confirmed by a follower which has had
+// nothing from it since the snapshot, and has acknowledged none of those frames. Its linearizable reads are then stale.
 func (w *world) excuseStaleLeader(n *node, events []replica.Event) {
-	isReply := func(event replica.Event) bool {
+	isIgnorantReply := func(event replica.Event) bool {
 		from, isPeer := event.(replica.FromPeer)
 		if !isPeer {
 			return false
 		}
 		_, isReply := from.Envelope.Body.(*wire.HeartbeatReply)
-		return isReply && from.Envelope.Standing == wire.Proven
+		return isReply && from.Envelope.Standing == wire.Proven && from.Envelope.Reminder.Acked <= n.Status.Commit
 	}
 	isStale := n.past.isReverted && !n.past.wasTold && n.Status.Role == wire.Leader && n.Status.Commit < w.ledger.End()
-	if isStale && slices.ContainsFunc(events, isReply) {
+	if isStale && slices.ContainsFunc(events, isIgnorantReply) {
 		w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
 	}
 }

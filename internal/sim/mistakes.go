@@ -140,9 +140,14 @@ func (w *world) revert(n *node, a action) bool {
 	w.ledger.Watch(n.Place, n.Disk)
 	w.ledger.Impaired |= place.SetOf(n.Place)
 	w.ledger.RolledBack |= place.SetOf(n.Place)
-	n.past.since.isForgotten = true
+	for _, other := range w.nodes {
+		if other != nil {
+			other.past.since.dropHearer(image.past.boot)
+			other.past.forgotten.dropHearer(image.past.boot)
+		}
+	}
 	n.past = past{boot: image.past.boot, checked: image.past.checked, owed: w.furthest, isReverted: true, forgotten: n.past.since}
-	n.past.wasProven = image.past.wasProven
+	n.past.wasProven, n.past.spokeAt = image.past.wasProven, image.past.spokeAt
 	return true
 }
 

@@ -32,7 +32,7 @@ type outcomes struct {
 // past is what it has seen of one.
 type past struct {
 	boot      wire.Boot
-	pulsedAt  uint64
+	spokeAt   uint64        // When it made its latest envelope.
 	wasProven bool          // In this run.
 	checked   wire.Position // The run's commits have been compared up to here.
 	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
@@ -50,7 +50,7 @@ type past struct {
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
 	forgotten  *aftermath // What the revert took from this run.
-	wasTold    bool       // It has had an envelope from one of those hearers.
+	wasTold    bool       // It has had an envelope that one of those hearers made afterwards.
 }
 
 // outcomeWatcher is the machine.Watcher of such a run.
@@ -75,7 +75,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 		return
 	}
 	if before == nil {
-		n.past.isReverted, n.past.checked = false, 0
+		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0
 		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
 		n.past.began, n.past.wasAccused = wire.Mark{Term: n.Status.Term, End: n.Log().Last().End}, false
 		n.past.owed = w.furthest

@@ -30,6 +30,8 @@ type Pulse struct {
 	Relays        []RelaySeen // Only now and then.
 	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
 
+	ReadsReminders bool // The sender can decode a Reminder.
+
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
 	AtSnapshot bool     // The sender's log ends with a snapshot, so it will not stand for election.
@@ -235,7 +237,7 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.Room.Widened)
 	c.Fixed32(&p.Room.FileBytes)
 	Uint(c, &p.WantedRoom)
-	List(c, &p.Sightings)
+	p.codeSightings(c)
 	Each(c, &p.Removed, Uint)
 	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)

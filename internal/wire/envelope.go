@@ -23,8 +23,9 @@ type Envelope struct {
 	Standing Standing // The sender's.
 	Founding Founding // Of the sender's log.
 	// Echo is the SentAt of a pulse from the run ToBoot, or 0. A receiver that does not remember that pulse has been reverted.
-	Echo uint64
-	Body Body
+	Echo     uint64
+	Reminder Reminder
+	Body     Body
 }
 
 // Body is what replicas say to each other.
@@ -97,6 +98,7 @@ func (e *Envelope) Fields(c *Codec) {
 	Uint(c, &e.Standing)
 	Uint(c, &e.Founding)
 	Uint(c, &e.Echo)
+	e.Reminder.Fields(c)
 	tagged(c, &e.Body, Body.bodyTag, freshBody)
 }
 
