@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -39,7 +40,8 @@ func (w *world) expect(a action) {
 		began := w.now()
 		met = !w.probe(began+a.Time) && w.traffic.LatestSaved < began
 	case plan.ExpectNotice:
-		met = w.runUntil(deadline, func() bool { return w.outcome.Notices[notice.Name(a.What)] > 0 })
+		wasPosted := func(name string) bool { return w.outcome.Notices[notice.Name(name)] > 0 }
+		met = w.runUntil(deadline, func() bool { return slices.ContainsFunc(strings.Split(a.What, ","), wasPosted) })
 	case plan.ExpectState:
 		met = a.who != 0 && w.runUntil(deadline, func() bool { return w.areAll(a.who, a.What) })
 	case plan.ExpectUnconfirmed:

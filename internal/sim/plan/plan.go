@@ -196,7 +196,7 @@ const (
 	ExpectNoElection  Verb = "expect no election in TIME"
 	ExpectNewLeader   Verb = "expect a new leader within TIME"
 	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
-	ExpectNotice      Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds.
+	ExpectNotice      Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds. Of a list with commas, any one.
 	ExpectState       Verb = "expect WHO to be WHAT"      // Within 5 seconds: a standing, a role, refused or forked.
 	ExpectUnconfirmed Verb = "expect an unconfirmed term" // So far in the run.
 	ExpectLoss        Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
