@@ -26,6 +26,8 @@ type harms struct {
 	scattered    []damage     // The same, of frames that no other disk has lost in this way. It does not impair the disk.
 	savedProven  bool         // The disk knows that this run was admitted.
 
+	overwritten map[block]overwritten
+
 	// Where the latest write to the log ends, and the latest that was synced.
 	batchEnd, syncedEnd wire.Position
 	afterFrames         bool // The manifest has not been synced since the log was.
@@ -134,7 +136,7 @@ func (w *world) damageBlock(n *node, a action) bool {
 	if n.forgetRepairs(); n.wouldHideManifest(victim, a.Verb == plan.Spoil) {
 		return false
 	}
-	w.ledger.Harm(n.Place, func() {
+	harm := func() {
 		switch a.Verb {
 		case plan.FlipBit:
 			used := len(bytes.TrimRight(n.contentOf(victim), "\x00"))
@@ -148,7 +150,8 @@ func (w *world) damageBlock(n *node, a action) bool {
 		case plan.Spoil:
 			w.spoil(n, victim, a.For)
 		}
-	})
+	}
+	w.ledger.Harm(n.Place, func() { n.rememberThrough(victim, harm) })
 	n.scarred, n.rolledBackTo = true, nil
 	n.damage = append(n.damage, damage{victim, n.Disk.Pool.Pack(n.contentOf(victim)), a.Verb == plan.Spoil, a.For != 0})
 	return true

@@ -125,12 +125,16 @@ func (w *world) checkCommits(n *node) {
 	n.past.checked = log.Commit().End
 }
 
-// frameOnDisk reads a frame that has left the cache in the round in which it committed.
+// frameOnDisk reads a frame that has left the cache in the round in which it committed. The replica rightly committed its
+// copy in memory, even if the plan had damaged the one on disk since that was synced.
 func (n *node) frameOnDisk(at wire.Position) wire.Frame {
 	name, offset := store.SegmentName(at.Segment()), at.Within()+wire.StampBytes
-	frame, err := wire.ParseFrame(n.Disk.Visible(name, offset, wire.FrameLength(n.Disk.Visible(name, offset, wire.FrameHeaderBytes))))
+	frame, err := wire.ParseFrame(n.undamaged(name, offset, wire.FrameLength(n.undamaged(name, offset, wire.FrameHeaderBytes))))
 	if err != nil {
 		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has no frame there: %v", n.Place, at, err)
+	}
+	if frame.Start() != at {
+		failure.Raise(failure.CommitIsReal, "replica %v is the first to commit beyond %v, and has the frame %v there", n.Place, at, frame.Mark())
 	}
 	return frame
 }
