@@ -1,14 +1,14 @@
 # H29: a sound leader is deposed for a load that is too small to count
 
-2027-01-05. **Open.**
+2027-01-05.
 
 **How it showed.** `tideline sim --seed 5733`, at `b0cea8e`, failed the check of steadiness: all five replicas were sound, and there was an election.
 The shrunken plan injects no fault. Nothing is lost. In that plan commits pause for about 0.15 s.
 
 **Cause.** The plan's window is 8 KiB, which is two frames, and a follower must flush them before it gets more. With the model's occasional syncs of 0.1 to 0.2 s,
 the cluster replicates 70 to 190 KB in 0.6 s, less than the writers offer at times. So up to some 100 KB wait to be committed, and probes wait behind them.
-That is load, and no other leader would do better. But `health.Monitor` puts a delay down to load only if the leader replicates `LoadBytes` in 0.6 s,
-which is half of the limit on uncommitted bytes, and at most 1 MiB. Here it is 131,072, about the most that this cluster can keep up.
+That is load, and no other leader would do better. But `health.Monitor` put a delay down to load only if the leader replicates `LoadBytes` in 0.6 s,
+which was half of the limit on uncommitted bytes, and at most 1 MiB. Here it was 131,072, about the most that this cluster can keep up.
 Whenever the throughput is under that floor, the queue counts against the leader. Once a majority has counted a second of it, the leader steps down.
 In the shrunken plan, each replica that turned against the leader did so as `slow` and not `loaded`, at 69,632 to 122,880 bytes. The peak was at most 130,419.
 
@@ -21,8 +21,9 @@ In the shrunken plan, each replica that turned against the leader did so as `slo
 | with a window of 32 KiB, or a real replica's 16 MiB | 0 of 200 each |
 | with half of the floor | 0 of 200 |
 
-**The fix to try.** Bound the floor by the window too, where `replica/open.go` sets `LoadBytes`: eight windows would halve it here, and leave a real replica's at 1 MiB.
-A lower floor excuses more leaders that are truly slow, and changes other runs with tiny windows, so it needs the whole sweep and the planted bugs. Only the trial in the table was made.
-Whether a real replica can meet its floor in this way, on disks that carry under 1 MiB in 0.6 s, was not tried.
+**Fix** (`Limits.loadBytes`). The floor is also at most eight windows, which halves it here. None of 200 seeds of the shrunken plan fails, and seed 5733 passes.
 
-**Test.** `TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput`, which is expected to fail.
+**Test.** `TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput`.
+
+**Cost.** None to a real replica, whose floor stays at 1 MiB. A lower floor excuses more leaders that are truly slow. It is lower in 70 of the simulator's first 3,200 seeds, and those pass, with and without `--kafka`.
+Whether a real replica can meet its floor in this way, on disks that carry under 1 MiB in 0.6 s, was not tried.

@@ -81,7 +81,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
-		Timers:       timing.ForAtLeast, LoadBytes: min(1<<20, limits.UncommittedBytes/2),
+		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.RecordEvidence(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{
@@ -104,6 +104,10 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	r.reportConditions(0)
 	return r, nil
 }
+
+// loadBytes is the least throughput at which a delay may be put down to load. It must be well within what the limits let a sound
+// leader replicate, and a follower takes only one window for each flush.
+func (l Limits) loadBytes() int { return min(1<<20, l.UncommittedBytes/2, 8*l.WindowBytes) }
 
 // freshProofKey does not rest on the seed alone, because relays see numbers that a fast generator has drawn from that.
 func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {

@@ -12,6 +12,7 @@ import (
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
+	"tideline/internal/sim/sweep"
 )
 
 // missesLastStep runs a plan under its first few seeds. Only a failure of this check at the last step is the known bug.
@@ -127,10 +128,15 @@ func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H28"), failure.Converges, "gaps-on-every-replica")
 }
 
-// The window holds the throughput under the least that counts as load, so the leader is blamed for the writers' queue.
+// The window once held the throughput under the least that counted as load, so the leader was blamed for the writers' queue.
+// That showed in about one seed in twenty, and in three of these.
 func TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput(t *testing.T) {
 	t.Parallel()
-	replaysMiss(t, knownbug.Sometimes(t, "H29"), failure.Steady, "load-below-the-floor")
+	written := loadPlan(t, "load-below-the-floor")
+	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
+	if !testing.Short() {
+		mustPass(t, sweep.Options{First: 80, Last: 99, Plan: written.WithSeed, Workers: 1})
+	}
 }
 
 // heavyWriterIsDelayed is a plan in which a writer of 500 KB a second finds its way to the same leader longer.
