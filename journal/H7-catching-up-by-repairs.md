@@ -17,3 +17,6 @@
 The plan misses promise 5 as often as before: in 10 of 60 seeds, against 8. So the repairs were not the main cause. Its window is 8 KiB, which is two frames, and each
 window waits for a flush of about 25 ms. With a window of 32 KiB none of the 60 misses, and a real replica has 16 MiB.
 `TestAFollowerCatchesUpInTimeThroughATinyWindow` replays one of those seeds, and is expected to fail.
+
+No cure was tried. The window is what bounds a follower's unsynced frames, so to send more before it has flushed needs another kind of acknowledgement, and so another protocol.
+This plan's cache holds 196 windows. A real one holds at most 12, and more only beside a large state, and a follower that is further behind gets a snapshot instead.

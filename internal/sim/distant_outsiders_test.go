@@ -73,3 +73,25 @@ func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
 		bug.Errorf("%d of %d seeds missed promise 5", missed, seeds)
 	}
 }
+
+// The outsiders look as sound as the rest until they lead, and the client needs a new ID and reaches only a gateway.
+// About one seed in four misses promise 5.
+func TestAppendsResumeThroughAGatewayThoughTwoOutsidersLeadInTurn(t *testing.T) {
+	t.Parallel()
+	missesLastStep(t, knownbug.Sometimes(t, "H31"), 30, failure.Check(audit.Resumes), `
+set gateway true
+set distance 75ms
+set writers 1
+set readers 0
+wait 2s
+hand over to 1
+wait 1s
+crash 3,4,5
+wait 400ms
+cut power to 1,2,9001
+wait 500ms
+rescue a majority without 1,2 behind 9001
+start 1,2
+drop Forwarded from 1,2
+expect appends to resume`)
+}
