@@ -13,4 +13,4 @@ The plan passes with 64 ranges, and also with chunks of 16 KiB, but either makes
 
 **No fix was tried.** A replica could first fill the segment that a reader was refused for. That would change the order of every repair that a reader meets, and let readers delay the filling that a lost disk needs before it counts, for a delay that only tiny limits have shown.
 
-**Test.** `TestAGroupReadsOnWhileEveryReplicaFillsAGap`, which is expected to fail.
+**Test.** `TestAGroupReadsOnWhileEveryReplicaFillsAGap`, which is expected to fail. Its plan fails 5 of 40 seeds, and the test replays one of those.

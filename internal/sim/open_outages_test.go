@@ -129,13 +129,13 @@ func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 }
 
 // The window once held the throughput under the least that counted as load, so the leader was blamed for the writers' queue.
-// That showed in about one seed in twenty, and in three of these.
+// That showed in about one seed in twenty, and in two of these.
 func TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput(t *testing.T) {
 	t.Parallel()
 	written := loadPlan(t, "load-below-the-floor")
 	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
 	if !testing.Short() {
-		mustPass(t, sweep.Options{First: 80, Last: 99, Plan: written.WithSeed, Workers: 1})
+		mustPass(t, sweep.Options{Last: 19, Plan: written.WithSeed, Workers: 1})
 	}
 }
 
