@@ -11,3 +11,5 @@ With it the relay said so, and an old snapshot always met a low enough request.
 **Test.** `TestARelaysKeyKeepsNoSnapshotFromAReplica` fails without that.
 
 **Cost.** A full relay's transfer starts again if the whole cache turns over before it ends.
+
+**Review.** An independent review found that a snapshot within the cache could still be pinned: [S16](S16-a-relay-kept-news-from-a-follower.md). That fix would have hidden this one from its test, which now allows 5 s, and fails without it.

@@ -40,14 +40,33 @@ func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
 		c.asksForAnySnapshot()
 	}
 	check(t, c.Start(config, store.Devices{Disk: c.disks[2], Archive: c.archive}))
-	for range 300 {
+	for range 50 {
 		c.asksForAnySnapshot()
 	}
 	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
-		t.Errorf("after 30 s the replica has %d of %d entries", got, c.leader().Entries)
+		t.Errorf("after 5 s the replica has %d of %d entries", got, c.leader().Entries)
 	}
 	check(t, c.Wait(30*time.Second))
 	if got := c.Members[2].Status().Entries; got != c.leader().Entries {
 		t.Errorf("without the thief, the replica has %d of %d entries", got, c.leader().Entries)
+	}
+}
+
+// The follower is full and within the leader's cache, so it learns what it may drop only from a new snapshot. The log is quiet, so
+// the thief's never leaves the cache.
+func TestARelaysKeyKeepsNoNewsFromAFullFollower(t *testing.T) {
+	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 16 * crampedSegment })
+	index := int(c.leader().Node) % 3
+	c.fill(index)
+	c.growTo(9, crampedSegment/2)
+	for range 30 {
+		c.asksForAnySnapshot()
+	}
+	c.archive.Before = nil
+	for range 900 {
+		c.asksForAnySnapshot()
+	}
+	if follower := c.Members[index].Status(); follower.DiskFull {
+		t.Errorf("after 90 s it keeps the segments from %d, and the leader those from %d", follower.FirstLocal, c.leader().FirstLocal)
 	}
 }

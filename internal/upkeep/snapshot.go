@@ -15,6 +15,8 @@ const (
 	chunksInFlight = 8
 	// installBytesPerSecond is the least speed at which a snapshot is expected to be sent and installed.
 	installBytesPerSecond = 40 << 20
+	// relaysTurn is how long, in retries, a snapshot is kept for relays though a replica wants a newer one.
+	relaysTurn = 100
 )
 
 // sending is this node's snapshot, shared by all the nodes that want one from it.
@@ -22,6 +24,7 @@ type sending struct {
 	mark      wire.Mark
 	data      []byte // Nil while it is being encoded.
 	receivers []*receiver
+	takenAt   time.Duration
 	usedAt    time.Duration
 }
 
@@ -44,8 +47,13 @@ func (u *Upkeep) sendSnapshots() {
 	servedBy := func(mark wire.Mark) []raft.SnapshotWanted {
 		return slices.DeleteFunc(slices.Clone(wanted), func(w raft.SnapshotWanted) bool { return w.After > mark.End })
 	}
-	// A snapshot that is of use to anyone is kept, since a new one would make that receiver start again.
-	if s == nil || len(servedBy(s.mark)) == 0 {
+	// A snapshot that is of use to anyone is kept, since a new one would make that receiver start again. But a relay can ask for
+	// ever, so relays alone keep a replica from a newer one only for a while.
+	servesReplica := func(mark wire.Mark) bool {
+		return slices.ContainsFunc(servedBy(mark), func(w raft.SnapshotWanted) bool { return !w.Node.IsRelay() })
+	}
+	givesWay := s != nil && u.now-s.takenAt > relaysTurn*u.config.Retry && !servesReplica(s.mark) && servesReplica(u.State.Mark)
+	if s == nil || len(servedBy(s.mark)) == 0 || givesWay {
 		if len(servedBy(u.State.Mark)) > 0 {
 			u.takeSnapshot()
 		}
@@ -80,7 +88,7 @@ func (u *Upkeep) expireSnapshot() {
 
 func (u *Upkeep) takeSnapshot() {
 	snapshot := u.State.Freeze()
-	s := &sending{mark: snapshot.Mark}
+	s := &sending{mark: snapshot.Mark, takenAt: u.now}
 	u.sending = s
 	store.Start(u.Jobs, store.JobSnapshot,
 		func(store.Devices) ([]byte, error) { return snapshot.Encode(), nil },

@@ -1,0 +1,15 @@
+# S16: a relay's key kept a full follower from hearing what it may drop
+
+2027-01-05
+
+**How it showed.** In a review of [S13](S13-a-pinned-snapshot.md). A follower was full, and within the leader's cache. A relay asked for a snapshot again and again. The archive was mended, and 90 s later the follower was still full.
+
+**Cause.** S13's fix frees a snapshot only once it has left the cache. A full follower needs one that is newer than its own log, and in a quiet log the cache never turns over.
+
+**Fix** (`sendSnapshots`). A snapshot that only relays can use gives way after 20 s, if a replica wants a newer one.
+
+**Test.** `TestARelaysKeyKeepsNoNewsFromAFullFollower` fails without it.
+
+**Cost.** A relay's transfer that has taken over 20 s starts again in that case.
+
+**What is left.** One relay can still keep a newer snapshot from another that is full, until the cache turns over. If that gave way too, a stolen key could restart every slow relay's transfer for ever.
