@@ -91,6 +91,7 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
 
 - Without strict recovery, a wrong frame is believed if a majority has answered and no holder of the committed one is in reach. Those replicas have the same disks and messages
   as if it were the last copy, which promise 1 obliges them to serve. That is [L13](L13-unwitnessed-rollback.md) (`TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach`).
+  It can follow a forced restart too, if a reverted survivor is founded with `--trust-unchecked`. If the frame takes the place of an index block, the entries that the block covers cannot be read (stories 700063 and 810250).
 - If two logs differ under one mark, and nobody knows either frame to be committed, there may be no leader until the operator chooses (`TestAppendsResumeBesideAFrameUnderAReusedMark`).
   That breaks promise 5. Before, either log could win, and an acknowledged frame could be lost.
 

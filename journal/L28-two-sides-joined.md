@@ -14,7 +14,7 @@ The other two tests there are fixed cases of [L35](L35-forks-that-a-rescue-misse
 **Cause.** Sources were taken for one log unless a difference was found, and damage can hide every difference.
 
 **Fix** (`rescue/ties.go`). A source now has to be shown to be of the log. Starting from the source of the last frame, each other is tied as far as the latest frame that it has in common with one that is tied,
-or that such a one's checkpoint, index or hash identifies. What is kept from a source beyond its tie is `DAMAGE`, and is not uploaded, without `--trust-unchecked`. With the flag the report says `JOINED`.
+or that such a one's checkpoint, index or hash identifies. What is kept from a source beyond its tie is [refused](W21-two-logs-joined-into-one.md#a-join-takes-a-consent-of-its-own), and is not uploaded, without `--trust-unchecked`. With the flag the report says `JOINED`.
 Survivors are compared before any upload.
 
 **Cost.** Honest sources need the flag if nothing ties them, as when one survivor's last frame is just the one that the other has lost, and no index covers it yet. That looks the same as a fork.

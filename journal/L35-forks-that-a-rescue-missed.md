@@ -18,3 +18,5 @@ The stories also found a refusal where nothing had forked: one survivor had comm
 **Tests.** The stories that `TestStories` lists under L35.
 
 **Cost.** `force-restart` reads one more segment of each survivor, and the index for each segment that it puts back.
+
+**Review.** The check by the index in `segmentToArchive` had no test. `TestASegmentThatTheIndexContradictsIsNotArchivedOnAnyonesWord` fails without it.

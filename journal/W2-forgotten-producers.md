@@ -92,6 +92,14 @@ It costs such a log what the bound costs any upgraded one. One new log in 16,384
 So replicas of the two releases agree in a rolling upgrade, and no format number is owed. The double remains for as long as a replica of ae7ce19 that had no checkpoint leads.
 `TestALaterDatedBatchIsNotSavedTwiceUnderALeaderOfTheLastRelease` applies the frames that such a leader sealed, and is expected to fail.
 
+### Why that cannot be closed
+
+That test asks for what no release may do. The leader has decided, committed and acknowledged the second copy, and replicas of ae7ce19 have given it an index. A replica that applied the frame in any other way would break
+promises 1 and 2. Nor can a later release keep such a leader from deciding: it may have led since before the first replica was upgraded, and with a majority of its own release it needs no other. To make the protocols differ would
+only turn the rolling upgrade into a stop, and the double could still come before it. So the test stays only to show the fault of that program.
+
+What a later release can do, it does: its first leader writes the bound. That protects leaders of ae7ce19 too. Run on ae7ce19's own code, the retry was saved with no bound in the log, and answered as unknown with one.
+
 ## Who can still be stuck
 
 Each of these is told "unknown" every time, and goes on as a new producer. A test shows each.

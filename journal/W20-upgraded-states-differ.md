@@ -22,10 +22,27 @@ its disks if `segment_mb` had been lowered. Nor are sizes all that can differ: a
 
 **Fix.** The harm came from one upload overwriting the other. In a log that a6f969f may have begun, going by its first term, each state now also goes up under a name with its hash (`store.StateCopyName`). If the state under the plain name is not the
 one that the log records, a restore reads the copy that is. It reports nothing if the other has a copy too. It trusts only bytes with the recorded hash, as before. One record is enough, since two segments can go up with different states of one frame.
-Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state, and names both possible causes. `TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited` is expected to fail.
+Where an earlier release made the uploads there is no copy. The restore then starts from an earlier state: see [below](#what-an-earlier-release-uploaded).
 
 **Tests.** `TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited` fails without the fix. It replaces a test that asked for equal bytes, which they still are not. `TestNeitherCopyOfAStateIsUsedIfItWasEdited` covers an editor.
 
 **Cost.** Such a log's states take twice the room in the archive, which is at most about a 64th of the log more. The archive has one more kind of object, which earlier releases ignore.
 
 **Review.** An independent review found no fault, by reading. A copy is read only for a hash that the log records, and is checked against it, so an editor gains nothing by adding one. The copy goes up before the plain name.
+
+## What an earlier release uploaded
+
+With no copy, the state was `DAMAGE`, and no seed was written without `--despite-damage`, though nothing was lost. But the replay from the earlier state passes that very frame, and so can check it.
+
+**Fix** (`clearSuspects`). If the state says there what the replay says of the log, its index and its streams (`Snapshot.Gist`), it is listed as `UNUSED`. Otherwise it is `DAMAGE`, as before. It is never used.
+
+**Tests.** `TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited` was expected to fail, and now passes. `TestAnEditedStateDoesNotPassForAnotherReplicasCopy` covers an editor.
+`TestStatesAndFramesOfTheOlderVersionsAreRead` checks that the gist is the same from each of a6f969f's checkpoints, and from none.
+
+**Cost.** In such a log, an edit to a state's clients, producers, topics or groups is listed as `UNUSED`, and not as `DAMAGE`. True states can differ there.
+
+## What is left
+
+If the replay cannot reach the state, because an earlier segment is lost or was given up, the restore ends at that hole. The log records a hash of bytes that no longer exist, and the bytes that do are just what an editor
+would leave, so to use them would break the promise that an edited object is never used. A signature could tell them apart, but only ae7ce19 with security made any, and that is not built.
+`TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole` is expected to fail.

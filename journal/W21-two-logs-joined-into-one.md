@@ -15,6 +15,22 @@ If a frame in doubt stands in for one that the next survivor has lost, it is lis
 
 **Cost.** Each time that another survivor takes over, it reads the frames that were added meanwhile.
 
-**What is left.** If damage has destroyed every frame in which a disk differs, and its later ones fit, it has the same bytes as a sound disk with that damage. Its tail is then kept as uncertain.
-That is [L13](L13-unwitnessed-rollback.md). A frame of the other side of a fork that stands in for a lost one is now [reported](L28-two-sides-joined.md).
-`TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` is expected to fail: the tail is kept, though there the join is reported too.
+## A join takes a consent of its own
+
+If damage has destroyed every frame in which a disk differs, and its later ones fit, it has the same bytes as a sound disk with that damage. Since [L28](L28-two-sides-joined.md) such a join was `DAMAGE`.
+But that disk has other damage to report, so its operator adds `--despite-damage` anyway, and the join went through with it. In stories 801769 and 801991 the new cluster then served entries of two logs.
+
+**Fix** (`checkJoins`). Sources that nothing ties are refused with `ErrUntied`. Only `--trust-unchecked` joins them.
+
+**Tests.** `TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` was expected to fail, and asked that the tail be dropped. On a sound disk that tail may be acknowledged entries, so it now asks for the refusal. Story 801991.
+
+**Cost.** The refusal comes in place of the report. No format changes.
+
+## What is left
+
+A tie takes a frame in common for proof of the log before it. But a frame names only the mark that it follows, so two sides can seal the same one after different ones: the same commands, index and commit position,
+in the same millisecond. The stories' clocks make that common, about once in 2,000. A real leader's clock must go back with it, and be as exact.
+
+If the frames that differ are then destroyed, the reverted leader's disk is, byte for byte, one that a sound leader could have left with that damage. No rule can refuse the one and accept the other.
+To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing. A digest of the previous frame in each header would close it for new frames. That is a new frame format, and is not built.
+`TestAFrameThatBothSidesSealedAlikeJoinsNoTail` is expected to fail.

@@ -13,3 +13,5 @@ The oracle now requires that each index of the lost frame is listed.
 **Test.** `TestAFrameInDoubtHidesNoEntriesOfTheOneThatIsLost`.
 
 **Cost.** None. The first frame that is not archived is not compared with the archive's last here. If the logs parted before it, `found` compares the survivor's earlier frames with the archive.
+
+**Review.** An independent review found no fault in it, and its test fails without it. Since [L48](L48-a-frame-in-doubt-needed-no-tie.md), a stand-in from an untied survivor is refused outright.

@@ -759,3 +759,19 @@ An independent review read these changes, and wrote none of them but the three n
 | An upload that has the bytes which the archive had lost (165afd1) | Too wide, and now narrowed. The whole object went unjudged, so the other side of a fork could have been put back under the kept log. Now only its frames beyond that log are excused. Story 9503 passes. |
 | `excuseStandIn` takes an earlier report, and a stand-in from the archive (9a451b7, 81b3d19) | Fair, and now narrowed. An earlier report excused even frames that were sealed after it, and now only those within the log that it kept. Stories 30007 and 32375 pass. A report of a join still excuses a stand-in at any position. |
 | `TestAnUploadNeverReplacesFramesThatItHasGivenUp` expects `ErrLastCopy` (165afd1) | As strict. It demands one exact error, as before, and the same bytes in the object. |
+
+## Joins that are refused
+
+An independent review read the last narrowings of the stories' excuses (9a451b7, 81b3d19, b0cea8e), and found each to be stricter than before. It also read `judgeSecondCopy`, which only adds a demand and draws no new random number.
+That compares generations, so it does not see an amendment that has reached one copy only. The changes below are that review's own.
+
+| change | why |
+| --- | --- |
+| `TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` and `TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited` lose their marks | They are fixed. The first now demands a refusal, in both orders of the disks. What is left of each has a test of its own. |
+| Four tests of frames in doubt go through `refusedAsUntied` | They demand the refusal too, and all that they did before. `isNoticed` counts a refusal, as it did the `DAMAGE` that it replaces. |
+| `TestARelaysKeyKeepsNoSnapshotFromAReplica` allows 5 s, not 30 | Stricter. |
+| The stories' operator leaves out a survivor that is refused as untied, or gives up, unless nothing was reverted | It follows the runbook. What the refused try uploaded is judged too. A report of a join no longer excuses anything. |
+| A story ends if two tellings seal the same bytes after different frames | The oracle knows a frame by its bytes, and so gave it the wrong log (700124, 701260). That is what is left of W21. |
+| A fork may be reported once a rescue has kept a lone tail in the place of committed frames | The log has then forked, and the report is true (700755). |
+| A stand-in is excused if a report names a gap at that very frame | The operator was told, and then vouched for the reverted disk (810250). |
+| An entry may be unreadable if a frame in doubt is believed in the place of an index block, in the segment that the error names | That story was excused anyway when the check reached the frame (700063). |

@@ -25,5 +25,9 @@ It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-
 The log that was kept ended before it, with `DAMAGE`. Such an upload is now allowed.
 A review narrowed [the excuses](changed-tests.md#the-rescue-stories-excuses), and told about 1,700 more. Two failed, 30007 and 32375, and in each a report had told of the loss.
 It has no anchors, signatures, relays or earlier releases, and the archive never lies. Where something was reverted, any `DAMAGE` counts as telling of a shorter log.
-A story ends unjudged if a reverted leader's frame has taken the place of one that is whole nowhere, and this report or an earlier rescue's lists the lost entries, or tells of a join.
+A story ends unjudged if a reverted leader's frame has taken the place of one that is whole nowhere, and this report or an earlier rescue's lists the lost entries, or names the gap.
 It also does if damage hides every frame at which two logs part, which is [L13](L13-unwitnessed-rollback.md). A change in the replicas' timing changes the stories, and those that are listed for a bug may then no longer meet it.
+
+**A second sweep** told about 6,500 fresh stories, of which 12 failed. Six showed faults: two of [W21](W21-two-logs-joined-into-one.md#a-join-takes-a-consent-of-its-own), and [L49](L49-a-young-clusters-archive.md),
+[L50](L50-a-longer-fork-passed-for-a-longer-log.md), [W36](W36-leftovers-were-called-a-fork.md) and [W38](W38-lost-hashes-outlasted-a-forced-restart.md). Four met what is left of W21 and of L22, and in the other two
+[the oracle was wrong](changed-tests.md#joins-that-are-refused).

@@ -180,6 +180,10 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since an earlier one is missing. They were committed, and go beyond what is kept.\n",
 			salvage.OutOfReach)
 	}
+	for _, name := range salvage.OtherCopies {
+		fmt.Fprintf(out, "UNUSED   is %s. The log records other bytes for it, as when two replicas of an earlier\n"+
+			"         release both uploaded it. A replay gives the same log and streams, so nothing is lost.\n", name)
+	}
 	for _, damage := range salvage.Damage {
 		fmt.Fprintf(out, "DAMAGE   %s\n", damage)
 	}

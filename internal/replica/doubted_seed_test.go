@@ -118,8 +118,7 @@ func TestAForcedRestartArchivesNoFrameInDoubt(t *testing.T) {
 	upload := store.Upload{Segment: 1, History: history, ChunkBytes: 1 << 20}
 	_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[c.Members[0].Status().Node], Archive: archive})
 	check(t, err)
-	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
-	check(t, err)
+	salvage := refusedAsUntied(t, archive, c.disks[c.leader]) // Nothing confirms the second segment.
 	name := store.ArchiveName(history, 0)
 	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
 		t.Errorf("%s now holds a frame that was never committed, and the seed counts %d segments as archived", name, salvage.State.Archived)
@@ -150,8 +149,7 @@ func TestAForcedRestartArchivesNoFrameInDoubtThatHasNoEntries(t *testing.T) {
 	upload := store.Upload{Segment: 1, History: history, ChunkBytes: 1 << 20}
 	_, err := upload.RunUnidentified(store.Devices{Disk: c.disks[c.Members[0].Status().Node], Archive: archive})
 	check(t, err)
-	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.disks[c.leader]}, Archive: archive})
-	check(t, err)
+	salvage := refusedAsUntied(t, archive, c.disks[c.leader]) // Nothing confirms the second segment.
 	name := store.ArchiveName(history, 0)
 	if slices.Contains(archive.Names(), name) && bytes.Contains(archive.Stored(name, 0, 64*wire.BlockBytes), []byte("wrong")) {
 		t.Errorf("%s holds frames that were never committed; %v are in doubt, and the damage is %q", name, salvage.InDoubt, salvage.Damage)

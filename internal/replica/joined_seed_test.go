@@ -59,7 +59,7 @@ func (c *tail) upload(archive store.Archive, segment wire.Segment) (object strin
 // isNoticed reports whether a forced restart refuses the disks, or says that they may be of two logs.
 func isNoticed(t *testing.T, archive store.Archive, disks ...store.Disk) bool {
 	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: disks, Archive: archive})
-	if errors.Is(err, rescue.ErrForked) {
+	if errors.Is(err, rescue.ErrForked) || errors.Is(err, rescue.ErrUntied) {
 		return true
 	}
 	check(t, err)
@@ -67,6 +67,16 @@ func isNoticed(t *testing.T, archive store.Archive, disks ...store.Disk) bool {
 		return strings.Contains(damage, "--trust-unchecked") || strings.Contains(damage, "another log") ||
 			strings.Contains(damage, "another frame")
 	})
+}
+
+// refusedAsUntied requires that a forced restart will not join the sources, and returns what it had found.
+func refusedAsUntied(t *testing.T, archive store.Archive, disks ...store.Disk) *rescue.Salvage {
+	t.Helper()
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: disks, Archive: archive})
+	if !errors.Is(err, rescue.ErrUntied) {
+		t.Fatalf("a forced restart from %d disks gave %v", len(disks), err)
+	}
+	return salvage
 }
 
 // The longer side has lost the only frame that the shorter one has after the fork.
@@ -201,7 +211,7 @@ func TestAFrameInDoubtHidesNoEntriesOfTheOneThatIsLost(t *testing.T) {
 	loseFrames(c.diskOf(0), c.at, 1)
 	loseFrames(c.diskOf(0), c.at+4*wire.BlockBytes, 140)
 	c.disks[c.leader] = newTailOf(t, nil, topics("wrong", 1)).disks[c.leader]
-	salvage := c.salvage(c.Members[0].Status().Node, c.leader)
+	salvage := refusedAsUntied(t, nil, c.diskOf(0), c.disks[c.leader])
 	if salvage.EmptyInDoubt != 1 || !slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) {
 		t.Errorf("%v and %d frames without entries are in doubt, and the damage is %q", salvage.InDoubt, salvage.EmptyInDoubt, salvage.Damage)
 	}
@@ -212,8 +222,8 @@ func TestAFrameThatTheNextSurvivorHasLostIsListedAsInDoubt(t *testing.T) {
 	t.Parallel()
 	c, reverted := newSide(t, appends("right", 3)...), newTail(t, "wrong")
 	loseFrames(c.diskOf(0), c.at, 1)
-	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0), reverted.disks[reverted.leader]}})
-	if check(t, err); !slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) {
+	salvage := refusedAsUntied(t, nil, c.diskOf(0), reverted.disks[reverted.leader])
+	if !slices.Contains(salvage.InDoubt, rescue.Entries{From: 1, To: 2}) {
 		t.Errorf("%d entries are kept, and %v are in doubt", salvage.State.Entries(), salvage.InDoubt)
 	}
 }
@@ -290,5 +300,33 @@ func TestFramesBehindDamageShowAForkWithinATerm(t *testing.T) {
 	loseFrames(c.disks[holder], parting, 1)
 	if err := c.found(fork.salvage(fork.Members[1].Status().Node), holder, nil); !errors.Is(err, rescue.ErrForked) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+// The longer side has lost its first frame after the fork. Of the shorter side, one survivor knows its own to be committed, and
+// vouches for the copy that another holds in doubt.
+func TestAFrameInDoubtIsNotTakenOnTheWordOfTheOtherSide(t *testing.T) {
+	long, short := newSide(t, topics("right", 3)...), newSide(t, topics("wrong", 1)...)
+	long.moveOn()
+	check(t, long.Wait(15*time.Second))
+	loseFrames(long.diskOf(0), long.at, 1)
+	doubter := newTailOf(t, nil, topics("wrong", 1))
+	refusedAsUntied(t, nil, long.diskOf(0), doubter.disks[doubter.leader], short.diskOf(1))
+	refusedAsUntied(t, nil, long.diskOf(0), doubter.disks[doubter.leader])
+}
+
+// The archive has the first and third segments of one side. The survivor, of the other, has only its second whole. If that filled
+// the hole, the archive would end in the survivor's own frames, and so seem to be its log.
+func TestASurvivorIsNotTiedToTheArchiveByItsOwnUpload(t *testing.T) {
+	c, other, archive := newSide(t, topics("wrong", 140)...), newSide(t, topics("right", 200)...), disk.NewArchive(1)
+	c.moveOn()
+	check(t, c.Wait(15*time.Second))
+	other.upload(archive, 0)
+	other.upload(archive, 2)
+	loseFrames(c.diskOf(0), c.at, 62)
+	loseFrames(c.diskOf(0), wire.Segment(2).Start(), 64)
+	before := len(archive.Names())
+	if isTold := isNoticed(t, archive, c.diskOf(0)); !isTold || len(archive.Names()) > before {
+		t.Errorf("noticed: %t, and %d objects were uploaded", isTold, len(archive.Names())-before)
 	}
 }

@@ -35,6 +35,14 @@ type shelf struct {
 	damage         []string
 	// recordedCopies has, by a state's name, the copy to read in its place, since the log records the hash of that one.
 	recordedCopies map[string]string
+	suspects       []suspect
+}
+
+// suspect is a state that is not the one which the log records, in a log whose replicas could upload different true ones.
+type suspect struct {
+	name string
+	mark wire.Mark
+	gist wire.Hash
 }
 
 // FromArchive salvages every whole segment that the archive has of a cluster. It starts from the newest state that
@@ -75,6 +83,12 @@ func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
 		return nil, err
 	}
 	salvage.Damage = append(s.damage, salvage.Damage...)
+	for _, suspect := range s.suspects {
+		if !slices.Contains(salvage.OtherCopies, suspect.name) {
+			salvage.damaged("%s does not match the hash in the log, and a replay does not confirm it. Either it was edited, or two "+
+				"replicas of an earlier release uploaded different bytes for it; it was not used", suspect.name)
+		}
+	}
 	if salvage.State.Mark.End == 0 && len(salvage.Damage) == 0 {
 		return nil, fmt.Errorf("%w, %v; it has objects of %v", ErrNothingArchived, cluster, s.clusters())
 	}

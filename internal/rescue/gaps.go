@@ -147,7 +147,7 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 			}
 			finder.add(found.frame)
 			s.addPrint(found.frame)
-			if !s.isTied(found) {
+			if !s.isTied(found, survivors) {
 				s.untiedEnd = found.frame.End()
 			}
 			s.need(found)

@@ -1,52 +1,122 @@
 package rescue
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tideline/internal/knownbug"
+	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
-// withRevertedLeader leaves a follower that has an acknowledged entry, and a leader that was reverted to before that entry and
-// has sealed two others alone. The sites are deterministic, so a second one is a perfect snapshot.
-func withRevertedLeader(t *testing.T) (s *site, follower, leader int) {
-	s, twin := newSite(t, nil, 4), newSite(t, nil, 4)
-	s.write(lockstep.Append("", 0, "s", []byte("acknowledged")))
-	must(t, s.Wait(2*time.Second))
-	leader = int(twin.Members[0].Status().Leader - 1)
-	reverted := twin.Members[leader]
-	twin.Members = []*lockstep.Member{reverted}
-	for _, value := range []string{"in its place", "its own tail"} {
-		end := reverted.Status().Durable
-		reverted.Submit(lockstep.Append("", 0, "s", []byte(value)))
-		must(t, twin.Until(func() bool { return reverted.Status().Durable > end }))
+// sealAlone has the leader seal a frame for each value, with nobody to hear it.
+func (s *site) sealAlone(leader int, values ...string) {
+	all := s.Members
+	s.Members = all[leader : leader+1]
+	for _, value := range values {
+		end := all[leader].Status().Durable
+		all[leader].Submit(lockstep.Append("", 0, "s", []byte(value)))
+		must(s.T, s.Until(func() bool { return all[leader].Status().Durable > end }))
 	}
-	s.die()
-	s.disks[leader] = twin.disks[leader]
-	return s, (leader + 1) % len(s.disks), leader
+	s.Members = all
 }
 
-// Damage destroys the one frame in which the leader's disk differs from the follower's, and its next frame fits either.
-func TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog(t *testing.T) {
-	bug := knownbug.Expect(t, "W21")
-	s, follower, leader := withRevertedLeader(t)
-	committed, own := s.framesOf(follower)[4], s.framesOf(leader)[4]
-	if committed.Mark() != own.Mark() || committed.Digest() == own.Digest() {
+// withRevertedLeader leaves a follower that has committed some values, and a leader that was reverted to before those and has
+// sealed others alone. Damage has destroyed the first of these. The sites are deterministic, so a second one is a perfect snapshot.
+func withRevertedLeader(t *testing.T, committed, own []string) (s *site, follower, leader int) {
+	s, twin := newSite(t, nil, 4), newSite(t, nil, 4)
+	leader = int(twin.Members[0].Status().Leader - 1)
+	follower = (leader + 1) % len(s.disks)
+	s.sealAlone(leader, committed...)
+	must(t, s.Wait(2*time.Second))
+	twin.sealAlone(leader, own...)
+	s.die()
+	s.disks[leader] = twin.disks[leader]
+	right, wrong := s.framesOf(follower)[4], s.framesOf(leader)[4]
+	if right.Mark() != wrong.Mark() || right.Digest() == wrong.Digest() {
 		t.Fatal("there are not two frames under one mark, so this tests nothing")
 	}
 	for at := range int64(wire.FrameHeaderBytes) {
-		s.disks[leader].FlipBit(store.SegmentName(own.Start().Segment()), own.Address().Within()+at, 0)
+		s.disks[leader].FlipBit(store.SegmentName(wrong.Start().Segment()), wrong.Address().Within()+at, 0)
 	}
-	salvage := s.fromSurvivor(follower, leader)
-	if salvage.State.Entries() <= committed.EndIndex() {
+	return s, follower, leader
+}
+
+// The one frame in which the leader's disk differs from the follower's is gone, and its next frame fits either.
+func TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog(t *testing.T) {
+	s, follower, leader := withRevertedLeader(t, []string{"acknowledged"}, []string{"in its place", "its own tail"})
+	for _, survivors := range [][]int{{follower, leader}, {leader, follower}} {
+		wreck := s.wreck(s.id, survivors...)
+		wreck.RefillArchive, wreck.SetAside = true, func(wire.Frame) {} // All that --despite-damage allows.
+		if _, err := FromSurvivors(wreck); !errors.Is(err, ErrUntied) {
+			t.Errorf("survivors %v gave %v", survivors, err)
+		}
+		wreck.TrustUnchecked = true
+		salvage, err := FromSurvivors(wreck)
+		if must(t, err); salvage.JoinedUnchecked == 0 || salvage.State.Entries() != 6 {
+			t.Errorf("on the operator's word, %d entries are kept, and joined at %v", salvage.State.Entries(), salvage.JoinedUnchecked)
+		}
+	}
+	if kept := s.fromSurvivor(follower).State.Entries(); kept != 5 {
+		t.Errorf("the follower alone keeps %d entries", kept)
+	}
+}
+
+// The leader's clock went back too, and it sealed its second frame again, byte for byte. So its disk is that of a sound leader.
+func TestAFrameThatBothSidesSealedAlikeJoinsNoTail(t *testing.T) {
+	bug := knownbug.Expect(t, "W21")
+	s, follower, leader := withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
+	salvage, err := FromSurvivors(s.wreck(s.id, follower, leader))
+	if errors.Is(err, ErrUntied) {
 		return
 	}
-	bug.Errorf("the log goes on from the committed frame with one that followed another")
-	if salvage.Uncertain == 0 || !slices.ContainsFunc(salvage.Damage, isOfAJoin) {
-		t.Errorf("the operator is not told: %d entries are uncertain, and the damage is %q", salvage.Uncertain, salvage.Damage)
+	if must(t, err); salvage.State.Entries() > 6 {
+		bug.Errorf("the log goes on from the committed frames with one that followed another")
+	}
+	if uncertain := wire.Index(salvage.Uncertain); salvage.State.Entries()-uncertain != 6 {
+		t.Errorf("of %d entries, %d are called uncertain", salvage.State.Entries(), uncertain)
+	}
+}
+
+// The log forks after its first index block, which both survivors have lost, so the index cannot be read from its start. The longer side
+// has also lost all that the shorter has after the fork. The operator vouches for them, but the second block knows better.
+func TestASegmentThatTheIndexContradictsIsNotArchivedOnAnyonesWord(t *testing.T) {
+	const shared, forked = 20, 9
+	for _, isForked := range []bool{false, true} {
+		long, short := newSite(t, nil, shared), newSite(t, nil, shared)
+		for i := range forked {
+			value := fmt.Appendf(nil, "entry %d of cluster %v", shared+i, short.id)
+			if isForked {
+				value = []byte("the other side")
+			}
+			short.write(lockstep.Append("named", wire.Sequence(shared+i+1), "s", value))
+		}
+		must(t, short.Wait(2*time.Second))
+		long.append(60)
+		long.archive = disk.NewArchive(1)
+		history := long.fromSurvivor(0).State.History
+		upload := store.Upload{Segment: 12, History: history, ChunkBytes: 1 << 20}
+		_, err := upload.RunUnidentified(long.devices(0))
+		must(t, err)
+
+		long.disks[1] = short.disks[0]
+		const firstBlock, victim = 4, 6 // The fork is in segment 5, and the shorter side ends with segment 7.
+		must(t, long.disks[1].Remove(store.SegmentName(firstBlock)))
+		for segment := range wire.Segment(4) {
+			must(t, long.disks[0].Remove(store.SegmentName(firstBlock+segment)))
+		}
+		wreck := long.wreck(long.id, 0, 1)
+		wreck.TrustUnchecked = true
+		if _, err = FromSurvivors(wreck); !isForked {
+			must(t, err)
+		}
+		if slices.Contains(long.archive.Names(), long.objectOf(victim)) == isForked {
+			t.Errorf("with a fork %t, segment %d is in the archive: %[1]t", isForked, victim)
+		}
 	}
 }

@@ -27,6 +27,8 @@ type replay struct {
 	startName string
 	startHash wire.Hash
 	startEnd  wire.Position
+	// asSuspect is what to remember of it, if the log turns out to record another.
+	asSuspect suspect
 	// startIsRecorded says that a later frame has been found to hold its hash.
 	startIsRecorded bool
 
@@ -76,9 +78,23 @@ func (r *replay) findStart() error {
 		r.salvage.State = start
 		r.salvage.Source = "the archive, replayed from its " + name
 		r.startName, r.startHash, r.startEnd = name, hash, start.Mark.End
+		if r.lineage.MayBeUpgraded() {
+			r.asSuspect = suspect{name, start.Mark, start.Freeze().Gist()}
+		}
+		r.clearSuspects()
 		return err
 	}
 	return nil
+}
+
+// clearSuspects compares the rejected states with the log itself, as the replay passes them. They are not used even so.
+func (r *replay) clearSuspects() {
+	log := r.salvage.State
+	for _, suspect := range r.suspects {
+		if suspect.mark == log.Mark && suspect.gist == log.Freeze().Gist() {
+			r.salvage.OtherCopies = append(r.salvage.OtherCopies, suspect.name)
+		}
+	}
 }
 
 // bearsOut reads the segments that a state rests on and does not itself record as archived.
@@ -155,6 +171,7 @@ func (r *replay) apply(frame wire.Frame) error {
 	if err := applyUntrusted(r.salvage.State, frame); err != nil {
 		return r.rejectSegment(frame.Start().Segment(), fmt.Sprintf("holds a frame that no leader could have written (%v)", err))
 	}
+	r.clearSuspects()
 	return nil
 }
 
@@ -200,11 +217,11 @@ func (r *replay) rejectStart(recorded wire.Hash) error {
 	} else {
 		r.rejectedStates = append(r.rejectedStates, r.startName)
 	}
-	cause := "it was edited"
 	if !wasCopy && r.lineage.MayBeUpgraded() {
-		cause = "either it was edited, or two replicas of an earlier release uploaded different bytes for it"
+		r.suspects = append(r.suspects, r.asSuspect)
+	} else {
+		r.damage = append(r.damage, fmt.Sprintf("%s does not match the hash in the log, so it was edited; it was not used", name))
 	}
-	r.damage = append(r.damage, fmt.Sprintf("%s does not match the hash in the log, so %s; it was not used", name, cause))
 	return errStartAgain
 }
 

@@ -141,7 +141,7 @@ func isConfirmed(frame wire.Frame, survivors []survivor) bool {
 // the true one from being put back.
 func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment wire.Segment) (_ []wire.Frame, isShown bool, _ error) {
 	log := salvage.State
-	isShown = (segment+1).Start() <= salvage.committed() && salvage.untiedEnd == 0
+	isShown = (segment+1).Start() <= salvage.committed() && salvage.lastUntied() == 0
 	frames, err := wholeSegment(survivors, segment, func(found copyOf) bool {
 		if !log.History.Holds(found.frame) || len(survivors) > 1 && isOverruled(found.frame, survivors) {
 			return false
@@ -151,7 +151,7 @@ func (s *shelf) segmentToArchive(salvage *Salvage, survivors []survivor, segment
 			return false
 		}
 		isRight, isKnown := salvage.checkDoubt(found, survivors)
-		isShown = isShown && isKnown && salvage.isTied(found)
+		isShown = isShown && isKnown && salvage.isTied(found, survivors)
 		return isRight || !isKnown
 	})
 	if frames == nil {

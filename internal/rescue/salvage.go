@@ -38,6 +38,8 @@ type Salvage struct {
 	JoinedUnchecked wire.Position
 	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since an earlier one is absent.
 	OutOfReach []wire.Segment
+	// OtherCopies is the archived states that were not used, since the log records another replica's copy. A replay agrees with them.
+	OtherCopies []string
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
 	Unsigned []string
 

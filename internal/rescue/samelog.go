@@ -210,8 +210,11 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 	committed := s.committed
 	// Then the survivor may only have gone further, or have overruled a tail that was never committed. Other checks decide on it.
 	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.Mark) > 0
-	lacks := outline(log, commit).Lacks
-	if !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacks)) {
+	kept := outline(log, commit)
+	lacks := kept.Lacks
+	// Nothing has replaced the leftovers in a part that was given up, and a disk without its checkpoint takes them for committed.
+	lacksEarlier := func(mark wire.Mark) bool { return lacks(mark) && !log.GivenUp.Overlaps(mark.End-1, mark.End) }
+	if s.own.HasForkedFrom(kept) || !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacksEarlier)) {
 		return fmt.Errorf("%w: replica %d has committed a log to %v, which the seed's does not pass through", ErrForked, s.Manifest.Node, committed)
 	}
 	return nil

@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,4 +109,30 @@ func TestAnEmptyReplicaIsNoSurvivor(t *testing.T) {
 	if salvage, err := FromSurvivors(Wreck{Cluster: s.id, Disks: []store.Disk{s.disks[0]}, Archive: s.archive}); err == nil && salvage.Damage == nil {
 		t.Errorf("%d of %d entries are kept, and nothing is said", salvage.State.Entries(), len(s.values))
 	}
+}
+
+// The second cluster has archived segments, but no state that says where the first one's end. Only the survivor's frames say that.
+func TestTheArchiveOfAYoungClusterIsFoundWithoutACheckpoint(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 0)
+	s.adjust = func(config *replica.Config) { config.RetainBytes = 0 }
+	s.restartAll()
+	s.append(20)
+	s.die(1, 2, 3, 4)
+	s.carryOn(s.fromSurvivor(0))
+	s.append(5)
+	s.Members = s.Members[1:]
+	s.append(20)
+	s.die(1, 2, 3, 4)
+	for _, name := range s.archive.Names() {
+		if strings.HasPrefix(name, s.id.String()) && strings.Contains(name, store.StateSuffix) {
+			s.archive.Remove(name)
+		}
+	}
+	s.disks[0].FlipBit("checkpoint-0", 10, 0)
+	s.disks[0].FlipBit("checkpoint-1", 10, 0)
+	salvage := s.fromSurvivor(0)
+	if lost := len(s.values) - int(salvage.State.Entries()); lost >= entriesPerSegment {
+		t.Fatalf("%d entries are lost, and the damage is %q", lost, salvage.Damage)
+	}
+	s.carryOn(salvage)
 }

@@ -56,8 +56,9 @@ func (t *tree) find(tip wire.Tip) *sealed {
 	return nil
 }
 
-// watch learns of each frame as it is first written, when its parent is on the same disk.
-func (t *tree) watch(d *disk.Disk) {
+// watch learns of each frame as it is first written, when its parent is on the same disk. It calls strays if a known frame is
+// written after another than its parent.
+func (t *tree) watch(d *disk.Disk, strays func()) {
 	if t.byEnd == nil {
 		t.byEnd = map[wire.Position][]*sealed{}
 	}
@@ -66,16 +67,18 @@ func (t *tree) watch(d *disk.Disk) {
 			return
 		}
 		for _, frame := range framesIn(d.Visible(o.Name, o.Offset, o.Length)) {
-			if t.find(frame.Tip()) != nil {
-				continue
-			}
-			f := &sealed{Frame: slices.Clone(frame)}
+			var parent *sealed
 			for _, before := range t.byEnd[frame.Start()] {
-				if before.Mark() == frame.After() && (f.parent == nil || before.isOn(d)) {
-					f.parent = before
+				if before.Mark() == frame.After() && (parent == nil || before.isOn(d)) {
+					parent = before
 				}
 			}
-			t.all, t.byEnd[f.End()] = append(t.all, f), append(t.byEnd[f.End()], f)
+			if known := t.find(frame.Tip()); known == nil {
+				f := &sealed{Frame: slices.Clone(frame), parent: parent}
+				t.all, t.byEnd[f.End()] = append(t.all, f), append(t.byEnd[f.End()], f)
+			} else if parent != known.parent && parent.isOn(d) {
+				strays()
+			}
 		}
 	}
 }
@@ -190,11 +193,15 @@ func refusesTheArchive(damage string) bool {
 		strings.Contains(damage, "could not be used")
 }
 
+func namesGapAt(damage string, f *sealed) bool {
+	n := numbersIn(namedRange, damage)
+	return n != nil && wire.Segment(n[0]).Start()+n[1] <= f.Start() && f.Start() < wire.Segment(n[2]).Start()+n[3]
+}
+
 // names reports whether the report says that a frame which is kept cannot be read, or may be another.
 func names(report *Salvage, f *sealed) bool {
 	for _, damage := range report.Damage {
-		if n := numbersIn(namedRange, damage); n != nil &&
-			wire.Segment(n[0]).Start()+n[1] <= f.Start() && f.Start() < wire.Segment(n[2]).Start()+n[3] {
+		if namesGapAt(damage, f) {
 			return true
 		}
 		if n := numbersIn(namedSegments, damage); n != nil && wire.Segment(n[0]) <= f.Start().Segment() && f.Start().Segment() <= wire.Segment(n[1]) {
@@ -215,7 +222,7 @@ func (w *world) judgeReport(r *attempt) {
 	report, log := r.report, r.report.State
 	isSilent := len(report.Damage) == 0
 	for _, damage := range report.Damage {
-		if w.seed%3 == plain && accusation.MatchString(damage) {
+		if w.seed%3 == plain && !w.overruled && accusation.MatchString(damage) {
 			w.fail("accused: nothing was edited or forked, and the report says: %s", damage)
 		}
 	}
@@ -278,7 +285,8 @@ func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Ar
 			(slices.ContainsFunc(given, f.isOn) || isInObject(archive, f))
 	})
 	tells := func(report *Salvage) bool {
-		return hasDoubts(report) && listsEntriesOf(report, lost) || slices.ContainsFunc(report.Damage, isOfAJoin)
+		return hasDoubts(report) && listsEntriesOf(report, lost) ||
+			slices.ContainsFunc(report.Damage, func(damage string) bool { return namesGapAt(damage, lost) })
 	}
 	// A report says nothing of frames that were sealed after it.
 	toldEarlier := func(report *Salvage) bool { return lost.Start() < report.State.Mark.End && tells(report) }
@@ -286,8 +294,6 @@ func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Ar
 		w.end("a reverted leader's frame stands in for a lost one")
 	}
 }
-
-func isOfAJoin(damage string) bool { return strings.Contains(damage, "come from different sources") }
 
 // listsEntriesOf reports whether each of a frame's indexes is listed as in doubt, or as in a gap.
 func listsEntriesOf(report *Salvage, f *sealed) bool {

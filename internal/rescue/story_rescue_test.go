@@ -3,6 +3,7 @@ package rescue
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -31,6 +32,9 @@ type attempt struct {
 }
 
 func (w *world) rescue() {
+	if w.hasTwins && w.partsAt == 0 {
+		w.end("two logs have sealed the same frame")
+	}
 	for range 2 {
 		w.revert(false)
 	}
@@ -162,7 +166,7 @@ func (w *world) salvage(r *attempt) {
 		}
 	}
 	if len(r.given) > 0 {
-		r.report, err = FromSurvivors(wreck)
+		r.report, err = w.forceRestart(r, wreck, &before)
 	} else if r.archive != nil {
 		r.report, err = FromArchive(r.archive, w.id)
 	} else {
@@ -171,7 +175,7 @@ func (w *world) salvage(r *attempt) {
 	if err == nil && r.archive != nil {
 		err = r.report.ReadArchive(r.archive)
 	}
-	if errors.Is(err, ErrForked) && w.seed%3 != plain {
+	if errors.Is(err, ErrForked) && (w.seed%3 != plain || w.overruled) {
 		w.end("refused as a fork")
 	}
 	if errors.Is(err, ErrNothingArchived) {
@@ -201,6 +205,32 @@ func (w *world) salvage(r *attempt) {
 			}
 		}
 		w.judgeUploads(r.archive, before, r.kept, mayDiffer)
+	}
+}
+
+// forceRestart follows the runbook if sources cannot be shown to be one log: it vouches for them only if nothing was reverted.
+// What a refused try has uploaded must be the committed log's, and is then added to the objects that need no judging.
+func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvage, error) {
+	for {
+		report, err := FromSurvivors(wreck)
+		if !errors.Is(err, ErrUntied) {
+			return report, err
+		}
+		w.trace("%v", err)
+		switch {
+		case w.seed%3 == plain && !wreck.TrustUnchecked:
+			wreck.TrustUnchecked = true
+		case w.seed%3 == plain:
+			return nil, err
+		case len(r.given) > 1:
+			if w.count("survivors left out"); r.archive != nil {
+				w.judgeUploads(r.archive, *judged, w.committed.log(), func(*sealed) bool { return false })
+				*judged = r.archive.Names()
+			}
+			r.given, wreck.Disks = r.given[:len(r.given)-1], wreck.Disks[:len(r.given)-1]
+		default:
+			w.end("nothing ties the survivor to the archive")
+		}
 	}
 }
 
@@ -278,6 +308,9 @@ func (w *world) plant(r *attempt) {
 func (w *world) carryOn(r *attempt) {
 	w.id, w.voters, w.disks, w.archive, w.haunting = r.seed.Cluster, r.voters, r.disks, r.archive, nil
 	w.reports = append(w.reports, r.report)
+	w.overruled = w.overruled || slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
+		return f.Start() < r.report.State.Mark.End && !slices.Contains(r.kept, f)
+	})
 	w.nextID, w.committed = max(w.nextID, slices.Max(r.voters)), nil
 	for _, f := range r.kept {
 		w.committed, f.isCommitted = f, true
@@ -368,6 +401,9 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		}
 		return err
 	}
+	isDisplaced := func(f *sealed) bool {
+		return f.Start().Segment() >= m.Status().FirstLocal && !f.isOn(w.disks[id]) && mayBeLost(f) && !givenUp.Overlaps(f.Start(), f.End())
+	}
 	hasWaited := false
 	_ = read(0, 0) // What it did not give is asked for again.
 	for _, f := range w.committed.log() {
@@ -394,12 +430,24 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		case isDeleted || mayBeLost(f) && (isGivenUp || !isLocal):
 		case isGivenUp:
 			w.fail("given up: %v, of which there was a copy", f)
-		case isLocal && !f.isOn(w.disks[id]) && mayBeLost(f):
+		case isDisplaced(f):
 			w.end("a frame in doubt is believed, with no copy of the true one left")
 		case isLocal && !f.isOn(w.disks[id]):
 			w.fail("differs: replica %d calls itself whole, and lacks %v", id, f)
+		case trouble != nil && slices.ContainsFunc(w.committed.log(), func(later *sealed) bool {
+			return isTold && isDisplaced(later) && hasIndexBlock(later) && strings.Contains(trouble.Error(), fmt.Sprintf("segment %d ", later.Start().Segment()))
+		}):
+			w.end("a frame in doubt is believed in the place of an index block")
 		case trouble != nil:
 			w.fail("unread: replica %d does not serve %v: %v", id, f, trouble)
 		}
 	}
+}
+
+func hasIndexBlock(f *sealed) (has bool) {
+	_ = f.Commands(func(command wire.Command) {
+		_, is := command.(*wire.IndexBlock)
+		has = has || is
+	})
+	return has
 }

@@ -32,7 +32,10 @@ var usualStories = map[string][]uint64{
 	"L33": {54, 126, 1148},
 	"L34": {9, 1224, 3462},
 	"L35": {36, 59, 206, 263, 626, 1189, 3041},
-	"W21": {208, 211, 214},
+	"L50": {701888},
+	"W21": {208, 211, 214, 801991},
+	"W36": {801459},
+	"W38": {702261},
 }
 
 func TestStories(t *testing.T) {
@@ -68,6 +71,8 @@ type story struct {
 	ghosts map[int]*ghost // By the step at which each parts from the main telling.
 	counts map[string]int
 	faults []string
+	// hasTwins says that two tellings have sealed the same bytes after different frames, so a frame no longer names its log.
+	hasTwins bool
 }
 
 // ghost is some disks from another telling, which was the same up to one step. Lockstep is deterministic, so those are the
@@ -83,8 +88,9 @@ type world struct {
 	lockstep.Cluster
 	*rand.Rand
 	step     int
-	partsAt  int // 0 in the main telling.
-	partedAt int // 0 until then.
+	partsAt  int  // 0 in the main telling.
+	partedAt int  // 0 until then.
+	isMixed  bool // It has taken in a ghost's disk.
 
 	id      wire.ClusterID
 	voters  []wire.NodeID
@@ -97,6 +103,7 @@ type world struct {
 
 	committed *sealed    // The last frame that is known to be.
 	reports   []*Salvage // Those that a cluster has carried on from.
+	overruled bool       // One of those kept a leader's lone tail in the place of committed frames, and so forked the log.
 	haunting  []*ghost
 	requests  wire.RequestID
 }
@@ -212,7 +219,7 @@ func (w *world) start(id wire.NodeID) {
 	if w.archive != nil {
 		devices.Archive = w.archive
 	}
-	w.frames.watch(w.disks[id])
+	w.frames.watch(w.disks[id], func() { w.hasTwins = w.hasTwins || !w.isMixed })
 	if err := w.Start(config, devices); err != nil {
 		w.trace("replica %d does not start: %v", id, err)
 		return
@@ -453,7 +460,7 @@ func (w *world) revert(restart bool) {
 		w.trace("replica %d is reverted; forked: %t", id, g.isForked)
 		w.count("reverts")
 		w.stop(id)
-		w.disks[id] = g.disks[id].AfterCrash(1)
+		w.disks[id], w.isMixed = g.disks[id].AfterCrash(1), true
 		if restart {
 			w.start(id)
 			m := w.running[id]

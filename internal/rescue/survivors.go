@@ -54,6 +54,8 @@ func (s survivor) hasState() bool { return s.State != nil }
 // Checkpoints and the archive hold only what is committed, so the furthest of them is a start that all agree on. From
 // there the log is a chain: a frame that follows the same term at the same position follows the same log, whichever
 // disk it is on. So what one disk has lost, its checkpoint included, another or the archive can stand in for.
+//
+// With ErrUntied it still returns what it found, of which no seed may be made.
 func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	survivors, err := wreck.survey()
 	if err != nil {
@@ -77,8 +79,10 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	err = errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
 		best.checkOneSide(survivors), shelf.reportOtherFrames(best, survivors),
 		best.findStranded(survivors, wreck.SetAside))
-	best.reportJoins(wreck.TrustUnchecked)
-	return best, err
+	if err != nil {
+		return nil, err
+	}
+	return best, best.checkJoins(wreck.TrustUnchecked)
 }
 
 // mendedLog is longestLog once the archive's holes are filled. With each one the archive's log may reach further, and show more.
@@ -120,7 +124,11 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	for _, s := range survivors {
 		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
 	}
-	shelf, archived, archiveErr := w.fromArchive(start)
+	known, err := w.logForLineage(start, survivors)
+	if err != nil {
+		return nil, nil, err
+	}
+	shelf, archived, archiveErr := w.fromArchive(known)
 	if archived != nil {
 		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start),
 			w.checkArchiveHasTheirFrames(archived, survivors))
@@ -143,7 +151,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	isEmpty := errors.Is(archiveErr, ErrNothingArchived)
 	switch log := best.State; {
 	case archiveErr == nil && archived != nil:
-		best.Damage = append(best.Damage, archived.Damage...)
+		best.Damage, best.OtherCopies = append(best.Damage, archived.Damage...), archived.OtherCopies
 		if end := archived.State.Mark.End; starter == nil || archived.State.Archived > log.Archived {
 			best.origins.archived = wire.Tip{Mark: archived.State.Mark, Digest: archived.State.Digest}
 			best.origins.archivedHash = archived.roots.segments[(end - 1).Segment()]
@@ -156,6 +164,12 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
 	case archiveErr != nil:
 		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
+		if shelf != nil && errors.Is(archiveErr, store.ErrDamaged) {
+			// A page of hashes may have gone with a hole. Unless they start afresh, no replica accepts its other segments.
+			if err := shelf.findHoles(best); err != nil {
+				return nil, nil, err
+			}
+		}
 		shelf = nil
 	}
 	best.ties, err = best.findTies(survivors)
@@ -180,6 +194,22 @@ func (w Wreck) survey() (survivors []survivor, err error) {
 		}
 	}
 	return survivors, checkOneFounding(survivors)
+}
+
+// logForLineage is what the survivors know of the earlier clusters, under which the archive has the start of the log. With no
+// checkpoint, their frames may still tell.
+func (w Wreck) logForLineage(start *state.State, survivors []survivor) (*state.State, error) {
+	if w.Archive == nil || slices.ContainsFunc(survivors, survivor.hasState) {
+		return start, nil
+	}
+	followed, err := followEach(survivors, start)
+	if err != nil {
+		return nil, err
+	}
+	if log := followed.State; log.History.ReignEnding(log.Mark.End).Cluster == w.Cluster {
+		return log, nil
+	}
+	return start, nil
 }
 
 func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {

@@ -1,6 +1,8 @@
 package rescue
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"tideline/internal/state"
@@ -10,6 +12,9 @@ import (
 
 // A salvage may be pieced together from several sources. That they nowhere differ does not make them one log, since damage can
 // hide all that two sides of a fork would differ in. It takes a frame in common: whoever has a frame has the log before it.
+
+// ErrUntied refuses to join sources that may be of two logs.
+var ErrUntied = errors.New("no seed can be made safely")
 
 // origins says where the ends of a salvaged log came from. A nil survey stands for the archive.
 type origins struct {
@@ -158,9 +163,12 @@ func (s *Salvage) hasLastArchived(from survivor) bool {
 	return frame != nil
 }
 
-// isTied reports whether a survivor's frame is shown to be of the same log as the rest. One in doubt is weighed by other means.
-func (s *Salvage) isTied(found copyOf) bool {
-	return found.frame.End() <= s.ties[found.from.Survey] || s.isInDoubt(found)
+// isTied reports whether a survivor's frame is shown to be of the same log as the rest. One in doubt may be shown so by itself.
+func (s *Salvage) isTied(found copyOf, survivors []survivor) bool {
+	if found.frame.End() <= s.ties[found.from.Survey] {
+		return true
+	}
+	return s.isInDoubt(found) && s.lastKnown([]wire.Frame{found.frame}, survivors) > 0
 }
 
 // lastKnown is the end of the latest frame of one object that is shown to be the log's, or else 0.
@@ -176,8 +184,8 @@ func (s *Salvage) lastKnown(frames []wire.Frame, survivors []survivor) wire.Posi
 	return 0
 }
 
-// reportJoins tells of the parts that are not shown to be of the same log as its end.
-func (s *Salvage) reportJoins(trustUnchecked bool) {
+// lastUntied is the end of the last part that is not shown to be of the same log as the log's end, or else 0.
+func (s *Salvage) lastUntied() wire.Position {
 	end := s.untiedEnd
 	if start := s.origins.start.End; s.ties[s.origins.starter] < start {
 		end = max(end, start)
@@ -185,12 +193,17 @@ func (s *Salvage) reportJoins(trustUnchecked bool) {
 	if archived := s.origins.archived.End; s.ties[nil] < archived {
 		end = max(end, archived)
 	}
-	switch {
-	case end == 0:
-	case trustUnchecked:
-		s.JoinedUnchecked = end
-	default:
-		s.damaged("the log before %v and the log after it come from different sources, and no frame shows that they are one log. "+
-			"Make the seed from one side alone, or, if no machine was ever rolled back or reverted, add --trust-unchecked", end)
+	return end
+}
+
+// checkJoins refuses a log with such a part. To accept damage is to accept a loss, but this could be a log that no leader wrote,
+// so it takes a consent of its own.
+func (s *Salvage) checkJoins(trustUnchecked bool) error {
+	end := s.lastUntied()
+	if end > 0 && !trustUnchecked {
+		return fmt.Errorf("%w: the log before %v and the log after it come from different sources, and no frame shows that they are "+
+			"one log. Make the seed from one source alone, or, if no machine was ever rolled back or reverted, add --trust-unchecked", ErrUntied, end)
 	}
+	s.JoinedUnchecked = end
+	return nil
 }

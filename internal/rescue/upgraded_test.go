@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,16 +104,63 @@ func TestNeitherCopyOfAStateIsUsedIfItWasEdited(t *testing.T) {
 	}
 }
 
-// ae7ce19 uploaded each state under its plain name alone, so the second upload has replaced the one that the log records.
-func TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited(t *testing.T) {
-	bug := knownbug.Expect(t, "W20")
-	l := newUpgradedLog(t)
+// archivedTwice is as ae7ce19 did it. It uploaded each state under its plain name alone, so the second upload has replaced the one
+// that the log records. If the first uploader was of a later release, that one has a copy.
+func (l *upgradedLog) archivedTwice(keepsRecordedCopy bool) (recorded *wire.ArchivedSegment, name string) {
 	l.seal()
 	recorded, other := l.upload(0, l.encoded(true)), l.upload(1, l.encoded(false))
-	for _, record := range []*wire.ArchivedSegment{recorded, other} {
-		l.archive.Remove(store.StateCopyName(store.StateName(upgradedCluster, 1), record.StateHash))
+	name = store.StateName(upgradedCluster, 1)
+	l.archive.Remove(store.StateCopyName(name, other.StateHash))
+	if !keepsRecordedCopy {
+		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
 	}
-	if got := l.restore(recorded); len(got.Damage) > 0 {
-		bug.Errorf("nobody has edited the archive, and a restore used %s: %q", got.Source, got.Damage)
+	return recorded, name
+}
+
+func TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited(t *testing.T) {
+	for _, keepsRecordedCopy := range []bool{false, true} {
+		l := newUpgradedLog(t)
+		recorded, name := l.archivedTwice(keepsRecordedCopy)
+		if got := l.restore(recorded); len(got.Damage) > 0 || !slices.Equal(got.OtherCopies, []string{name}) {
+			t.Errorf("nobody has edited the archive, and a restore used %s, passed over %q, and reported %q", got.Source, got.OtherCopies, got.Damage)
+		}
+	}
+}
+
+func TestAnEditedStateDoesNotPassForAnotherReplicasCopy(t *testing.T) {
+	l := newUpgradedLog(t)
+	recorded, name := l.archivedTwice(false)
+	edited, err := state.Decode(l.archive.Stored(name, 0, math.MaxInt))
+	must(t, err)
+	edited.Issued++
+	must(t, l.archive.Put(name, edited.Freeze().Encode()))
+	if got := l.restore(recorded); len(got.Damage) != 1 || got.OtherCopies != nil {
+		t.Errorf("a restore passed over %q, and reported %q", got.OtherCopies, got.Damage)
+	}
+}
+
+// The archive has also lost a segment, which the state would have let a restore pass.
+func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) {
+	bug := knownbug.Expect(t, "W20")
+	for _, isOverwritten := range []bool{false, true} {
+		l := newUpgradedLog(t)
+		l.seal(l.upload(0, nil))
+		recorded := l.upload(1, l.encoded(true))
+		name := store.StateName(upgradedCluster, 1)
+		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
+		if isOverwritten {
+			must(t, l.archive.Put(name, l.encoded(false)))
+		}
+		l.seal(recorded)
+		l.upload(2, nil)
+		l.archive.Remove(store.ArchiveName(l.state.History, 0))
+		got, err := FromArchive(l.archive, upgradedCluster)
+		switch must(t, err); {
+		case got.State.Mark == l.state.Mark:
+		case isOverwritten && len(got.Damage) > 0:
+			bug.Errorf("the restore ends at %v, and the archive at %v", got.State.Mark, l.state.Mark)
+		default:
+			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.Mark, got.Damage)
+		}
 	}
 }

@@ -24,6 +24,17 @@ func (s *Snapshot) EncodeCanonical() []byte {
 	return sorted.Encode()
 }
 
+// Gist hashes what a6f969f's states already said of the log and its streams. The replicas of an upgraded log agree on that,
+// whichever checkpoints they came from, though their encoded states may differ.
+func (s *Snapshot) Gist() wire.Hash { return wire.HashOf(wire.Marshal(nil, gist{s})) }
+
+type gist struct{ *Snapshot }
+
+func (g gist) Fields(c *wire.Codec) {
+	g.code(c, oldestVersion)
+	g.streams.encode(c)
+}
+
 func (f frozen[T]) encodeByName(c *wire.Codec) {
 	dirty := make(map[int]*row[T])
 	for _, cached := range f.cache {

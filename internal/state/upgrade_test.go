@@ -20,6 +20,7 @@ func readFixture(t *testing.T, name string) []byte {
 // The fixtures were written by a6f969f. In its log, user ann's client "job" appends four entries to stream s, one of them
 // with the greatest time there is. Her Kafka producer sends two batches to topic t, and group g commits two offsets.
 func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
+	gists := map[wire.Hash]bool{}
 	for _, start := range []string{"", "v2-middle.state", "v2-end.state"} {
 		s := New(wire.Membership{})
 		if start != "" {
@@ -40,6 +41,9 @@ func TestStatesAndFramesOfTheOlderVersionsAreRead(t *testing.T) {
 			rest = rest[len(frame):]
 		}
 
+		if gists[s.Freeze().Gist()] = true; len(gists) > 1 {
+			t.Errorf("from %q the state has another gist", start)
+		}
 		if s.Entries() != 6 || len(s.Bookmarks("g")) != 2 || s.topic("t").Partitions != 2 {
 			t.Errorf("from %q: %d entries, offsets %v, topic %v", start, s.Entries(), s.Bookmarks("g"), s.topic("t"))
 		}

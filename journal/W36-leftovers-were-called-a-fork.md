@@ -1,0 +1,13 @@
+# W36: leftovers in a part that was given up were called a fork
+
+2027-01-05
+
+**How it showed.** In story 801459, in which nothing was reverted. `force-restart` refused two sound survivors as the two sides of a fork.
+
+**Cause.** One had a deposed leader's frame in a part that was given up, where nothing ever replaces it. With its checkpoint lost, it took the frame for committed.
+
+**Fix** (`checkPassesThrough`). Of the marks before a survivor's last, those in a part that the log has given up are not compared. Frames there already were not.
+
+**Test.** That story, which fails without it.
+
+**Cost.** None. If such a leftover is the last committed frame on a disk, that disk is still refused, and must be left out.
