@@ -103,8 +103,7 @@ An independent review found three faults in that fix. Each has a test that fails
 
 It found an older one too (W16). With security, `ApiVersions` is answered during the login, and the replica heard of a connection only with the next request. That can be a produce, which then dated itself however late it came.
 The door now greets the replica as soon as the login ends (`TestAConnectionIsDatedAtItsLoginAndNotByItsFirstRequest`, which fails without that). The double itself was found by reading.
-A node that freezes between the two, and catches up before its replica takes in the greeting, would still date the connection too late.
-`TestAnOldRequestIsNotSavedTwiceThoughItsNodeFrozeAtTheLogin` stages the late greeting, and is expected to fail.
+A node that freezes between the two, and catches up before its replica takes in the greeting, still dated the connection too late. So the client's answer [now waits for the date](W16-dated-by-its-first-request.md).
 
 No format number is owed. Receipts live in one connection, and `Undated` goes no further than the door's own replica. Both change only what a leader is told, in values that ae7ce19 reads, and never how a frame is applied.
 A client that takes another's name misleads only the answers to its own batches.

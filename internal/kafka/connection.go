@@ -31,6 +31,8 @@ const (
 	pieceBytes = 256 << 10
 	// partingTimeout is how long a client has to take the last responses before a hang-up.
 	partingTimeout = time.Second
+	// greetingTimeout bounds the wait for a replica that takes in nothing. The connection is not read meanwhile.
+	greetingTimeout = 30 * time.Second
 )
 
 // Buffers are borrowed for the length of one write, so an idle connection has none.
@@ -73,10 +75,12 @@ func (d *door) admit(client net.Conn) {
 	login := &login{ctx: gate.Context(client), keyring: d.keyring, reader: reader, client: client}
 	user, err := login.run()
 	if err == nil {
-		err = gate.AdmitUser(client, user.Name)
+		if err = gate.AdmitUser(client, user.Name); err != nil {
+			_ = login.finish() // A hang-up before that answer would look like a wrong password.
+		}
 	}
 	if err == nil {
-		err = d.converse(client, reader, user, login.software)
+		err = d.converse(client, reader, user, login)
 	} else if !errors.Is(err, io.EOF) {
 		gate.Complain(client, err)
 	}
@@ -88,7 +92,7 @@ func (d *door) admit(client net.Conn) {
 }
 
 // converse returns the reason if the conversation hung up.
-func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, software string) error {
+func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.User, login *login) error {
 	c := &connection{
 		door: d, socket: client, alarmAt: broker.Never,
 		lent: poll.NewDuty(), own: poll.NewDuty(), returned: make(chan struct{}),
@@ -99,14 +103,13 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 		client.SetReadDeadline(time.Now())
 		client.SetWriteDeadline(time.Now().Add(partingTimeout))
 	})
-	c.session.OnReply(c.ring)
 	c.session.ChargeReader(reader)
 	poll.ChargeTo(client, user.Name)
 	c.answerTo = new(atomic.Pointer[connection])
 	c.answerTo.Store(c)
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
-	config.Software = software
+	config.Software = login.software
 	config.MaySeeTopic = c.session.MaySeeTopic
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
@@ -115,11 +118,10 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.alarm = time.AfterFunc(broker.Never, func() {
 		c.compute(func() { c.interject(func(time.Duration) { c.alarmAt = broker.Never }) })
 	})
-	if d.keyring != nil {
-		// The replica dates a connection by its Hello, so that must not wait for a request, which may be a late produce.
-		// Without a login the client's ApiVersions brings it on.
-		c.interject(func(time.Duration) {})
+	if !c.greet() || login.finish() != nil {
+		c.session.End(nil)
 	}
+	c.session.OnReply(c.ring)
 
 	var writer sync.WaitGroup
 	writer.Go(c.writeResponses)
@@ -136,6 +138,29 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.hungUp
+}
+
+// greet waits until the replica has dated the connection, and reports whether it has. The client gets neither the end of its
+// login nor its ApiVersions before that. So whenever this node freezes, a client that waits for them sends no produce that is
+// older than the date. See wire.Persistence.ConnectedAt.
+func (c *connection) greet() bool {
+	c.interject(func(time.Duration) {}) // The conversation begins with its Hello.
+	timeout := time.AfterFunc(greetingTimeout, func() {
+		c.session.End(&wire.Result{Code: wire.Unavailable, Detail: "the replica did not answer a greeting in time"})
+	})
+	defer timeout.Stop()
+	replies := c.session.Receive(nil)
+	c.interject(func(now time.Duration) {
+		for _, reply := range replies {
+			c.conversation.FromReplica(now, reply)
+		}
+	})
+	return slices.ContainsFunc(replies, isWelcome)
+}
+
+func isWelcome(reply wire.Message) bool {
+	_, ok := reply.(*wire.Welcome)
+	return ok
 }
 
 // liftDeadline must not lift the one that the end of the session sets.

@@ -34,6 +34,9 @@ type login struct {
 	software string            // What the client has called itself.
 	exchange security.Exchange // Nil until the handshake.
 	bare     bool              // After a handshake of version 0, tokens come without a request around them.
+
+	// lastAnswer tells the client that it is in. It is not yet written when run returns: see connection.greet.
+	lastAnswer []byte
 }
 
 func (l *login) run() (user *security.User, err error) {
@@ -68,9 +71,27 @@ func (l *login) next() ([]byte, error) {
 func (l *login) takeToken(token []byte) (*security.User, error) {
 	answer, user, err := l.exchange(l.ctx, token)
 	if err == nil {
-		_, err = l.client.Write(kbin.AppendBytes(nil, answer))
+		err = l.answer(kbin.AppendBytes(nil, answer), user != nil)
 	}
 	return user, err
+}
+
+func (l *login) answer(data []byte, isLast bool) error {
+	if isLast {
+		l.lastAnswer = data
+		return nil
+	}
+	_, err := l.client.Write(data)
+	return err
+}
+
+// finish writes the last answer, if there was a login.
+func (l *login) finish() error {
+	if l.lastAnswer == nil {
+		return nil
+	}
+	_, err := l.client.Write(l.lastAnswer)
+	return err
 }
 
 func (l *login) takeRequest(data []byte) (user *security.User, err error) {
@@ -96,7 +117,8 @@ func (l *login) takeRequest(data []byte) (user *security.User, err error) {
 	default:
 		return nil, errNoLogin
 	}
-	_, writeErr := l.client.Write(protocol.Encode(nil, protocol.Response{Correlation: request.Correlation, Body: response}))
+	data = protocol.Encode(nil, protocol.Response{Correlation: request.Correlation, Body: response})
+	writeErr := l.answer(data, user != nil && err == nil)
 	return user, errors.Join(err, writeErr)
 }
 

@@ -10,10 +10,12 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/replica"
 	"tideline/internal/security"
 	"tideline/internal/transport/queue"
 	"tideline/internal/transport/session"
 	"tideline/internal/transport/socket"
+	"tideline/internal/wire"
 )
 
 func TestASlowProduceHasTimeWhileMemoryIsAmple(t *testing.T) {
@@ -31,14 +33,21 @@ func TestASlowProduceHasTimeWhileMemoryIsAmple(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer time.Sleep(time.Minute) // For the door's goroutines to end.
 			defer stop()
-			hub := session.NewHub(limits, session.NewInbox(queue.NewBell()))
+			inbox := session.NewInbox(queue.NewBell())
+			hub := session.NewHub(limits, inbox)
 			d := &door{hub: hub, log: slog.New(slog.DiscardHandler), began: time.Now(), spareIDs: newSpareIDs(ctx, hub)}
 			near, far := net.Pipe()
 			defer near.Close()
 			go func() {
 				defer far.Close()
-				d.converse(far, socket.NewReader(far, nil), security.Anyone, "")
+				d.converse(far, socket.NewReader(far, nil), security.Anyone, new(login))
 			}()
+			synctest.Wait()
+			for _, event := range inbox.Take(nil) {
+				if greeting, ok := event.(replica.FromClient); ok {
+					hub.Deliver([]replica.ToClient{{Connection: greeting.Connection, Message: new(wire.Welcome)}})
+				}
+			}
 			var err error
 			for rest := request; len(rest) > 0 && err == nil; time.Sleep(time.Second) {
 				var count int

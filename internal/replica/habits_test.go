@@ -289,28 +289,3 @@ func TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch(t *testing.T) {
 	bug.Errorf("%d batches failed", 3*wire.ProducerWindow)
 	f.expect(protocol.None, 0, dated(100, "other")...)
 }
-
-// The client logs in, sends these requests, and then renumbers its record through another node. The replica dates the connection
-// when it takes in the door's greeting, which for a node that froze at the login can be after the producer was forgotten.
-func TestAnOldRequestIsNotSavedTwiceThoughItsNodeFrozeAtTheLogin(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "W16")
-	f := newForgetful(t, 9)
-	f.connect("apache-kafka-java")
-	renumbered := dated(f.Now().Milliseconds(), "renumbered")[0]
-	f.epoch = 1
-	f.expect(protocol.None, 0, renumbered)
-	f.idleFor(replica.DefaultTiming().ClientIdle / state.PressedIdleDivisor)
-
-	f.epoch = 0
-	givenUp := dated(renumbered.Time+1000, "given up")
-	f.expect(hungUp, 0, givenUp...) // This connection was dated in time.
-
-	f.connect("apache-kafka-java") // This one is as old, but its greeting comes only now.
-	if f.submit(0, givenUp...); f.answer() != protocol.None {
-		return
-	}
-	if f.submit(1, renumbered); f.answer() == protocol.None {
-		bug.Errorf("the record was saved under both epochs")
-	}
-}
