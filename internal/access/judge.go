@@ -17,6 +17,9 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 		id, lacking = request.Routing().ID, r.lacksToWrite(user, request)
 	case *wire.ReadRequest:
 		id, lacking = request.ID, r.lacksToRead(request.Streams)
+		if back := request.ReadBack; back != nil && r.Append.Cover(back.Stream) {
+			lacking = ""
+		}
 	case *wire.EndRequest:
 		id, lacking = request.ID, r.lacksToSee(request.Streams...)
 	case *wire.CatalogRequest:

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type forgetful struct {
 	doorTime time.Duration
 	// losesResults tells the door "unknown", too late for it to try again.
 	losesResults bool
+	// afterReadBack happens once, before a batch that the door has compared is decided.
+	afterReadBack func()
 }
 
 // connect opens a new connection for a client of this name.
@@ -81,22 +84,47 @@ func (f *forgetful) submit(sequence int, records ...wire.Record) {
 	f.door.FromClient(f.doorTime, protocol.Request{Body: &kmsg.ProduceRequest{Version: f.version, Acks: -1,
 		Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
 	}})
-	// Both messages are encoded, as they are on their way through a follower.
 	sent := f.door.Flush(f.doorTime).ToReplica // A ping may come first.
-	request := recoded(f.t, sent[len(sent)-1].(*wire.AppendRequest))
-	id := request.ID
-	results, err := f.Write(request)
+	f.decide(sent[len(sent)-1].(*wire.AppendRequest))
+}
+
+func (f *forgetful) decide(request *wire.AppendRequest) {
+	// Both messages are encoded, as they are on their way through a follower.
+	results, err := f.Write(recoded(f.t, request))
 	check(f.t, err)
 	if f.losesResults {
 		results[0], f.doorTime = &wire.Result{Code: wire.Unknown}, f.doorTime+2*time.Second
 	}
-	results[0].ID = id
+	results[0].ID = request.ID
 	f.door.FromReplica(f.doorTime, recoded(f.t, results[0]))
+}
+
+// serve does what the door asks of the replica before it can answer.
+func (f *forgetful) serve(messages []wire.Message) {
+	for _, message := range slices.Clone(messages) {
+		if request, isAppend := message.(*wire.AppendRequest); isAppend {
+			if meanwhile := f.afterReadBack; meanwhile != nil {
+				f.afterReadBack = nil
+				meanwhile()
+			}
+			f.decide(request)
+			continue
+		}
+		f.Members[0].Tell(message)
+		check(f.t, f.Wait(10*time.Millisecond))
+		for _, reply := range f.Members[0].Replies() {
+			f.door.FromReplica(f.doorTime, reply)
+		}
+	}
 }
 
 // answer waits for as long as the door holds the next response back.
 func (f *forgetful) answer() protocol.Code {
 	effects := f.door.Flush(f.doorTime)
+	for len(effects.ToClient) == 0 && len(effects.ToReplica) > 0 {
+		f.serve(effects.ToReplica)
+		effects = f.door.Flush(f.doorTime)
+	}
 	if len(effects.ToClient) == 0 && effects.HangUp == nil {
 		f.doorTime = effects.WakeAt
 		effects = f.door.Flush(f.doorTime)

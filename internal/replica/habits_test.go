@@ -213,23 +213,63 @@ func TestAClientThatKeepsItsDatesMaySendTheSameContentsUnderANewEpoch(t *testing
 	}
 }
 
-// The log keeps only the digests of whole batches, and those only while it remembers their producer.
-func TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt(t *testing.T) {
-	t.Parallel()
+// The log keeps only the digests of whole batches. The client has read none of the answers, and may have kept its connection.
+func TestARedatedRecordIsNotSavedTwiceInAnotherBatch(t *testing.T) {
+	saved := [][]string{{"a", "b", "c"}, {"d"}, {"e", "f"}, {"g"}, {"h", "i"}}
+	for _, hangsUp := range []bool{true, false} {
+		f, sequence := newForgetful(t, 9), 0
+		for _, values := range saved {
+			f.expect(protocol.None, sequence, dated(1, values...)...)
+			sequence += len(values)
+		}
+		for _, retry := range [][]string{{"a"}, {"b"}, {"b", "c", "d"}, {"e"}, {"g", "h"}, {"h"}, {"i", "new"}} {
+			if hangsUp {
+				f.connect("")
+			}
+			f.epoch++
+			f.doorTime += time.Hour // So that the failures do not add up to five.
+			f.expect(protocol.UnknownServerError, 0, dated(2, retry...)...)
+		}
+	}
+}
+
+// Each batch comes on a new connection, so there is neither a receipt nor a count of failures to vouch for it.
+func TestAProducerOfDifferentRecordsThatSeldomWritesRaisesItsEpochWithoutFailing(t *testing.T) {
+	f := newForgetful(t, 9)
+	for ; f.epoch < 8; f.epoch++ {
+		for sequence := range int(f.epoch) + 1 {
+			f.connect("sarama")
+			f.expect(protocol.None, sequence, dated(1+int64(f.epoch), fmt.Sprint(f.epoch, sequence))...)
+		}
+	}
+}
+
+func TestALateCopyThatIsSavedDuringAComparisonIsComparedToo(t *testing.T) {
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("")
+	f.afterReadBack = func() {
+		late := wire.NewBatch(dated(2, "b", "c")...)
+		late.Mark(wire.Producer{ID: f.id, Sequence: 1})
+		results, err := f.Write(&wire.AppendRequest{ToTopic: true, Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "t", Batch: late}}}})
+		if err != nil || results[0].Code != wire.OK {
+			t.Fatalf("the late copy got %+v, %v", results, err)
+		}
+	}
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(3, "b")...)
+}
+
+// Nothing says where a forgotten producer's batches are, or whether it had any.
+func TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten(t *testing.T) {
 	bug := knownbug.Expect(t, "W12")
-	for how, retry := range map[string][]string{"in another batch": {"a", "new"}, "after it was forgotten": {"a"}} {
-		f := newForgetful(t, 9)
-		f.expect(protocol.None, 0, dated(f.Now().Milliseconds(), "a")...)
-		if len(retry) == 1 {
-			f.idle()
-		}
-		f.connect("")
-		f.epoch++
-		if f.submit(0, dated(f.Now().Milliseconds()+1, retry...)...); f.answer() != protocol.None {
-			t.Errorf("a record that comes %s is no longer doubled: narrow the README's row", how)
-			continue
-		}
-		bug.Errorf("a record that came %s was saved under both epochs", how)
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(f.Now().Milliseconds(), "a")...)
+	f.idle()
+	f.connect("")
+	f.epoch++
+	if f.submit(0, dated(f.Now().Milliseconds(), "a")...); f.answer() == protocol.None {
+		bug.Errorf("the record was saved under both epochs")
 	}
 }
 

@@ -57,7 +57,9 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		}
 	case *wire.ReadRequest:
 		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
-		r.feed.Open(s.reader, request)
+		if request.ReadBack == nil || r.aimReadBack(connection, request) {
+			r.feed.Open(s.reader, request)
+		}
 	case *wire.Credit:
 		r.feed.Credit(s.reader, request)
 	case *wire.Cancel:
@@ -84,6 +86,22 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	default:
 		r.reject(connection, wire.Invalid, "that message is not a request")
 	}
+}
+
+// aimReadBack points a read at the batch that it names. If there is none, it answers and reports false.
+func (r *Replica) aimReadBack(connection Connection, request *wire.ReadRequest) bool {
+	back := request.ReadBack
+	offsets, until := r.state.LatestBatches(back.Producer, r.sessions[connection].reader.User, back.Stream)
+	switch {
+	case until != back.Until:
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.Busy, Detail: "this node and the leader differ on the producer's last batch"})
+		return false
+	case back.Back >= len(offsets):
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.OK})
+		return false
+	}
+	request.Streams, request.Origin, request.From = []string{back.Stream}, wire.FromOffset, uint64(offsets[back.Back])
+	return true
 }
 
 func (r *Replica) greet(connection Connection, message wire.Message) {

@@ -107,7 +107,8 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
 	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
-	if shown.HeardUntil&wire.MayRedate != 0 && !sender.wasHeard(shown) && slices.Contains(sender.digests[:], request.Digest) {
+	mayBeRedatedCopy := shown.HeardUntil&wire.MayRedate != 0 && sender.known() && !sender.wasHeard(shown)
+	if mayBeRedatedCopy && slices.Contains(sender.digests[:], request.Digest) {
 		mayBeSaved = true // Its date proves nothing.
 	}
 	mayBeLate := false
@@ -125,6 +126,12 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		result := refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
 			"this batch may be in it or not, and nothing was added", mark.ID, stream)
 		result.NoRow = !sender.known()
+		return &result
+	case mayBeRedatedCopy && !shown.PastDoubts:
+		// Its records may have been in other batches, which no digest shows. The door reads those back, and asks again if it is new.
+		result := refusal(wire.Unchecked, "producer %d may have sent these records to %q before, with other times: "+
+			"they may be in the log or not, and nothing was added", mark.ID, stream)
+		result.Offset = sender.end()
 		return &result
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.

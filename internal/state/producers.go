@@ -117,8 +117,11 @@ func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 
 // wasHeard reports whether the door's receipt reaches the end of the last batch saved.
 func (p *producer) wasHeard(shown wire.Persistence) bool {
-	return shown.HeardUntil&^wire.MayRedate == p.offsets[0]+wire.Offset(p.counts[0])
+	return shown.HeardUntil&^wire.MayRedate == p.end()
 }
+
+// end is where the last batch saved ends.
+func (p *producer) end() wire.Offset { return p.offsets[0] + wire.Offset(p.counts[0]) }
 
 func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest) {
 	if mark.Epoch != p.epoch {
@@ -205,6 +208,18 @@ func (s *State) Holds(request *wire.AppendRequest) (result wire.Result, held boo
 		result = sender.judge(mark, request, s.storedTopic(name).Start(partition))
 	}
 	return result, result.Code == wire.Duplicate
+}
+
+// LatestBatches returns where the batches in a producer's window begin, newest first, and where the newest ends.
+func (s *State) LatestBatches(id uint64, owner, stream string) (offsets []wire.Offset, until wire.Offset) {
+	row := s.producers.get(producerKey(id, owner, stream))
+	if row == nil {
+		return nil, 0
+	}
+	for i := 0; i < producerWindow && row.counts[i] > 0; i++ {
+		offsets = append(offsets, row.offsets[i])
+	}
+	return offsets, row.end()
 }
 
 func (s *State) rememberProducer(part *ownedBatch) {

@@ -59,6 +59,17 @@ const Undated Sequence = 1 << 31
 // reaches such an offset, so to a leader of ae7ce19 it says no more than 0 does.
 const MayRedate Offset = 1 << 63
 
+// ReadBack names one of the latest batches that a user's Kafka producer has saved. The door compares it with a batch that may be
+// a retry, and shows it to nobody, so the right to append is enough.
+//
+// If the producer has fewer batches the replica answers OK. If its last does not end at Until, the replica answers Busy.
+type ReadBack struct {
+	Producer uint64
+	Stream   string
+	Until    Offset
+	Back     int // 0 is the last batch.
+}
+
 // Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
 type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
@@ -81,8 +92,8 @@ type Persistence struct {
 	HeardOpening bool
 	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
-	// HeardUntil is the offset up to which this very connection has acknowledged its batches, if this batch has none of their
-	// records. Otherwise it is 0. MayRedate may be set in either. It is sent only with Rebatches.
+	// HeardUntil is the offset up to which this very connection has acknowledged its batches or read them back, if this batch
+	// repeats none of them. Otherwise it is 0. MayRedate may be set in either. It is sent only with Rebatches.
 	HeardUntil Offset
 	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
 	// to 0 if the door has said Undated.

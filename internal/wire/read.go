@@ -44,6 +44,8 @@ type ReadRequest struct {
 	// the batches that begin in its range, so that none is sent twice, and its last Next is where the last of them ends. If
 	// it starts beyond the end of the log, it waits.
 	Stripe bool
+	// ReadBack, if not nil, has the replica choose the stream and the start. It is never encoded, so only a door can set it.
+	ReadBack *ReadBack
 }
 
 // Credit lets a read send that many more bytes.

@@ -13,6 +13,7 @@ import (
 
 	"tideline/assay/record"
 	"tideline/internal/knownbug"
+	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
@@ -224,5 +225,43 @@ func TestAPurgedProducersExactCopyIsNotTakenForARetry(t *testing.T) {
 	bug := knownbug.Sometimes(t, "L1")
 	if acknowledged, saved := startCluster(t).purging("t", 0, "a", "a"); saved != acknowledged {
 		bug.Errorf("%q was acknowledged and the log has %q", acknowledged, saved)
+	}
+}
+
+// After the restart the batches must come from the disk.
+func TestEveryReplicaAndRelayTellsARedatedRecordFromANewOne(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 1)
+	relay := localtest.Get(c.AddRelay())(t)
+	localtest.Must(t, relay.Start())
+	id := localtest.Get(kmsg.NewPtrInitProducerIDRequest().RequestWith(c.ctx, c.franz()))(t).ProducerID
+	date := time.Now().UnixMilli()
+	opening := func(epoch int, values ...string) wire.Batch {
+		var records []wire.Record
+		for _, value := range values {
+			records = append(records, wire.Record{Value: []byte(value), Time: date + int64(epoch)})
+		}
+		batch := wire.NewBatch(records...)
+		batch.Mark(wire.Producer{ID: uint64(id), Epoch: uint16(epoch)})
+		return batch
+	}
+	verdict := func(node *local.Node, batch wire.Batch) (err error) {
+		c.eventually(node.String()+" decides", func() bool {
+			l := c.dial(node)
+			defer l.Close()
+			err = kerr.ErrorForCode(l.produce(batch).ErrorCode)
+			return !kerr.IsRetriable(err)
+		})
+		return err
+	}
+	c.saves(opening(0, "first 0", "second 0"))
+	localtest.Must(t, c.Node(1).Restart())
+	for epoch, node := range append(c.Nodes(), relay) {
+		if err := verdict(node, opening(epoch+1, fmt.Sprint("second ", epoch), "new")); err != kerr.UnknownServerError {
+			t.Fatalf("%v answered a retry with %v", node, err)
+		}
+		if err := verdict(node, opening(epoch+1, fmt.Sprint("first ", epoch+1), fmt.Sprint("second ", epoch+1))); err != nil {
+			t.Fatalf("%v answered new records with %v", node, err)
+		}
 	}
 }

@@ -208,6 +208,33 @@ func TestKafkaProducerIDsBelongToTheirUsers(t *testing.T) {
 	c.holds("shared=first shared=his shared=second")
 }
 
+// The node reads her last batches back to compare them, though she may not read the topic herself.
+func TestAProducerThatMayOnlyAppendRaisesItsEpoch(t *testing.T) {
+	c := startCluster(t)
+	alice := c.franzAs("alice")
+	localtest.Get(kadm.NewClient(alice).CreateTopic(c.ctx, 1, -1, nil, "shared"))(t)
+	id := direct[*kmsg.InitProducerIDResponse](c, alice, new(kmsg.InitProducerIDRequest)).ProducerID
+	send := func(epoch uint16, values ...string) error {
+		var records []wire.Record
+		for _, value := range values {
+			records = append(records, wire.Record{Value: []byte(value), Time: 1 + int64(epoch)})
+		}
+		batch := wire.NewBatch(records...)
+		batch.Mark(wire.Producer{ID: uint64(id), Epoch: epoch})
+		for {
+			kafka := c.franzAs("alice", kgo.SoftwareNameAndVersion("other", "1"))
+			err := kerr.ErrorForCode(direct[*kmsg.ProduceResponse](c, kafka, produceOf("shared", batch)).Topics[0].Partitions[0].ErrorCode)
+			if kafka.Close(); !kerr.IsRetriable(err) || c.ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	c.expect("her first", send(0, "a", "b"), nil)
+	c.expect("a part of it, dated anew", send(1, "b"), kerr.UnknownServerError)
+	c.expect("a new one", send(2, "c"), nil)
+	c.holds("shared=a shared=b shared=c")
+}
+
 func TestAGroupsRightShowsNothingOfOtherTopics(t *testing.T) {
 	c := startCluster(t)
 	const name = "a.group"

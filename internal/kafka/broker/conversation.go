@@ -79,6 +79,7 @@ type Conversation struct {
 	streaks     streaks
 	openings    openings
 	receipts    receipts
+	comparisons []*comparison // The first is under way.
 	backlog     backlog
 	library     library
 	producerIDs producerIDs
@@ -156,7 +157,7 @@ func Laborious(request protocol.Request) bool {
 	case *kmsg.ProduceRequest:
 		return slices.ContainsFunc(request.Topics, func(topic kmsg.ProduceRequestTopic) bool {
 			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ProduceRequestTopicPartition) bool {
-				return wire.Batch(part.Records).Compressed()
+				return wire.Batch(part.Records).Compressed() || beginsLaterEpoch(part.Records)
 			})
 		})
 	case *kmsg.FetchRequest:
@@ -173,6 +174,15 @@ func Laborious(request protocol.Request) bool {
 		})
 	}
 	return false
+}
+
+// beginsLaterEpoch reports whether a batch may have others read back and expanded. See comparison.
+func beginsLaterEpoch(batch wire.Batch) bool {
+	if len(batch) < wire.BatchHeaderBytes {
+		return false
+	}
+	mark, idempotent := batch.Producer()
+	return idempotent && mark.Epoch > 0 && mark.Sequence == 0
 }
 
 // FromClient takes in a request.
@@ -346,9 +356,14 @@ func (c *Conversation) nextID() wire.RequestID {
 // ask sends a message, whose ID it sets, and holds the exchange until the first reply has been dealt with.
 func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID, then func(wire.Message)) {
 	*id = c.nextID()
-	c.questions[*id] = question{x, then}
-	x.awaited++
+	c.await(x, *id, then)
 	c.tell(message)
+}
+
+// await holds the exchange until the next reply with this ID has been dealt with.
+func (c *Conversation) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
+	c.questions[id] = question{x, then}
+	x.awaited++
 }
 
 // consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after

@@ -39,8 +39,8 @@ type receipt struct {
 type sample struct {
 	stride   int
 	records  []uint64
-	ending   uint64 // The last record's, without its time.
-	checksum uint32 // See wire.Batch.RecordsChecksum.
+	contents []uint64 // The same records' without their times.
+	checksum uint32   // See wire.Batch.RecordsChecksum.
 }
 
 func undatedFingerprint(record wire.RawRecord) uint64 {
@@ -51,14 +51,13 @@ func undatedFingerprint(record wire.RawRecord) uint64 {
 func sampleOf(batch wire.Batch) sample {
 	count := batch.Count()
 	s := sample{stride: (count + samplesPerBatch - 1) / samplesPerBatch, records: make([]uint64, 0, min(count, samplesPerBatch))}
+	s.contents = make([]uint64, 0, cap(s.records))
 	s.checksum = batch.RecordsChecksum()
 	seen := 0
 	_ = batch.Scan(func(record wire.RawRecord) { // The log has checked it.
 		if seen++; seen%s.stride == 0 || seen == count {
 			s.records = append(s.records, record.Fingerprint())
-		}
-		if seen == count {
-			s.ending = undatedFingerprint(record)
+			s.contents = append(s.contents, undatedFingerprint(record))
 		}
 	})
 	return s
@@ -71,7 +70,7 @@ func (r *receipt) add(sent *submission, offset wire.Offset) (repeats, repeatsCon
 		r.latest = nil // It may be a retry of one of them, and that is no repeat.
 	}
 	repeats = hasRepeat(fingerprintsOf(append(r.latest, newest)))
-	repeatsContents = r.endsWith(newest.ending)
+	repeatsContents = slices.ContainsFunc(r.latest, newest.endsLike)
 	if sent.mark != r.next {
 		r.latest, r.whole = nil, sent.mark.Sequence == 0
 	}
@@ -86,8 +85,17 @@ func (r *receipt) add(sent *submission, offset wire.Offset) (repeats, repeatsCon
 	return repeats, repeatsContents
 }
 
-func (r *receipt) endsWith(ending uint64) bool {
-	return slices.ContainsFunc(r.latest, func(s sample) bool { return s.ending == ending })
+func (s sample) endsLike(other sample) bool {
+	return len(s.contents) > 0 && len(other.contents) > 0 && s.contents[len(s.contents)-1] == other.contents[len(other.contents)-1]
+}
+
+// contentsOf returns the undated fingerprints in order of value.
+func contentsOf(samples []sample) (fingerprints []uint64) {
+	for _, s := range samples {
+		fingerprints = append(fingerprints, s.contents...)
+	}
+	slices.Sort(fingerprints)
+	return fingerprints
 }
 
 // fingerprintsOf returns them in order of value.
@@ -104,7 +112,7 @@ func hasRepeat(sorted []uint64) bool { return len(slices.Compact(sorted)) < len(
 func (r *receipt) sampleBytes() (bytes int) {
 	const bytesEach = 128
 	for _, s := range r.latest {
-		bytes += bytesEach + 8*cap(s.records)
+		bytes += bytesEach + 8*cap(s.records) + 8*cap(s.contents)
 	}
 	return bytes
 }
@@ -166,10 +174,13 @@ func (r *receipts) showNew(next *submission, client library, expandedBytes *int)
 	}
 	*expandedBytes += records.Size()
 	sampled, isNew := fingerprintsOf(last.latest), true
-	comparesContents := !client.keepsDates() && !r.repeatsContents
+	var contents []uint64
+	if !client.keepsDates() && !r.repeatsContents {
+		contents = contentsOf(last.latest)
+	}
 	err = records.Scan(func(record wire.RawRecord) {
 		_, found := slices.BinarySearch(sampled, record.Fingerprint())
-		mayBeRedated := comparesContents && last.endsWith(undatedFingerprint(record))
+		_, mayBeRedated := slices.BinarySearch(contents, undatedFingerprint(record))
 		isNew = isNew && !found && !mayBeRedated
 	})
 	return isNew && err == nil

@@ -32,6 +32,7 @@ type story struct {
 	date    int64
 	now     time.Duration // At the doors.
 	log     []*record     // By offset.
+	batches []wire.Batch // The same, as they were saved.
 
 	record    func() wire.Record
 	software  string
@@ -243,6 +244,26 @@ func appendIn(messages []wire.Message) *wire.AppendRequest {
 	return nil
 }
 
+func readIn(messages []wire.Message) *wire.ReadRequest {
+	for _, message := range messages {
+		if request, isRead := message.(*wire.ReadRequest); isRead {
+			return request
+		}
+	}
+	return nil
+}
+
+func (s *story) readBack(request *wire.ReadRequest) wire.Message {
+	back := request.ReadBack
+	offsets, _ := s.state.LatestBatches(back.Producer, "", back.Stream)
+	if back.Back >= len(offsets) {
+		return &wire.Result{ID: request.ID, Code: wire.OK}
+	}
+	entries := &wire.Entries{ID: request.ID}
+	entries.Lend([]wire.Delivery{{Stream: back.Stream, Batch: s.batches[offsets[back.Back]]}})
+	return entries
+}
+
 func (s *story) deliver() { s.deliverFrom(s.live) }
 
 func (s *story) deliverLate() {
@@ -265,7 +286,7 @@ func (s *story) deliverFrom(l *link) {
 		if slices.Contains(s.log, sent.record) {
 			s.fail("batch %d is saved twice", sent.record.name)
 		}
-		s.log = append(s.log, sent.record)
+		s.log, s.batches = append(s.log, sent.record), append(s.batches, sent.Batches[0].Batch)
 	}
 	if l == s.live {
 		s.answer(l, sent, decision.Result)
@@ -289,6 +310,16 @@ func (s *story) answer(l *link, sent forwarded, result wire.Result) {
 	result.ID, sent.record.noRow = sent.ID, result.NoRow
 	l.door.FromReplica(s.now, &result)
 	out := l.door.Flush(s.now)
+	if readIn(out.ToReplica) != nil {
+		for read := readIn(out.ToReplica); read != nil; read = readIn(out.ToReplica) {
+			l.door.FromReplica(s.now, s.readBack(read))
+			out = l.door.Flush(s.now)
+		}
+		if again := appendIn(out.ToReplica); again != nil { // Anything can happen before it is decided.
+			l.forwarded = slices.Insert(l.forwarded, 0, forwarded{again, sent.record})
+			return
+		}
+	}
 	for appendIn(out.ToReplica) != nil { // The door tries again by itself, and fares no better.
 		result.ID = appendIn(out.ToReplica).ID
 		l.door.FromReplica(s.now, &result)
@@ -339,7 +370,9 @@ func (s *story) goOn() {
 		s.queue = nil
 		s.enqueue(sent)
 		s.send()
-		s.deliver()
+		for len(s.live.forwarded) > 0 {
+			s.deliver()
+		}
 		s.read()
 		if sent.noRow {
 			next.Time++

@@ -56,7 +56,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		if s.idempotent && c.receipts.showNew(s, c.library, &x.expandedBytes) {
 			s.persistence.HeardUntil = c.receipts.heardUntil(stream)
 		}
-		if s.idempotent && s.mark.Epoch > 0 && s.mark.Sequence == 0 && !c.library.keepsDates() {
+		if beginsLaterEpoch(batch) && !c.library.keepsDates() {
 			s.persistence.HeardUntil |= wire.MayRedate // Only the log knows whether the receipt covers all that is saved.
 		}
 		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {
@@ -82,13 +82,25 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 		c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, result.Detail))
 	}
 	c.observeWrite(s.at, result)
-	if c.shouldResubmit(s, result.Code) {
-		c.resubmitted++
+	switch {
+	case c.shouldResubmit(s, result.Code):
 		s.inDoubt = s.inDoubt || result.Code == wire.Unknown
-		s.batch = slices.Clone(s.batch) // A leader writes into a batch, and may still hold the last try's.
-		c.submit(s)
-		return
+		c.resubmit(s)
+	case result.Code == wire.Unchecked && result.Offset != 0 && s.tries < maxTries:
+		c.readBack(s, *result)
+	default:
+		c.conclude(s, result)
 	}
+}
+
+func (c *Conversation) resubmit(s *submission) {
+	c.resubmitted++
+	s.batch = slices.Clone(s.batch) // A leader writes into a batch, and may still hold the last try's.
+	c.submit(s)
+}
+
+// conclude tells the client of a batch's last try.
+func (c *Conversation) conclude(s *submission, result *wire.Result) {
 	code := protocol.ProduceCode(result, s.batch)
 	switch {
 	case s.inDoubt && !result.Code.Saved() && result.Code != wire.Unchecked:

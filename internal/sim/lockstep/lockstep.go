@@ -73,6 +73,15 @@ func (m *Member) send(message wire.Message) {
 // Submit sends a write without waiting. Its result will be among the Results.
 func (m *Member) Submit(request wire.Write) { m.send(request) }
 
+// Tell sends any message without waiting. What it brings will be among the Replies.
+func (m *Member) Tell(message wire.Message) { m.send(message) }
+
+// Replies takes those that have come, of any kind.
+func (m *Member) Replies() (replies []wire.Message) {
+	replies, m.replies = m.replies, nil
+	return replies
+}
+
 // Results takes those that have come.
 func (m *Member) Results() (results []*wire.Result) {
 	for _, reply := range m.replies {
