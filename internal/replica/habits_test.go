@@ -260,6 +260,19 @@ func TestALateCopyThatIsSavedDuringAComparisonIsComparedToo(t *testing.T) {
 	f.expect(protocol.UnknownServerError, 0, dated(3, "b")...)
 }
 
+// sarama 1.43 keeps a retry's old number under a new epoch, so it can give two batches one number, as kafkajs does.
+func TestABatchThatIsRebuiltUnderItsNumberIsNotTakenForKafkaJSsNext(t *testing.T) {
+	f := newForgetful(t, 7)
+	f.epoch = 1
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.expect(protocol.InvalidRecord, 0, dated(1, "stale")...)
+	f.expect(protocol.InvalidRecord, 0, dated(1, "stale too")...)
+	f.expect(protocol.None, 1, dated(2, "b")...)
+	if f.submit(1, dated(3, "b", "c")...); f.answer() == protocol.None {
+		t.Error("a record was saved twice under one number")
+	}
+}
+
 // Nothing says where a forgotten producer's batches are, or whether it had any.
 func TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten(t *testing.T) {
 	bug := knownbug.Expect(t, "W12")

@@ -286,7 +286,8 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		}
 	}
 	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
-	reuses := request.Persistence.ReusesNumbers && sender.isLatest(mark) &&
+	// kafkajs never raises its epoch. A client that has done so may have rebuilt the saved batch with more records or fewer.
+	reuses := request.Persistence.ReusesNumbers && mark.Epoch == 0 && sender.isLatest(mark) &&
 		request.Digest != sender.digests[0] && part.Batch.MaxTime() > sender.newest
 	if mayBeForgotten || reuses || sender.expects(mark) {
 		return p.saveBatch(request, key, sender, hasRoom)
