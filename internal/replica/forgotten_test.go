@@ -33,6 +33,8 @@ type forgetful struct {
 	losesResults bool
 	// afterReadBack happens once, before a batch that the door has compared is decided.
 	afterReadBack func()
+	// readRefusals answer the door's next reads.
+	readRefusals []wire.Code
 }
 
 // connect opens a new connection for a client of this name.
@@ -108,6 +110,11 @@ func (f *forgetful) serve(messages []wire.Message) {
 				meanwhile()
 			}
 			f.decide(request)
+			continue
+		}
+		if read, isRead := message.(*wire.ReadRequest); isRead && len(f.readRefusals) > 0 {
+			f.door.FromReplica(f.doorTime, &wire.Result{ID: read.ID, Code: f.readRefusals[0]})
+			f.readRefusals = f.readRefusals[1:]
 			continue
 		}
 		f.Members[0].Tell(message)

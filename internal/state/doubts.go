@@ -128,11 +128,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		result.NoRow = !sender.known()
 		return &result
 	case mayBeRedatedCopy && !shown.PastDoubts:
-		// Its records may have been in other batches, which no digest shows. The door reads those back, and asks again if it is new.
-		result := refusal(wire.Unchecked, "producer %d may have sent these records to %q before, with other times: "+
-			"they may be in the log or not, and nothing was added", mark.ID, stream)
-		result.Offset = sender.end()
-		return &result
+		return askToReadBack(request, sender) // Its records may have been in other batches, which no digest shows.
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
 		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
 		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
@@ -144,4 +140,13 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		return &result
 	}
 	return nil
+}
+
+// askToReadBack refuses a batch that would be saved if its date could be believed. The door compares it with what is in the log,
+// and sends it again if it is new.
+func askToReadBack(request *wire.AppendRequest, sender *producer) *wire.Result {
+	result := refusal(wire.Unchecked, "this producer may have sent these records to %q before, with other times: "+
+		"they may be in the log or not, and nothing was added", request.Batches[0].Stream)
+	result.Offset = sender.end()
+	return &result
 }

@@ -90,6 +90,11 @@ func (p *producer) expects(mark wire.Producer) bool {
 	return mark.Epoch == p.epoch && mark.Sequence == p.next
 }
 
+// isEarlyInEpoch reports whether the next batch is among the first five of its epoch, and has any before it.
+func (p *producer) isEarlyInEpoch(next wire.Producer) bool {
+	return p.known() && (next.Epoch > p.epoch || p.counts[producerWindow-1] == 0)
+}
+
 // isLatest reports whether the mark is that of the last batch saved.
 func (p *producer) isLatest(mark wire.Producer) bool {
 	return p.known() && mark.Epoch == p.epoch && (p.next-mark.Sequence)&sequenceMask == p.counts[0]
@@ -117,7 +122,7 @@ func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 
 // wasHeard reports whether the door's receipt reaches the end of the last batch saved.
 func (p *producer) wasHeard(shown wire.Persistence) bool {
-	return shown.HeardUntil&^wire.MayRedate == p.end()
+	return shown.HeardUntil&^(wire.MayRedate|wire.MayReorder) == p.end()
 }
 
 // end is where the last batch saved ends.
@@ -284,6 +289,9 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		if refusal := p.screen(request, &sender); refusal != nil {
 			return Decision{Result: *refusal}
 		}
+	}
+	if request.Persistence.HeardUntil&wire.MayReorder != 0 && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
+		return Decision{Result: *askToReadBack(request, &sender)}
 	}
 	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
 	// kafkajs never raises its epoch. A client that has done so may have rebuilt the saved batch with more records or fewer.

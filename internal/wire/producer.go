@@ -59,6 +59,10 @@ const Undated Sequence = 1 << 31
 // reaches such an offset, so to a leader of ae7ce19 it says no more than 0 does.
 const MayRedate Offset = 1 << 63
 
+// MayReorder is set in Persistence.HeardUntil for a batch that may repeat records of an earlier epoch, though newer ones have been saved
+// since. It asks the leader to have the door read back first. To earlier leaders it too says no more than 0 does.
+const MayReorder Offset = 1 << 62
+
 // ReadBack names one of the latest batches that a user's Kafka producer has saved. The door compares it with a batch that may be
 // a retry, and shows it to nobody, so the right to append is enough.
 //
@@ -93,7 +97,7 @@ type Persistence struct {
 	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
 	// HeardUntil is the offset up to which this very connection has acknowledged its batches or read them back, if this batch
-	// repeats none of them. Otherwise it is 0. MayRedate may be set in either. It is sent only with Rebatches.
+	// repeats none of them. Otherwise it is 0. MayRedate and MayReorder may be set. It is sent only with Rebatches.
 	HeardUntil Offset
 	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
 	// to 0 if the door has said Undated.

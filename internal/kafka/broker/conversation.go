@@ -157,7 +157,7 @@ func Laborious(request protocol.Request) bool {
 	case *kmsg.ProduceRequest:
 		return slices.ContainsFunc(request.Topics, func(topic kmsg.ProduceRequestTopic) bool {
 			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ProduceRequestTopicPartition) bool {
-				return wire.Batch(part.Records).Compressed() || beginsLaterEpoch(part.Records)
+				return wire.Batch(part.Records).Compressed() || hasRaisedEpoch(part.Records)
 			})
 		})
 	case *kmsg.FetchRequest:
@@ -176,13 +176,13 @@ func Laborious(request protocol.Request) bool {
 	return false
 }
 
-// beginsLaterEpoch reports whether a batch may have others read back and expanded. See comparison.
-func beginsLaterEpoch(batch wire.Batch) bool {
+// hasRaisedEpoch reports whether a batch's producer has, so that others may be read back and expanded. See comparison.
+func hasRaisedEpoch(batch wire.Batch) bool {
 	if len(batch) < wire.BatchHeaderBytes {
 		return false
 	}
 	mark, idempotent := batch.Producer()
-	return idempotent && mark.Epoch > 0 && mark.Sequence == 0
+	return idempotent && mark.Epoch > 0
 }
 
 // FromClient takes in a request.

@@ -6,21 +6,33 @@ import (
 	"tideline/internal/wire"
 )
 
-// comparison decides whether the first batch of a new epoch repeats records that its producer has saved, if the client may have
+// Beyond a producer's window, a comparison goes back through furtherBatches of the partition, whoever wrote them. It stops at one of
+// the producer's own that is dated furtherMillis before the new batch, so one that seldom writes may repeat itself.
+const furtherBatches, furtherMillis = 10, 60_000
+
+// comparison decides whether a batch repeats records that its producer has saved under an earlier epoch, if the client may have
 // dated them anew and put them into other batches. The log has digests of whole batches only, so it refuses such a batch as
 // unknown. The door then reads the producer's last five back, and submits it again if it is new.
 //
-// A client sends records again in their order. So if any in the batch is saved, the first is.
+// If a client sends records again in their order, that is all that can be in doubt, and a retry begins with one of them.
+// sarama 1.43 can let newer records overtake a retry. The log keeps no window of the epochs before, so the door then looks further.
 type comparison struct {
 	*Conversation
 	sent    *submission
 	refusal wire.Result // Its Offset is where the producer's last batch ends.
 	first   uint64      // The fingerprint of the batch's first record, without its time.
-	back    int         // How many batches have been compared.
+	back    int         // How many batches of the window have been read.
+	further int         // How many reads have been begun beyond it.
+	reached wire.Offset // Where the batch that was read last begins.
+	waited  bool        // For this node to catch up.
 }
 
 // readBack makes one comparison at a time, since a request may have thousands of batches and each read holds one in memory.
 func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
+	if c.receipts.keepsMatching(sent.stream) {
+		c.resubmitAsNew(sent, refusal.Offset)
+		return
+	}
 	sent.exchange.awaited++
 	c.grow(sent.exchange, len(sent.batch)) // The session stopped counting it at the refusal.
 	c.comparisons = append(c.comparisons, &comparison{Conversation: c, sent: sent, refusal: refusal})
@@ -42,6 +54,19 @@ func (c *comparison) start() {
 func (c *comparison) read() {
 	back := &wire.ReadBack{Producer: c.sent.mark.ID, Stream: c.sent.stream, Until: c.refusal.Offset, Back: c.back}
 	request := &wire.ReadRequest{ReadBack: back, Credit: 1}
+	c.back++
+	c.ask(c.sent.exchange, request, &request.ID, c.receive)
+}
+
+// readFurther is an ordinary read, for which the user needs the right. Out here a batch with the same producer ID may be
+// another user's, and the answer would tell what is in it.
+func (c *comparison) readFurther() {
+	if c.sent.persistence.HeardUntil&wire.MayReorder == 0 || c.further == furtherBatches || c.reached == 0 {
+		c.vouch()
+		return
+	}
+	request := &wire.ReadRequest{Streams: []string{c.sent.stream}, Origin: wire.FromOffset, From: uint64(c.reached - 1), Credit: 1}
+	c.further++
 	c.ask(c.sent.exchange, request, &request.ID, c.receive)
 }
 
@@ -57,10 +82,14 @@ func (c *comparison) receive(reply wire.Message) {
 		c.compare(entries)
 		return
 	}
-	switch result := reply.(*wire.Result); result.Code {
-	case wire.OK:
-		c.vouch() // There are no more.
-	case wire.Gone:
+	switch result := reply.(*wire.Result); {
+	case result.Code == wire.OK:
+		c.readFurther() // The window has no more.
+	case result.Code == wire.Busy && c.back == 1 && c.further == 0 && !c.waited:
+		c.catchUp()
+	case result.Code == wire.Denied && c.further > 0:
+		c.vouch()
+	case result.Code == wire.Gone:
 		// Retention has deleted this batch and those before it. The log has gone by their digests and dates, and to doubt
 		// more would stop a producer that seldom writes, whatever it sent.
 		c.vouch()
@@ -69,31 +98,63 @@ func (c *comparison) receive(reply wire.Message) {
 	}
 }
 
+// catchUp reads again once this node has all that is committed. A follower often hears of a batch's success before it has applied it.
+func (c *comparison) catchUp() {
+	c.back, c.waited = 0, true
+	request := &wire.EndRequest{Streams: []string{c.sent.stream}, Linearizable: true}
+	c.ask(c.sent.exchange, request, &request.ID, func(wire.Message) { c.read() })
+}
+
 func (c *comparison) compare(entries *wire.Entries) {
-	compared, found := false, false
+	var saved wire.Batch
 	err := entries.Deliveries(func(delivery wire.Delivery) {
-		if mark, _ := delivery.Batch.Producer(); compared || mark.ID != c.sent.mark.ID {
-			return
+		if saved == nil {
+			saved = delivery.Batch
 		}
-		compared = delivery.Batch.Scan(func(record wire.RawRecord) { found = found || undatedFingerprint(record) == c.first }) == nil
 	})
-	if found || !compared || err != nil {
+	if err != nil || saved == nil {
 		c.finish(&c.refusal)
 		return
 	}
-	c.back++
-	c.read()
+	c.reached = saved.Offset()
+	mark, _ := saved.Producer()
+	isOwn := mark.ID == c.sent.mark.ID
+	switch {
+	case !isOwn && c.further == 0:
+		c.finish(&c.refusal) // The batch that should be here has been given up.
+	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.batch.FirstTime()-furtherMillis:
+		c.vouch()
+	case isOwn && mark.Epoch < c.sent.mark.Epoch && c.mayBeIn(saved):
+		c.finish(&c.refusal)
+	case c.further > 0:
+		c.readFurther()
+	default:
+		c.read()
+	}
 }
 
-// vouch submits the batch again. If the producer has had another saved meanwhile, the log sees that this falls short.
+func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
+	err := saved.Scan(func(record wire.RawRecord) { found = found || undatedFingerprint(record) == c.first })
+	return found || err != nil
+}
+
+// resubmitAsNew says that a batch repeats nothing up to an offset. If the producer has had another saved meanwhile, the log sees that
+// this falls short.
+func (c *Conversation) resubmitAsNew(sent *submission, until wire.Offset) {
+	sent.persistence.HeardUntil = until | wire.MayRedate
+	c.resubmit(sent)
+}
+
 func (c *comparison) vouch() {
-	c.sent.persistence.HeardUntil = c.refusal.Offset | wire.MayRedate
-	c.resubmit(c.sent)
+	c.resubmitAsNew(c.sent, c.refusal.Offset)
 	c.next()
 }
 
 func (c *comparison) finish(result *wire.Result) {
 	c.conclude(c.sent, result)
+	if result.Code == wire.Unchecked {
+		c.receipts.noteMatch(c.sent.stream)
+	}
 	c.next()
 }
 

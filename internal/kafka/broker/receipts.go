@@ -10,6 +10,9 @@ import (
 // samplesPerBatch bounds how many of a batch's records a receipt remembers.
 const samplesPerBatch = 32
 
+// maxMatches is how often a stream's batches may be taken for redated retries on one connection. See keepsMatching.
+const maxMatches = 5
+
 // receipts has, by stream, the latest batches that this connection has acknowledged to a client that may rebatch.
 //
 // librdkafka raises its epoch for all partitions when a batch fails in one. Were its next batch then doubted in each, those
@@ -33,6 +36,10 @@ type receipt struct {
 	latest []sample      // Of consecutive batches that end at until, oldest first.
 	next   wire.Producer // The mark that would follow them.
 	whole  bool          // They fill the producer's window or begin its epoch, so no other batch can be in doubt.
+
+	// matches counts the times that a comparison has failed a batch. Those with no success between them count once, as retries do.
+	matches   int
+	matchedAt wire.Offset // What until was at the last of them.
 }
 
 // sample is the fingerprints of a batch's last record, and of one in every stride.
@@ -118,7 +125,7 @@ func (r *receipt) sampleBytes() (bytes int) {
 }
 
 func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset) {
-	const bytesEach = 144
+	const bytesEach = 160
 	last, found := r.byStream[sent.stream]
 	if !found && len(r.byStream) == maxOpenings {
 		return
@@ -142,6 +149,26 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 		last.failed = sent.mark
 	}
 	r.byStream[sent.stream] = last
+}
+
+// noteMatch follows the note of the batch's failure.
+func (r *receipts) noteMatch(stream string) {
+	if last, found := r.byStream[stream]; found && (last.matches == 0 || last.matchedAt != last.until) {
+		last.matches, last.matchedAt = last.matches+1, last.until
+		r.byStream[stream] = last
+	}
+}
+
+// keepsMatching reports whether to stop comparing a stream's batches. Each match makes the client raise its epoch in every partition,
+// which brings more comparisons. So without a limit a producer that repeats its contents could fail for good.
+func (r *receipts) keepsMatching(stream string) bool { return r.byStream[stream].matches >= maxMatches }
+
+// mayLookFurther reports whether to compare a stream's batches with those before the producer's window.
+func (r *receipts) mayLookFurther(stream string) bool {
+	if _, found := r.byStream[stream]; !found && len(r.byStream) == maxOpenings {
+		return false // Its matches cannot be counted.
+	}
+	return !r.repeats && !r.repeatsContents && !r.keepsMatching(stream)
 }
 
 // heardUntil returns 0 if nothing was acknowledged.

@@ -32,7 +32,7 @@ type story struct {
 	date    int64
 	now     time.Duration // At the doors.
 	log     []*record     // By offset.
-	batches []wire.Batch // The same, as they were saved.
+	batches []wire.Batch  // The same, as they were saved.
 
 	record    func() wire.Record
 	software  string
@@ -254,13 +254,16 @@ func readIn(messages []wire.Message) *wire.ReadRequest {
 }
 
 func (s *story) readBack(request *wire.ReadRequest) wire.Message {
-	back := request.ReadBack
-	offsets, _ := s.state.LatestBatches(back.Producer, "", back.Stream)
-	if back.Back >= len(offsets) {
-		return &wire.Result{ID: request.ID, Code: wire.OK}
+	from := wire.Offset(request.From)
+	if back := request.ReadBack; back != nil {
+		offsets, _ := s.state.LatestBatches(back.Producer, "", back.Stream)
+		if back.Back >= len(offsets) {
+			return &wire.Result{ID: request.ID, Code: wire.OK}
+		}
+		from = offsets[back.Back]
 	}
 	entries := &wire.Entries{ID: request.ID}
-	entries.Lend([]wire.Delivery{{Stream: back.Stream, Batch: s.batches[offsets[back.Back]]}})
+	entries.Lend([]wire.Delivery{{Stream: "t", Batch: s.batches[from]}})
 	return entries
 }
 

@@ -56,7 +56,11 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		if s.idempotent && c.receipts.showNew(s, c.library, &x.expandedBytes) {
 			s.persistence.HeardUntil = c.receipts.heardUntil(stream)
 		}
-		if beginsLaterEpoch(batch) && !c.library.keepsDates() {
+		mayRedate := hasRaisedEpoch(batch) && !c.library.keepsDates()
+		if mayRedate && !s.persistence.PastDoubts && c.receipts.mayLookFurther(stream) {
+			s.persistence.HeardUntil |= wire.MayReorder
+		}
+		if mayRedate && s.mark.Sequence == 0 {
 			s.persistence.HeardUntil |= wire.MayRedate // Only the log knows whether the receipt covers all that is saved.
 		}
 		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {

@@ -1,0 +1,158 @@
+package replica_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tideline/internal/kafka/protocol"
+	"tideline/internal/knownbug"
+	"tideline/internal/wire"
+)
+
+// The log keeps only the digests of whole batches. The client has read none of the answers, and may have kept its connection.
+func TestARedatedRecordIsNotSavedTwiceInAnotherBatch(t *testing.T) {
+	saved := [][]string{{"a", "b", "c"}, {"d"}, {"e", "f"}, {"g"}, {"h", "i"}}
+	for _, hangsUp := range []bool{true, false} {
+		f, sequence := newForgetful(t, 9), 0
+		for _, values := range saved {
+			f.expect(protocol.None, sequence, dated(1, values...)...)
+			sequence += len(values)
+		}
+		for _, retry := range [][]string{{"a"}, {"b"}, {"b", "c", "d"}, {"e"}, {"g", "h"}, {"h"}, {"i", "new"}} {
+			if hangsUp {
+				f.connect("")
+			}
+			f.epoch++
+			f.doorTime += time.Hour // So that the failures do not add up to five.
+			f.expect(protocol.UnknownServerError, 0, dated(2, retry...)...)
+		}
+	}
+}
+
+// Each batch comes on a new connection, so there is neither a receipt nor a count of failures to vouch for it.
+func TestAProducerOfDifferentRecordsThatSeldomWritesRaisesItsEpochWithoutFailing(t *testing.T) {
+	f := newForgetful(t, 9)
+	for ; f.epoch < 8; f.epoch++ {
+		for sequence := range int(f.epoch) + 1 {
+			f.connect("sarama")
+			f.expect(protocol.None, sequence, dated(1+int64(f.epoch), fmt.Sprint(f.epoch, sequence))...)
+		}
+	}
+}
+
+func TestALateCopyThatIsSavedDuringAComparisonIsComparedToo(t *testing.T) {
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("")
+	f.afterReadBack = func() {
+		late := wire.NewBatch(dated(2, "b", "c")...)
+		late.Mark(wire.Producer{ID: f.id, Sequence: 1})
+		results, err := f.Write(&wire.AppendRequest{ToTopic: true, Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "t", Batch: late}}}})
+		if err != nil || results[0].Code != wire.OK {
+			t.Fatalf("the late copy got %+v, %v", results, err)
+		}
+	}
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(3, "b")...)
+}
+
+// sarama 1.43 keeps a retry's old number under a new epoch, so it can give two batches one number, as kafkajs does.
+func TestABatchThatIsRebuiltUnderItsNumberIsNotTakenForKafkaJSsNext(t *testing.T) {
+	f := newForgetful(t, 7)
+	f.epoch = 1
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.expect(protocol.InvalidRecord, 0, dated(1, "stale")...)
+	f.expect(protocol.InvalidRecord, 0, dated(1, "stale too")...)
+	f.expect(protocol.None, 1, dated(2, "b")...)
+	if f.submit(1, dated(3, "b", "c")...); f.answer() == protocol.None {
+		t.Error("a record was saved twice under one number")
+	}
+}
+
+// Nothing says where a forgotten producer's batches are, or whether it had any.
+func TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(f.Now().Milliseconds(), "a")...)
+	f.idle()
+	f.connect("")
+	f.epoch++
+	if f.submit(0, dated(f.Now().Milliseconds(), "a")...); f.answer() == protocol.None {
+		bug.Errorf("the record was saved under both epochs")
+	}
+}
+
+// These are orders in which a real sarama 1.43 had records saved twice.
+func TestARetryThatNewerRecordsHaveOvertakenIsNotSavedTwice(t *testing.T) {
+	for _, raisesAgain := range []bool{true, false} {
+		f := newForgetful(t, 7)
+		f.expect(protocol.None, 0, dated(1, "a", "b")...) // The client never reads this answer.
+		f.connect("")
+		f.epoch++
+		f.expect(protocol.None, 0, dated(2, "newer")...)
+		sequence := 1
+		if raisesAgain {
+			f.epoch, sequence = f.epoch+1, 0
+		}
+		f.expect(protocol.UnknownServerError, sequence, dated(3, "b", "c")...)
+		f.epoch++
+		f.expect(protocol.None, 0, dated(4, "d")...)
+		f.expect(protocol.None, 1, dated(5, "e")...)
+	}
+}
+
+// The bytes are those of a producer whose application sends a value again, some batches later.
+func TestARetryThatManyBatchesHaveOvertakenIsNotSavedTwice(t *testing.T) {
+	bug := knownbug.Expect(t, "W12")
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("")
+	f.epoch++
+	for sequence := range wire.ProducerWindow {
+		f.expect(protocol.None, sequence, dated(2, fmt.Sprint("newer", sequence))...)
+	}
+	if f.submit(wire.ProducerWindow, dated(3, "a")...); f.answer() == protocol.None {
+		bug.Errorf("the record was saved under both epochs")
+	}
+}
+
+// Failures in other partitions raise its epoch after each batch. No two batches are equal, or end alike.
+func TestAProducerWhoseBatchesBeginAlikeComesToBeBelieved(t *testing.T) {
+	f, lastFailure := newForgetful(t, 9), 0
+	for batch := range 60 {
+		f.epoch++
+		if f.submit(0, dated(int64(1+batch), "header", fmt.Sprint(batch))...); f.answer() != protocol.None {
+			lastFailure = batch
+		}
+	}
+	if lastFailure > 30 {
+		t.Errorf("batch %d still failed", lastFailure)
+	}
+}
+
+func TestAProducerThatSeldomWritesMayRepeatAValueOfAnEarlierEpoch(t *testing.T) {
+	f := newForgetful(t, 9)
+	for i, value := range []string{"on", "off", "on", "off"} {
+		f.connect("sarama")
+		f.expect(protocol.None, 0, dated(int64(1+i)*time.Hour.Milliseconds(), value)...)
+		f.epoch++
+	}
+}
+
+func TestABatchThatCannotBeComparedIsSentAgainUnlessTheOthersAreDeleted(t *testing.T) {
+	for _, c := range []struct {
+		refusals []wire.Code
+		want     protocol.Code
+	}{
+		{[]wire.Code{wire.Busy}, protocol.None}, // The node was a little behind.
+		{[]wire.Code{wire.Busy, wire.Busy}, protocol.NotEnoughReplicas},
+		{[]wire.Code{wire.Unavailable}, protocol.NotEnoughReplicas},
+		{[]wire.Code{wire.Gone}, protocol.None},
+	} {
+		f := newForgetful(t, 9)
+		f.expect(protocol.None, 0, dated(1, "a")...)
+		f.epoch, f.readRefusals = 1, c.refusals
+		f.expect(c.want, 0, dated(2, "b")...)
+	}
+}
