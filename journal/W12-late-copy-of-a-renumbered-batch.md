@@ -127,22 +127,58 @@ The door now says both, and the log believes no date for contents in the window 
 It found no safe way to shorten W15. Time proves nothing, since a client that was cut off retries after any time. Nor does the epoch, which failures in other partitions raise.
 And failures on different connections do not show that the client heard any of them. Each would turn an outage that a new producer ends into a silent double.
 
+## Records that are dated anew in other batches
+
+The log has no digest of a single record, so a redated retry passed for new if it was part of a saved batch, or one with others added. A real sarama 1.43 showed it. Twenty goroutines sent different values to 16 partitions for 18 s.
+One read in 25 broke the connection, and a record that was too large raised the epoch about twice a second. Two producers had 27 and 50 of about 10,000 records saved twice. sarama 1.62 had none.
+
+**Fix.** Where the log would have believed the date, it now answers "unknown" and says where the producer's last batch ends (`askToReadBack`). The door reads the five batches of the window from its own replica, and compares the contents of
+their records with the new batch's first (`kafka/broker/readback.go`). If that is not among them it submits the batch again with a receipt up to that end, which falls short if another has been saved meanwhile.
+The read names no offset, only the user's own producer, so the right to append is enough (`wire.ReadBack`). A receipt now has the contents of all its samples, and not only of each batch's last record.
+
+That left 8 and 10 doubles in the trial, which had two other causes: [W18](W18-a-rebuilt-batch-under-its-number.md) and [W19](W19-a-retry-behind-newer-records.md). With all three fixes eight producers had none among about 86,000 records.
+None was lost, and no send failed once the faults had ended.
+
+**Tests.** `TestARedatedRecordIsNotSavedTwiceInAnotherBatch`, `TestALateCopyThatIsSavedDuringAComparisonIsComparedToo`, `TestEveryReplicaAndRelayTellsARedatedRecordFromANewOne` and `TestAProducerThatMayOnlyAppendRaisesItsEpoch`
+fail without the fix. `TestAProducerOfDifferentRecordsThatSeldomWritesRaisesItsEpochWithoutFailing` shows what it spares.
+
+**Cost.** A second trip to the leader and up to five reads, one batch at a time on each connection. A connection whose producer has raised its epoch leaves the shared poller, since those batches may have to be expanded. Receipts take up to 3.4 KB for each partition.
+A new batch that begins with a value of the last five fails as unknown, which widens W15 from equal batches to those. Each such failure raises the epoch everywhere, so the door stops comparing in a partition after five runs of them
+(`TestAProducerWhoseBatchesBeginAlikeComesToBeBelieved`). A real sarama 1.62 that drew its values from 3, or from 100, and raised its epoch after some 2,000 sends, failed only the record that was too large.
+
+No format changes. `ReadBack` is never encoded, and the refusal's offset is an old field. A door of e42393b does not read back, so under a newer leader such a producer fails five batches in each partition where it has no receipt, until that node is upgraded.
+Under an older leader the double remains.
+
 ## What is left
 
 Three kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.
 
 - **Equal records** (`TestOneOfEqualRecordsThatIsRenumberedIsNotSavedTwice`). A producer sends record R twice with one timestamp. Both are saved and acknowledged, and R comes on the same connection as number 0 of a new epoch.
   In one run the client read both answers, and this is a third R. In the other it gave up on the second, kept the connection, and has renumbered it. To save it is right in the first run and a double in the second.
-- **New dates** (`TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt`). R is saved, and the connection breaks after the answer is written. R comes with a later date as number 0 of a new epoch, in a batch with another record
-  or after its producer is forgotten. In one run the client read the answer, and its application has sent R again. In the other it did not, and has dated its retry anew.
+- **New dates** (`TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten`, `TestARetryThatManyBatchesHaveOvertakenIsNotSavedTwice`). R is saved, and the connection breaks after the answer is written. R comes with a later date in a new epoch,
+  after its producer is forgotten, after retention has deleted it, or behind many newer batches. In one run the client read the answer, and its application has sent R again. In the other it did not, and has dated its retry anew.
 - **A late request** (`TestAnOldRequestThatComesAfterASilenceIsNotSavedTwice`). A new connection brings number 0 of a forgotten producer, then after a silence number 0 again, and then number 1 with an earlier date. In one run the client is live
   and its dates go back. In the other it sent all that long ago without reading anything, and number 1 has since been saved under another epoch. A longer silence only needs a longer delay, and the same goes for any count of failures,
-  since no answer holds anything that a later Produce must repeat. A TLS handshake does, so with security no request is older than its connection.
+  since no answer holds anything that a later Produce must repeat. A client that waits for the end of its login is safe, since [the connection is dated before that](W16-dated-by-its-first-request.md).
 
 "Unknown" is true in both runs, and that was tried for the first pair: it takes removing `repeats` from the receipts. A real librdkafka with its defaults wrote to 16 partitions for 6 s, and was given one record that was too large after 2 s.
 With different records only that one failed. With equal records and timestamps 28,418 of 51,921 failed, and they were still failing at the end, since each failure raises the epoch in every partition. So that was undone for a connection
 that has repeated a record, and again only the large one failed. It stopped a stock client for the sake of one with another setting.
 
-For the second pair the log has no digest of a single record, so "unknown" means believing no date from such a client. That was tried with the sarama above: 80 of 722 sends failed though all values were different, where none does now.
-And each such producer that seldom writes would be stuck as in W15, whatever it sent. So it was undone. To read the last five batches back from the log would spare those, but for a forgotten producer, and has not been built.
-For the third pair it means that a forgotten producer can never again send a record that is dated before what was forgotten. That was not tried.
+For the second pair "unknown" can be kept to records that were sent before only while the node can find those. Once the producer is forgotten nothing says where its batches are, or that it had any, and a search cannot find what retention has deleted.
+A fingerprint of every record for all time would be a log without retention. So "unknown" means believing no date from such a client, and that was tried twice. For every new epoch, 80 of the 722 sends of the sarama above failed though all values were different.
+For forgotten producers alone, with the idle time cut to 4 s, sarama 1.43 and 1.62 each failed 82 of about 250 sends to 16 partitions after a pause, where they fail 2. The count of five lapses in five minutes, so one that writes less often would never
+have another record saved, whatever it sent, and those are the producers that are forgotten. Both were undone. A retry that has been overtaken can be any distance behind, so each bound on the comparison leaves a case, and with none a producer could never repeat a value.
+
+For the third pair "unknown" means that a batch fails if it is dated no later than what was forgotten, is among the four behind a number 0 with a later date, and comes from a client that may not wait. That was built, and stopped the double in the test.
+It was tried with the idle time cut to 4 s, on real clients that dated half of their records an hour back after they had been forgotten:
+
+| Failed sends | As it is | With the rule | With the rule lifted after five failures on a connection |
+|---|---|---|---|
+| aiokafka, of 60 | 5 | 51 | 19 |
+| kafkajs, of 60 | 1 | 4 | 4 |
+| sarama 1.43 and 1.62, of about 240 | 2 | 11 | 7 |
+
+aiokafka neither raises its epoch nor takes a number back, so after one such failure all its batches were gaps. In both forms it went on only when its row expired, which ordinarily takes a day. To let it skip the number would
+change how a frame is applied, and would let a batch overtake a refused one. And the form with a limit still doubled a record, behind five that the client had given up. The rule stopped a stock client to protect one that sends
+again on the same connection without reading anything, which none of those that were tried does. So it was undone.

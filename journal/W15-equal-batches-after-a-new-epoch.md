@@ -4,7 +4,8 @@
 
 **Cause.** Since that fix, such batches look like a retry that was dated anew. The double that it prevents is worse.
 
-**Fix.** None is known that is safe.
+**Fix.** None is known that is safe. To read the saved batches back shows only that the contents are equal, which both a retry and a new batch would be.
+Since the door does that, the same goes for batches that each begin with a record of the last five.
 
 **Test.** `TestAProducerOfEqualBatchesThatSeldomWritesCanRaiseItsEpoch` is expected to fail.
 
