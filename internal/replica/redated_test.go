@@ -12,6 +12,7 @@ import (
 
 // The log keeps only the digests of whole batches. The client has read none of the answers, and may have kept its connection.
 func TestARedatedRecordIsNotSavedTwiceInAnotherBatch(t *testing.T) {
+	t.Parallel()
 	saved := [][]string{{"a", "b", "c"}, {"d"}, {"e", "f"}, {"g"}, {"h", "i"}}
 	for _, hangsUp := range []bool{true, false} {
 		f, sequence := newForgetful(t, 9), 0
@@ -32,6 +33,7 @@ func TestARedatedRecordIsNotSavedTwiceInAnotherBatch(t *testing.T) {
 
 // Each batch comes on a new connection, so there is neither a receipt nor a count of failures to vouch for it.
 func TestAProducerOfDifferentRecordsThatSeldomWritesRaisesItsEpochWithoutFailing(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	for ; f.epoch < 8; f.epoch++ {
 		for sequence := range int(f.epoch) + 1 {
@@ -42,6 +44,7 @@ func TestAProducerOfDifferentRecordsThatSeldomWritesRaisesItsEpochWithoutFailing
 }
 
 func TestALateCopyThatIsSavedDuringAComparisonIsComparedToo(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(1, "a")...)
 	f.connect("")
@@ -59,6 +62,7 @@ func TestALateCopyThatIsSavedDuringAComparisonIsComparedToo(t *testing.T) {
 
 // sarama 1.43 keeps a retry's old number under a new epoch, so it can give two batches one number, as kafkajs does.
 func TestABatchThatIsRebuiltUnderItsNumberIsNotTakenForKafkaJSsNext(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 7)
 	f.epoch = 1
 	f.expect(protocol.None, 0, dated(1, "a")...)
@@ -72,6 +76,7 @@ func TestABatchThatIsRebuiltUnderItsNumberIsNotTakenForKafkaJSsNext(t *testing.T
 
 // Nothing says where a forgotten producer's batches are, or whether it had any.
 func TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
 	f := newForgetful(t, 9)
 	f.expect(protocol.None, 0, dated(f.Now().Milliseconds(), "a")...)
@@ -85,6 +90,7 @@ func TestARedatedRecordIsNotSavedTwiceThoughItsProducerIsForgotten(t *testing.T)
 
 // These are orders in which a real sarama 1.43 had records saved twice.
 func TestARetryThatNewerRecordsHaveOvertakenIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	for _, raisesAgain := range []bool{true, false} {
 		f := newForgetful(t, 7)
 		f.expect(protocol.None, 0, dated(1, "a", "b")...) // The client never reads this answer.
@@ -104,6 +110,7 @@ func TestARetryThatNewerRecordsHaveOvertakenIsNotSavedTwice(t *testing.T) {
 
 // The bytes are those of a producer whose application sends a value again, some batches later.
 func TestARetryThatManyBatchesHaveOvertakenIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
 	f := newForgetful(t, 7)
 	f.expect(protocol.None, 0, dated(1, "a")...)
@@ -119,6 +126,7 @@ func TestARetryThatManyBatchesHaveOvertakenIsNotSavedTwice(t *testing.T) {
 
 // Failures in other partitions raise its epoch after each batch. No two batches are equal, or end alike.
 func TestAProducerWhoseBatchesBeginAlikeComesToBeBelieved(t *testing.T) {
+	t.Parallel()
 	f, lastFailure := newForgetful(t, 9), 0
 	for batch := range 60 {
 		f.epoch++
@@ -132,6 +140,7 @@ func TestAProducerWhoseBatchesBeginAlikeComesToBeBelieved(t *testing.T) {
 }
 
 func TestAProducerThatSeldomWritesMayRepeatAValueOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
 	f := newForgetful(t, 9)
 	for i, value := range []string{"on", "off", "on", "off"} {
 		f.connect("sarama")
@@ -141,6 +150,7 @@ func TestAProducerThatSeldomWritesMayRepeatAValueOfAnEarlierEpoch(t *testing.T) 
 }
 
 func TestABatchThatCannotBeComparedIsSentAgainUnlessTheOthersAreDeleted(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		refusals []wire.Code
 		want     protocol.Code
