@@ -55,6 +55,7 @@ type Conditions struct {
 	Wall       int64 // Dates frames.
 	DiskFull   bool
 	Room       wire.Room
+	FreeFiles  int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
 	SyncTime   time.Duration // How long the disk is taking to write and sync.
 	DiskHung   bool
 	NoReserve  bool   // The next segment's file is not allocated yet, so a leader seals no writes.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"slices"
 
 	"tideline/internal/wire"
@@ -37,6 +38,46 @@ func (l *leader) largestFrameIn(room wire.Room) int64 {
 		return max(fileBytes, room.Widened.Within()-end.Within())
 	}
 	return fileBytes
+}
+
+// Headroom is about how far the log can grow before a majority has allocated the last file for which it has room.
+// It is not known if this node does not lead, if a majority has many files free, or if no majority has any.
+func (n *Node) Headroom() (bytes int64, known bool) {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return 0, false
+	}
+	before := quorumValue(l, l.filesBefore)
+	if before == 0 || before == math.MaxInt64 {
+		return 0, false
+	}
+	end := l.log.Last().End
+	segments := before - int64(end.Segment()) - 1 - wire.SpareSegments
+	return segments*int64(l.config.FileBytes) - end.Within(), true
+}
+
+// filesBefore is the first segment whose file a member's disk would not hold, so it does not depend on how far that one lags.
+// It is 0 for a member that has no file free, or cannot take frames now.
+func (l *leader) filesBefore(p *progress) int64 {
+	room, free, isFull := l.Conditions.Room, l.Conditions.FreeFiles, l.Conditions.DiskFull
+	if p.id != l.config.ID {
+		peer := l.enrol(p.id)
+		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.pulse.Room) {
+			return 0
+		}
+		isFull = peer.pulse.DiskFull
+		// The disk of an earlier release, which does not tell, is taken to be like the leader's.
+		if files, told := peer.pulse.FreeFiles(); told {
+			room, free = peer.pulse.Room, files
+		}
+	}
+	switch {
+	case isFull || free == 0:
+		return 0
+	case free == wire.ManyFiles || room.Before > l.log.Last().End.Segment()+wire.ManyFiles:
+		return math.MaxInt64
+	}
+	return int64(room.Before) + free
 }
 
 // isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.
@@ -98,7 +139,7 @@ func (n *Node) WantedRoom() wire.Position {
 	if l, leads := n.role.(*leader); leads {
 		return l.wantedRoom
 	}
-	if p := n.find(n.Leader()); p != nil && n.inTouch(p) {
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
 		return p.pulse.WantedRoom
 	}
 	return 0

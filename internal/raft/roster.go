@@ -196,6 +196,8 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 	pulse.Room = n.Conditions.Room
 	if pulse.Leads {
 		pulse.WantedRoom = n.WantedRoom()
+	} else {
+		pulse.SetFreeFiles(n.Conditions.FreeFiles)
 	}
 	pulse.Removed = n.Removed()
 	pulse.Relays = n.relaysToTell(p)

@@ -2,15 +2,14 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"tideline/internal/state"
 	"tideline/internal/wire"
 )
 
 // Where retention does not bound the log, one user could fill the disks, and so stop everybody's appends. So the last of the
-// leader's disk is shared as the state's quota is: a user may have written eight times the room that is left. Whoever has
-// written most is refused first, and the others go on in the rest.
+// room that a majority has is shared as the state's quota is: a user may have written eight times what is left. Whoever has
+// written most is refused first, and the others go on in the rest. A minority's disks may fill, the leader's among them.
 
 // sharedSegments is that last part. With more room than this nobody is refused.
 const sharedSegments = 256
@@ -25,9 +24,8 @@ func spenderOf(request wire.Write) state.Spender {
 // exceedsDiskShare reports whether a write must be refused to leave room for other users. Its size plays no part,
 // or a producer's small batches would be saved ahead of a large one that it is about to send again.
 func (r *Replica) exceedsDiskShare(request wire.Write) bool {
-	// A disk that something else has filled is left to find that it is full, so that a replica with room takes over.
-	room, known := r.store.Headroom(r.node.Log().Last().End)
-	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) || r.retentionKeepsUp() {
+	room, known := r.node.Headroom()
+	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) {
 		return false
 	}
 	r.refundDropped()
@@ -47,7 +45,7 @@ type refunds struct {
 func (r *Replica) refundDropped() {
 	seen, first := &r.writes.refunds, r.store.Manifest().First
 	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
-	if !seen.begun || r.retentionKeepsUp() {
+	if !seen.begun || r.retentionKeepsUp() && !r.majorityIsShort() {
 		r.state.Spending.Forgive()
 		seen.begun, seen.leastHeld = true, held
 	} else if first > seen.first {
@@ -57,23 +55,35 @@ func (r *Replica) refundDropped() {
 	seen.first = first
 }
 
+// majorityIsShort can be true while this replica's retention keeps up, if its retain_mb is larger than the others'.
+func (r *Replica) majorityIsShort() bool {
+	_, known := r.node.Headroom()
+	return known
+}
+
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
 func (r *Replica) retentionKeepsUp() bool {
 	held := r.state.Mark.End.Segment() - r.store.Manifest().First
 	return r.config.retains() && int64(held) <= int64(r.config.retainedSegments())
 }
 
-// lookForRoom follows a refusal. The operator may have made room here. Or this disk may be the only short one, which the
-// leader cannot see, so it lets the next replica try. It does that seldom, since usually all are short.
-func (r *Replica) lookForRoom() {
-	const passOnEvery = 10 * time.Minute
-	r.store.MeasureAgain(r.now)
-	if r.now >= r.writes.passOnAt && r.node.PassOn("its disk is short of room, and another's may not be") {
-		r.writes.passOnAt = r.now + passOnEvery
+// freeFiles is what this disk adds to the room that is shared. While retention keeps up it sets no limit.
+func (r *Replica) freeFiles() int64 {
+	if r.retentionKeepsUp() {
+		return wire.ManyFiles
+	}
+	return min(r.store.FreeFiles(), wire.ManyFiles)
+}
+
+// watchShortDisk notices room that the operator makes. A disk is otherwise measured only as the log grows, which it may not while
+// its users are refused. A full one is measured at each try to allocate.
+func (r *Replica) watchShortDisk() {
+	if r.freeFiles() < wire.ManyFiles && r.store.HasSpareRoom() {
+		r.store.MeasureAgain(r.now)
 	}
 }
 
 func (r *Replica) explainDiskShare(request wire.Write) string {
-	return fmt.Sprintf("user %s has written its share of the disk of replica %d, and the rest is kept for other users; "+
-		"free some space, or set retain_mb and an archive", spenderOf(request).User, r.config.Node)
+	return fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
+		"free some space, or set retain_mb and an archive", spenderOf(request).User)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -90,7 +89,6 @@ func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 20)
 	c.fillAs("mallory")
-	check(t, c.Wait(time.Second)) // For the leader to pass on.
 	if code := c.commitAs("mallory"); code != wire.OK {
 		t.Errorf("her group's commit gave %v", code)
 	}
@@ -100,14 +98,8 @@ func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	if saved := c.fillAs("mallory"); saved > 0 {
 		t.Errorf("the next leader saved %d more", saved)
 	}
-	for range 3 { // Until none passes on.
-		check(t, c.Wait(time.Second))
-		c.appendAs("mallory", wire.BlockBytes)
-	}
 	c.leaveRoom(20, 0, 1, 2)
-	check(t, c.Wait(time.Second))
-	c.appendAs("mallory", 0) // Its refusal has the disk measured again.
-	check(t, c.Wait(time.Second))
+	check(t, c.Wait(2*time.Second))
 	if code := c.appendAs("mallory", wire.BlockBytes); code != wire.OK {
 		t.Errorf("on larger disks her append gave %v", code)
 	}
@@ -168,7 +160,7 @@ func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
 	}
 }
 
-func TestAUserThatIsRefusedCausesOneHandoverForEachReplica(t *testing.T) {
+func TestAUserThatIsRefusedCausesNoHandover(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
 	term := c.leader().Term
@@ -177,20 +169,88 @@ func TestAUserThatIsRefusedCausesOneHandoverForEachReplica(t *testing.T) {
 		c.appendAs("mallory", wire.BlockBytes)
 		check(t, c.Wait(time.Second))
 	}
-	if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms > 3 {
+	if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms > 0 {
 		t.Errorf("after %d changes of leader, another user's append gave %v", terms, code)
 	}
 }
 
-// No pulse says how much room a disk has, so the leader knows only its own.
 func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S6")
 	c := newShared(t, 10)
 	c.leaveRoom(1000, int(c.leader().Node)-1)
 	c.fillAs("mallory")
 	if code := c.appendAs("alice", 0); code != wire.OK {
-		bug.Errorf("another user's append gave %v", code)
+		t.Errorf("another user's append gave %v", code)
+	}
+}
+
+// followers are the places of the two in Members and disks.
+func (c *cramped) followers() (one, other int) {
+	leader := int(c.leader().Node)
+	return leader % 3, (leader + 1) % 3
+}
+
+func TestOneUserCannotFillASmallDiskThatAMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	for name, loseOther := range map[string]func(c *cramped, other int){
+		"is down": func(c *cramped, other int) { c.Members[other] = nil },
+		"is full": func(c *cramped, other int) { c.fill(other) },
+	} {
+		c := newShared(t, 1000)
+		small, other := c.followers()
+		c.leaveRoom(10, small)
+		leader := c.leader().Node
+		loseOther(c, other)
+		c.Members = slices.DeleteFunc(c.Members, func(m *lockstep.Member) bool { return m == nil })
+		check(t, c.Wait(2*time.Second))
+		c.fillAs("mallory")
+		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != leader {
+			t.Errorf("the third replica %s, and another user's append gave %v under replica %d", name, code, c.leader().Node)
+		}
+	}
+}
+
+func TestOneSmallDiskRefusesNobody(t *testing.T) {
+	t.Parallel()
+	c := newShared(t, 1000)
+	small, _ := c.followers()
+	c.leaveRoom(4, small)
+	for i := range 20 {
+		if code := c.appendAs("alice", crampedSegment/2); code != wire.OK {
+			t.Fatalf("a majority has room, and append %d gave %v", i, code)
+		}
+	}
+}
+
+// The log stands still while she is refused, so no allocation shows the room.
+func TestRoomThatIsMadeOnOneFollowerEndsARefusal(t *testing.T) {
+	t.Parallel()
+	c := newShared(t, 10)
+	c.leaveRoom(1000, int(c.leader().Node)-1)
+	c.fillAs("alice")
+	one, _ := c.followers()
+	c.leaveRoom(1000, one)
+	check(t, c.Wait(2*time.Second))
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Errorf("a majority has room, and her append gave %v", code)
+	}
+}
+
+// The archive is down. The leader is within its own retain_mb, and the others are far beyond theirs.
+func TestOneUserCannotFillDisksThatRetainLessThanTheLeaders(t *testing.T) {
+	t.Parallel()
+	c := newCrampedWith(t, func(config *replica.Config) {
+		if config.Node == 3 {
+			config.RetainBytes = 500 * crampedSegment
+		}
+	})
+	if c.leader().Node != 3 {
+		c.try(&wire.HandoverRequest{To: 3})
+	}
+	c.leaveRoom(20, 0, 1)
+	c.fillAs("mallory")
+	if saved := c.fillAs("alice"); saved == 0 || c.leader().Node != 3 {
+		t.Errorf("replica %d saved %d appends of another user", c.leader().Node, saved)
 	}
 }
 
@@ -222,8 +282,6 @@ func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
 	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment*3/4) })
-	check(t, c.Wait(time.Second)) // For the leader to pass on.
-	c.untilRefused(func() wire.Code { return c.appendAs("mallory", crampedSegment*3/4) })
 	if code := c.appendAs("mallory", 0); code != wire.DiskFull {
 		t.Errorf("the small append gave %v", code)
 	}
@@ -233,10 +291,7 @@ func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
 func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
-	for range 4 { // Until none passes on.
-		c.fillAs("alice")
-		check(t, c.Wait(time.Second))
-	}
+	c.fillAs("alice")
 	old := c.Members[c.leader().Node-1]
 	alone := c.Cluster // Its clock stands still meanwhile.
 	alone.Members = []*lockstep.Member{old}
@@ -257,25 +312,23 @@ func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
 	}
 }
 
-// It cannot tell that from a round of handovers among disks that are all short, which must end.
-func TestALeaderWithTheSmallestDiskMakesWayAgain(t *testing.T) {
+// She has written more than her share of that one disk, however often its replica comes to lead.
+func TestALeaderWithTheSmallestDiskRefusesNobodyWhileAMajorityHasRoom(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S12")
 	c := newShared(t, 1000)
 	short := c.leader().Node
 	c.leaveRoom(10, int(short)-1)
-	c.fillAs("alice")
-	check(t, c.Wait(time.Minute))
-	if code := c.appendAs("alice", 0); code != wire.OK {
-		t.Fatalf("under the next leader her append gave %v", code)
+	for c.disks[short-1].Free() >= 2*crampedSegment || c.leader().Commit.Within() < crampedSegment/2 {
+		c.appendAs("alice", wire.BlockBytes)
 	}
-	if code := c.try(&wire.HandoverRequest{To: short}); code != wire.OK {
-		t.Fatalf("the handover gave %v", code)
-	}
-	c.appendAs("alice", 0)
-	check(t, c.Wait(5*time.Second))
-	if code := c.appendAs("alice", 0); code != wire.OK {
-		bug.Errorf("a majority has room, and her append gave %v", code)
+	for _, to := range []wire.NodeID{short%3 + 1, short, short%3 + 1, short} {
+		if c.leader().Node != to {
+			c.try(&wire.HandoverRequest{To: to})
+		}
+		check(t, c.Wait(5*time.Second))
+		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != to {
+			t.Fatalf("after a handover to %d her append gave %v under replica %d", to, code, c.leader().Node)
+		}
 	}
 }
 

@@ -192,6 +192,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.store.Widen(r.node.WantedRoom())
 		r.store.MatchFiles(r.node.LeadersFileBytes())
 		r.store.Advance(r.now)
+		r.watchShortDisk()
 		r.checkHalt()
 	}
 	changed := r.reviseDirectory()
@@ -237,7 +238,7 @@ func (r *Replica) reportConditions(wall int64) {
 		Readers: r.feed.Readers(),
 		Wall:    wall, DiskFull: r.store.Full(),
 		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
-		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), Rationed: r.store.Rationed(),
+		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.freeFiles(), Rationed: r.store.Rationed(),
 		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
 	}
 }

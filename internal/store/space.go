@@ -12,7 +12,9 @@ import (
 // spareSegments are allocated ahead of the one being written. They keep file creation off the path of an append. They
 // are also the reserve: a disk is full when the next cannot be allocated, which leaves room to hold elections and to
 // record that old segments may go.
-const spareSegments = 2
+const spareSegments = wire.SpareSegments
+
+const measureEvery = time.Second
 
 // space is the store's care of the files ahead of the log.
 type space struct {
@@ -28,7 +30,6 @@ type space struct {
 
 	// free is what the disk had left beyond the prepared files, when it was last asked.
 	free      int64
-	measuring bool
 	measureAt time.Duration
 }
 
@@ -81,25 +82,20 @@ func (s *Store) Room() wire.Room {
 	return wire.Room{Before: s.prepared.before, Widened: s.widened, FileBytes: uint32(s.fileBytes())}
 }
 
-// Headroom is about how far the log can grow from a position before it takes the last file for which the disk has room.
-// It is not known if the disk has come to that already, or does not say.
-func (s *Store) Headroom(from wire.Position) (bytes int64, known bool) {
-	fileBytes := int64(s.fileBytes())
-	files := s.free / fileBytes
-	unprepared := int64(from.Segment()) + 1 + spareSegments - int64(s.prepared.before)
-	return (files-unprepared)*fileBytes - from.Within(), files > 0
-}
+// FreeFiles is how many more segments the disk would hold beyond Room.
+func (s *Store) FreeFiles() int64 { return s.free / int64(s.fileBytes()) }
 
-// MeasureAgain refreshes Headroom, which otherwise changes only as the log grows.
+// MeasureAgain refreshes FreeFiles, which otherwise changes only as the log grows. It takes turns with allocations, or a file
+// could be counted both as free and as reserved, or as neither.
 func (s *Store) MeasureAgain(now time.Duration) {
-	if s.measuring || now < s.measureAt {
+	if s.preparing || now < s.measureAt {
 		return
 	}
-	s.measuring, s.measureAt = true, now+retryPause
+	s.preparing, s.measureAt = true, now+measureEvery
 	Start(s.jobs, JobPrepare, func(devices Devices) (int64, error) {
 		return devices.Disk.Free(), nil
 	}, func(free int64, _ error) {
-		s.free, s.measuring = free, false
+		s.free, s.preparing = free, false
 	})
 }
 

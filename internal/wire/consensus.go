@@ -24,7 +24,7 @@ type Pulse struct {
 	DiskFull      bool
 	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Room          Room
-	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
+	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0. If not Leads, see FreeFiles.
 	Sightings     []Sighting
 	Removed       []NodeID    // By the sender's committed log.
 	Relays        []RelaySeen // Only now and then.
@@ -51,6 +51,38 @@ type Room struct {
 	Widened Position // The file of this segment reaches so far, for a frame that is larger than an ordinary file.
 	// FileBytes is the size of each of those files. A follower's grow to the leader's, whose segments they must hold.
 	FileBytes uint32
+}
+
+// SpareSegments is how many files a disk reserves beyond the one that is being written.
+const SpareSegments = 2
+
+// ManyFiles stands for that many free files or more.
+const ManyFiles = 512
+
+// A replica that does not lead wants no room, so it uses WantedRoom for its free files. Releases up to e42393b send 0 there.
+// They may take the number for a request, which is then within the log's first block, and so has been met.
+const (
+	toldNothing = iota
+	toldManyFiles
+	toldNoFiles // And one more for each file.
+)
+
+// SetFreeFiles is for a pulse whose sender does not lead.
+func (p *Pulse) SetFreeFiles(files int64) {
+	if p.WantedRoom = toldManyFiles; files < ManyFiles {
+		p.WantedRoom = toldNoFiles + Position(files)
+	}
+}
+
+// FreeFiles is how many more files the sender's disk would hold beyond its Room, up to ManyFiles.
+func (p *Pulse) FreeFiles() (files int64, told bool) {
+	switch {
+	case p.Leads || p.WantedRoom == toldNothing:
+		return 0, false
+	case p.WantedRoom == toldManyFiles:
+		return ManyFiles, true
+	}
+	return int64(min(p.WantedRoom-toldNoFiles, ManyFiles)), true
 }
 
 // Outline is enough of a log to rank it against another.
