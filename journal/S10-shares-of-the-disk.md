@@ -19,8 +19,5 @@ It found no fault in the fixes of W27 and S11.
 
 ## What is left
 
-**S12.** A leader that has handed over for want of room does not do so again for ten minutes, even if it is elected again. It cannot tell that from a round of handovers among disks that are
-all short, which one refused user could keep going. To know better it needs the others' room, as [S6](S6-quotas-add-up.md) does. `TestALeaderWithTheSmallestDiskMakesWayAgain` is expected to fail.
-
 When room comes back in the middle of a pipeline, a later batch can still be saved before a refused one is sent again, as after full disks. Numbered appends and idempotent producers keep their order.
 That breaks no promise. The order of P12 is promised to Kafka producers with [the advised settings](../docs/kafka.md#settings-for-the-promises), which include idempotence. Without it the refusal is true, and the retry is a new append.

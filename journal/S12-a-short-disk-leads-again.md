@@ -1,11 +1,12 @@
-# S12: a leader with a short disk leads again (open)
+# S12: a leader with a short disk leads again
 
 **How it showed.** A review found that such a leader, if it is elected again, goes on refusing a user although a majority has room.
 
-**Cause.** It hands over at most once in ten minutes, and knows nothing of the others' room.
+**Cause.** It knew nothing of the others' room. So it handed over when it refused a user, at most once in ten minutes.
 
-**Fix.** Not tried. Replicas would have to tell each other their room, which changes the protocol.
+**Fix.** Shares are of [the room that a majority has](S6-quotas-add-up.md#disks-of-different-sizes), so such a leader refuses nobody. The handover and its timer are gone.
 
-**Test.** `TestALeaderWithTheSmallestDiskMakesWayAgain` is expected to fail.
+**Tests.** `TestALeaderWithTheSmallestDiskRefusesNobodyWhileAMajorityHasRoom` and `TestAUserThatIsRefusedCausesNoHandover` fail without it. The first replaces
+`TestALeaderWithTheSmallestDiskMakesWayAgain`, which began by waiting for the refusal that no longer comes.
 
-[S10](S10-shares-of-the-disk.md#what-is-left) has more.
+**Cost.** That leader's disk fills, as it would have under the next leader, and it is then replaced like any full one. Until then it refuses every user: for 0.6 s in virtual time.

@@ -106,15 +106,26 @@ one user's small HTTP requests and the collector's room, that came to 1,601 MiB.
 In the last 256 segments the leader refuses a user who has written eight times what is left (`replica/disk_share.go`), which is the rule of the state's quota. The counts start again whenever retention has caught up.
 They are in memory only, so no format changed.
 
-At first a leader with the smallest disk refused a heavy user for good, where it used to fill up and be replaced, which broke promise 5. So a leader that refuses now hands over to the next
-voter, at most once in ten minutes (`TestALeaderWithTheSmallestDiskMakesWay`).
-
 **Tests.** `TestOneUserCannotFillTheDisks`, and the others in `replica/disk_share_test.go`.
 
-**Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. While a user keeps being refused, each replica hands over once in ten minutes. A look-up in a map for each command that has an owner.
-
-**What is left.** The leader knows only its own disk. For a follower to report its room the pulse needs another field, and so a new protocol, which no older replica or Go client would accept.
-`TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders` is expected to fail.
+**Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. A look-up in a map for each command that has an owner.
 
 **Review.** An independent review found [three faults in the shares of the disk](S10-shares-of-the-disk.md), which are fixed. It found none, by reading, in the places for
-modest users, the kept frames or the pieces. A refused user can cause one handover for each replica in ten minutes, and no loop.
+modest users, the kept frames or the pieces.
+
+### Disks of different sizes
+
+**How it showed.** One user filled the followers' disks, if the leader's was larger. A leader with the smallest refused a user whom a majority could serve ([S12](S12-a-short-disk-leads-again.md)).
+
+**Cause.** The leader knew only its own disk.
+
+**Fix** (`raft/room.go`). Each pulse says how many more files its sender's disk would hold. With the files that it has reserved, that gives a segment at which it will be full, however far it lags.
+The leader goes by the furthest that a majority reaches, so one report that is low, stale or absurd refuses nobody. Each replica judges its own retention, since `retain_mb` may differ too.
+A short disk is measured every second, because nothing is allocated while its only user is refused.
+
+The number travels in a field that only leaders used ([formats](../docs/formats.md)), so the protocol is still 7 and the upgrade is a rolling one. A new field would have stopped the log, and every Go client, for the upgrade.
+
+**Tests.** `TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders`, `TestOneUserCannotFillASmallDiskThatAMajorityNeeds` and `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` fail without it.
+`TestHeadroomIsWhatAMajorityHas` has the odd reports, and `TestRoomThatIsMadeOnOneFollowerEndsARefusal` the measuring.
+
+**Cost.** At most one more byte in a pulse. When a large disk goes down and a small one takes its place in the majority, a heavy user can be refused at once. Of the simulator's seeds 1 to 300, five run differently, all with full disks.
