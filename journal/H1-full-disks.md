@@ -160,7 +160,7 @@ They are not in the disk's queue, so they hold up no checkpoint.
 **Fix** (`raft/news.go`). After 20 s it asks a node that would do as its source for a snapshot, and only reads there what may be dropped, as a follower does. It too is rationed while its log is short.
 It keeps its source while it waits for a file, and holds the frames that come early.
 
-**Tests.** `TestAFullRelayDropsWhatIsArchived` and `TestAFullRelayWaitsForTheArchiveThroughARestart` fail without the request. It was not tried on a full real file system.
+**Tests.** `TestAFullRelayDropsWhatIsArchived` and `TestAFullRelayWaitsForTheArchiveThroughARestart` fail without the request. It was also [run on full ext4 and XFS](H24-a-full-relay.md#on-real-file-systems).
 
 **Cost.** While it stays full and the log moves, it is sent the state as often as a full follower. The request is a `SnapshotAck` of term 0, so no encoding changed.
 An earlier release ignores it, and a relay that asks such a node stays full, as before, until that is upgraded.

@@ -54,6 +54,7 @@ func (s *fakeStorage) Append(frame wire.Frame)    { s.asked.frames = append(s.as
 func (s *fakeStorage) StateSaved() bool           { return !s.unsaved }
 func (s *fakeStorage) Durable() wire.Position     { return s.durable }
 func (s *fakeStorage) HasRoom(wire.Position) bool { return !s.full }
+func (s *fakeStorage) HasRoomFor(wire.Frame) bool { return !s.full }
 
 func (s *fakeStorage) SaveProof(wire.CommitProof)   {}
 func (s *fakeStorage) SetAside([]wire.Frame) string { return "a file" }

@@ -176,7 +176,7 @@ func (r *relay) receiveFrames(message *wire.Replicate) {
 		return
 	}
 	for _, frame := range message.Frames {
-		if frame.After() != r.log.Last() || !r.storage.HasRoom(frame.Start()) {
+		if frame.After() != r.log.Last() || !r.storage.HasRoomFor(frame) {
 			continue
 		}
 		if frame.FirstIndex() != r.log.entries() { // A fork that was missed for want of a digest.

@@ -26,6 +26,8 @@ type Storage interface {
 	Skipped() []wire.Span
 	// HasRoom reports whether a frame that starts here should be taken on now.
 	HasRoom(wire.Position) bool
+	// HasRoomFor also has the frame's file grown, if that must come first. HasRoom is false meanwhile.
+	HasRoomFor(wire.Frame) bool
 }
 
 // HardState is what a replica must not forget, besides its log.

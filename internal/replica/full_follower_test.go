@@ -107,3 +107,27 @@ func TestAFullRelayWaitsForTheArchiveThroughARestart(t *testing.T) {
 		}
 	}
 }
+
+// A relay's segment_mb follows its own retain_mb, which may be far less than the replicas'. Their segments then overrun its files.
+func TestARelayWithSmallerFilesIsCuredAfterABurst(t *testing.T) {
+	t.Parallel()
+	var config replica.Config
+	c := newCrampedWith(t, func(each *replica.Config) {
+		each.Limits.CacheBytes, each.RationShortLog = 64*crampedSegment, true
+		config = *each
+	})
+	config.Node, config.Self, config.Seeds = wire.FirstRelay, wire.Member{ID: wire.FirstRelay}, []wire.NodeID{1, 2, 3}
+	config.Limits.SegmentBytes, config.RetainBytes = crampedSegment/8, crampedSegment
+	c.disks = append(c.disks, disk.New(3))
+	check(t, c.Start(config, store.Devices{Disk: c.disks[3], Archive: c.archive}))
+	c.resumes()
+	c.leaveRoom(4, 3)
+	c.appendHalfSegments(50)
+	check(t, c.Wait(5*time.Minute))
+	if status := c.Members[3].Status(); status.DiskFull || status.Durable < c.leader().Commit {
+		t.Fatalf("the relay has synced to %v of %v, and keeps the segments from %d", status.Durable, c.leader().Commit, status.FirstLocal)
+	}
+	if batches, err := c.Read(c.Members[3]); err != nil || len(batches) != int(c.leader().Entries) {
+		t.Errorf("it gave %d of %d entries: %v", len(batches), c.leader().Entries, err)
+	}
+}

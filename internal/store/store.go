@@ -224,9 +224,8 @@ func (s *Store) Skipped() (spans []wire.Span) {
 // HasRoom reports whether a frame that starts at the position should be taken on.
 func (s *Store) HasRoom(at wire.Position) bool {
 	// A frame before the prepared segments replaces one of the log's, whose file is there.
-	hasFile := at.Segment() < s.prepared.before
-	isRationed := s.rationed && !s.Provisional() // Until the verdict nothing is allocated.
-	return s.unsynced < s.limits.UnsyncedBytes && (!s.full && !isRationed || hasFile)
+	hasFile := at.Segment() < s.prepared.before && s.reaches(s.outgrown)
+	return s.unsynced < s.limits.UnsyncedBytes && (!s.takesOnlyAllocated() || hasFile)
 }
 
 // Manifest is the manifest with every change that has been asked for. The caller must not change it.

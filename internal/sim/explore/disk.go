@@ -27,6 +27,7 @@ func (d *disk) SaveState(hard raft.HardState) { d.pending = append(d.pending, wr
 func (d *disk) Append(frame wire.Frame)       { d.pending = append(d.pending, write{frame: frame}) }
 func (d *disk) Truncate(to wire.Mark)         { d.pending = append(d.pending, write{cut: &to}) }
 func (d *disk) HasRoom(wire.Position) bool    { return true }
+func (d *disk) HasRoomFor(wire.Frame) bool    { return true }
 
 func (d *disk) StateSaved() bool {
 	return !slices.ContainsFunc(d.pending, func(w write) bool { return w.frame == nil })
