@@ -127,5 +127,6 @@ The number travels in a field that only leaders used ([formats](../docs/formats.
 
 **Tests.** `TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders`, `TestOneUserCannotFillASmallDiskThatAMajorityNeeds` and `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` fail without it.
 `TestHeadroomIsWhatAMajorityHas` has the odd reports, and `TestRoomThatIsMadeOnOneFollowerEndsARefusal` the measuring.
+On real ext4 volumes of 300, 80 and 80 MB, e42393b let one user stop another, and the fix did not. Shares also held with e42393b as the leader or as both followers.
 
 **Cost.** At most one more byte in a pulse. When a large disk goes down and a small one takes its place in the majority, a heavy user can be refused at once. Of the simulator's seeds 1 to 300, five run differently, all with full disks.
