@@ -9,22 +9,23 @@ import (
 )
 
 // connectedPair returns both ends of a connection, of which the first has a TryWrite where the system allows it.
+// That is the accepted end. The other breaks if its bytes go unread for deadAfter, and so must only read.
 func connectedPair(t *testing.T) (near, far net.Conn) {
 	listener, err := TCP{Direct: true}.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	near, err = TCP{}.Dial(t.Context(), listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { near.Close() })
-	far, err = listener.Accept()
+	far, err = TCP{}.Dial(t.Context(), listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { far.Close() })
+	near, err = listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { near.Close() })
 	return near, far
 }
 
