@@ -9,3 +9,6 @@ func (c *Client) Hold() (release func()) {
 	}
 	return c.mu.Unlock
 }
+
+// ReplicaStatusOf is for replicas that no client can dial.
+var ReplicaStatusOf = replicaStatusOf

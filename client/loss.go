@@ -26,8 +26,12 @@ func (s Status) Losses() (losses []Loss) {
 		lacks := wire.Spans{{To: wire.Segment(node.Status.FirstLocal).Start()}}
 		for _, loss := range node.Status.Unfound {
 			lacks = append(lacks, loss.span)
+			// A replica that is cut off or behind may not know that the segment is archived, and has then not looked there.
+			if segment := uint64(loss.span.From.Segment()); segment < node.Status.Archived || !s.mayBeArchived(segment) {
+				sought = append(sought, loss.span)
+			}
 		}
-		everywhere, sought = everywhere.Shared(lacks), append(sought, lacks[1:]...)
+		everywhere = everywhere.Shared(lacks)
 	}
 	for _, span := range everywhere.Shared(sought) {
 		if !slices.Contains(losses, Loss{span}) {
@@ -35,6 +39,13 @@ func (s Status) Losses() (losses []Loss) {
 		}
 	}
 	return losses
+}
+
+func (s Status) mayBeArchived(segment uint64) bool {
+	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
+		isMember := node.Status != nil && !wire.NodeID(node.ID).IsRelay()
+		return isMember && segment < max(node.Status.Archived, node.Status.FirstLocal)
+	})
 }
 
 // GiveUp has the cluster stop waiting for a loss, so that it can rebuild and replace replicas and go on archiving. The entries

@@ -48,7 +48,10 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 	if err := c.do(ctx, call); err != nil {
 		return nil, err
 	}
-	s := call.Outcome.Reply.(*wire.Status)
+	return replicaStatusOf(call.Outcome.Reply.(*wire.Status)), nil
+}
+
+func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status := &ReplicaStatus{
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
@@ -60,7 +63,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 	for _, span := range s.Unfound {
 		status.Unfound = append(status.Unfound, Loss{span})
 	}
-	return status, nil
+	return status
 }
 
 func membersOf(described []wire.Member) (members []Member) {

@@ -48,10 +48,13 @@ type filler struct {
 	failures int      // How many times they all have.
 	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
 	unfoundTo wire.Position
-	askedAt   time.Duration
-	resumeAt  time.Duration
-	archive   *store.ArchiveReader // Set while a job reads the archive.
-	doubt     doubt
+	// searchedArchive says that the archive was searched for that.
+	searchedArchive bool
+
+	askedAt  time.Duration
+	resumeAt time.Duration
+	archive  *store.ArchiveReader // Set while a job reads the archive.
+	doubt    doubt
 }
 
 // source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.

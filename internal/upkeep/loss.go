@@ -18,11 +18,16 @@ const searchRounds = 5
 // Unfound is the parts of the log that this replica has looked for everywhere, in vain.
 func (u *Upkeep) Unfound() (spans wire.Spans) {
 	for _, w := range u.filling.fillers {
-		if w.unfoundTo > w.rest.From {
+		if w.unfoundTo > w.rest.From && !u.hasSkippedArchive(w) {
 			spans = append(spans, wire.Span{From: w.rest.From, To: w.unfoundTo})
 		}
 	}
 	return spans
+}
+
+// hasSkippedArchive reports whether a filler's segment has turned out to be archived since its loss was measured.
+func (u *Upkeep) hasSkippedArchive(w *filler) bool {
+	return w.rest.From.Segment() < u.State.Archived && !w.searchedArchive
 }
 
 // measureLoss finds how far a stuck filler's loss reaches: to the next whole frame on the disk or in the archive. An archive
@@ -33,6 +38,9 @@ func (u *Upkeep) measureLoss(w *filler) {
 	if w.doubt.exists() {
 		u.reportDoubt(w) // It may be the last copy, so it is no loss, and must not be given up.
 		return
+	}
+	if w.unfoundTo != 0 && u.hasSkippedArchive(w) {
+		w.failures, w.unfoundTo = 0, 0 // There is one more source, so the search begins again.
 	}
 	if w.failures < searchRounds || w.unfoundTo != 0 || archived && (!u.config.HasArchive || id == 0) {
 		return
@@ -53,7 +61,7 @@ func (u *Upkeep) measureLoss(w *filler) {
 		if err != nil || to == 0 {
 			return
 		}
-		w.unfoundTo = to
+		w.unfoundTo, w.searchedArchive = to, archived
 		u.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
 			"a copy, or if none is left, see `tideline give-up`", w.rest.From, to)
 	})
