@@ -12,6 +12,7 @@ import (
 // covered by what a power cut would leave of it.
 func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 	for _, envelope := range effects.ToPeers {
+		n.checkVoteAnchored(envelope)
 		ack, isAck := envelope.Body.(*wire.Ack)
 		if !isAck || envelope.Standing == wire.Lost {
 			continue
@@ -28,6 +29,20 @@ func (w *world) checkAnchor(n *node, effects *replica.Effects) {
 		if acked.Term == envelope.Term && envelope.Standing == wire.Proven && acked.Compare(synced) > 0 {
 			failure.Raise(failure.LossNoticed, "replica %v acknowledges %v, and its anchor is synced to %v", n.Place, acked, synced)
 		}
+	}
+}
+
+// checkVoteAnchored sees that a vote which may count would outlast a rollback of the disk.
+func (n *node) checkVoteAnchored(envelope *wire.Envelope) {
+	var voted wire.Term
+	if request, asks := envelope.Body.(*wire.VoteRequest); asks && !request.Trial {
+		voted = request.Term
+	} else if ballot, answers := envelope.Body.(*wire.Ballot); answers && ballot.Granted && !ballot.Trial {
+		voted = ballot.Term
+	}
+	mayCount := envelope.Standing != wire.Lost && n.Status.Standing != wire.Lost
+	if synced := n.SyncedAnchor().Voted; mayCount && voted > synced {
+		failure.Raise(failure.LossNoticed, "replica %v votes in term %d, and its anchor is synced to a vote in %d", n.Place, voted, synced)
 	}
 }
 

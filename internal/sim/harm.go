@@ -105,10 +105,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			n.SetAnchor(n.backupAnchor)
 			w.ledger.RolledBack |= place.SetOf(n.Place)
 		case plan.RollBackDisk:
-			n.Disk.RollBack(*n.backup)
-			if !n.isBehindAnchor() {
-				w.ledger.RolledBack |= place.SetOf(n.Place)
-			}
+			n.Disk.RollBack(*n.backup) // With its anchor left as it is, this excuses nothing.
 		case plan.SwapDisk:
 			w.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
 		case plan.AlienDisk:

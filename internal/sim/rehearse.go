@@ -106,7 +106,9 @@ func (w *world) recoverFrom(copied *disk.Disk, n *node) (*store.Recovered, error
 	copied.Scratch = func() *disk.Scratch { return &w.scratch }
 	found, err := store.Recover(copied, store.Owner{Cluster: cluster, Node: n.ID()}, 1, new(notice.Board))
 	if err == nil && !n.Place.Node().IsRelay() {
-		found.CheckAnchor(n.Anchor(), 1, new(notice.Board))
+		anchor := n.Anchor()
+		anchor.Voted = 0 // It would hide a disk that has failed to keep a vote.
+		found.CheckAnchor(anchor, 1, new(notice.Board))
 		found.Manifest.Hard.Standing = found.Standing()
 	}
 	return found, err

@@ -24,6 +24,9 @@ type Anchor struct {
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
 	// the leader, and it may never hear of its admission. The driver also raises it for each flush: see Devices.Anchor.
 	Held wire.Mark
+	// Voted is the term of the replica's latest vote, which the driver records for each flush as it does Held. An older release
+	// must be able to read the anchor, so this is not among the Fields.
+	Voted wire.Term
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
 	// ProofKey is the key of the proofs of commits, and KeyGeneration its generation. It is kept here because the data directory is
@@ -53,6 +56,12 @@ func (a Anchor) Holding(frame wire.Mark) Anchor {
 	if frame.Compare(a.Held) > 0 {
 		a.Held = frame
 	}
+	return a
+}
+
+// Voting is the anchor with Voted at a term, unless that is 0. It goes backwards once a disk from a lost history has been rebuilt.
+func (a Anchor) Voting(term wire.Term) Anchor {
+	a.Voted = cmp.Or(term, a.Voted)
 	return a
 }
 
@@ -99,6 +108,7 @@ func anchorsPrefix(cluster wire.ClusterID) string {
 //	is behind the anchor               Lost
 //	names another anchor, or one that  Lost, but saved as Unproven: the disk may well be intact, and the operator can
 //	is missing                         put the anchor back, or vouch for the disk (see Vouch)
+//	lacks only the anchor's vote       unchanged: it enters that term again, with its vote spent
 //	names none                         unchanged: it has just been founded, or is from a release that had no anchors
 func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Board) Anchor {
 	m := &r.Manifest
@@ -117,6 +127,12 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 			"readers until the others have a leader that admits it. See 'A missing anchor' in the runbook")
 		r.newAnchorID = anchor.ID
 		return anchor
+	case m.Hard.Term != 0 && m.Hard.Term < anchor.Voted:
+		// A vote is a promise to help no earlier term. An unconfirmed election draws its term at random, and could draw one.
+		// A disk with no term is a founder's, and takes part only in a first election, which hears every voter.
+		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it is in term %d, but its anchor has a vote in term %d; "+
+			"it lacks nothing that it acknowledged, and goes on in that term", m.Hard.Term, anchor.Voted)
+		m.Hard.Term, m.Hard.Vote = anchor.Voted, m.Node
 	}
 	m.AnchorID = anchor.ID
 	return anchor

@@ -32,16 +32,24 @@ func (f *flush) run(devices Devices) (done int, err error) {
 	return done, err
 }
 
-// anchor moves the anchor over the frames that this flush will let the replica acknowledge. Until that is durable, the disk could
+// anchor moves the anchor over the frames and the vote that this flush will let the replica tell of. Until that is durable, the disk could
 // be rolled back over them unnoticed. It begins only now, since an anchor that is ahead of an intact disk would accuse it.
 //
 // No commit rests on a Lost disk, or on the acknowledgement of a frame of an earlier term.
 func (f *flush) anchor(devices Devices) (wait func() error) {
 	m := f.written
-	if devices.Anchor == nil || m == nil || m.Floor.Term != m.Hard.Term || m.Hard.Standing == wire.Lost && m.Hard.Held.End == 0 {
+	if devices.Anchor == nil || m == nil || m.Hard.Standing == wire.Lost && m.Hard.Held.End == 0 {
 		return func() error { return nil }
 	}
-	return devices.Anchor(m.Floor)
+	var frame wire.Mark
+	if m.Floor.Term == m.Hard.Term {
+		frame = m.Floor
+	}
+	var voted wire.Term
+	if m.Hard.Vote != 0 {
+		voted = m.Hard.Term
+	}
+	return devices.Anchor(frame, voted)
 }
 
 // saveName gives the generation file the name of the manifest on disk, durably.

@@ -67,8 +67,9 @@ type Devices struct {
 	Signer  Signer  // Nil without security.
 	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
 	Together func(count int, task func(int))
-	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced. The function that it returns waits for that.
-	Anchor func(frame wire.Mark) (wait func() error)
+	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
+	// Either may be zero. The function that it returns waits for that.
+	Anchor func(frame wire.Mark, voted wire.Term) (wait func() error)
 }
 
 // JobKind tells a driver what a job is for, so that it can schedule, measure or sabotage it.

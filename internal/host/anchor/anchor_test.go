@@ -149,7 +149,7 @@ func TestAFlushIsInTheAnchorBeforeItEnds(t *testing.T) {
 	settings := settingsIn(t)
 	f := open(t, settings)
 	flushed := at(9).Reached
-	if err := f.Hold(flushed)(); err != nil {
+	if err := f.Hold(flushed, 0)(); err != nil {
 		t.Fatal(err)
 	}
 	if f.syncedSerial != f.latest.serial {
@@ -160,6 +160,35 @@ func TestAFlushIsInTheAnchorBeforeItEnds(t *testing.T) {
 	}
 	if held := open(t, settings).Found.Held; held != flushed {
 		t.Errorf("the anchor holds %v, and the flush ended at %v", held, flushed)
+	}
+}
+
+func TestAVoteIsInTheAnchorBeforeItsFlushEnds(t *testing.T) {
+	settings := settingsIn(t)
+	f := open(t, settings)
+	must(t, f.Hold(wire.Mark{}, 7)())
+	if f.syncedSerial == 0 || f.syncedSerial != f.latest.serial {
+		t.Error("the wait has ended before the sync")
+	}
+	must(t, errors.Join(f.Hold(at(9).Reached, 0)(), f.Save(at(9)), f.Close()))
+	if found := open(t, settings).Found; found.Voted != 7 || found.Held != at(9).Reached {
+		t.Errorf("the anchor is %+v", found)
+	}
+}
+
+// Earlier releases write and read only the record.
+func TestAnAnchorPassesBetweenReleasesWithAndWithoutAVote(t *testing.T) {
+	owner := store.Owner{Cluster: 7, Node: 1}
+	later := record{serial: 1, owner: owner, anchor: at(5).Voting(7)}
+	earlier := record{serial: 1, owner: owner, anchor: at(5)}
+	block := make([]byte, wire.BlockBytes)
+	if copy(block, later.encodeWithVote()); !slices.Equal(block[:len(earlier.encode())], earlier.encode()) {
+		t.Error("a vote changes the record")
+	}
+	earlier.serial++
+	copy(block, earlier.encode())
+	if found, whole := decode(block, owner); !whole || found != earlier {
+		t.Errorf("a record that was written over one with a vote reads as %+v", found)
 	}
 }
 
@@ -174,7 +203,7 @@ func TestAHungAnchorHoldsUpNoFlushForASecond(t *testing.T) {
 			return nil
 		}
 		began := time.Now()
-		if err := f.Hold(at(9).Reached)(); err != nil {
+		if err := f.Hold(at(9).Reached, 0)(); err != nil {
 			t.Fatal(err)
 		}
 		if waited := time.Since(began); waited >= hang {
@@ -204,7 +233,7 @@ func TestTheLogWaitsForAnAnchorWhoseDeviceIsHungOrFull(t *testing.T) {
 			go func() {
 				for ctx.Err() == nil {
 					time.Sleep(flushTime)
-					if f.Hold(wire.Mark{Term: 1, End: wire.Position(flushes.Load() + 1)})() == nil {
+					if f.Hold(wire.Mark{Term: 1, End: wire.Position(flushes.Load() + 1)}, 0)() == nil {
 						f.Set(at(wire.Position(flushes.Add(1))))
 					}
 				}

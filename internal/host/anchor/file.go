@@ -3,6 +3,7 @@ package anchor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,11 +26,12 @@ import (
 // is killed on a machine that stays up. Each record is, in little-endian:
 //
 //	0            8     12       16
-//	+------------+-----+--------+--------
-//	| "TIDEANC1" | CRC | length | fields
-//	+------------+-----+--------+--------
+//	+------------+-----+--------+--------+------+-----+
+//	| "TIDEANC1" | CRC | length | fields | vote | CRC |
+//	+------------+-----+--------+--------+------+-----+
 //
-// The CRC covers the length and the fields.
+// The first CRC covers the length and the fields. The term of the latest vote lies beyond the length, where earlier releases
+// neither write nor look. The second CRC covers all before it, so a vote counts only behind the record that it was written with.
 const (
 	magic       = "TIDEANC1"
 	headerBytes = 16
@@ -58,6 +60,21 @@ func (r *record) encode() []byte {
 	return data
 }
 
+// encodeWithVote is for the file. The archive's copy has no vote.
+func (r *record) encodeWithVote() []byte {
+	data := binary.LittleEndian.AppendUint64(r.encode(), uint64(r.anchor.Voted))
+	return binary.LittleEndian.AppendUint32(data, wire.Checksum(data))
+}
+
+// decodeVote returns the term behind a record of some length, or 0 if there is none.
+func decodeVote(data []byte, length int) wire.Term {
+	end := length + 8
+	if end+4 > len(data) || binary.LittleEndian.Uint32(data[end:]) != wire.Checksum(data[:end]) {
+		return 0
+	}
+	return wire.Term(binary.LittleEndian.Uint64(data[length:]))
+}
+
 // decode reports whether the data begin with a whole record of this owner.
 func decode(data []byte, owner store.Owner) (r record, whole bool) {
 	if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
@@ -68,6 +85,7 @@ func decode(data []byte, owner store.Owner) (r record, whole bool) {
 		return r, false
 	}
 	err := wire.Unmarshal(data[headerBytes:length], &r)
+	r.anchor.Voted = decodeVote(data, int(length))
 	return r, err == nil && r.owner == owner
 }
 
@@ -85,7 +103,8 @@ type File struct {
 	mutex   sync.Mutex
 	latest  record
 	bells   []chan struct{} // Of the goroutines that write it.
-	flushed wire.Mark       // What Hold was last given.
+	flushed wire.Mark       // The last frame that Hold was given.
+	voted   wire.Term       // The last vote.
 
 	syncing      chan struct{} // Holds a token for the whole of a synced write.
 	syncedSerial uint64
@@ -162,7 +181,7 @@ func (f *File) Set(anchor store.Anchor) {
 }
 
 func (f *File) set(anchor store.Anchor) {
-	if anchor = anchor.Holding(f.flushed); anchor == f.latest.anchor {
+	if anchor = anchor.Holding(f.flushed).Voting(f.voted); anchor == f.latest.anchor {
 		return
 	}
 	f.latest.serial++
@@ -200,10 +219,11 @@ func (f *File) Sync() error {
 }
 
 // Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log stands still as on a hung disk.
-func (f *File) Hold(frame wire.Mark) (wait func() error) {
+func (f *File) Hold(frame wire.Mark, voted wire.Term) (wait func() error) {
 	f.mutex.Lock()
-	isNews := frame != f.flushed
-	f.flushed = frame
+	frame, voted = cmp.Or(frame, f.flushed), cmp.Or(voted, f.voted)
+	isNews := frame != f.flushed || voted != f.voted
+	f.flushed, f.voted = frame, voted
 	f.set(f.latest.anchor)
 	f.mutex.Unlock()
 	if !isNews {
@@ -229,12 +249,12 @@ func lacksRoom(err error) bool {
 
 func (f *File) writeQuickly() error {
 	r := f.current()
-	_, err := f.file.WriteAt(r.encode(), quickBlock*wire.BlockBytes)
+	_, err := f.file.WriteAt(r.encodeWithVote(), quickBlock*wire.BlockBytes)
 	return err
 }
 
 func (f *File) writeSynced(r record) error {
-	if _, err := f.file.WriteAt(r.encode(), f.nextBlock*wire.BlockBytes); err != nil {
+	if _, err := f.file.WriteAt(r.encodeWithVote(), f.nextBlock*wire.BlockBytes); err != nil {
 		return err
 	}
 	if err := f.syncData(f.file); err != nil {

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"cmp"
+
 	"tideline/internal/store"
 	"tideline/internal/timing"
 	"tideline/internal/wire"
@@ -11,6 +13,7 @@ type anchorFile struct {
 	written, synced store.Anchor
 	syncing         bool
 	flushed         wire.Mark // By the present process.
+	voted           wire.Term // The same.
 }
 
 // Anchor is what a replica that started now would find.
@@ -20,26 +23,27 @@ func (m *Machine) Anchor() store.Anchor { return m.anchor.written }
 func (m *Machine) SyncedAnchor() store.Anchor { return m.anchor.synced }
 
 // holdAnchor is store.Devices.Anchor.
-func (m *Machine) holdAnchor(frame wire.Mark) (wait func() error) {
+func (m *Machine) holdAnchor(frame wire.Mark, voted wire.Term) (wait func() error) {
 	file := &m.anchor
-	file.flushed, file.written = frame, file.written.Holding(frame)
+	file.flushed, file.voted = cmp.Or(frame, file.flushed), cmp.Or(voted, file.voted)
+	file.written = file.written.Holding(frame).Voting(voted)
 	return func() error {
-		file.synced = file.synced.Holding(frame)
+		file.synced = file.synced.Holding(frame).Voting(voted)
 		return nil
 	}
 }
 
 // SetAnchor replaces the anchor, durably. The zero one is missing.
 func (m *Machine) SetAnchor(anchor store.Anchor) {
-	m.anchor.written, m.anchor.synced, m.anchor.flushed = anchor, anchor, wire.Mark{}
+	m.anchor.written, m.anchor.synced, m.anchor.flushed, m.anchor.voted = anchor, anchor, wire.Mark{}, 0
 }
 
 // writeAnchor writes at once and syncs as late as a host would. So a killed process leaves the anchor that is likeliest to
 // accuse an intact disk, and a power cut the one that is likeliest to miss a rollback.
 func (m *Machine) writeAnchor(anchor store.Anchor) {
 	file := &m.anchor
-	file.written = anchor.Holding(file.flushed)
-	if file.syncing || file.written == file.synced {
+	file.written = anchor.Holding(file.flushed).Voting(file.voted)
+	if file.syncing || file.written == file.synced.Voting(file.voted) { // The flush syncs a vote.
 		return
 	}
 	file.syncing = true

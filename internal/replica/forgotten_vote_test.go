@@ -1,0 +1,105 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// anchored is three replicas whose anchors outlast whatever is done to their disks.
+type anchored struct {
+	lockstep.Cluster
+	t       *testing.T
+	disks   [4]*disk.Disk
+	anchors [4]store.Anchor
+}
+
+func newAnchored(t *testing.T) *anchored {
+	c := &anchored{t: t}
+	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	for _, member := range members {
+		c.disks[member.ID] = disk.New(uint64(member.ID))
+		check(t, replica.Found(c.disks[member.ID], forkedCluster, member.ID, members))
+	}
+	c.restart(1, 2, 3)
+	return c
+}
+
+// restart stops every replica, and starts some.
+func (c *anchored) restart(ids ...wire.NodeID) {
+	now := c.Now()
+	c.Cluster = lockstep.Cluster{Transit: 5 * time.Millisecond} // Nothing is in flight.
+	check(c.t, c.Wait(now))
+	for _, id := range ids {
+		config := configFor(id)
+		config.Anchor = new(c.anchors[id])
+		hold := func(frame wire.Mark, voted wire.Term) func() error {
+			c.anchors[id] = c.anchors[id].Holding(frame).Voting(voted)
+			return func() error { return nil }
+		}
+		check(c.t, c.Start(config, store.Devices{Disk: c.disks[id], Anchor: hold}))
+		c.anchors[id] = c.Members[len(c.Members)-1].Anchor()
+	}
+}
+
+// isolateLeader stops the others at the instant at which a leader has a standing.
+func (c *anchored) isolateLeader(standing wire.Standing) *lockstep.Member {
+	leads := func(m *lockstep.Member) bool {
+		return m.Status().Role == wire.Leader && m.Status().Standing == standing
+	}
+	check(c.t, c.Until(func() bool { return slices.ContainsFunc(c.Members, leads) }))
+	c.Members = []*lockstep.Member{c.Members[slices.IndexFunc(c.Members, leads)]}
+	return c.Members[0]
+}
+
+func (c *anchored) values(m *lockstep.Member) (values []string) {
+	batches, err := c.ReadWith(m, wire.ReadRequest{Credit: 1 << 20})
+	check(c.t, err)
+	for _, delivery := range batches {
+		values = append(values, delivery.Stream)
+	}
+	return values
+}
+
+// Two unconfirmed elections draw their terms at random. If a voter of the first could forget it, the second might draw a lower one,
+// and what that commits would give way to the first one's log.
+func TestADiskThatIsRolledBackOverAVoteHelpsNoEarlierTerm(t *testing.T) {
+	t.Parallel()
+	for luck := range time.Duration(8) {
+		c := newAnchored(t)
+		_, err := c.Write(lockstep.Append("", 0, "first", nil))
+		check(t, err)
+		check(t, c.Wait(time.Second+luck*time.Millisecond))
+		old := c.isolateLeader(wire.Proven)
+		old.Submit(lockstep.Append("", 0, "tail", nil))
+		check(t, c.Wait(20*time.Millisecond))
+
+		// The other two elect one of them, whose first frame stays on its own disk. The voter's disk is then rolled back.
+		holder := old.Status().Node
+		one, other := holder%3+1, (holder+1)%3+1
+		images := map[wire.NodeID]disk.Image{one: c.disks[one].Image(), other: c.disks[other].Image()}
+		c.restart(one, other)
+		winner := c.isolateLeader(wire.Unproven).Status().Node
+		check(t, c.Wait(20*time.Millisecond))
+		voter := one + other - winner
+		c.disks[voter].RollBack(images[voter])
+
+		// The tail commits and is read. The voter does not hear of that.
+		c.restart(holder, voter)
+		before := c.values(c.isolateLeader(wire.Proven))
+
+		c.restart(winner, voter)
+		_, err = c.Write(lockstep.Append("", 0, "last", nil))
+		check(t, err)
+		check(t, c.Wait(time.Second))
+		if after := c.values(c.Members[0]); !slices.Equal(after, append(before, "last")) || len(before) != 2 {
+			t.Errorf("with luck %d one reader saw %q, and a later one %q", luck, before, after)
+		}
+	}
+}
