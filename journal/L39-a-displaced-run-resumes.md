@@ -26,6 +26,13 @@ for good, by the memory of its own election. It no longer holds that against a P
 A second review read that change for a way back to the fork, and found none. A winner seals its first frame in the step in which it wins, and a candidate that votes or stands again can no longer win the earlier term.
 A run that another's election has listed too is still told of.
 
+## A voter that restarts
+
+A voter remembers the other run only until it restarts. If that comes before it has a frame of the new term, it can resume unconfirmed with the Proven twin, and the log forks as before
+(`TestAReplacedMachineThatRestartsForksNoLogThoughAVoterRestartsToo`). It needs a replaced machine that has restarted, so it lies within [the exception](L37-a-replaced-machine-restarts.md#why-that-cannot-be-closed), and strict recovery prevents it.
+
+To save that memory would not close the case: the old machine and 1 can also resume without this voter, who then has nothing to remember. And no restart would end the stall below.
+
 ## What is left
 
 A late envelope of an ended run, which was never admitted, reaches a candidate just as that stands. The candidate lists that run, gets the others' votes, and dies before they have its first frame.

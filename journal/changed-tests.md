@@ -775,3 +775,18 @@ That compares generations, so it does not see an amendment that has reached one 
 | A fork may be reported once a rescue has kept a lone tail in the place of committed frames | The log has then forked, and the report is true (700755). |
 | A stand-in is excused if a report names a gap at that very frame | The operator was told, and then vouched for the reverted disk (810250). |
 | An entry may be unreadable if a frame in doubt is believed in the place of an index block, in the segment that the error names | That story was excused anyway when the check reached the frame (700063). |
+
+## The simulator's excuses, against the README
+
+An independent review held every excuse against the README's exception, and read the changes to them from ae7ce19 to e42393b. It wrote only the two narrowings.
+
+| excuse or change | verdict |
+| --- | --- |
+| The ordinary sweep, since ae7ce19 | No wider. `ErrRivalFrames` needs the same excuse as `ErrForked`. The disasters and the rehearsal of a damaged manifest only gained demands. |
+| A disk that is rolled back by itself, and is not behind its anchor | Too wide, and now gone. It was treated as a whole machine, though the README excuses no such loss. See [L51](L51-a-forgotten-vote.md). |
+| `--mistakes`: no voter had heard of the commit | Too wide, and now narrowed. It overlooked a witness's proof, and the proof that comes with a proxy's results. |
+| `--mistakes`: the old voter had acknowledged the lost frame | Slightly wide. It goes by terms and positions, so an acknowledgement in another history can pass. The other four terms still apply. |
+| `--mistakes`: a reverted run that nobody had warned | Slightly wide. One such vote or acknowledgement is enough, where the README has it reach a majority. The fork must be of a frame that its replica acknowledged. |
+| `--mistakes`: a reverted leader's stale reads | Wide with five replicas, where one follower's answer ends the history and a read needs two. With a majority required, 600 seeds passed all the same. |
+| `--mistakes`: a stop as replaced or reverted, once any replica has had a twin | It could pass over a needless stop of another replica, but no loss. |
+| The rehearsals leave the anchor's vote out | Made for L51. It keeps them as strict, since that vote would hide a disk that had failed to keep it. |

@@ -60,7 +60,7 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 	for _, envelope := range effects.ToPeers {
 		switch body := envelope.Body.(type) {
 		case *wire.Pulse:
-			n.past.log = body.Outline
+			n.past.log, n.past.proofKey = body.Outline, body.ProofKey
 		case *wire.Ack:
 			counts = true
 			w.noteAcknowledged(n.ID(), envelope.Term, body.Match)
@@ -79,6 +79,7 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 	isUnconfirmed := func(posted notice.Notice) bool { return posted.Name == notice.ElectionUnconfirmed }
 	if won := w.elections[status.Term]; won != nil && slices.ContainsFunc(effects.Notices, isUnconfirmed) {
 		won.isUnconfirmed = true
+		w.checkBet(n)
 		w.each(w.inReach(won.voters)&w.ledger.Voters(), func(holder *node) { won.inReach = append(won.inReach, holder.past.log) })
 	}
 	if counts && isOld && n.past.isReverted && !n.past.wasTold {
@@ -107,10 +108,15 @@ func (e *excuses) noteVote(n *node, term wire.Term, heard wire.Position, isOld b
 	return held
 }
 
-// noteHearsay follows what a run has been told of commits, and of its own disk.
+// noteHearsay follows what a run has been told of commits, by peers and by witnesses, and of its own disk.
 func (w *world) noteHearsay(n *node, events []replica.Event) {
 	p := &n.past
 	for _, event := range events {
+		if client, isClient := event.(replica.FromClient); isClient {
+			if ping, isPing := client.Message.(*wire.Ping); isPing && ping.Proof.Commit().End > p.heard && p.proofKey.Verifies(cluster, ping.Proof) {
+				p.heard = ping.Proof.Commit().End
+			}
+		}
 		from, isPeer := event.(replica.FromPeer)
 		if !isPeer || w.ledger.Removed().Has(place.Of(from.Envelope.From)) {
 			continue
@@ -125,6 +131,8 @@ func (w *world) noteHearsay(n *node, events []replica.Event) {
 			p.heard = max(p.heard, body.Commit)
 		case *wire.Replicate:
 			p.heard = max(p.heard, body.Commit)
+		case *wire.Forwarded:
+			p.heard = max(p.heard, body.Proof.Commit().End)
 		case *wire.VoteRequest:
 			if p.heard = max(p.heard, body.Commit.End); !body.Trial && body.Term != p.askedIn {
 				p.askedIn, p.heardWhenAsked = body.Term, p.heard

@@ -38,7 +38,8 @@ type past struct {
 	// owed is how far the cluster had come when the machine was last impaired. It is whole again once it is beyond that.
 	owed wire.Mark
 
-	log wire.Outline // As of its latest pulse.
+	log      wire.Outline  // As of its latest pulse.
+	proofKey wire.ProofKey // The same.
 	// heard is the furthest commit that this run has been told of. So was heardWhenAsked, as it was asked to vote in a term.
 	heard, heardWhenAsked wire.Position
 	askedIn               wire.Term
@@ -78,7 +79,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0
 		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
 		n.past.began, n.past.wasAccused = wire.Mark{Term: n.Status.Term, End: n.Log().Last().End}, false
-		n.past.owed = w.furthest
+		n.past.owed, n.past.proofKey = w.furthest, wire.ProofKey{}
 		n.checkRecalled()
 	}
 	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
@@ -208,7 +209,7 @@ func (w *world) expectRecovery() {
 			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
 		}
 		w.mend(w.machines)
-		if w.plan.Replica.StrictRecovery && w.outcome.Notices[notice.FramesForgotten] > 0 {
+		if w.isStrict(1) && w.outcome.Notices[notice.FramesForgotten] > 0 {
 			w.endStrictRecovery()
 		}
 	}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
+
 	"tideline/internal/notice"
 	"tideline/internal/replica"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/trace"
 	"tideline/internal/wire"
 )
@@ -55,9 +58,26 @@ func (w *world) answersForgottenFrames() bool {
 	return true
 }
 
+func (w *world) isStrict(id wire.NodeID) bool {
+	return w.plan.Replica.StrictRecovery || int(id) <= w.plan.StrictReplicas
+}
+
+// checkBet sees that no replica with strict recovery leads unconfirmed, or is counted in such a term on the strength of its vote.
+func (w *world) checkBet(n *node) {
+	log := n.Log()
+	for frame := log.FrameAt(log.Commit().End); frame != nil; frame = log.FrameAt(frame.End()) {
+		_ = frame.Commands(func(command wire.Command) {
+			bet, isBet := command.(*wire.Unconfirmed)
+			if isBet && frame.Term() == n.Status.Term && (w.isStrict(n.ID()) || slices.ContainsFunc(bet.Voters, w.isStrict)) {
+				failure.Raise(failure.StrictWaits, "%v elected replica %v, and those up to %d are strict", bet.Voters, n.Place, w.plan.StrictReplicas)
+			}
+		})
+	}
+}
+
 func (w *world) endStrictRecovery() {
 	w.recorder.Say(trace.Step, 0, "the operator turns strict recovery off")
-	w.plan.Replica.StrictRecovery = false
+	w.plan.Replica.StrictRecovery, w.plan.StrictReplicas = false, 0
 	w.ledger.EndStrictRecovery()
 	w.each(w.machines, func(n *node) {
 		n.EndStrictRecovery()

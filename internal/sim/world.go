@@ -174,6 +174,7 @@ func (w *world) addMachineFor(id wire.NodeID, where place.Place) *node {
 	if w.plan.Uneven {
 		drawOwnSizes(&config, chance.New(w.plan.Seed, "sizes", int(where)))
 	}
+	config.StrictRecovery = w.isStrict(id)
 	if int(config.Node) == w.plan.Keeper {
 		config.RetainBytes, config.DeleteOld = 0, false
 	}

@@ -17,6 +17,9 @@ func DrawMistakes(seed uint64) *Plan {
 	d.Replicas = chance.Pick(d.random, 3, 3, 5)
 	d.Replica.StrictRecovery = d.random.OneIn(2)
 	d.Uneven, d.MirrorsAnchors = d.random.OneIn(2), d.random.OneIn(2)
+	if mixed := chance.New(seed, "strictness", 0); !d.Replica.StrictRecovery && mixed.OneIn(4) {
+		d.StrictReplicas = chance.Between(mixed, 1, d.Replicas-1)
+	}
 	d.Relays, d.Gateway = 0, false
 	d.Traffic.Witnesses = d.random.OneIn(4) // They would hide most mistakes of the replicas.
 	d.Traffic.Followers, d.Traffic.Miser = 0, false

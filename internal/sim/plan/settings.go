@@ -46,6 +46,8 @@ type Settings struct {
 	ByOutcome bool
 	// Uneven gives each machine sizes of its own for segments, frames and retention.
 	Uneven bool
+	// StrictReplicas gives strict recovery to the replicas up to this one, in a cluster that otherwise lacks it.
+	StrictReplicas int
 	// MirrorsAnchors has replicas keep copies of their anchors in the archive, if there is one.
 	MirrorsAnchors bool
 }
@@ -106,6 +108,7 @@ func (s *Settings) list() []setting {
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
+		{"strict-replicas", &s.StrictReplicas},
 		{"reserve-at-start", &config.ReserveAtStart}, {"ration-short-log", &config.RationShortLog},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},
