@@ -102,19 +102,25 @@ func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	}
 }
 
-// excuseStaleLeader ends the history if a reverted leader that lacks committed frames is confirmed by a follower which has had
+// excuseStaleLeader ends the history if a reverted leader that lacks committed frames is confirmed by a majority which has had
 // nothing from it since the snapshot, and has acknowledged none of those frames. Its linearizable reads are then stale.
 func (w *world) excuseStaleLeader(n *node, events []replica.Event) {
-	isIgnorantReply := func(event replica.Event) bool {
+	if !n.past.isReverted || n.past.wasTold || n.Status.Role != wire.Leader {
+		return
+	}
+	for _, event := range events {
 		from, isPeer := event.(replica.FromPeer)
 		if !isPeer {
-			return false
+			continue
 		}
 		_, isReply := from.Envelope.Body.(*wire.HeartbeatReply)
-		return isReply && from.Envelope.Standing == wire.Proven && from.Envelope.Reminder.Acked <= n.Status.Commit
-	}
-	isStale := n.past.isReverted && !n.past.wasTold && n.Status.Role == wire.Leader && n.Status.Commit < w.ledger.End()
-	if isStale && slices.ContainsFunc(events, isIgnorantReply) {
-		w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
+		if !isReply || from.Envelope.Standing != wire.Proven || from.Envelope.Reminder.Acked > n.Status.Commit {
+			continue
+		}
+		n.past.confirmers |= place.SetOf(from.Envelope.From)
+		isConfirmed := 2*(n.past.confirmers.Count()+1) > len(n.Log().Membership().Seats())
+		if isConfirmed && n.Status.Commit < w.ledger.End() {
+			w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
+		}
 	}
 }

@@ -51,6 +51,7 @@ type past struct {
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
 	forgotten  *aftermath // What the revert took from this run.
+	confirmers place.Set  // The followers that have answered its heartbeats, and knew no better.
 	wasTold    bool       // It has had an envelope that one of those hearers made afterwards.
 }
 
@@ -205,11 +206,12 @@ func (w *world) expectRecovery() {
 		if w.ledger.Forked() || w.probe(w.now()+patience) {
 			return
 		}
+		mayStopSilently := try > 0 && w.lostReplicaIsLenient()
 		if try > 0 && w.outcome.Notices[notice.HolderAwaited] > 0 { // See "Two frames under one mark" in the runbook.
 			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
 		}
 		w.mend(w.machines)
-		if w.isStrict(1) && w.outcome.Notices[notice.FramesForgotten] > 0 {
+		if w.isStrict(1) && (w.outcome.Notices[notice.FramesForgotten] > 0 || mayStopSilently) {
 			w.endStrictRecovery()
 		}
 	}
