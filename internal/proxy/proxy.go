@@ -17,6 +17,9 @@ type Config struct {
 	Timeout time.Duration
 	// HandoverGrace is how long a former leader that is still alive has to answer the writes that it was sent.
 	HandoverGrace time.Duration
+	// NonceBits of the clock end each write's ID. A machine that is reverted with its memory gives the same numbers to other
+	// writes, and must not take the results of those that it has forgotten for theirs.
+	NonceBits int
 }
 
 func (c Config) newWindow() flow.Window { return flow.NewWindow(c.UsualWindowBytes, c.MaxWindowBytes) }
@@ -66,6 +69,7 @@ type Proxy[Ticket any] struct {
 }
 
 type forwarded[Ticket any] struct {
+	id       wire.RequestID
 	ticket   Ticket
 	flight   flow.Flight
 	answered bool
@@ -142,14 +146,31 @@ func (p *Proxy[Ticket]) Fits(bytes int) bool {
 
 // Add puts a write in the open bundle. It overwrites the request's ID, so the ticket must keep that.
 func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, write wire.BundledWrite, bytes int) {
-	write.Request.Routing().ID = p.firstID + wire.RequestID(len(p.inFlight))
+	id := p.nextID(now)
+	write.Request.Routing().ID = id
 	flight := p.window.Begin(now)
 	p.window.Add(&flight, bytes)
 	client, isAboutID := write.Request.(*wire.ClientRequest)
 	opensID := isAboutID && client.Action == wire.OpenID
-	p.inFlight = append(p.inFlight, forwarded[Ticket]{ticket: ticket, flight: flight, opensID: opensID})
+	p.inFlight = append(p.inFlight, forwarded[Ticket]{id: id, ticket: ticket, flight: flight, opensID: opensID})
 	p.open = append(p.open, write)
 	p.openBytes += bytes
+}
+
+// nextID is the next write's number, and then its nonce. That is odd, so that no ID is 0 when the number wraps round.
+func (p *Proxy[Ticket]) nextID(now time.Duration) wire.RequestID {
+	number := p.firstID + wire.RequestID(len(p.inFlight))
+	nonce := wire.RequestID(now<<1|1) & (1<<p.config.NonceBits - 1)
+	return number<<p.config.NonceBits | nonce
+}
+
+// find returns the write in flight that has this ID, or nil.
+func (p *Proxy[Ticket]) find(id wire.RequestID) *forwarded[Ticket] {
+	at := (id - p.firstID<<p.config.NonceBits) >> p.config.NonceBits
+	if at >= wire.RequestID(len(p.inFlight)) || p.inFlight[at].id != id {
+		return nil
+	}
+	return &p.inFlight[at]
 }
 
 // Seal encodes the open bundle. The proxy keeps nothing of the requests afterwards.

@@ -25,10 +25,10 @@ func (p *Proxy[Ticket]) Receive(now time.Duration, from Run, results []wire.Resu
 			p.timedOut.id = 0
 		}
 		p.late.receive(now, &result)
-		if result.ID < p.firstID || result.ID-p.firstID >= wire.RequestID(len(p.inFlight)) {
+		write := p.find(result.ID)
+		if write == nil {
 			continue
 		}
-		write := &p.inFlight[result.ID-p.firstID]
 		if write.answered {
 			continue
 		}
@@ -70,7 +70,7 @@ func (p *Proxy[Ticket]) Expire(now time.Duration) {
 		p.lostAt = now
 		p.watchForLateResult(now, oldest.SentAt)
 		if p.inFlight[0].opensID && p.CommitsOutlastIt() {
-			p.late.await(p.firstID)
+			p.late.await(p.inFlight[0].id)
 		}
 		p.giveUpOldest("the leader has not answered the node that took the write", p.overlongCommit())
 	}
@@ -80,7 +80,7 @@ func (p *Proxy[Ticket]) Expire(now time.Duration) {
 // each took the last one's place, then under a steady load no late result would ever be recognised.
 func (p *Proxy[Ticket]) watchForLateResult(now, sentAt time.Duration) {
 	if p.timedOut.id == 0 || now-p.timedOut.sentAt > p.config.Timeout+longestAllowance {
-		p.timedOut.id = p.firstID
+		p.timedOut.id = p.inFlight[0].id
 		p.timedOut.sentAt = sentAt
 	}
 }

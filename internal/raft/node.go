@@ -22,6 +22,8 @@ type Config struct {
 	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
 	Self   wire.Member
 	Follow wire.NodeID
+	// DatesQueries numbers each ReadQuery by the clock. That is for a relay, which no peer tells that it has been reverted.
+	DatesQueries bool
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.

@@ -13,7 +13,7 @@ type ReadTicket uint64
 // maxAnswers bounds the answers that wait for the log to reach them, and each member's queries at the leader.
 const maxAnswers = 64
 
-// reads is any replica's side of ReadIndex. A ticket is the number of the next query, so a read never joins a query
+// reads is any replica's side of ReadIndex. A ticket is the least number of the next query, so a read never joins a query
 // that left before it arrived. An answer covers every ticket up to its own.
 type reads struct {
 	wanted   ReadTicket
@@ -22,6 +22,7 @@ type reads struct {
 	ready    ReadTicket
 	retryAt  time.Duration
 	answers  []wire.ReadAnswer
+	dates    sendingTimes // Of its queries, under Config.DatesQueries.
 }
 
 // BeginRead returns a ticket for a read that begins now.
@@ -43,6 +44,9 @@ func (n *Node) ReadsReady() ReadTicket {
 }
 
 func (r *reads) answer(answer wire.ReadAnswer) {
+	if len(r.dates) > 0 && r.dates.lacks(answer.Number, rememberedStamps) {
+		return // It is for a query that a revert has made this run forget, and may be older than the reads that wait now.
+	}
 	if ticket := ReadTicket(answer.Number); ticket > r.answered && ticket <= r.asked {
 		r.answered = ticket
 		r.answers = append(r.answers[:min(len(r.answers), maxAnswers)], answer)
@@ -57,6 +61,10 @@ func (n *Node) askForReads() {
 		return
 	}
 	r.asked++
+	if n.config.DatesQueries {
+		r.asked = max(r.asked, ReadTicket(n.now))
+		r.dates.add(time.Duration(r.asked), rememberedStamps)
+	}
 	r.retryAt = n.now + n.timers.Resend
 	if l, leads := n.role.(*leader); leads {
 		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
