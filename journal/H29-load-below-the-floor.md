@@ -26,4 +26,6 @@ In the shrunken plan, each replica that turned against the leader did so as `slo
 **Test.** `TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput`.
 
 **Cost.** None to a real replica, whose floor stays at 1 MiB. A lower floor excuses more leaders that are truly slow. It is lower in 70 of the simulator's first 3,200 seeds, and those pass, with and without `--kafka`.
-Whether a real replica can meet its floor in this way, on disks that carry under 1 MiB in 0.6 s, was not tried.
+
+**Review.** An independent review saw 2 of the test's seeds fail without the fix. With a window of 4 KiB, `leader-that-crawls` and `leader-behind-a-slow-link` passed 40 seeds each, so the lower floor did not shield those leaders.
+It also overloaded replicas with production's limits, on modelled disks of 0.5 to 1.5 MB a second, which is under their floor. None of 20 runs had an election in the 15 s that were watched.

@@ -36,6 +36,10 @@ done by then. If a leader's only majority includes both a follower with such a f
 
 The protocol keeps its version, so that the upgrade is a rolling one: a reminder goes only to a run that has [shown that it reads them](../docs/formats.md).
 
+**Review of the fix.** An independent review found no way to have a sound replica accused, or to starve a read, and saw the tests fail with either half undone. It rolled five real replicas under load from e42393b to this release, back,
+and forward again, and froze two of them in turn after each step. None was accused, and no append failed. On the way back, envelopes for the ended run reach a program that cannot read them, which costs one connection.
+Relays and gateways exchange no stamps, and so took late answers for new ones: see [L56](L56-a-reverted-relay.md) and [W40](W40-a-reverted-relay-reads.md).
+
 ## What a peer remembers
 
 A peer cannot stop a reverted run by a stamp in these cases. Its echo of a pulse, its sightings and its digests may still do so.

@@ -790,3 +790,15 @@ An independent review held every excuse against the README's exception, and read
 | `--mistakes`: a reverted leader's stale reads | Too wide, and now narrowed. With five replicas one follower's answer ended the history, where a read needs two. It now takes a majority. |
 | `--mistakes`: a stop as replaced or reverted, once any replica has had a twin | It could pass over a needless stop of another replica, but no loss. |
 | The rehearsals leave the anchor's vote out | Made for L51. It keeps them as strict, since that vote would hide a disk that had failed to keep it. |
+
+## After reminders reshuffled the seeds
+
+An independent review read these changes, and wrote only what the verdicts say was added.
+
+| change | verdict |
+| --- | --- |
+| `leader-that-crawls` takes `leader.stuck` as well as `leader.challenged` (0a4b64f) | The old demand was wrong: under seed 22 the leader rightly steps down for slowness before any follower has stood. But the new one would pass if no follower ever stood. `TestFollowersStandAgainstALeaderThatCrawls` now demands that in 19 of 20 seeds. The limits are the same. |
+| The checker reads a committed frame as it was before the plan damaged it (96a06b4) | The old one was wrong, and its scenario fails without the change. It still demands a whole frame that equals the others', and now one of that position. Its memory of damage outlasted the disk, and now ends when that is emptied. |
+| The expected failures of H7 and H28 replay the seeds 8 and 10 (c82d967) | Fair: each fails the same check at the same step. The old seeds, 6 and 201526, pass now, and had been dropped. They are back, as tests that must pass. |
+| H29's test loses its mark (5bbdec9), and takes the seeds 0 to 19 for 80 to 99 (c82d967) | Stricter than before the fix. Two of the new seeds fail without it. The old ones are back beside them. |
+| The tests of W24 and L38 lose their marks (d2f9539) | Stricter. They are fixed. |

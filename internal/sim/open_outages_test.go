@@ -8,6 +8,7 @@ import (
 
 	"tideline/internal/audit"
 	"tideline/internal/knownbug"
+	"tideline/internal/notice"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
@@ -114,12 +115,20 @@ func TestAFollowerCatchesUpInTimeThroughATinyWindow(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Check(audit.Resumes), "catch-up-by-repairs")
 }
 
-// The seed that first showed it. Its follower lacked the bundles too, and waited for them before each repair.
+// The first of these seeds showed it first. Its follower lacked the bundles too, and waited for them before each repair.
+// The second showed what is left, until a change to the core moved that elsewhere.
 func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
 	t.Parallel()
-	if got := sim.Run(loadPlan(t, "catch-up-by-repairs").WithSeed(7027011), nil); got.Failure != nil {
-		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
+	for _, seed := range []uint64{7027011, 6} {
+		mustPass(t, sweep.Options{First: seed, Last: seed, Plan: loadPlan(t, "catch-up-by-repairs").WithSeed, Workers: 1})
 	}
+}
+
+// The seed that first showed H28, until a change to the core moved that elsewhere.
+func TestAGroupReadsOnUnderTheSeedThatFirstStalledIt(t *testing.T) {
+	t.Parallel()
+	const seed = 201526
+	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: loadPlan(t, "gaps-on-every-replica").WithSeed, Workers: 1})
 }
 
 // Every replica is filling a gap, a frame at a time, and none can yet serve the group's next read.
@@ -129,13 +138,33 @@ func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 }
 
 // The window once held the throughput under the least that counted as load, so the leader was blamed for the writers' queue.
-// That showed in about one seed in twenty, and in two of these.
+// That showed in about one seed in twenty, and in two of the first twenty.
 func TestASoundLeaderIsKeptWhenATinyWindowLimitsItsThroughput(t *testing.T) {
 	t.Parallel()
 	written := loadPlan(t, "load-below-the-floor")
 	mustPass(t, sweep.Options{First: written.Seed, Last: written.Seed, Plan: written.WithSeed, Workers: 1})
 	if !testing.Short() {
 		mustPass(t, sweep.Options{Last: 19, Plan: written.WithSeed, Workers: 1})
+		mustPass(t, sweep.Options{First: 80, Last: 99, Plan: written.WithSeed, Workers: 1})
+	}
+}
+
+// The scenario also passes if the leader steps down before any follower has stood, which it does under about one seed in 600.
+func TestFollowersStandAgainstALeaderThatCrawls(t *testing.T) {
+	t.Parallel()
+	written, err := scenario.Load("leader-that-crawls")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const seeds, allowed = 20, 1
+	unchallenged := 0
+	for seed := range uint64(seeds) {
+		if sim.Run(written.WithSeed(seed), nil).Notices[notice.LeaderChallenged] == 0 {
+			unchallenged++
+		}
+	}
+	if unchallenged > allowed {
+		t.Errorf("no follower stood under %d of %d seeds", unchallenged, seeds)
 	}
 }
 

@@ -35,6 +35,9 @@ type candidacy struct {
 // replaced frees a replica from its promises when a fault has taken its directory.
 func (w *world) replaced(n *node, how plan.Verb) {
 	n.promises = promises{scarred: n.scarred, forgetful: how == plan.Wipe || how == plan.CopyBack}
+	if how == plan.Wipe {
+		n.overwritten = nil // Or a blank block of the new disk could pass for one that damage had blanked.
+	}
 	if how == plan.RollBackDisk {
 		n.forgetful = n.isBehindAnchor()
 	}
