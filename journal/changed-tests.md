@@ -801,4 +801,4 @@ An independent review read these changes, and wrote only what the verdicts say w
 | The checker reads a committed frame as it was before the plan damaged it (96a06b4) | The old one was wrong, and its scenario fails without the change. It still demands a whole frame that equals the others', and now one of that position. Its memory of damage outlasted the disk, and now ends when that is emptied. |
 | The expected failures of H7 and H28 replay the seeds 8 and 10 (c82d967) | Fair: each fails the same check at the same step. The old seeds, 6 and 201526, pass now, and had been dropped. They are back, as tests that must pass. |
 | H29's test loses its mark (5bbdec9), and takes the seeds 0 to 19 for 80 to 99 (c82d967) | Stricter than before the fix. Two of the new seeds fail without it. The old ones are back beside them. |
-| The tests of W24 and L38 lose their marks (d2f9539) | Stricter. They are fixed. |
+| The tests of W24 and L38 lose their marks (d2f9539) | Stricter. One now proposes before the cluster settles, since its leader would have stopped by then, and it still fails with the fix undone. |
