@@ -58,7 +58,7 @@ func (t *tree) find(tip wire.Tip) *sealed {
 
 // watch learns of each frame as it is first written, when its parent is on the same disk. It calls strays if a known frame is
 // written after another than its parent.
-func (t *tree) watch(d *disk.Disk, strays func()) {
+func (t *tree) watch(d *disk.Disk, strays func(*sealed)) {
 	if t.byEnd == nil {
 		t.byEnd = map[wire.Position][]*sealed{}
 	}
@@ -77,7 +77,7 @@ func (t *tree) watch(d *disk.Disk, strays func()) {
 				f := &sealed{Frame: slices.Clone(frame), parent: parent}
 				t.all, t.byEnd[f.End()] = append(t.all, f), append(t.byEnd[f.End()], f)
 			} else if parent != known.parent && parent.isOn(d) {
-				strays()
+				strays(known)
 			}
 		}
 	}

@@ -29,6 +29,8 @@ type attempt struct {
 	kept   []*sealed
 	seed   *Seed
 	voters []wire.NodeID
+	// hasTwoFrames says that a survivor was founded on the operator's word, though it was found to have another frame than the seed.
+	hasTwoFrames bool
 }
 
 func (w *world) rescue() {
@@ -282,6 +284,7 @@ func (w *world) plant(r *attempt) {
 		if errors.Is(err, ErrUnchecked) && (w.seed%3 == plain || w.seed%3 == withReverts && slices.Contains(r.report.Holders(), id)) {
 			w.trace("replica %d is trusted: %v", id, err)
 			w.count("trusted")
+			r.hasTwoFrames = r.hasTwoFrames || isOfTwoFrames(err.Error())
 			r.seed.RefuseUnchecked = false
 			plant()
 		}
@@ -307,7 +310,7 @@ func (w *world) plant(r *attempt) {
 // carryOn runs the next cluster, and requires that each replica comes to serve all that is left of the log that was kept.
 func (w *world) carryOn(r *attempt) {
 	w.id, w.voters, w.disks, w.archive, w.haunting = r.seed.Cluster, r.voters, r.disks, r.archive, nil
-	w.reports = append(w.reports, r.report)
+	w.reports, w.isMixed = append(w.reports, r.report), false
 	w.overruled = w.overruled || slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
 		return f.Start() < r.report.State.Mark.End && !slices.Contains(r.kept, f)
 	})
@@ -384,7 +387,7 @@ func (w *world) fillIn(r *attempt) (givenUp wire.Spans) {
 	for _, m := range w.Members {
 		w.trace("%+v", m.Status())
 	}
-	if w.seed%3 != plain && slices.ContainsFunc(r.report.Damage, isOfTwoFrames) {
+	if w.seed%3 != plain && (r.hasTwoFrames || slices.ContainsFunc(r.report.Damage, isOfTwoFrames)) {
 		w.end("the operator had to choose between two frames")
 	}
 	w.fail("stuck: the new cluster neither fills its gaps nor can give them up")

@@ -90,7 +90,7 @@ type world struct {
 	step     int
 	partsAt  int  // 0 in the main telling.
 	partedAt int  // 0 until then.
-	isMixed  bool // It has taken in a ghost's disk.
+	isMixed  bool // This cluster has taken in a ghost's disk.
 
 	id      wire.ClusterID
 	voters  []wire.NodeID
@@ -219,7 +219,7 @@ func (w *world) start(id wire.NodeID) {
 	if w.archive != nil {
 		devices.Archive = w.archive
 	}
-	w.frames.watch(w.disks[id], func() { w.hasTwins = w.hasTwins || !w.isMixed })
+	w.frames.watch(w.disks[id], func(f *sealed) { w.hasTwins = w.hasTwins || f.Cluster() == w.id && !w.isMixed })
 	if err := w.Start(config, devices); err != nil {
 		w.trace("replica %d does not start: %v", id, err)
 		return
