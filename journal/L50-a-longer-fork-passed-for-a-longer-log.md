@@ -8,6 +8,9 @@
 
 **Fix** (`checkPassesThrough`). It must also pass through the log's last committed mark. Otherwise the two are refused as a fork.
 
-**Test.** That story, which fails without it.
+Three more stories showed forks that were missed. In 813650 and 900467 the survivor's outline could not show it, since its checkpoint was lost or both sides had reached one term, and in the first `found` wrote over committed entries.
+So the last committed mark of each of its terms is now compared too. In 814472 only its checkpoint could, since its frames lay beneath a snapshot. So the frames that a checkpoint lists are compared with the log's (`checkCheckpointAgrees`).
 
-**Cost.** None.
+**Tests.** Those four stories, which each failed before.
+
+**Cost.** None. A checkpoint that has just packed its index lists no frames, and is not compared so.

@@ -34,3 +34,7 @@ in the same millisecond. The stories' clocks make that common, about once in 2,0
 If the frames that differ are then destroyed, the reverted leader's disk is, byte for byte, one that a sound leader could have left with that damage. No rule can refuse the one and accept the other.
 To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing. A digest of the previous frame in each header would close it for new frames. That is a new frame format, and is not built.
 `TestAFrameThatBothSidesSealedAlikeJoinsNoTail` is expected to fail.
+
+Ties also leave out the segments that the kept log records as archived, since their hashes stand for them. If a page of those is lost, the hashes start afresh from whatever the archive has, with `--despite-damage`.
+After a fork that can be the other side's, and story 813731 served such entries. It was found last, and no fix was tried: one would ask for `--trust-unchecked` there too.
+`TestAnArchiveOfTheOtherSideIsNotServedThoughItsHashesAreLost` is expected to fail.

@@ -771,7 +771,7 @@ That compares generations, so it does not see an amendment that has reached one 
 | Four tests of frames in doubt go through `refusedAsUntied` | They demand the refusal too, and all that they did before. `isNoticed` counts a refusal, as it did the `DAMAGE` that it replaces. |
 | `TestARelaysKeyKeepsNoSnapshotFromAReplica` allows 5 s, not 30 | Stricter. |
 | The stories' operator leaves out a survivor that is refused as untied, or gives up, unless nothing was reverted | It follows the runbook. What the refused try uploaded is judged too. A report of a join no longer excuses anything. |
-| A story ends if two tellings seal the same bytes after different frames | The oracle knows a frame by its bytes, and so gave it the wrong log (700124, 701260, 812822). That is what is left of W21. |
+| A story ends if two tellings seal the same bytes after different frames | The oracle knows a frame by its bytes, and so gave it the wrong log (700124, 701260, 812822, 901477). That is what is left of W21. |
 | A fork may be reported once a rescue has kept a lone tail in the place of committed frames | The log has then forked, and the report is true (700755). |
 | A stand-in is excused if a report names a gap at that very frame | The operator was told, and then vouched for the reverted disk (810250). |
 | A gap may wait for the operator if `found` told of two frames, as it already might if the report did | That is the open part of L22, and the runbook has the way out (813421). |

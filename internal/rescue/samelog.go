@@ -169,10 +169,11 @@ func archivedPrints(reader *store.ArchiveReader, archive store.Archive, log *sta
 
 // committedMark is the last mark that the survivor knows to be committed. Damage, even to its checkpoint, does not undo that knowledge.
 // Nor does a restart since, after which the frames behind the damage still say what their leader knew.
-// It also returns an early mark of each term before that, since two elections can have been held for one term.
+// It also returns an early and a late mark of each term before that, since two elections can have been held for one term.
 func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err error) {
 	for _, reign := range s.own.Reigns.Before(s.own.Commit.End) {
-		earlier = append(earlier, wire.Mark{Term: reign.Term, End: reign.Start + 1})
+		before := wire.Mark{Term: s.own.Reigns.ReignEnding(reign.Start).Term, End: reign.Start}
+		earlier = append(earlier, before, wire.Mark{Term: reign.Term, End: reign.Start + 1})
 	}
 	mark = s.own.Commit
 	raise := func(to wire.Mark) {
@@ -180,7 +181,7 @@ func (s survivor) committedMark() (mark wire.Mark, earlier []wire.Mark, err erro
 			return
 		}
 		if to.Term != mark.Term {
-			earlier = append(earlier, to)
+			earlier = append(earlier, mark, to)
 		}
 		mark = to
 	}
@@ -213,9 +214,32 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 	kept := outline(log, commit)
 	lacks := kept.Lacks
 	// Nothing has replaced the leftovers in a part that was given up, and a disk without its checkpoint takes them for committed.
-	lacksEarlier := func(mark wire.Mark) bool { return lacks(mark) && !log.GivenUp.Overlaps(mark.End-1, mark.End) }
-	if s.own.HasForkedFrom(kept) || !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacksEarlier)) {
+	lacksEarlier := func(mark wire.Mark) bool {
+		return mark.End > 0 && lacks(mark) && !log.GivenUp.Overlaps(mark.End-1, mark.End)
+	}
+	// Even one that has gone further must agree with what the log has committed, and terms only rise along a log.
+	contradicts := func(mark wire.Mark) bool {
+		return lacksEarlier(mark) && (mark.End <= commit || mark.Term < kept.Commit.Term)
+	}
+	hasForked := s.own.HasForkedFrom(kept) || slices.ContainsFunc(s.earlier, contradicts)
+	if hasForked || !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacksEarlier)) {
 		return fmt.Errorf("%w: replica %d has committed a log to %v, which the seed's does not pass through", ErrForked, s.Manifest.Node, committed)
+	}
+	return nil
+}
+
+// checkCheckpointAgrees returns ErrForked if the survivor's checkpoint lists another frame than a log has. Its own frames may not
+// show that, since those beneath a snapshot are absent or in doubt.
+func (s survivor) checkCheckpointAgrees(prints fingerprints) error {
+	saved, err := checkpointed(s.Survey)
+	if err != nil {
+		return err
+	}
+	for _, p := range saved.Whole.LoosePointers() {
+		start := p.At - wire.StampBytes
+		if isSame, isKnown := prints.check(start, p.Digest); isKnown && !isSame {
+			return fmt.Errorf("%w: the checkpoint of replica %d has another frame at %v than the seed", ErrForked, s.Manifest.Node, start)
+		}
 	}
 	return nil
 }
@@ -223,7 +247,7 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 // checkSameLog protects a survivor of the other side of a fork.
 func (s *Seed) checkSameLog(from survivor, first *state.State) error {
 	const advice = "To keep its side, make the seed here instead, with `tideline force-restart`. To give that up, move this directory away"
-	if err := from.checkPassesThrough(first, s.commit); err != nil {
+	if err := cmp.Or(from.checkPassesThrough(first, s.commit), from.checkCheckpointAgrees(s.prints)); err != nil {
 		return fmt.Errorf("%w. %s", err, advice)
 	}
 	found, err := from.compareWith(first, first.Deleted, s.prints, s.Archive)
@@ -277,7 +301,7 @@ func (s *Salvage) checkOneSide(survivors []survivor) error {
 		return nil // The fingerprints are of its own frames.
 	}
 	for _, from := range survivors {
-		if err := from.checkPassesThrough(s.State, s.committed()); err != nil {
+		if err := cmp.Or(from.checkPassesThrough(s.State, s.committed()), from.checkCheckpointAgrees(s.prints)); err != nil {
 			return fmt.Errorf("%w. Make the seed from one side alone", err)
 		}
 		found, err := from.compareWith(s.State, unarchived(s.State).Segment(), s.prints, nil)

@@ -226,7 +226,11 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 			return nil, err
 		case len(r.given) > 1:
 			if w.count("survivors left out"); r.archive != nil {
-				w.judgeUploads(r.archive, *judged, w.committed.log(), func(*sealed) bool { return false })
+				log := w.committed.log()
+				if tip := w.frames.find(wire.Tip{Mark: report.State.Mark, Digest: report.State.Digest}); w.seed%3 == withForks {
+					log = tip.log() // Every survivor may be of the other side.
+				}
+				w.judgeUploads(r.archive, *judged, log, func(*sealed) bool { return false })
 				*judged = r.archive.Names()
 			}
 			r.given, wreck.Disks = r.given[:len(r.given)-1], wreck.Disks[:len(r.given)-1]
@@ -310,7 +314,7 @@ func (w *world) plant(r *attempt) {
 // carryOn runs the next cluster, and requires that each replica comes to serve all that is left of the log that was kept.
 func (w *world) carryOn(r *attempt) {
 	w.id, w.voters, w.disks, w.archive, w.haunting = r.seed.Cluster, r.voters, r.disks, r.archive, nil
-	w.reports, w.isMixed = append(w.reports, r.report), false
+	w.reports = append(w.reports, r.report)
 	w.overruled = w.overruled || slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
 		return f.Start() < r.report.State.Mark.End && !slices.Contains(r.kept, f)
 	})

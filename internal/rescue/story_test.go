@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -32,7 +33,7 @@ var usualStories = map[string][]uint64{
 	"L33": {54, 126, 1148},
 	"L34": {9, 1224, 3462},
 	"L35": {36, 59, 206, 263, 626, 1189, 3041},
-	"L50": {701888},
+	"L50": {701888, 813650, 814472, 900467},
 	"W21": {208, 211, 214, 801991},
 	"W36": {801459},
 	"W38": {702261},
@@ -55,6 +56,17 @@ func TestStories(t *testing.T) {
 		}
 	}
 	t.Log(counts)
+}
+
+// The log has forked. The archive has some segments of the side that is not kept, and has lost every hash that could show it.
+func TestAnArchiveOfTheOtherSideIsNotServedThoughItsHashesAreLost(t *testing.T) {
+	bug := knownbug.Sometimes(t, "W21")
+	for _, fault := range tell(813731, map[string]int{}) {
+		if !strings.HasPrefix(fault, "served:") {
+			t.Fatal(fault)
+		}
+		bug.Errorf("%.80s", fault)
+	}
 }
 
 // What a story may have is given by its seed, modulo 3.
@@ -88,9 +100,9 @@ type world struct {
 	lockstep.Cluster
 	*rand.Rand
 	step     int
-	partsAt  int  // 0 in the main telling.
-	partedAt int  // 0 until then.
-	isMixed  bool // This cluster has taken in a ghost's disk.
+	partsAt  int       // 0 in the main telling.
+	partedAt int       // 0 until then.
+	mixedTo  wire.Term // A ghost's disk may have brought in frames up to this term.
 
 	id      wire.ClusterID
 	voters  []wire.NodeID
@@ -219,7 +231,7 @@ func (w *world) start(id wire.NodeID) {
 	if w.archive != nil {
 		devices.Archive = w.archive
 	}
-	w.frames.watch(w.disks[id], func(f *sealed) { w.hasTwins = w.hasTwins || f.Cluster() == w.id && !w.isMixed })
+	w.frames.watch(w.disks[id], func(f *sealed) { w.hasTwins = w.hasTwins || f.Cluster() == w.id && f.Term() > w.mixedTo })
 	if err := w.Start(config, devices); err != nil {
 		w.trace("replica %d does not start: %v", id, err)
 		return
@@ -460,7 +472,7 @@ func (w *world) revert(restart bool) {
 		w.trace("replica %d is reverted; forked: %t", id, g.isForked)
 		w.count("reverts")
 		w.stop(id)
-		w.disks[id], w.isMixed = g.disks[id].AfterCrash(1), true
+		w.disks[id], w.mixedTo = g.disks[id].AfterCrash(1), w.committed.Term()
 		if restart {
 			w.start(id)
 			m := w.running[id]
