@@ -22,9 +22,11 @@ But that disk has other damage to report, so its operator adds `--despite-damage
 
 **Fix** (`checkJoins`). Sources that nothing ties are refused with `ErrUntied`. Only `--trust-unchecked` joins them.
 
-**Tests.** `TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` was expected to fail, and asked that the tail be dropped. On a sound disk that tail may be acknowledged entries, so it now asks for the refusal. Story 801991.
+So is an archive that has lost a page of hashes. Those were all that tied its older segments to the log, and in story 813731 they started afresh from the other side's.
 
-**Cost.** The refusal comes in place of the report. No format changes.
+**Tests.** `TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` was expected to fail, and asked that the tail be dropped. On a sound disk that tail may be acknowledged entries, so it now asks for the refusal. Stories 801991 and 813731.
+
+**Cost.** The refusal comes in place of the report, and the way out of H3 needs the flag. No format changes.
 
 ## What is left
 
@@ -34,7 +36,3 @@ in the same millisecond. The stories' clocks make that common, about once in 2,0
 If the frames that differ are then destroyed, the reverted leader's disk is, byte for byte, one that a sound leader could have left with that damage. No rule can refuse the one and accept the other.
 To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing. A digest of the previous frame in each header would close it for new frames. That is a new frame format, and is not built.
 `TestAFrameThatBothSidesSealedAlikeJoinsNoTail` is expected to fail.
-
-Ties also leave out the segments that the kept log records as archived, since their hashes stand for them. If a page of those is lost, the hashes start afresh from whatever the archive has, with `--despite-damage`.
-After a fork that can be the other side's, and story 813731 served such entries. It was found last, and no fix was tried: one would ask for `--trust-unchecked` there too.
-`TestAnArchiveOfTheOtherSideIsNotServedThoughItsHashesAreLost` is expected to fail.

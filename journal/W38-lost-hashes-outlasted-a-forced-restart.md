@@ -11,4 +11,4 @@ so it set the archive aside and never looked for holes.
 
 **Test.** That story, which fails without it.
 
-**Cost.** None beyond H3's: it takes `--despite-damage`.
+**Cost.** None beyond H3's: it takes `--despite-damage` and `--trust-unchecked`.

@@ -30,5 +30,5 @@ It also does if damage hides every frame at which two logs part, which is [L13](
 
 **A second sweep** told about 6,500 fresh stories, of which 12 failed. Six showed faults: two of [W21](W21-two-logs-joined-into-one.md#a-join-takes-a-consent-of-its-own), and [L49](L49-a-young-clusters-archive.md),
 [L50](L50-a-longer-fork-passed-for-a-longer-log.md), [W36](W36-leftovers-were-called-a-fork.md) and [W38](W38-lost-hashes-outlasted-a-forced-restart.md). Four met what is left of W21 and of L22, and in the other two
-[the oracle was wrong](changed-tests.md#joins-that-are-refused). About 7,500 more, told with those fixes, found three more cases of L50, and another that is left of W21.
+[the oracle was wrong](changed-tests.md#joins-that-are-refused). About 7,500 more, told with those fixes, found three more cases of L50, and another of W21.
 In seven the oracle was wrong, or lacked an excuse. So fresh stories still find faults, about one in 2,000, and all of the latest needed a log that had forked.

@@ -148,7 +148,7 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 			finder.add(found.frame)
 			s.addPrint(found.frame)
 			if !s.isTied(found, survivors) {
-				s.untiedEnd = found.frame.End()
+				s.untiedEnd = max(s.untiedEnd, found.frame.End())
 			}
 			s.need(found)
 			s.compare(found, survivors)
@@ -428,6 +428,7 @@ func (s *shelf) checkHashesAround(salvage *Salvage, neighbours []wire.Segment) e
 		_, err := reader.SegmentHash(s.archive, segment)
 		if errors.Is(err, store.ErrDamaged) {
 			log.Hashes = hashtree.Forest{}
+			salvage.untiedEnd = max(salvage.untiedEnd, log.Archived.Start()) // Only the hashes tied the archive to this log.
 			salvage.damaged("the hash of segment %d is lost too, so the new cluster will check the segments before %d by "+
 				"their CRCs alone until it has hashed them again, and would not notice a deliberate edit made before then", segment, log.Archived)
 			return nil

@@ -14,6 +14,19 @@ import (
 	"tideline/internal/wire"
 )
 
+// fromVouchedSurvivor requires that a forced restart needs --trust-unchecked, and gives it.
+func (s *site) fromVouchedSurvivor(survivors ...int) *Salvage {
+	s.Helper()
+	wreck := s.wreck(s.id, survivors...)
+	if _, err := FromSurvivors(wreck); !errors.Is(err, ErrUntied) {
+		s.Fatalf("without the operator's word it gave %v", err)
+	}
+	wreck.TrustUnchecked = true
+	salvage, err := FromSurvivors(wreck)
+	must(s.T, err)
+	return salvage
+}
+
 // sealAlone has the leader seal a frame for each value, with nobody to hear it.
 func (s *site) sealAlone(leader int, values ...string) {
 	all := s.Members

@@ -227,7 +227,7 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 
 	// Another forced restart is the way out.
 	s.die()
-	s.startDespiteDamage(s.fromSurvivor(0))
+	s.startDespiteDamage(s.fromVouchedSurvivor(0))
 	must(t, s.Wait(20*time.Second))
 	if first := s.Members[0].Status().FirstLocal; first < hashtree.Fanout {
 		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)

@@ -77,7 +77,7 @@ func TestASegmentThatWasNotPutBackIsNotDropped(t *testing.T) {
 		object := s.objectOf(lost)
 		committed := slices.Clone(s.archive.Stored(object, 0, math.MaxInt))
 		s.removeObjects(func(name string) bool { return name == object || isHashes(name) })
-		salvage := s.fromSurvivor(survivor)
+		salvage := s.fromVouchedSurvivor(survivor)
 		if !slices.Contains(salvage.withheld, lost) {
 			t.Fatalf("segment %d was not withheld: %q", lost, salvage.Damage)
 		}

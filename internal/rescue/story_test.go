@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -34,7 +33,7 @@ var usualStories = map[string][]uint64{
 	"L34": {9, 1224, 3462},
 	"L35": {36, 59, 206, 263, 626, 1189, 3041},
 	"L50": {701888, 813650, 814472, 900467},
-	"W21": {208, 211, 214, 801991},
+	"W21": {208, 211, 214, 801991, 813731},
 	"W36": {801459},
 	"W38": {702261},
 }
@@ -56,17 +55,6 @@ func TestStories(t *testing.T) {
 		}
 	}
 	t.Log(counts)
-}
-
-// The log has forked. The archive has some segments of the side that is not kept, and has lost every hash that could show it.
-func TestAnArchiveOfTheOtherSideIsNotServedThoughItsHashesAreLost(t *testing.T) {
-	bug := knownbug.Sometimes(t, "W21")
-	for _, fault := range tell(813731, map[string]int{}) {
-		if !strings.HasPrefix(fault, "served:") {
-			t.Fatal(fault)
-		}
-		bug.Errorf("%.80s", fault)
-	}
 }
 
 // What a story may have is given by its seed, modulo 3.
