@@ -769,7 +769,7 @@ That compares generations, so it does not see an amendment that has reached one 
 | --- | --- |
 | `TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog` and `TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited` lose their marks | They are fixed. The first now demands a refusal, in both orders of the disks. What is left of each has a test of its own. |
 | Four tests of frames in doubt go through `refusedAsUntied` | They demand the refusal too, and all that they did before. `isNoticed` counts a refusal, as it did the `DAMAGE` that it replaces. |
-| Two tests with a lost page of hashes go through `fromVouchedSurvivor` | They demand the refusal, then give the flag, and demand all that they did before. |
+| Two tests with a lost page of hashes demand the refusal | They also demand all that they did before. H3's gives the flag, and `TestASegmentThatWasNotPutBackIsNotDropped` goes on from what was refused. |
 | `TestARelaysKeyKeepsNoSnapshotFromAReplica` allows 5 s, not 30 | Stricter. |
 | The stories' operator leaves out a survivor that is refused as untied, or gives up, unless nothing was reverted | It follows the runbook. What the refused try uploaded is judged too. A report of a join no longer excuses anything. |
 | A story ends if two tellings seal the same bytes after different frames | The oracle knows a frame by its bytes, and so gave it the wrong log (700124, 701260, 812822, 901477). That is what is left of W21. |

@@ -77,7 +77,11 @@ func TestASegmentThatWasNotPutBackIsNotDropped(t *testing.T) {
 		object := s.objectOf(lost)
 		committed := slices.Clone(s.archive.Stored(object, 0, math.MaxInt))
 		s.removeObjects(func(name string) bool { return name == object || isHashes(name) })
-		salvage := s.fromVouchedSurvivor(survivor)
+		// This release refuses, and with the flag withholds nothing. An earlier one made a seed of this.
+		salvage, err := FromSurvivors(s.wreck(s.id, survivor))
+		if !errors.Is(err, ErrUntied) {
+			t.Fatalf("with the hashes lost it gave %v", err)
+		}
 		if !slices.Contains(salvage.withheld, lost) {
 			t.Fatalf("segment %d was not withheld: %q", lost, salvage.Damage)
 		}
