@@ -177,11 +177,14 @@ func laggard(c *cluster) {
 	var saved atomic.Int64
 	var done atomic.Bool
 	defer done.Store(true)
+	c.owedFromNow()
 	c.clients.write("fast", writers, func(a *actor) {
 		a.owesPromise5("")
 		log := a.connect("", 0)
 		defer drain(log)
-		for ; !done.Load() && a.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		pace := time.NewTicker(20 * time.Millisecond) // A sleep would add the time that each turn takes, and offer less.
+		defer pace.Stop()
+		for ; !done.Load() && a.ctx.Err() == nil; <-pace.C {
 			for range each {
 				add := a.newAppend(a.name, entryBytes, "bulk")
 				add.Lane = a.name

@@ -107,7 +107,7 @@ func playAll(chosen []*round, isWhole bool) int {
 	turns := make(chan bool, options.jobs)
 	for i := range options.repeat {
 		for _, r := range chosen {
-			if !r.waits {
+			for range r.jobs() {
 				turns <- true
 			}
 			playing.Go(func() {
@@ -117,7 +117,7 @@ func playAll(chosen []*round, isWhole bool) int {
 				verdicts = append(verdicts, v)
 				v.print(time.Since(began))
 				mu.Unlock()
-				if !r.waits {
+				for range r.jobs() {
 					<-turns
 				}
 			})

@@ -75,13 +75,10 @@ func sluggish(c *cluster) {
 		c.probe("P81", call.Status == 200, "a body that came at 17 KiB in 14 s got status %d", call.Status)
 	})
 	for _, flush := range []Time{150 * time.Millisecond, 400 * time.Millisecond} {
-		var mends []func()
-		for _, n := range c.replicas() {
-			mends = append(mends, c.slowDisk(n, flush))
-		}
+		mend := c.slowDisks(flush)
 		c.sleep(3, 3)
 		c.during(c.span("sluggish", 0, fmt.Sprint("syncs of ", flush)), func() { c.sleep(15, 15) })
-		both(mends...)()
+		mend()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -236,4 +237,35 @@ func liveHeap(n *node) float64 {
 		response.Body.Close()
 	}
 	return megabytes(profile, `# HeapAlloc = (\d+)`)
+}
+
+// shares has one user write until it is refused, and go on trying at each new leader. The others must keep their room.
+func shares(c *cluster) {
+	hog := c.web()
+	hog.user, hog.secret = "hog", c.addUser("hog", "--append", "*")
+	gorge := func() {
+		for deadline, refusals := c.now()+2*time.Minute, 0; refusals < 10; {
+			if c.now() > deadline {
+				panic(unstaged("the user was not refused in two minutes"))
+			}
+			if call := hog.append(c.ranked()[0], c.newAppend("hog", 1e6, "bulk", "bulk", "bulk"), 5*time.Second); call.Reason == "disk_full" {
+				refusals++
+				c.probe("P110", strings.Contains(call.Detail, "hog"), "the refusal does not name the user: %s", call.Detail)
+			}
+		}
+		c.sleep(2, 2) // The leader that refused hands over.
+		call := c.web().append(c.ranked()[0], c.newAppend("probe", 1e6, "bulk"), 5*time.Second)
+		c.probe("P110", call.Reason != "disk_full", "after one user had written all that it could, another was refused: %v", call)
+	}
+	c.fault("hostile client")
+	c.clients.hushed.Store(true) // Or on a slow machine the others would use up a share of their own meanwhile.
+	c.during(c.span("void", 0, ""), gorge)
+	c.clients.hushed.Store(false)
+	c.during(c.span("abuse", 0, "a user that writes all that it can"), func() {
+		gorge()
+		c.handover(c.ranked()[1])
+		gorge()
+		c.during(c.freeze(c.ranked()[0]), gorge)
+	})
+	c.settle()
 }

@@ -144,6 +144,12 @@ func revertedLeader(c *cluster) {
 		for began := c.now(); c.now() < began+45*time.Second && n[0].running() && !c.await(time.Second, n[:1], c.fit); {
 		}
 		if c.note("node %v: %s", n[0], lastWords(n[0].log())); !n[0].running() {
+			said := lastWords(n[0].log())
+			kept, _ := c.command(30*time.Second, "", "inspect", n[0].data(), "--entries")
+			c.probe("P106", !strings.Contains(said, "the cluster has lost"), "nothing was lost, and node %v said: %s", n[0], said)
+			if strings.Contains(said, "other frames than the cluster") {
+				c.probe("P106", strings.Count(kept, ".0.777.") >= strings.Count(held, ".0.777."), "node %v stopped for its other frames, and did not keep them", n[0])
+			}
 			wipe(c, n[0])()
 			c.start(n[0])
 		}

@@ -262,6 +262,36 @@ func double(c *cluster) {
 	c.start(old)
 }
 
+// displaced has a machine live on, cut off, while its replica is rebuilt on another. It is then told so, and the other is lost.
+// Its disk must make no majority afterwards.
+func displaced(c *cluster) {
+	defer c.span("void", 0, "")()
+	n := c.ranked()
+	old := n[2]
+	second := &node{id: old.id, slot: 50, ip: old.ip, revive: nothing, gone: old.gone, program: old.program}
+	c.fault("second machine", old)
+	c.equip(second)
+	c.configure(second, c.plan.settings)
+	reconnect := c.rule(true, fmt.Sprintf("forward iifname v%d", old.slot), fmt.Sprintf("forward oifname v%d", old.slot))
+	old.mayExit.Store(true)
+	sh(`for f in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$f; done
+		ip -n n50 addr add %[1]s/32 dev lo; ip route add %[1]s/32 via 10.77.50.2`, old.ip)
+	c.start(second)
+	c.settle(old)      // Its address now leads to the second machine.
+	c.kill(n[3], n[4]) // So they lack the last entries, as the old machine does.
+	c.sleep(2, 2)
+	c.kill(second)
+	sh("ip route del %s/32", old.ip)
+	says := c.listen(old)
+	reconnect()
+	told := says("another process has been admitted as this replica", 20*time.Second)
+	c.sleep(1, 1)
+	c.probe("P105", told && !old.running(), "a machine whose replica was rebuilt on another went on: %s", lastWords(old.log()))
+	c.kill(n[:3]...)
+	c.powerless("P105", func() { c.start(n[2:]...); c.long() })
+	c.start(n...)
+}
+
 // hungAnchors stops the devices that hold the anchors. P61 lets a replica take entries for one more second, and gives it
 // three. P67 gives it none, so no program can keep both.
 func hungAnchors(c *cluster) {

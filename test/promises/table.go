@@ -21,7 +21,19 @@ type round struct {
 	tables       string // More settings, which go after the plain keys.
 	earlier      string // The commit whose program the cluster begins with.
 	light        bool   // It has a tenth of the load.
+	alone        bool   // It needs all the cores, so it takes every job.
 	waits        bool   // It mostly waits, under a tenth of the load, so it counts as no job.
+}
+
+// jobs is how many of the jobs a round takes.
+func (r *round) jobs() int {
+	switch {
+	case r.waits:
+		return 0
+	case r.alone:
+		return options.jobs
+	}
+	return 1
 }
 
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
@@ -68,7 +80,7 @@ var rounds = []*round{
 	{name: "relay-key", about: "a relay's key is used to vote, to be sent the log as a replica, and to stop replicas; a browser's write", play: relayKey, settings: small, secure: true},
 	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150"},
 	{name: "saturated", about: "every link carries 300 Mbit/s: large appends, and a flood that fills the links", play: saturated, settings: "segment_mb = 32"},
-	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32"},
+	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32", alone: true},
 	{name: "crowded", about: "every link carries 100 Mbit/s each way, and a crowd of writers fills them", play: crowded, settings: "segment_mb = 32"},
 	{name: "bounded", about: "memory, and what a restart reads, as the log grows threefold", play: (*cluster).short, after: bounded, settings: "segment_mb = 32", founders: 3},
 	{name: "groups", about: "live, static, leaving and dead members of Kafka groups, through elections", play: groups, settings: small},
@@ -78,7 +90,9 @@ var rounds = []*round{
 	{name: "rescue", about: "a forced restart from two damaged survivors; a replica of the dead cluster starts again", play: (*cluster).long, after: twoSurvivors, settings: small},
 	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: secondRelease},
 	{name: "upgrade-old", about: "the same from a6f969f, with the writers stopped as the runbook says", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: firstRelease},
-	{name: "upgrade-last", about: "the same from ae7ce19", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: lastRelease},
+	{name: "upgrade-last", about: "the same from ae7ce19", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: thirdRelease},
+	{name: "upgrade-fourth", about: "the same from e42393b", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: fourthRelease},
+	{name: "upgrade-orderly", about: "an upgrade from e42393b by SIGTERM, with security: rolling if the protocol is the same", play: orderlyUpgrade, settings: retaining, archive: true, secure: true, earlier: fourthRelease},
 	{name: "anchors", about: "the anchors' devices hang, on two replicas and on three", play: hungAnchors, settings: small, markApart: true},
 	{name: "forged-anchor", about: "the archive's copies of two and of three anchors are forged; what the files give away", play: forgedAnchors, after: secrets, settings: small, archive: true},
 	{name: "vouch", about: "three anchors are missing; the operator vouches for an intact disk, and for an old one", play: vouching, settings: small, markApart: true},
@@ -99,5 +113,9 @@ var rounds = []*round{
 	{name: "resealed", about: "a reverted leader seals other frames in its term, and restarts before it hears anyone", play: revertedLeader, settings: "segment_mb = 16", light: true},
 	{name: "details", about: "silent strangers, readiness on a hung disk, and single requests that must be refused or be safe to repeat", play: details, after: requests, settings: small, secure: true},
 	{name: "survivors", about: "what a rescue changes and uploads; a seed from the worse survivor; client IDs afterwards", play: largeEntries, after: survivors, settings: small, archive: true},
+	{name: "elections", about: "a leader that was deposed as too slow wins again; elections on slow disks", play: slowElections, settings: small, light: true},
+	{name: "dates", about: "reads from a time at each door, before and after deletions, wipes and a power cut", play: (*cluster).short, after: dates, settings: "segment_mb = 1\n" + deleting, light: true},
+	{name: "shares", about: "one user tries to fill the disks, through elections", play: shares, settings: "segment_mb = 2", secure: true, diskMB: 400, light: true},
+	{name: "displaced", about: "a machine hears that its replica was rebuilt on another, and starts again", play: displaced, settings: small, light: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }

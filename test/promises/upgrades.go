@@ -15,7 +15,7 @@ import (
 	"time"
 )
 
-const firstRelease, secondRelease, lastRelease = "a6f969f", "373dcb2", "ae7ce19"
+const firstRelease, secondRelease, thirdRelease, fourthRelease = "a6f969f", "373dcb2", "ae7ce19", "e42393b"
 
 func earlierProgram(commit string) string { return os.Getenv("EARLIER") + "/tideline-" + commit }
 
@@ -85,6 +85,49 @@ func upgrade(c *cluster) {
 		func(n []*node) { c.ruin(wipe, c.flood, n[0], c.relay()) },
 		func(n []*node) { c.powerOff(n...); c.start(n...); c.long() },
 	)
+}
+
+// orderlyUpgrade follows the runbook under load. With one protocol that is one node at a time, and each program leads the other.
+// With two, everything stops.
+func orderlyUpgrade(c *cluster) {
+	present := os.Getenv("TIDELINE")
+	c.flood()
+	c.fault("upgrade")
+	if c.upgraded != nil {
+		resume := sync.OnceFunc(both(func() { close(c.upgraded) }, c.span("void", 0, "")))
+		defer resume()
+		record(c.History, &c.Spans, &Span{Kind: "void", To: c.now()}) // The Go clients have yet to begin.
+		for _, n := range c.everyone() {
+			c.stop(n)
+		}
+		c.program = present
+		c.install(present, c.everyone()...)
+		c.start(c.everyone()...)
+		c.settle()
+		resume()
+	} else {
+		c.during(c.span("gentle", 0, ""), func() { c.roll(present) })
+	}
+	c.inTurn(
+		func(n []*node) { c.ruin(wipe, c.flood, n[0], c.relay()) },
+		func(n []*node) { c.powerOff(n...); c.start(n...); c.long() },
+	)
+}
+
+func (c *cluster) roll(present string) {
+	order := slices.Insert(c.shuffled(), 2, c.relay())
+	last := order[len(order)-1]
+	for _, n := range order {
+		c.stop(n)
+		c.install(present, n)
+		c.start(n)
+		c.settle(n)
+		for _, leader := range []*node{order[0], last} {
+			c.handover(leader)
+			c.sleep(1, 1.5)
+		}
+	}
+	c.program = present
 }
 
 var namesAVersion = regexp.MustCompile(`(?i)version \d+|protocol \d+`).MatchString

@@ -27,10 +27,13 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a reverted leader's frames;signatures in the archive;named forebears;a relay after 30 days;`+
 	`the upgrade from ae7ce19;an absent relay is called each second;a rescue changes nothing;found refuses the wrong survivor;`+
 	`a forced restart mends the archive;a slow leader that wins again;true streams in _all;readiness;reads from a deleted time;`+
-	`no request is half understood;an import is safe to repeat;silent strangers;client IDs after a rescue;one process to a directory`, ";")
+	`no request is half understood;an import is safe to repeat;silent strangers;client IDs after a rescue;one process to a directory;`+
+	`the upgrade from e42393b;a displaced machine;other frames in one term;found compares every frame;a rescue joins only one log;`+
+	`given-up frames stay in the archive;shares of the disk;a short leader makes way;the last connections;frames for a laggard;`+
+	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P95 P98")
+var unreached = strings.Fields("P107 P108 P109 P111 P112 P113 P114 P115 P116 P117 P118")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -79,6 +82,9 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P86", "resealed", "P1 P2 P8 P11 P32"},
 	{"P90", "upgrade-last", "P1 P2 P3 P4 P14 P16 P18 P27 P54"},
 	{"P101", "details", "P18 P38"},
+	{"P104", "upgrade-fourth upgrade-orderly", "P1 P2 P3 P4 P14 P16 P18 P25 P27 P54"},
+	{"P105", "displaced", "P1 P2 P18"},
+	{"P110", "shares", "P38"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.
