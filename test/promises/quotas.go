@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -240,32 +241,45 @@ func liveHeap(n *node) float64 {
 }
 
 // shares has one user write until it is refused, and go on trying at each new leader. The others must keep their room.
+// They are kept quiet at first, and are not tried for long, since they would use up a share of their own: each frame takes a block.
 func shares(c *cluster) {
 	hog := c.web()
 	hog.user, hog.secret = "hog", c.addUser("hog", "--append", "*")
+	isRefused := func() bool {
+		call := hog.append(c.ranked()[0], c.newAppend("hog", 1e6, "bulk"), 2*time.Second)
+		if call.Reason == "disk_full" {
+			c.probe("P110", strings.Contains(call.Detail, "hog"), "the refusal does not name the user: %s", call.Detail)
+		}
+		return call.Reason == "disk_full"
+	}
 	gorge := func() {
-		for deadline, refusals := c.now()+2*time.Minute, 0; refusals < 10; {
+		for deadline := c.now() + 2*time.Minute; !isRefused(); {
 			if c.now() > deadline {
 				panic(unstaged("the user was not refused in two minutes"))
 			}
-			if call := hog.append(c.ranked()[0], c.newAppend("hog", 1e6, "bulk", "bulk", "bulk"), 5*time.Second); call.Reason == "disk_full" {
-				refusals++
-				c.probe("P110", strings.Contains(call.Detail, "hog"), "the refusal does not name the user: %s", call.Detail)
-			}
 		}
-		c.sleep(2, 2) // The leader that refused hands over.
+		c.sleep(1.5, 1.5) // The leader that refused hands over.
 		call := c.web().append(c.ranked()[0], c.newAppend("probe", 1e6, "bulk"), 5*time.Second)
 		c.probe("P110", call.Reason != "disk_full", "after one user had written all that it could, another was refused: %v", call)
 	}
 	c.fault("hostile client")
-	c.clients.hushed.Store(true) // Or on a slow machine the others would use up a share of their own meanwhile.
+	c.clients.hushed.Store(true)
+	n := c.ranked()[0]
+	found, says := freeBytes(n), c.listen(n)
 	c.during(c.span("void", 0, ""), gorge)
+	c.note("the user found %d bytes, and left %d", found, freeBytes(n))
+	c.probe("P111", says("short of room", time.Second), "node %v refused a user, and did not hand over", n)
 	c.clients.hushed.Store(false)
 	c.during(c.span("abuse", 0, "a user that writes all that it can"), func() {
-		gorge()
 		c.handover(c.ranked()[1])
 		gorge()
 		c.during(c.freeze(c.ranked()[0]), gorge)
 	})
 	c.settle()
+}
+
+func freeBytes(n *node) int64 {
+	var stats syscall.Statfs_t
+	must(syscall.Statfs(n.disk.mount, &stats))
+	return int64(stats.Bavail) * stats.Bsize
 }

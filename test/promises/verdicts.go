@@ -33,7 +33,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P107 P108 P109 P111 P112 P113 P114 P115 P116 P117 P118")
+var unreached = strings.Fields("P107 P108 P109 P112 P113 P114 P115 P116 P117 P118")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
