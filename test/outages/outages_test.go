@@ -48,3 +48,11 @@ func TestEveryDoorResumesBetweenDistantSites(t *testing.T) {
 func TestALeaderOnASlowLinkHoldsUpNoAppendForThreeSeconds(t *testing.T) {
 	play(t, knownbug.Sometimes(t, "H7"), "slow", "P24", "P47")
 }
+
+func TestALongAppendDeposesNoLeaderWhoseLinkIsAsGoodAsAny(t *testing.T) {
+	play(t, knownbug.Sometimes(t, "H39"), "long", "P23", "P82")
+}
+
+func TestAUserLeavesTheOthersANinthOfTheDisk(t *testing.T) {
+	play(t, knownbug.Sometimes(t, "S6"), "shares", "P110")
+}
