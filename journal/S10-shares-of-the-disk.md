@@ -21,3 +21,9 @@ It found no fault in the fixes of W27 and S11.
 
 When room comes back in the middle of a pipeline, a later batch can still be saved before a refused one is sent again, as after full disks. Numbered appends and idempotent producers keep their order.
 That breaks no promise. The order of P12 is promised to Kafka producers with [the advised settings](../docs/kafka.md#settings-for-the-promises), which include idempotence. Without it the refusal is true, and the retry is a new append.
+
+## Less than a ninth
+
+**Open.** The round `shares` has one user append 1 MB at a time, to segments of 2 MiB, until it is refused. At `e42393b` and `8c652df` it found 378 MB free and left 32 MB, where a ninth is 42 MB.
+The others went on in that room. The likely cause is that the unused end of a segment's file is charged to nobody, which would matter less with the default of 64 MiB. That was not traced, and no fix was tried.
+`TestAUserLeavesTheOthersANinthOfTheDisk` shows it, and is expected to fail.

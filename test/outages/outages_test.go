@@ -54,5 +54,5 @@ func TestALongAppendDeposesNoLeaderWhoseLinkIsAsGoodAsAny(t *testing.T) {
 }
 
 func TestAUserLeavesTheOthersANinthOfTheDisk(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "S6"), "shares", "P110")
+	play(t, knownbug.Sometimes(t, "S6"), "shares", "P110", "P111") // P111 was given up: see N58 in docs/promises.md.
 }

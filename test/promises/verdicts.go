@@ -30,10 +30,11 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`no request is half understood;an import is safe to repeat;silent strangers;client IDs after a rescue;one process to a directory;`+
 	`the upgrade from e42393b;a displaced machine;other frames in one term;found compares every frame;a rescue joins only one log;`+
 	`given-up frames stay in the archive;shares of the disk;a short leader makes way;the last connections;frames for a laggard;`+
-	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time`, ";")
+	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time;`+
+	`shares of a majority's room;the anchor covers each vote;any forgotten envelope;a reverted relay;redated records are read back`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P107 P108 P109 P112 P113 P114 P115 P116 P117 P118")
+var unreached = strings.Fields("P107 P108 P109 P112 P113 P114 P115 P116 P117 P118 P119 P120 P122 P123")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -85,6 +86,7 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P104", "upgrade-fourth upgrade-orderly", "P1 P2 P3 P4 P14 P16 P18 P25 P27 P54"},
 	{"P105", "displaced", "P1 P2 P18"},
 	{"P110", "shares", "P38"},
+	{"P121", "reverted", "P1 P2 P3 P68"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.
