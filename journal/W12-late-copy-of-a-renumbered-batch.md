@@ -149,6 +149,21 @@ A new batch that begins with a value of the last five fails as unknown, which wi
 No format changes. `ReadBack` is never encoded, and the refusal's offset is an old field. A door of e42393b does not read back, so under a newer leader such a producer fails five batches in each partition where it has no receipt, until that node is upgraded.
 Under an older leader the double remains.
 
+**Review.** An independent review found two needless outages, [W42](W42-no-try-left-to-compare.md) and [H43](H43-a-comparison-that-cannot-read.md), and no way to read or probe another user's records.
+It found two doubles that the README did not list (`TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared`). Only a batch's first record is compared, which is enough for sarama 1.43, since that begins a new batch for each retry from an earlier epoch.
+And after five failures the next batch is believed, though one saved batch can come back in more pieces than that. Without that limit a producer that repeats its values would be stuck for good.
+
+It also ran the trial for 10 s on three replicas, some of e42393b, with the faults in the first half. Nothing was lost, and no send failed in the last 2 s:
+
+| Door | Leader | Doubled by sarama 1.43 | Failed as unknown by sarama 1.62 |
+|---|---|---|---|
+| old | old | 16 | 4 |
+| new | old | 7 | 4 |
+| old | new | 0 | 1,331 of 5,688 |
+| new | new | 0 | 0 |
+
+Without broken connections sarama 1.62 had no such failure in any of them.
+
 ## What is left
 
 Three kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.

@@ -15,3 +15,6 @@ It replaces a test that was expected to fail, which handed the replica a late gr
 **Cost.** A new connection waits for one turn of its replica before its first answer, or its login's last, and is closed if that takes 30 s. One that sends nothing now has a session at the replica too. No format changes.
 
 [W12](W12-late-copy-of-a-renumbered-batch.md#a-request-that-outlasts-the-row) says what the date is for.
+
+**Review.** An independent review found no fault. With security the wait begins only after the login and the user's admission, so a stranger gets no session. Without it a connection could already be held as long, by any request that needs the replica.
+Java, librdkafka, kafkajs, franz-go and sarama passed their trials, and the watchdog its tests.

@@ -804,3 +804,15 @@ An independent review read these changes, and wrote only what the verdicts say w
 | The expected failures of H7 and H28 replay the seeds 8 and 10 (c82d967) | Fair: each fails the same check at the same step. The old seeds, 6 and 201526, pass now, and had been dropped. They are back, as tests that must pass. |
 | H29's test loses its mark (5bbdec9), and takes the seeds 0 to 19 for 80 to 99 (c82d967) | Stricter than before the fix. Two of the new seeds fail without it. The old ones are back beside them. |
 | The tests of W24 and L38 lose their marks (d2f9539) | Stricter. One now proposes before the cluster settles, since its leader would have stopped by then, and it still fails with the fix undone. |
+
+## Reading Kafka batches back, and the wait for a connection's date
+
+An independent review read these changes, and wrote only the last.
+
+| change | verdict |
+| --- | --- |
+| W16's expected failure gives way to `TestAClientIsNotLetInUntilItsConnectionIsDated` | Right. The old test made the greeting late by hand, which no fix could prevent. The new one shows that no client is answered before it, and fails without the wait. |
+| The greeting test and slow_test.go stand in for the replica | As strict. The slow produce has the same sizes and times, and the greeting test also demands that the door gives up. |
+| `TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt` is split | Stricter. One half must now pass, with more cases, and the other is the same expected failure. |
+| The renumbering model and the `forgetful` harness serve the door's reads | As strict. No demand or bound has changed, and the model lets anything happen before the second try. Its door is never behind, which the harness stages. |
+| A batch whose comparison gets `Unavailable` must fail as unknown, where it was to be sent again | Changed with [H43](H43-a-comparison-that-cannot-read.md). It still must not be saved. Nobody else has checked this. |

@@ -35,6 +35,8 @@ type forgetful struct {
 	afterReadBack func()
 	// readRefusals answer the door's next reads.
 	readRefusals []wire.Code
+	// leaderless is how many of the door's next tries find no leader.
+	leaderless int
 }
 
 // connect opens a new connection for a client of this name.
@@ -91,6 +93,11 @@ func (f *forgetful) submit(sequence int, records ...wire.Record) {
 }
 
 func (f *forgetful) decide(request *wire.AppendRequest) {
+	if f.leaderless > 0 {
+		f.leaderless--
+		f.door.FromReplica(f.doorTime, &wire.Result{ID: request.ID, Code: wire.NotLeader})
+		return
+	}
 	// Both messages are encoded, as they are on their way through a follower.
 	results, err := f.Write(recoded(f.t, request))
 	check(f.t, err)

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,7 +150,7 @@ func TestAProducerThatSeldomWritesMayRepeatAValueOfAnEarlierEpoch(t *testing.T) 
 	}
 }
 
-func TestABatchThatCannotBeComparedIsSentAgainUnlessTheOthersAreDeleted(t *testing.T) {
+func TestABatchThatCannotBeComparedIsNotSavedUnlessTheOthersAreDeleted(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		refusals []wire.Code
@@ -157,12 +158,72 @@ func TestABatchThatCannotBeComparedIsSentAgainUnlessTheOthersAreDeleted(t *testi
 	}{
 		{[]wire.Code{wire.Busy}, protocol.None}, // The node was a little behind.
 		{[]wire.Code{wire.Busy, wire.Busy}, protocol.NotEnoughReplicas},
-		{[]wire.Code{wire.Unavailable}, protocol.NotEnoughReplicas},
+		{[]wire.Code{wire.Unavailable}, protocol.UnknownServerError},
 		{[]wire.Code{wire.Gone}, protocol.None},
 	} {
 		f := newForgetful(t, 9)
 		f.expect(protocol.None, 0, dated(1, "a")...)
 		f.epoch, f.readRefusals = 1, c.refusals
 		f.expect(c.want, 0, dated(2, "b")...)
+	}
+}
+
+// An election can use up the door's tries, and so can the gaps behind another batch's comparison.
+func TestANewBatchIsSentAgainIfNoTryIsLeftToCompareIt(t *testing.T) {
+	t.Parallel()
+	for leaderless := range 8 {
+		f := newForgetful(t, 9)
+		f.expect(protocol.None, 0, dated(1, "a")...)
+		f.epoch, f.leaderless = 1, leaderless
+		f.submit(0, dated(2, "b")...)
+		if code := f.answer(); code == protocol.NotEnoughReplicas {
+			f.expect(protocol.None, 0, dated(2, "b")...)
+		} else if code != protocol.None {
+			t.Errorf("after %d tries a new batch got code %d", leaderless, code)
+		}
+	}
+}
+
+// Its last batch is only in an archive that is down, or in a segment that is lost. Like sarama, it tries each batch a few times.
+func TestAProducerGoesOnThoughItsLastBatchCannotBeRead(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 9)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("sarama")
+	f.readRefusals = slices.Repeat([]wire.Code{wire.Unavailable}, 100)
+	for batch := range wire.ProducerWindow + 1 {
+		f.epoch++
+		code := protocol.NotEnoughReplicas
+		for try := 0; try < 4 && code == protocol.NotEnoughReplicas; try++ {
+			f.submit(0, dated(2, fmt.Sprint(batch))...)
+			code = f.answer()
+		}
+		if saved := code == protocol.None; saved != (batch == wire.ProducerWindow) {
+			t.Fatalf("batch %d got code %d", batch, code)
+		}
+	}
+}
+
+// Both limits are there for a producer that repeats its values, whose bytes these are too.
+func TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "W12")
+	for how, before := range map[string]struct{ retries, newRecords []string }{
+		"behind a new record in its batch": {newRecords: []string{"new"}},
+		"after five others":                {retries: []string{"a", "b", "c", "d", "e"}},
+	} {
+		f := newForgetful(t, 7)
+		f.expect(protocol.None, 0, dated(1, "a", "b", "c", "d", "e", "f")...)
+		f.connect("")
+		for _, value := range before.retries {
+			f.epoch++
+			f.expect(protocol.UnknownServerError, 0, dated(2, value)...)
+		}
+		f.epoch++
+		if f.submit(0, dated(2, append(before.newRecords, "f")...)...); f.answer() != protocol.None {
+			t.Errorf("a retry that comes %s is no longer doubled: narrow the README's row", how)
+			continue
+		}
+		bug.Errorf("a retry that came %s was saved again", how)
 	}
 }

@@ -29,6 +29,11 @@ type comparison struct {
 
 // readBack makes one comparison at a time, since a request may have thousands of batches and each read holds one in memory.
 func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
+	if sent.tries == maxTries {
+		// The refusal itself would fail for good a batch that nothing speaks against.
+		c.conclude(sent, &wire.Result{Code: wire.Busy, Detail: "this batch has yet to be compared with the producer's last ones"})
+		return
+	}
 	if c.receipts.keepsMatching(sent.stream) {
 		c.resubmitAsNew(sent, refusal.Offset)
 		return
@@ -93,6 +98,12 @@ func (c *comparison) receive(reply wire.Message) {
 		// Retention has deleted this batch and those before it. The log has gone by their digests and dates, and to doubt
 		// more would stop a producer that seldom writes, whatever it sent.
 		c.vouch()
+	case result.Code == wire.Unavailable:
+		// An archive can be down, or a segment lost, for days. Only a final failure counts toward those after which the producer
+		// goes on. It is no match, so it does not count toward the end of comparisons.
+		c.refusal.Detail += ": its last batches cannot be read: " + result.Detail
+		c.conclude(c.sent, &c.refusal)
+		c.next()
 	default:
 		c.finish(&wire.Result{Code: wire.Busy, Detail: "the producer's last batches cannot be read now: " + result.Detail})
 	}

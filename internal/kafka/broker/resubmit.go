@@ -90,7 +90,7 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	case c.shouldResubmit(s, result.Code):
 		s.inDoubt = s.inDoubt || result.Code == wire.Unknown
 		c.resubmit(s)
-	case result.Code == wire.Unchecked && result.Offset != 0 && s.tries < maxTries:
+	case result.Code == wire.Unchecked && result.Offset != 0:
 		c.readBack(s, *result)
 	default:
 		c.conclude(s, result)
