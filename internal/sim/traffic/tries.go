@@ -1,6 +1,8 @@
 package traffic
 
 import (
+	"slices"
+
 	"tideline/internal/sim/failure"
 	"tideline/internal/wire"
 )
@@ -11,7 +13,8 @@ type tries struct {
 	inDoubt map[*byte]*numbering // By the append's first byte, which every try shares.
 	sent    map[wire.RequestID]*byte
 	// A caller that numbers for a named ID asks where to go on, and must then use no number that it was told of.
-	asking wire.RequestID
+	// It may ask several nodes, and goes by the answer to any of those tries.
+	asking []wire.RequestID
 	taken  wire.Sequence
 }
 
@@ -27,12 +30,13 @@ func newTries() tries {
 
 func (c *client) noteSent(message wire.Message) {
 	if asked, asks := message.(*wire.ClientRequest); asks && asked.Action == wire.LastSequence && c.resumes {
-		c.asking = asked.ID
+		c.asking = append(c.asking, asked.ID)
 	}
 	request, appends := message.(*wire.AppendRequest)
 	if !appends || c.stopped {
 		return
 	}
+	c.asking = nil // It has had its answer. A later one may count the appends that it sends from now on.
 	if request.Sequence <= c.taken {
 		c.wrong("was told that %q had reached %d, and sent number %d", request.Client, c.taken, request.Sequence)
 	}
@@ -49,10 +53,13 @@ func (c *client) noteSent(message wire.Message) {
 }
 
 func (c *client) noteReceived(message wire.Message) {
-	if result, isResult := message.(*wire.Result); isResult && result.ID == c.asking && c.asking != 0 {
-		c.taken = result.Sequence
-		if result.Code == wire.OK {
-			c.asking = 0 // The client goes by this answer. A later one may count the appends that it sends from now on.
+	if result, isResult := message.(*wire.Result); isResult && slices.Contains(c.asking, result.ID) {
+		isLatest := result.ID == c.asking[len(c.asking)-1]
+		if isLatest || result.Code == wire.OK {
+			c.taken = result.Sequence
+		}
+		if isLatest && result.Code == wire.OK {
+			c.asking = nil
 		}
 	}
 	if result, isResult := message.(*wire.Result); isResult && result.Code != wire.Unknown && c.sent[result.ID] != nil {
