@@ -56,3 +56,18 @@ func TestARepairIsAwaitedOnlyBehindFramesThatWereSentBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// The follower is level, so no backlog goes whole. It would wait for a repair of every frame, for as long as the load lasts.
+func TestSmallFramesThatKeepNeedingRepairsGoWhole(t *testing.T) {
+	p := newPair(1 << 20)
+	repairs := 0
+	for i := range 200 {
+		p.send(p.seal(bundleOf(fmt.Sprint(i))))
+		p.wait(repairTimeout / 2)
+		repairs += len(p.requests)
+		p.repair()
+	}
+	if len(p.taken) != 200 || repairs > 50 {
+		t.Errorf("it took %d of 200 frames, and %d were repaired", len(p.taken), repairs)
+	}
+}

@@ -24,7 +24,14 @@ type sentTo struct {
 	// A node that missed the proxies' copies would wait for them, and then for a repair, with each window of its backlog.
 	repairsInARow int       // Of frames that follow one another.
 	backlogEnd    wire.Mark // Frames up to here go whole.
+
+	// strain rises by two for each small frame that is repaired, and falls by one for each frame that may go compact.
+	strain int
 }
+
+// A small frame saves little by going compact, and a wait for its repair costs as much as any other's. Once most have long needed
+// one, as when the node cannot hear a busy proxy, the next frames go whole. A log with a small window would otherwise crawl.
+const smallFrameBytes, mostStrain = wire.BlockBytes, 24
 
 // repairsOfABacklog is how many frames in a row must be repaired before the rest of a backlog is taken to need that too.
 const repairsOfABacklog = 3
@@ -53,6 +60,7 @@ func (s *sentTo) mayCompress(frame wire.Mark) bool {
 		return false
 	}
 	s.nextWholes = max(s.nextWholes-1, 0)
+	s.strain = max(s.strain-1, 0)
 	return true
 }
 
@@ -132,6 +140,11 @@ func (s *Sender) Repair(node wire.NodeID, boot wire.Boot, request *wire.RepairRe
 	sent.repairsInARow++
 	if sent.repairsInARow >= repairsOfABacklog {
 		sent.backlogEnd = s.newest
+	}
+	if isLevel := sent.until == s.newest; isLevel && len(known.Whole) <= smallFrameBytes {
+		if sent.strain += 2; sent.strain >= mostStrain {
+			sent.strain, sent.wholeLeft = 0, mostWholeFrames
+		}
 	}
 	sent.repaired = request.Frame
 	s.sent[node] = sent

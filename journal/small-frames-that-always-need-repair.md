@@ -1,0 +1,14 @@
+# Small frames that always needed a repair made the log crawl
+
+2027-01-05
+
+**How it showed.** In `tideline sim --kafka --seed 897`, an append waited over 3 s beside a sound majority. Its shrunken plan failed under 5 of 60 seeds at `e42393b` too.
+
+**Cause.** The followers had few of the bundles, since their caches were tiny and the outsiders' copies were held up. The leader went on sending compact frames. So each window, of three frames,
+waited for its bundles and then for a repair, and the log fell behind its writers. Only a backlog went whole, and these followers were level.
+
+**Fix** (`compact/sender.go`). Once most small frames have needed a repair for a while, that node gets the next 256 frames whole. Repairs of frames over 4 KiB do not count, since those save the leader's link more. Nor do those for a node that is behind.
+
+**Test.** `TestSmallFramesThatKeepNeedingRepairsGoWhole` failed before. That seed passes. Its shrunken plan, with its forged bundles and its window of three frames, still misses under 1 of 60 seeds.
+
+**Cost.** The leader sends such a node more bytes for those 256 frames.
