@@ -163,6 +163,8 @@ It also ran the trial for 10 s on three replicas, some of e42393b, with the faul
 | new | new | 0 | 0 |
 
 Without broken connections sarama 1.62 had no such failure in any of them.
+In nine more runs each, sarama 1.43 doubled 9 to 34 records on e42393b and none with the fixes. Its sends went on failing for up to 0.8 s after the faults on e42393b,
+and for up to 2.1 s with the fixes. In one further run that was over 3 s.
 
 ## What is left
 
