@@ -137,14 +137,15 @@ func New(config Config) (*Client, error) {
 		links:       map[caller.Link]*link{},
 		wakeAt:      caller.Never,
 		caller: caller.New(caller.Config{
-			Seeds:        slices.Clone(config.Addrs),
-			Cluster:      cluster,
-			ClientID:     config.ClientID,
-			Keep:         config.Remember,
-			BufferBytes:  config.BufferBytes,
-			WindowBytes:  config.ReadAheadBytes,
-			LendsEntries: true,
-			Witness:      true,
+			Seeds:         slices.Clone(config.Addrs),
+			Cluster:       cluster,
+			ClientID:      config.ClientID,
+			Keep:          config.Remember,
+			BufferBytes:   config.BufferBytes,
+			WindowBytes:   config.ReadAheadBytes,
+			LendsEntries:  true,
+			Witness:       true,
+			DatesRequests: true,
 		}, [2]uint64{rand.Uint64(), rand.Uint64()}),
 	}
 	if c.dial == nil {

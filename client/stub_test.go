@@ -111,6 +111,22 @@ func TestAFullBufferBlocksAndThenRefuses(t *testing.T) {
 	})
 }
 
+// A counter would give a reverted machine's next request the ID of one that it has forgotten.
+func TestRequestsAreNumberedByTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var id wire.RequestID
+		log := stub(func(request wire.Message) wire.Message {
+			id = request.(*wire.AppendRequest).ID
+			return saveAll(request)
+		}).client(t, client.Config{})
+		time.Sleep(time.Second)
+		must(log.AppendBatch(t.Context(), kilobyte()))
+		if id < wire.RequestID(time.Second) {
+			t.Errorf("after a second, a request had the ID %d", id)
+		}
+	})
+}
+
 func TestCloseEndsEverythingThatWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := stub(ignoreAll).client(t, client.Config{BufferBytes: 2000})

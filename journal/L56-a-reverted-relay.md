@@ -17,3 +17,8 @@ The simulator's small limits leave the bits out (`nonce-bits`), since it reverts
 **Cost.** About three bytes in each write that a relay forwards, and in its result.
 
 A reverted relay does not stop, and need not: its log has only committed frames. A replica drops its bundles until they pass the numbers that it has already had, so appends there can end as unknown until it moves to another upstream.
+
+**Review.** An independent review found nothing that takes these IDs for dense or small. A replica only copies them, and the proxy finds a write as its number wraps round
+(`TestResultsAreMatchedWhileNumbersWithNoncesWrapRound`). `TestRelaysWithNonces` now runs three scenarios with the bits. It found the same fault in a follower under a leader of an earlier release
+([L57](L57-a-reverted-follower.md), [W45](W45-a-reverted-follower-reads.md)) and in the Go client ([L58](L58-a-reverted-client.md)). The Kafka and HTTP doors are reverted together with the node that answers them,
+so no late answer reaches them but through that. What a node held at the snapshot is [handled twice](W46-a-revert-replays-a-request.md).

@@ -11,3 +11,5 @@ An answer that is older than the last 16,384 queries is taken on trust, so that 
 **Test.** `TestARevertedRelayTakesNoForgottenAnswerForANewRead` failed before.
 
 **Cost.** About five bytes in each query and answer, and up to 256 KB at a relay.
+
+**Review.** See [L56](L56-a-reverted-relay.md). Tickets are only compared, never counted, so the gaps between them do no harm.

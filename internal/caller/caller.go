@@ -30,6 +30,9 @@ type Config struct {
 	Witness bool
 	// LendsEntries says that the driver keeps nothing of a Delivery after its next call, so the memory can be used again.
 	LendsEntries bool
+	// DatesRequests numbers requests by the clock. A machine that is reverted with its memory keeps its connections, and would
+	// otherwise take the reply to a request that it has forgotten for the reply to its next.
+	DatesRequests bool
 }
 
 // The defaults for a Config.
@@ -260,6 +263,9 @@ func emptied[T any](list []T) []T {
 
 func (c *Caller) newRequestID() wire.RequestID {
 	c.lastRequest++
+	if c.config.DatesRequests {
+		c.lastRequest = max(c.lastRequest, wire.RequestID(c.now))
+	}
 	return c.lastRequest
 }
 

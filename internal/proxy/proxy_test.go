@@ -69,6 +69,18 @@ func TestResultsMayComeInAnyOrderAndTwice(t *testing.T) {
 	b.expect(t, "[[ok] [] [busy]]")
 }
 
+func TestResultsAreMatchedWhileNumbersWithNoncesWrapRound(t *testing.T) {
+	b := newBench()
+	b.config.NonceBits, b.firstID = 24, 1<<40-2
+	b.UseNonces()
+	writes := b.send(10, 10, 10, 10).Open(1).Writes
+	for _, at := range []int{3, 0, 2} {
+		id := writes[at].Request.Routing().ID
+		b.Receive(b.now, leader, []wire.Result{{ID: id + 2, Code: wire.Busy}, {ID: id}})
+	}
+	b.expect(t, "[[ok] [] [ok] [ok]]")
+}
+
 func TestAWriteWithNoResultIsUnknownAndStaysSo(t *testing.T) {
 	b := newBench()
 	b.send(10)

@@ -61,7 +61,7 @@ func (n *Node) askForReads() {
 		return
 	}
 	r.asked++
-	if n.config.DatesQueries {
+	if n.config.DatesQueries && (len(r.dates) > 0 || !n.isRemindedBySource()) {
 		r.asked = max(r.asked, ReadTicket(n.now))
 		r.dates.add(time.Duration(r.asked), rememberedStamps)
 	}
@@ -71,6 +71,10 @@ func (n *Node) askForReads() {
 	} else {
 		n.Send(source, &wire.ReadQuery{Number: uint64(r.asked)})
 	}
+}
+
+func (n *Node) isRemindedBySource() bool {
+	return n.Source() == n.config.ID || n.IsRemindedBy(n.Source(), n.leaderBoot())
 }
 
 // query waits at the leader for a round of heartbeats that was sent after it arrived.

@@ -128,6 +128,17 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	}
 }
 
+// IsRemindedBy reports whether a run echoes this one's stamps, so that its answer to a forgotten request would stop this one.
+// A relay is reminded by nobody, and nobody by a release up to e42393b.
+func (n *Node) IsRemindedBy(id wire.NodeID, boot wire.Boot) bool {
+	p := n.find(id)
+	if p == nil {
+		return false
+	}
+	a := p.acquaintanceOf(boot)
+	return a != nil && a.readsReminders
+}
+
 func (n *Node) hasForgottenStamp(stamp uint64) bool {
 	return n.stampTimes.lacks(stamp, rememberedStamps)
 }

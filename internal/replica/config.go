@@ -100,7 +100,7 @@ type Limits struct {
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
 	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
-	NonceBits         int // Of a relay's clock, in the ID of each write that it forwards. With 0 it numbers its writes and queries from 1.
+	NonceBits         int // Of the clock, in a forwarded write's ID, if the upstream sends no reminders. With 0, writes and queries count from 1.
 }
 
 // Timing is how long things take. Promise 5 holds with the defaults.

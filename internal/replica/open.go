@@ -77,7 +77,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
-		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, DatesQueries: config.nonceBits() > 0,
+		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, DatesQueries: limits.NonceBits > 0,
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
@@ -109,14 +109,6 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 // leader replicate, and a follower takes only one window for each flush.
 func (l Limits) loadBytes() int { return min(1<<20, l.UncommittedBytes/2, 8*l.WindowBytes) }
 
-// nonceBits is 0 for a member, which stops at any answer to a request that it has forgotten. See raft/reminder.go.
-func (c Config) nonceBits() int {
-	if c.Node.IsRelay() {
-		return c.Limits.NonceBits
-	}
-	return 0
-}
-
 // freshProofKey does not rest on the seed alone, because relays see numbers that a fast generator has drawn from that.
 func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {
 	digest := sha256.Sum256(fmt.Append(nil, secret, seed))
@@ -135,7 +127,7 @@ func (r *Replica) openDataPath() {
 		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
 		Timeout:          timing.ProxyTimeout,
 		HandoverGrace:    2 * timing.Heartbeat,
-		NonceBits:        r.config.nonceBits(),
+		NonceBits:        limits.NonceBits,
 	}, r.deliver)
 
 	receiving := compact.Config{

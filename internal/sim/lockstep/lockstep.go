@@ -23,7 +23,9 @@ const (
 type Cluster struct {
 	Members []*Member
 	// Transit is added to the time that a message takes between replicas.
-	Transit   time.Duration
+	Transit time.Duration
+	// Alter, if it is set, sees each envelope as it is sent.
+	Alter     func(*wire.Envelope)
 	inTransit []parcel
 	now       time.Duration
 }
@@ -117,6 +119,9 @@ func (c *Cluster) round() error {
 		}
 		for _, envelope := range effects.ToPeers {
 			m.Boot = envelope.FromBoot
+			if c.Alter != nil {
+				c.Alter(envelope)
+			}
 			c.inTransit = append(c.inTransit, parcel{envelope, c.now + c.Transit})
 		}
 		c.deliver()

@@ -37,12 +37,12 @@ func withRelay(t *testing.T, relay wire.NodeID) *Cluster {
 	return c
 }
 
-// stopRelayBefore takes the relay away just as a body of this kind reaches it, and returns that envelope.
-func stopRelayBefore[Body wire.Body](t *testing.T, c *Cluster) (late *wire.Envelope) {
-	relay := c.Members[3]
+// stopLastBefore takes the fourth node away just as a body of this kind reaches it, and returns that envelope.
+func stopLastBefore[Body wire.Body](t *testing.T, c *Cluster) (late *wire.Envelope) {
+	last := c.Members[3]
 	isAwaited := func(p parcel) bool {
 		_, isOfKind := p.envelope.Body.(Body)
-		return isOfKind && p.envelope.To == relay.id
+		return isOfKind && p.envelope.To == last.id
 	}
 	require(t, c.Until(func() bool { return slices.ContainsFunc(c.inTransit, isAwaited) }))
 	late = c.inTransit[slices.IndexFunc(c.inTransit, isAwaited)].envelope
@@ -61,7 +61,7 @@ func TestARevertedRelayTakesNoForgottenResultForANewWrite(t *testing.T) {
 	for _, id := range []wire.NodeID{wire.FirstRelay, wire.FirstGateway} {
 		c, reverted := withRelay(t, id), withRelay(t, id).Members[3]
 		c.Members[3].submitValue("forgotten")
-		late := stopRelayBefore[*wire.Forwarded](t, c)
+		late := stopLastBefore[*wire.Forwarded](t, c)
 
 		c.Members = append(c.Members, reverted)
 		reverted.submitValue("new")
@@ -84,7 +84,7 @@ func TestARevertedRelayTakesNoForgottenResultForANewWrite(t *testing.T) {
 func TestARevertedRelayTakesNoForgottenAnswerForANewRead(t *testing.T) {
 	c, reverted := withRelay(t, wire.FirstRelay), withRelay(t, wire.FirstRelay).Members[3]
 	c.Members[3].Tell(&wire.ReadRequest{ID: 1, Linearizable: true, Credit: 1 << 30})
-	late := stopRelayBefore[*wire.ReadAnswer](t, c)
+	late := stopLastBefore[*wire.ReadAnswer](t, c)
 	_, err := c.Write(Append("", 0, "s", []byte("second")))
 	require(t, err)
 	require(t, c.Wait(10*time.Millisecond))

@@ -1,0 +1,118 @@
+package lockstep
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// withoutReminders makes an envelope what e42393b would have sent.
+func withoutReminders(envelope *wire.Envelope) {
+	envelope.Reminder = wire.Reminder{}
+	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
+		pulse.ReadsReminders = false
+	}
+}
+
+// withFollowerLast has four replicas, of which the last does not lead. Like withRelay, it always comes out the same.
+func withFollowerLast(t *testing.T, alter func(*wire.Envelope)) *Cluster {
+	c := &Cluster{Transit: 2 * time.Millisecond, Alter: alter}
+	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	for _, member := range members {
+		devices := store.Devices{Disk: disk.New(uint64(member.ID))}
+		require(t, replica.Found(devices.Disk, 1, member.ID, members))
+		require(t, c.Start(replica.Config{
+			Cluster: 1, Node: member.ID, Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming(),
+		}, devices))
+	}
+	_, err := c.Write(Append("", 0, "s", []byte("first")))
+	require(t, err)
+	require(t, c.Wait(2*time.Second))
+	if c.Members[3].Status().Role == wire.Leader {
+		c.Members[0], c.Members[3] = c.Members[3], c.Members[0]
+	}
+	// Just after a pulse, so that the revert makes it forget none.
+	isItsPulse := func(p parcel) bool {
+		_, isPulse := p.envelope.Body.(*wire.Pulse)
+		return isPulse && p.envelope.From == c.Members[3].id
+	}
+	require(t, c.Until(func() bool { return slices.ContainsFunc(c.inTransit, isItsPulse) }))
+	return c
+}
+
+// withEachRelease runs a test under a leader that sends reminders, where the follower must stop, and under one that does not.
+func withEachRelease(t *testing.T, test func(t *testing.T, c *Cluster, reverted *Member) error) {
+	for name, alter := range map[string]func(*wire.Envelope){"this release": nil, "e42393b": withoutReminders} {
+		t.Run(name, func(t *testing.T) {
+			reverted := withFollowerLast(t, alter).Members[3]
+			err := test(t, withFollowerLast(t, alter), reverted)
+			if alter == nil && err == nil {
+				t.Errorf("the follower was not stopped")
+			}
+		})
+	}
+}
+
+func TestARevertedFollowerTakesNoForgottenResultForANewWrite(t *testing.T) {
+	withEachRelease(t, func(t *testing.T, c *Cluster, reverted *Member) error {
+		c.Members[3].submitValue("forgotten")
+		late := stopLastBefore[*wire.Forwarded](t, c)
+
+		c.Members = append(c.Members, reverted)
+		c.inTransit = []parcel{{late, c.now + 2*roundTime}}
+		reverted.submitValue("new")
+		err := c.Wait(100 * time.Millisecond)
+		for _, result := range reverted.Results() {
+			if result.Code.Saved() {
+				t.Errorf("the append was acknowledged with the result of another")
+			}
+		}
+		return err
+	})
+}
+
+func TestARevertedFollowerTakesNoForgottenAnswerForANewRead(t *testing.T) {
+	withEachRelease(t, func(t *testing.T, c *Cluster, reverted *Member) error {
+		c.Members[3].Tell(&wire.ReadRequest{ID: 1, Linearizable: true, Credit: 1 << 30})
+		late := stopLastBefore[*wire.ReadAnswer](t, c)
+		_, err := c.Write(Append("", 0, "s", []byte("second")))
+		require(t, err)
+
+		c.Members = append(c.Members, reverted)
+		c.inTransit = []parcel{{late, c.now + 2*roundTime}}
+		batches, err := c.Read(reverted)
+		if len(batches) == 1 {
+			t.Errorf("a linearizable read gave 1 of the 2 appends")
+		}
+		return err
+	})
+}
+
+// The relay is sent no sign of the revert, and so cannot know that it has forwarded the append before.
+func TestARevertedRelayRefusesNoAppendThatItHadForwarded(t *testing.T) {
+	bug := knownbug.Expect(t, "W46")
+	c, reverted := withRelay(t, wire.FirstRelay), withRelay(t, wire.FirstRelay).Members[3]
+	c.Members[3].submitValue("twice")
+	reverted.submitValue("twice")
+	stopLastBefore[*wire.Forwarded](t, c)
+	batches, err := c.Read(c.Members[0])
+	require(t, err)
+
+	c.Members, c.inTransit = nil, nil
+	require(t, c.Wait(10*time.Second))
+	c.Members = []*Member{reverted}
+	var results []*wire.Result
+	require(t, c.Until(func() bool {
+		results = reverted.Results()
+		return len(results) > 0
+	}))
+	if code := results[0].Code; len(batches) == 2 && code != wire.Unknown {
+		bug.Errorf("an append that is in the log was answered %v", code)
+	}
+}
