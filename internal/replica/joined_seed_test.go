@@ -306,6 +306,7 @@ func TestFramesBehindDamageShowAForkWithinATerm(t *testing.T) {
 // The longer side has lost its first frame after the fork. Of the shorter side, one survivor knows its own to be committed, and
 // vouches for the copy that another holds in doubt.
 func TestAFrameInDoubtIsNotTakenOnTheWordOfTheOtherSide(t *testing.T) {
+	t.Parallel()
 	long, short := newSide(t, topics("right", 3)...), newSide(t, topics("wrong", 1)...)
 	long.moveOn()
 	check(t, long.Wait(15*time.Second))
@@ -318,6 +319,7 @@ func TestAFrameInDoubtIsNotTakenOnTheWordOfTheOtherSide(t *testing.T) {
 // The archive has the first and third segments of one side. The survivor, of the other, has only its second whole. If that filled
 // the hole, the archive would end in the survivor's own frames, and so seem to be its log.
 func TestASurvivorIsNotTiedToTheArchiveByItsOwnUpload(t *testing.T) {
+	t.Parallel()
 	c, other, archive := newSide(t, topics("wrong", 140)...), newSide(t, topics("right", 200)...), disk.NewArchive(1)
 	c.moveOn()
 	check(t, c.Wait(15*time.Second))

@@ -55,6 +55,7 @@ func TestARelaysKeyKeepsNoSnapshotFromAReplica(t *testing.T) {
 // The follower is full and within the leader's cache, so it learns what it may drop only from a new snapshot. The log is quiet, so
 // the thief's never leaves the cache.
 func TestARelaysKeyKeepsNoNewsFromAFullFollower(t *testing.T) {
+	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) { config.Limits.CacheBytes = 16 * crampedSegment })
 	index := int(c.leader().Node) % 3
 	c.fill(index)

@@ -13,6 +13,7 @@ import (
 // A sole voter is a majority by itself, and an empty mount point looks like a new archive. Only the first half is the open bug:
 // the rest shows that it drops nothing more, and that the runbook's remedy works.
 func TestASoleVoterArchivesOnceItsArchiveIsMounted(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "H30")
 	beneath, mounted := disk.NewArchive(1), disk.NewArchive(2)
 	c := newTrio(t, beneath)
