@@ -12,3 +12,6 @@ If the file cannot grow, the disk is full in the usual way, with nothing queued.
 **Test.** `TestARelayWithSmallerFilesIsCuredAfterABurst` fails without it. On both real file systems the relay then caught up within 3 s.
 
 **Cost.** Such a relay waits for an allocation each time it has written a file's worth. No format changed.
+
+**Review.** An independent review found no fault. In 96 runs in virtual time, a nearly full relay with files of one, a half or an eighth of a segment was sent appends of up to one and a half.
+In half of them it lost power while a file grew, or just after. It caught up each time, and gave every entry.

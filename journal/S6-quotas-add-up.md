@@ -130,3 +130,7 @@ The number travels in a field that only leaders used ([formats](../docs/formats.
 On real ext4 volumes of 300, 80 and 80 MB, e42393b let one user stop another, and the fix did not. Shares also held with e42393b as the leader or as both followers.
 
 **Cost.** At most one more byte in a pulse. When a large disk goes down and a small one takes its place in the majority, a heavy user can be refused at once. Of the simulator's seeds 1 to 300, five run differently, all with full disks.
+
+**Review.** An independent review found two faults where `retain_mb` differs, [S14](S14-refused-below-the-largest-retention.md) and [S15](S15-a-follower-forgave-the-shares.md), which are fixed.
+By reading, it found no way to confuse the field's two meanings: both of its readers go by the same pulse's `Leads`, and neither meaning decides what is dropped.
+A leader with the smallest disk, whose followers both run e42393b, refuses a heavy user and no longer hands over. That ends with a handover or the next replica's upgrade.

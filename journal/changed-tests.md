@@ -816,3 +816,16 @@ An independent review read these changes, and wrote only the last.
 | `TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt` is split | Stricter. One half must now pass, with more cases, and the other is the same expected failure. |
 | The renumbering model and the `forgetful` harness serve the door's reads | As strict. No demand or bound has changed, and the model lets anything happen before the second try. Its door is never behind, which the harness stages. |
 | A batch whose comparison gets `Unavailable` must fail as unknown, where it was to be sent again | Changed with [H43](H43-a-comparison-that-cannot-read.md). It still must not be saved. Nobody else has checked this. |
+
+## Shares of the room that a majority has
+
+An independent review read these changes (099a4de), and wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestALeaderWithTheSmallestDiskRefusesNobodyWhileAMajorityHasRoom` replaces `TestALeaderWithTheSmallestDiskMakesWayAgain` | Stricter. The old one began with a refusal that was itself the fault. The new one allows none, through four handovers, and fails without the fix. `TestALeaderWithTheSmallestDiskMakesWay` still covers the disk's filling. |
+| `TestAUserThatIsRefusedCausesNoHandover` replaces `TestAUserThatIsRefusedCausesOneHandoverForEachReplica` | Stricter: no change of leader, where three were allowed, with the same load. It fails without the fix. |
+| `TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem` loses its waits for handovers | Stricter. It gives the same 2 s for new room to show, without a refusal to prompt that. It fails if followers do not count, or if short disks are not measured. |
+| `TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare` loses its wait and second fill | As strict. It fails when the write's size is made to count. |
+| `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` fills once, not four times | As strict. It fails when the refusal is answered at once. |
+| `TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders` loses its mark | Stricter, and otherwise the same. It fails without the fix. |

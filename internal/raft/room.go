@@ -80,6 +80,14 @@ func (l *leader) filesBefore(p *progress) int64 {
 	return int64(room.Before) + free
 }
 
+// HearsOfShortDisk reports whether a replica in touch has said that it has few files free. A leader does not say.
+func (n *Node) HearsOfShortDisk() bool {
+	return slices.ContainsFunc(n.peers, func(p *peer) bool {
+		files, told := p.pulse.FreeFiles()
+		return told && files < wire.ManyFiles && n.inTouch(p)
+	})
+}
+
 // isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.
 func (n *Node) isTooSmall(room wire.Room) bool {
 	return room.FileBytes != 0 && int(room.FileBytes) < n.config.FileBytes

@@ -45,7 +45,8 @@ type refunds struct {
 func (r *Replica) refundDropped() {
 	seen, first := &r.writes.refunds, r.store.Manifest().First
 	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
-	if !seen.begun || r.retentionKeepsUp() && !r.majorityIsShort() {
+	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
+	if !seen.begun || r.retentionKeepsUp() && !r.node.HearsOfShortDisk() {
 		r.state.Spending.Forgive()
 		seen.begun, seen.leastHeld = true, held
 	} else if first > seen.first {
@@ -55,16 +56,24 @@ func (r *Replica) refundDropped() {
 	seen.first = first
 }
 
-// majorityIsShort can be true while this replica's retention keeps up, if its retain_mb is larger than the others'.
-func (r *Replica) majorityIsShort() bool {
-	_, known := r.node.Headroom()
-	return known
-}
-
 // retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
 func (r *Replica) retentionKeepsUp() bool {
-	held := r.state.Mark.End.Segment() - r.store.Manifest().First
-	return r.config.retains() && int64(held) <= int64(r.config.retainedSegments())
+	held := int64(r.state.Mark.End.Segment() - r.store.Manifest().First)
+	return r.config.retains() && (held <= int64(r.config.retainedSegments()) || r.fitsLargestRetention(held))
+}
+
+// fitsLargestRetention is for delete_old, under which the log grows to the largest retain_mb. If that fits, a refusal on the
+// way there would keep the log from ever reaching it, and so would never end.
+func (r *Replica) fitsLargestRetention(held int64) bool {
+	if r.config.HasArchive {
+		return false
+	}
+	largest := r.config
+	for _, consent := range r.state.Consents {
+		largest.RetainBytes = max(largest.RetainBytes, int64(consent.Beyond))
+	}
+	retained := int64(largest.retainedSegments())
+	return held <= retained && retained <= held+1+wire.SpareSegments+r.store.FreeFiles()
 }
 
 // freeFiles is what this disk adds to the room that is shared. While retention keeps up it sets no limit.

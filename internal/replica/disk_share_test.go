@@ -361,3 +361,58 @@ func TestTwoUsersCannotFillTheDisksBehindASlowArchive(t *testing.T) {
 		t.Errorf("after %d appends nothing was left for a third user", turn)
 	}
 }
+
+// newWithLargestRetention deletes beyond 240 segments, which is what replica 3 retains. Each disk has room for so many more.
+func newWithLargestRetention(t *testing.T, segments int64) *cramped {
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.HasArchive, config.DeleteOld = false, true
+		if config.Node == 3 {
+			config.RetainBytes = 240 * crampedSegment
+		}
+	})
+	c.leaveRoom(segments, 0, 1, 2)
+	return c
+}
+
+// If she were refused, the log would never come to the size at which some of it is deleted.
+func TestNobodyIsRefusedOnTheWayToTheLargestRetention(t *testing.T) {
+	t.Parallel()
+	c := newWithLargestRetention(t, 256)
+	for c.leader().Commit.Segment() < 280 {
+		if code := c.appendAs("alice", crampedSegment/2); code != wire.OK {
+			t.Fatalf("in segment %d an append gave %v", c.leader().Commit.Segment(), code)
+		}
+		if c.leader().Commit.Segment() >= 240 {
+			check(t, c.Wait(2*time.Second)) // For the deletion.
+		}
+	}
+}
+
+func TestDisksThatCannotHoldTheLargestRetentionAreShared(t *testing.T) {
+	t.Parallel()
+	c := newWithLargestRetention(t, 20)
+	c.fillAs("mallory")
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Errorf("another user's append gave %v", code)
+	}
+}
+
+// The archive is down. Replica 3 is within its own retain_mb, and follows while she writes.
+func TestAFollowerThatRetainsMoreCountsForWhenItLeads(t *testing.T) {
+	t.Parallel()
+	c := newCrampedWith(t, func(config *replica.Config) {
+		if config.Node == 3 {
+			config.RetainBytes = 500 * crampedSegment
+		}
+	})
+	c.leaveRoom(20, 0, 1)
+	for _, to := range []wire.NodeID{1, 3, 1, 3} {
+		if c.leader().Node != to {
+			c.try(&wire.HandoverRequest{To: to})
+		}
+		c.fillAs("mallory")
+		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != to {
+			t.Fatalf("after a handover to %d another user's append gave %v under replica %d", to, code, c.leader().Node)
+		}
+	}
+}
