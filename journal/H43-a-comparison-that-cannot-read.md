@@ -11,3 +11,5 @@ Nothing was saved, so the next needed the same reads, and such refusals do not c
 
 **Cost.** A batch fails for good even if the read would have worked a moment later. Five fail for each that is saved, until the comparison no longer reaches what cannot be read, which is 15 batches back at most.
 A producer that writes too seldom to fail five times goes on only when the read works again. That is listed under W15.
+
+**Review.** A second independent review found that those failures could vouch for a retry that they had overtaken. That is [W43](W43-unread-batches-vouched-for-a-retry.md).

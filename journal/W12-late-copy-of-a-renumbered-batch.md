@@ -150,8 +150,7 @@ No format changes. `ReadBack` is never encoded, and the refusal's offset is an o
 Under an older leader the double remains.
 
 **Review.** An independent review found two needless outages, [W42](W42-no-try-left-to-compare.md) and [H43](H43-a-comparison-that-cannot-read.md), and no way to read or probe another user's records.
-It found two doubles that the README did not list (`TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared`). Only a batch's first record is compared, which is enough for sarama 1.43, since that begins a new batch for each retry from an earlier epoch.
-And after five failures the next batch is believed, though one saved batch can come back in more pieces than that. Without that limit a producer that repeats its values would be stuck for good.
+It found two more doubles, which are [below](#the-limits-of-comparing).
 
 It also ran the trial for 10 s on three replicas, some of e42393b, with the faults in the first half. Nothing was lost, and no send failed in the last 2 s:
 
@@ -165,6 +164,33 @@ It also ran the trial for 10 s on three replicas, some of e42393b, with the faul
 Without broken connections sarama 1.62 had no such failure in any of them.
 In nine more runs each, sarama 1.43 doubled 9 to 34 records on e42393b and none with the fixes. Its sends went on failing for up to 0.8 s after the faults on e42393b,
 and for up to 2.1 s with the fixes. In one further run that was over 3 s.
+
+## The limits of comparing
+
+Only a batch's first record was compared, so a retry behind a new record passed. And after five failures the next batch was believed, though one saved batch can come back in more pieces than that.
+Both were shown with a real door and replica. No real client has been seen to do either.
+
+**Fix.** Every record of the new batch is compared (`TestARedatedRecordIsNotSavedTwiceBehindANewOneInItsBatch`). The batch after five failures is compared too, unless the producer has shown equal records.
+Pieces come in order, so it fails if it matches further on in the log than any batch before it (`TestABatchThatComesBackInManyPiecesIsNotSavedTwice`). That cannot go on for longer than the saved records last.
+Otherwise it is left to the log's judgement of the five failures, as before (`TestAComparisonYieldsOnlyToFailuresThatTheLogBelieves`). The first two tests fail without the fix, and the third if the door gives a receipt there.
+
+**The attempt that failed.** A door stops comparing in a partition after five runs of matches. That was lifted until some record had failed twice, which closed the double. A real sarama 1.62 wrote to 16 partitions, and raised its epoch once:
+
+| Failed records | Before | Every record compared | And the limits lifted |
+|---|---|---|---|
+| all values different, of 5,760 | 0 | 0 | 0 |
+| drawn from 100 values, of 3,200 | 0 | 0 | 0 |
+| one constant record late in each batch, of 7,040 | 0 | 800, then none | 800, then none |
+| each value sent twice, first in its batch, of 6,400 | 160, then none | 160, then none | 3,200, to the end |
+| the same, second in its batch | 0 | 160, then none | 3,200, to the end |
+
+So that limit stays. A producer that sends each value twice has the very bytes of one that gives up on every other answer and redates the record, and no number of failures tells them apart.
+A retry is still doubled after five runs of matches on its connection (`TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared`). It is also doubled after five failures in a row if two of those were equal,
+if it comes out of its order, or if its first copy [cannot be read](W43-unread-batches-vouched-for-a-retry.md) then.
+
+**Cost.** W15 widens from batches that begin with a saved value to those that hold one. A comparison keeps 8 bytes for each different record of the new batch. No format changes.
+The rule for pieces was measured with a real door and replica, but not with a real client. A producer that saved 500 values at once, raised its epoch and went round them one by one failed 516 sends, where it had failed 21.
+With 150 random producers that drew from 1 to 1,000 values and often raised their epochs, 2,211 of 30,000 batches failed for 2,105 before, and at most 10 in a row for 5.
 
 ## What is left
 

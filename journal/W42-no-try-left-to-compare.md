@@ -9,3 +9,5 @@
 **Test.** `TestANewBatchIsSentAgainIfNoTryIsLeftToCompareIt` fails without the fix.
 
 **Cost.** None.
+
+**Review.** A second independent review found no fault. The answer counts toward no five failures, and becomes a timeout if an earlier try is in doubt. The test fails with the fix undone.

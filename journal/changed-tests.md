@@ -815,7 +815,8 @@ An independent review read these changes, and wrote only the last.
 | The greeting test and slow_test.go stand in for the replica | As strict. The slow produce has the same sizes and times, and the greeting test also demands that the door gives up. |
 | `TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt` is split | Stricter. One half must now pass, with more cases, and the other is the same expected failure. |
 | The renumbering model and the `forgetful` harness serve the door's reads | As strict. No demand or bound has changed, and the model lets anything happen before the second try. Its door is never behind, which the harness stages. |
-| A batch whose comparison gets `Unavailable` must fail as unknown, where it was to be sent again | Changed with [H43](H43-a-comparison-that-cannot-read.md). It still must not be saved. Nobody else has checked this. |
+| A batch whose comparison gets `Unavailable` must fail as unknown, where it was to be sent again | Changed with [H43](H43-a-comparison-that-cannot-read.md). A second review found it as strict: it demands one exact code, the batch is still not saved, and the old answer was H43's outage. But no test looked at the batch after five such failures, which [could be doubled](W43-unread-batches-vouched-for-a-retry.md). One does now. |
+| `TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared` shows another case | Its two old cases are [fixed](W12-late-copy-of-a-renumbered-batch.md#the-limits-of-comparing), and are now tests that must pass, with more records. Changed by the second review, and checked by nobody else. |
 
 ## Shares of the room that a majority has
 

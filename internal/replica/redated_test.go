@@ -3,6 +3,7 @@ package replica_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -204,26 +205,108 @@ func TestAProducerGoesOnThoughItsLastBatchCannotBeRead(t *testing.T) {
 	}
 }
 
-// Both limits are there for a producer that repeats its values, whose bytes these are too.
+// Five new batches overtake a retry, and fail because a read does. The retry's first copy can be read when it comes.
+func TestBatchesThatCouldNotBeComparedDoNotVouchForARetry(t *testing.T) {
+	t.Parallel()
+	for _, retry := range [][]string{{"a", "b"}, {"b"}} {
+		f := newForgetful(t, 7)
+		f.expect(protocol.None, 0, dated(1, "old")...)
+		f.expect(protocol.None, 1, dated(1, "a", "b")...)
+		f.connect("")
+		for batch := range wire.ProducerWindow {
+			f.epoch, f.readRefusals = f.epoch+1, []wire.Code{wire.Unavailable}
+			f.expect(protocol.UnknownServerError, 0, dated(2, fmt.Sprint("newer", batch))...)
+		}
+		f.epoch++
+		f.expect(protocol.UnknownServerError, 0, dated(3, retry...)...)
+	}
+}
+
+func TestARedatedRecordIsNotSavedTwiceBehindANewOneInItsBatch(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a", "b", "c")...)
+	f.connect("")
+	f.epoch++
+	f.expect(protocol.UnknownServerError, 0, dated(2, "new", "b", "newer")...)
+}
+
+// The pieces may have their old dates, or new ones. If they come round again they are no retries.
+func TestABatchThatComesBackInManyPiecesIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
+	values := strings.Split("abcdefghijklmnopq", "")
+	for _, date := range []int64{1, 2} {
+		f := newForgetful(t, 7)
+		f.expect(protocol.None, 0, dated(1, values...)...)
+		f.connect("")
+		for _, value := range values {
+			f.epoch++
+			f.expect(protocol.UnknownServerError, 0, dated(date, value)...)
+		}
+		saved := 0
+		for _, value := range values {
+			f.epoch++
+			if f.submit(0, dated(date, value)...); f.answer() == protocol.None {
+				saved++
+			}
+		}
+		if saved < 2 {
+			t.Errorf("a producer that repeats its values with date %d had %d saved, where every sixth is due", date, saved)
+		}
+	}
+}
+
+// The sixth batch cannot be compared at first, and it has been saved on another connection since the five failed.
+func TestAComparisonYieldsOnlyToFailuresThatTheLogBelieves(t *testing.T) {
+	t.Parallel()
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	f.connect("")
+	for batch := range wire.ProducerWindow {
+		f.epoch++
+		f.expect(protocol.UnknownServerError, 0, dated(2, "a", fmt.Sprint(batch))...)
+	}
+	f.epoch++
+	elsewhere := wire.NewBatch(dated(3, "b", "c")...)
+	elsewhere.Mark(wire.Producer{ID: f.id, Epoch: f.epoch})
+	_, err := f.Write(&wire.AppendRequest{ToTopic: true, Append: wire.Append{Batches: []wire.StreamBatch{{Stream: "t", Batch: elsewhere}}}})
+	check(t, err)
+	f.epoch, f.readRefusals = f.epoch+1, []wire.Code{wire.Unavailable}
+	f.expect(protocol.UnknownServerError, 0, dated(4, "b")...)
+}
+
+// These are also the bytes of a producer that sends each value twice, half of whose batches would fail for good without the limit.
 func TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "W12")
-	for how, before := range map[string]struct{ retries, newRecords []string }{
-		"behind a new record in its batch": {newRecords: []string{"new"}},
-		"after five others":                {retries: []string{"a", "b", "c", "d", "e"}},
-	} {
-		f := newForgetful(t, 7)
-		f.expect(protocol.None, 0, dated(1, "a", "b", "c", "d", "e", "f")...)
-		f.connect("")
-		for _, value := range before.retries {
-			f.epoch++
-			f.expect(protocol.UnknownServerError, 0, dated(2, value)...)
+	f := newForgetful(t, 7)
+	for round := range int64(wire.ProducerWindow + 1) {
+		value := fmt.Sprint(round)
+		f.expect(protocol.None, 0, dated(2*round+1, value, "beside "+value)...) // The client gives up on this, and keeps its connection.
+		f.epoch++
+		f.submit(0, dated(2*round+2, value)...)
+		if saved := f.answer() == protocol.None; saved && round < wire.ProducerWindow {
+			t.Fatalf("retry %d was saved again", round)
+		} else if saved {
+			bug.Errorf("a retry was saved again after five others had been caught")
 		}
 		f.epoch++
-		if f.submit(0, dated(2, append(before.newRecords, "f")...)...); f.answer() != protocol.None {
-			t.Errorf("a retry that comes %s is no longer doubled: narrow the README's row", how)
-			continue
-		}
-		bug.Errorf("a retry that came %s was saved again", how)
 	}
+}
+
+// Failures in other partitions raise its epoch before each repeat, and its own raise it for them.
+func TestAProducerThatSendsEachBatchTwiceComesToBeBelieved(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "W15")
+	f := newForgetful(t, 9)
+	const rounds = 20
+	for round := range int64(rounds) {
+		f.expect(protocol.None, 0, dated(2*round+1, fmt.Sprint(round))...)
+		f.epoch++
+		if f.submit(0, dated(2*round+2, fmt.Sprint(round))...); f.answer() == protocol.None {
+			return
+		}
+		f.epoch++
+	}
+	bug.Errorf("all %d repeats failed", rounds)
 }

@@ -14,16 +14,17 @@ const furtherBatches, furtherMillis = 10, 60_000
 // dated them anew and put them into other batches. The log has digests of whole batches only, so it refuses such a batch as
 // unknown. The door then reads the producer's last five back, and submits it again if it is new.
 //
-// If a client sends records again in their order, that is all that can be in doubt, and a retry begins with one of them.
+// If a client sends records again in their order, that is all that can be in doubt. A retry may be anywhere in its new batch.
 // sarama 1.43 can let newer records overtake a retry. The log keeps no window of the epochs before, so the door then looks further.
 type comparison struct {
 	*Conversation
 	sent    *submission
 	refusal wire.Result // Its Offset is where the producer's last batch ends.
-	first   uint64      // The fingerprint of the batch's first record, without its time.
+	records []uint64    // The fingerprints of the batch's records without their times, in order of value.
 	back    int         // How many batches of the window have been read.
 	further int         // How many reads have been begun beyond it.
 	reached wire.Offset // Where the batch that was read last begins.
+	matched wire.Offset // The end of a saved record that the batch repeats, or 0.
 	waited  bool        // For this node to catch up.
 }
 
@@ -47,12 +48,13 @@ func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
 }
 
 func (c *comparison) start() {
-	seen := false
+	var records []uint64
 	_ = c.sent.batch.Scan(func(record wire.RawRecord) { // The log has checked it.
-		if !seen {
-			c.first, seen = undatedFingerprint(record), true
-		}
+		records = append(records, undatedFingerprint(record))
 	})
+	slices.Sort(records)
+	c.records = slices.Clone(slices.Compact(records)) // A small batch can expand to a million equal records.
+	c.grow(c.sent.exchange, 8*len(c.records))
 	c.read()
 }
 
@@ -102,6 +104,10 @@ func (c *comparison) receive(reply wire.Message) {
 		// An archive can be down, or a segment lost, for days. Only a final failure counts toward those after which the producer
 		// goes on. It is no match, so it does not count toward the end of comparisons.
 		c.refusal.Detail += ": its last batches cannot be read: " + result.Detail
+		if c.yields() {
+			c.resubmitOnItsCount()
+			return
+		}
 		c.conclude(c.sent, &c.refusal)
 		c.next()
 	default:
@@ -124,7 +130,7 @@ func (c *comparison) compare(entries *wire.Entries) {
 		}
 	})
 	if err != nil || saved == nil {
-		c.finish(&c.refusal)
+		c.refuse()
 		return
 	}
 	c.reached = saved.Offset()
@@ -132,11 +138,11 @@ func (c *comparison) compare(entries *wire.Entries) {
 	isOwn := mark.ID == c.sent.mark.ID
 	switch {
 	case !isOwn && c.further == 0:
-		c.finish(&c.refusal) // The batch that should be here has been given up.
+		c.refuse() // The batch that should be here has been given up.
 	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.batch.FirstTime()-furtherMillis:
 		c.vouch()
 	case isOwn && mark.Epoch < c.sent.mark.Epoch && c.mayBeIn(saved):
-		c.finish(&c.refusal)
+		c.refuse()
 	case c.further > 0:
 		c.readFurther()
 	default:
@@ -144,9 +150,41 @@ func (c *comparison) compare(entries *wire.Entries) {
 	}
 }
 
+// mayBeIn notes where the first match is.
 func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
-	err := saved.Scan(func(record wire.RawRecord) { found = found || undatedFingerprint(record) == c.first })
+	end := saved.Offset()
+	err := saved.Scan(func(record wire.RawRecord) {
+		if !found {
+			_, found = slices.BinarySearch(c.records, undatedFingerprint(record))
+			end++
+		}
+	})
+	if found {
+		c.matched = end
+	}
 	return found || err != nil
+}
+
+// yields reports whether five failures outweigh what the comparison has found. One saved batch can come back in more pieces than
+// five, but each of those matches further on in the log than the one before. That must end, so the producer is not stuck.
+func (c *comparison) yields() bool {
+	shown := c.sent.persistence
+	return shown.PastDoubts && shown.HeardUntil&wire.MayReorder != 0 && c.matched <= c.receipts.furthestMatch(c.sent.stream)
+}
+
+// resubmitOnItsCount gives no receipt, since only the log knows whether a batch has been saved since those failures.
+func (c *comparison) resubmitOnItsCount() {
+	c.sent.persistence.HeardUntil &^= wire.MayReorder
+	c.resubmit(c.sent)
+	c.next()
+}
+
+func (c *comparison) refuse() {
+	if c.yields() {
+		c.resubmitOnItsCount()
+		return
+	}
+	c.finish(&c.refusal)
 }
 
 // resubmitAsNew says that a batch repeats nothing up to an offset. If the producer has had another saved meanwhile, the log sees that
@@ -164,12 +202,13 @@ func (c *comparison) vouch() {
 func (c *comparison) finish(result *wire.Result) {
 	c.conclude(c.sent, result)
 	if result.Code == wire.Unchecked {
-		c.receipts.noteMatch(c.sent.stream)
+		c.receipts.noteMatch(c.sent.stream, c.matched)
 	}
 	c.next()
 }
 
 func (c *comparison) next() {
+	c.grow(c.sent.exchange, -8*len(c.records))
 	c.sent.exchange.awaited--
 	if c.comparisons = slices.Delete(c.comparisons, 0, 1); len(c.comparisons) > 0 {
 		c.comparisons[0].start()

@@ -40,6 +40,8 @@ type receipt struct {
 	// matches counts the times that a comparison has failed a batch. Those with no success between them count once, as retries do.
 	matches   int
 	matchedAt wire.Offset // What until was at the last of them.
+	// furthestMatch is the end of the last saved record that any of them found.
+	furthestMatch wire.Offset
 }
 
 // sample is the fingerprints of a batch's last record, and of one in every stride.
@@ -152,12 +154,20 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 }
 
 // noteMatch follows the note of the batch's failure.
-func (r *receipts) noteMatch(stream string) {
-	if last, found := r.byStream[stream]; found && (last.matches == 0 || last.matchedAt != last.until) {
-		last.matches, last.matchedAt = last.matches+1, last.until
-		r.byStream[stream] = last
+func (r *receipts) noteMatch(stream string, end wire.Offset) {
+	last, found := r.byStream[stream]
+	if !found {
+		return
 	}
+	if last.matches == 0 || last.matchedAt != last.until {
+		last.matches, last.matchedAt = last.matches+1, last.until
+	}
+	last.furthestMatch = max(last.furthestMatch, end)
+	r.byStream[stream] = last
 }
+
+// furthestMatch returns 0 if no comparison has matched a batch.
+func (r *receipts) furthestMatch(stream string) wire.Offset { return r.byStream[stream].furthestMatch }
 
 // keepsMatching reports whether to stop comparing a stream's batches. Each match makes the client raise its epoch in every partition,
 // which brings more comparisons. So without a limit a producer that repeats its contents could fail for good.

@@ -57,7 +57,8 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 			s.persistence.HeardUntil = c.receipts.heardUntil(stream)
 		}
 		mayRedate := hasRaisedEpoch(batch) && !c.library.keepsDates()
-		if mayRedate && !s.persistence.PastDoubts && c.receipts.mayLookFurther(stream) {
+		repeatsItself := s.persistence.PastDoubts && c.streaks.hasEqualBatches(stream)
+		if mayRedate && !repeatsItself && c.receipts.mayLookFurther(stream) {
 			s.persistence.HeardUntil |= wire.MayReorder
 		}
 		if mayRedate && s.mark.Sequence == 0 {

@@ -124,9 +124,23 @@ func (run *streak) countUnchecked(batch doubtedBatch, sent *submission) {
 		return
 	}
 	if sent.persistence.PastDoubts && run.unchecked.isFull() {
-		run.unchecked = nil // The log did not believe the count, since a batch may have been saved after it began.
+		run.unchecked = nil // The count fell short: a batch may have been saved after it began, or have come back in pieces.
 	}
 	run.unchecked.add(batch)
+}
+
+// hasEqualBatches reports whether two of the batches that have failed as unknown had the same contents.
+func (s *streaks) hasEqualBatches(stream string) bool {
+	run := s.byStream[stream]
+	if run == nil {
+		return false
+	}
+	for i, batch := range run.unchecked {
+		if slices.ContainsFunc(run.unchecked[:i], func(b doubtedBatch) bool { return b.contents == batch.contents }) {
+			return true
+		}
+	}
+	return false
 }
 
 // persistence takes in a batch that has just arrived.
