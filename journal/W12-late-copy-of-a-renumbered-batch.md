@@ -192,6 +192,30 @@ if it comes out of its order, or if its first copy [cannot be read](W43-unread-b
 The rule for pieces was measured with a real door and replica, but not with a real client. A producer that saved 500 values at once, raised its epoch and went round them one by one failed 516 sends, where it had failed 21.
 With 150 random producers that drew from 1 to 1,000 values and often raised their epochs, 2,211 of 30,000 batches failed for 2,105 before, and at most 10 in a row for 5.
 
+**Review.** A third independent review found no regression, and changed no code. Each new test fails with its part of the fix undone.
+It ran 72 producers that repeat values against a real door and replica, here and on e42393b. None failed more than 10 batches in a row.
+By reading, a comparison keeps less than the 10 MiB to which its batch may expand, and a connection makes one at a time.
+The double after five failures in a row had lost its test, and has `TestARetryBehindFiveFailedBatchesIsNotSavedTwice` now. e42393b saves that retry twice too.
+Both do so even if it keeps its date, so the README no longer advises setting timestamps.
+
+## The rules in full
+
+A batch that may be a retry gets `UNKNOWN_SERVER_ERROR`, until five different ones have on one connection, with no timeout and no pause of five minutes among them.
+
+Any client but Java and franz-go may put renumbered records into other batches, as librdkafka does. So its first batch of a new epoch gets that error whenever its first record is dated no later than what it has saved,
+unless the same connection has acknowledged the last five batches that are saved there, or all of that epoch, and the new one has none of their records. The node compares up to 32 records of each,
+so it cannot clear a batch that is under a 32nd of the length of one of them. Once it has seen two records that are equal, times and all, it compares only whole batches on that connection, and for librdkafka nothing.
+It then relies on the client's hanging up on a request that it gives up, as librdkafka does with the default `socket.max.fails=1`.
+
+Any client but those three may also date a renumbered batch anew. So it gets that error under any date if it has the contents of one of the last five, unless the connection has
+acknowledged those, and two batches that end with the same contents. Otherwise the node reads those five back, and gives the error if they hold any of the batch's records under any date.
+
+sarama 1.43 can also send a retry behind newer records. So each of the first five batches of a later epoch is compared in that way with the producer's earlier epochs, as far as ten more batches of the partition
+and a minute back. That further step needs the right to read the topic, and is left out once the connection has shown equal records. Nothing is compared with what retention has deleted, or in a partition where comparisons
+have failed batches five times on the connection, with successes between. A node that is behind or busy answers `NOT_ENOUGH_REPLICAS`. If the batches cannot be read, as from an archive that is down,
+the new one fails as unknown, and that counts toward the five failures. The batch after those is still compared, unless the connection has shown equal records or two of the five were equal.
+It fails too, and the count begins again, if it repeats a record that lies further on than any matched before, as the next piece of a saved batch would. What cannot be read no longer stops it.
+
 ## What is left
 
 Three kinds of client send, in doubt, exactly what another sends as new. In each pair of runs below every node receives the same bytes at the same times.

@@ -5,7 +5,7 @@
 **Cause.** Every rule took a client to send records again in their order. So once a new epoch had begun with a new record, the log dropped the window of the old one. This client lets newer records overtake a retry.
 
 **Fix.** For a client that may redate, the door asks to read back before each of the first five batches of a later epoch (`wire.MayReorder`). Beyond the window it goes through ten more batches of the partition, and fails the new one as unknown
-if an earlier epoch has its first record. It stops at a batch of that producer which is a minute older, so one that seldom writes may repeat its values. Out there a batch with the same producer ID may be another user's,
+if an earlier epoch has any of its records. It stops at a batch of that producer which is a minute older, so one that seldom writes may repeat its values. Out there a batch with the same producer ID may be another user's,
 so the step needs the right to read. In the trial the first copy was never more than three batches back.
 
 **Test.** `TestARetryThatNewerRecordsHaveOvertakenIsNotSavedTwice` fails without the fix. The trial no longer doubles a record.

@@ -816,7 +816,7 @@ An independent review read these changes, and wrote only the last.
 | `TestARedatedRecordIsNotSavedTwiceThoughNoDigestShowsIt` is split | Stricter. One half must now pass, with more cases, and the other is the same expected failure. |
 | The renumbering model and the `forgetful` harness serve the door's reads | As strict. No demand or bound has changed, and the model lets anything happen before the second try. Its door is never behind, which the harness stages. |
 | A batch whose comparison gets `Unavailable` must fail as unknown, where it was to be sent again | Changed with [H43](H43-a-comparison-that-cannot-read.md). A second review found it as strict: it demands one exact code, the batch is still not saved, and the old answer was H43's outage. But no test looked at the batch after five such failures, which [could be doubled](W43-unread-batches-vouched-for-a-retry.md). One does now. |
-| `TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared` shows another case | Its two old cases are [fixed](W12-late-copy-of-a-renumbered-batch.md#the-limits-of-comparing), and are now tests that must pass, with more records. Changed by the second review, and checked by nobody else. |
+| `TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared` shows another case | Its two old cases are [fixed](W12-late-copy-of-a-renumbered-batch.md#the-limits-of-comparing), and are now tests that must pass, with more records. A third review found that right, and stricter: both fail with the fix undone, and the new case fails if the limit of five runs is four or six. But nothing showed the double that is left after five failures in a row, so it added `TestARetryBehindFiveFailedBatchesIsNotSavedTwice`. |
 
 ## Shares of the room that a majority has
 

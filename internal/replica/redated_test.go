@@ -294,6 +294,23 @@ func TestARedatedRecordIsNotSavedTwiceThoughItIsNotCompared(t *testing.T) {
 	}
 }
 
+// The five share a record with the retry, so it matches no further on than they did. Even its old date does not stop it.
+func TestARetryBehindFiveFailedBatchesIsNotSavedTwice(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "W12")
+	f := newForgetful(t, 7)
+	f.expect(protocol.None, 0, dated(1, "a", "heartbeat")...)
+	f.connect("")
+	for batch := range wire.ProducerWindow {
+		f.epoch++
+		f.expect(protocol.UnknownServerError, 0, dated(2, fmt.Sprint("newer", batch), "heartbeat")...)
+	}
+	f.epoch++
+	if f.submit(0, dated(1, "a", "heartbeat")...); f.answer() == protocol.None {
+		bug.Errorf("the batch was saved under both epochs")
+	}
+}
+
 // Failures in other partitions raise its epoch before each repeat, and its own raise it for them.
 func TestAProducerThatSendsEachBatchTwiceComesToBeBelieved(t *testing.T) {
 	t.Parallel()
