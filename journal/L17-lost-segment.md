@@ -13,7 +13,7 @@ so an object that is put back is used at once. No format changed, so this works 
 **Test.** `TestALostSegmentCostsOnlyItsOwnEntries` loses each segment, and pairs of them, and starts a read at every entry in five ways.
 `TestAnIndexBlockThatIsGivenUpHidesNoEntry` does the like with no archive.
 
-**Cost.** A stand-in is made again after a restart, and after an hour. For the whole log or a busy stream that reads a segment or two for each
+**Cost.** A stand-in is made again after a restart, and after an hour, or [sooner if a read meets a hole in it](H45-a-mended-hole-stayed-for-an-hour.md). For the whole log or a busy stream that reads a segment or two for each
 child of the block. For a quiet stream it reads the log back to that stream's previous block, which can be far. Meanwhile its reads are
 refused as unavailable. With two lost segments, a search by time between them may be refused, since the times of lost entries are unknown.
 It covers what is lost in the archive, and what an operator has given up.

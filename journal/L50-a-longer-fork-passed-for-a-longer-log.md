@@ -14,3 +14,5 @@ So the last committed mark of each of its terms is now compared too. In 814472 o
 **Tests.** Those four stories, which each failed before.
 
 **Cost.** None. A checkpoint that has just packed its index lists no frames, and is not compared so.
+
+**Review.** An independent review found two more forks that were missed: [L59](L59-a-fork-in-a-checkpoints-last-frame.md) and [L60](L60-uploads-beside-the-other-side.md).

@@ -13,3 +13,6 @@
 **Cost.** A relay's transfer that has taken over 20 s starts again in that case.
 
 **What is left.** One relay can still keep a newer snapshot from another that is full, until the cache turns over. If that gave way too, a stolen key could restart every slow relay's transfer for ever.
+`TestARelaysKeyKeepsNoNewsFromAFullRelay` is expected to fail.
+
+**Review.** An independent review wrote that test, and found no way for a relay to hold up a replica for longer than the 20 s.

@@ -36,3 +36,9 @@ in the same millisecond. The stories' clocks make that common, about once in 2,0
 If the frames that differ are then destroyed, the reverted leader's disk is, byte for byte, one that a sound leader could have left with that damage. No rule can refuse the one and accept the other.
 To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing. A digest of the previous frame in each header would close it for new frames. That is a new frame format, and is not built.
 `TestAFrameThatBothSidesSealedAlikeJoinsNoTail` is expected to fail.
+
+**Review.** An independent review found that the same holds if the committed frame is the one that is destroyed: the leader's own then stands in, as uncertain
+(`TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne`, which is expected to fail). With no damage nothing is joined.
+The refusal met no ordinary disaster: the real-process tests of rescues, the simulator's disasters, and the audit's rounds `rescue`, `survivors`, `restore`, `signatures`, `twice` and `give-up` pass without the flag.
+The stories now require that a cluster which was never damaged or reverted does not need it, unless its report has `DAMAGE` anyway.
+That happens if the only survivor was still filling in beneath a snapshot, and the archive has a segment there beyond one that was never uploaded (stories 1300530 and 1400562).

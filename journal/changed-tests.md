@@ -778,6 +778,19 @@ That compares generations, so it does not see an amendment that has reached one 
 | A gap may wait for the operator if `found` told of two frames, as it already might if the report did | That is the open part of L22, and the runbook has the way out (813421). |
 | An entry may be unreadable if a frame in doubt is believed in the place of an index block, in the segment that the error names | That story was excused anyway when the check reached the frame (700063). |
 
+Another independent review judged those changes, and wrote the narrowings.
+
+| change | verdict |
+| --- | --- |
+| The six tests that demand a refusal, `isNoticed`, the two that lost their marks, and the limit of 5 s | As strict or stricter. Each keeps its old demands, on what the refused try had found or uploaded. |
+| The operator gives up if the only survivor is untied | Too wide: that try's uploads went unjudged, and the runbook says to restore. Now both are done. A cluster that was never damaged or reverted must not be refused at all, unless the report has a gap, as when the survivor was still filling in (1300530, 1400562). |
+| Two tellings seal the same bytes | Too wide: it ended the story whatever was damaged. Such a story is now told again, with the ghosts 7 ms late. Twins with no damage have a test, and with the committed frame lost an expected failure. |
+| A fork after a lone tail was kept | Too wide: it excused every later accusation. The rescue must now be given an overruled frame, and may call nothing edited. |
+| A stand-in where a report named a gap | Too wide. A directory must now have been founded on the operator's word. The rest is L13's row. |
+| A gap waits after `found` told of two frames | Too wide, and no row had it. The disks must now have such a pair, and no replica may be held up at an uncontested frame that a disk has. It has a row and an expected failure, under L22. |
+| A frame in doubt in the place of an index block | It is L13's row, but it ended the story early. The frames up to that block are now judged, and the replica must have a rival of the same term there. |
+| After its minute's wait, a read that meets a hole in a stand-in is tried once more | New with [H45](H45-a-mended-hole-stayed-for-an-hour.md), whose fix mends the hole for the next read. Story 1100010 still fails without that fix. |
+
 ## The simulator's excuses, against the README
 
 An independent review held every excuse against the README's exception, and read the changes to them from ae7ce19 to e42393b. It wrote only the three narrowings.

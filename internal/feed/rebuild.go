@@ -18,6 +18,8 @@ const (
 	maxStandInPieces = 1 << 19
 	// standInLife is when they are forgotten anyway, since objects that they lack may have been put back.
 	standInLife = time.Hour
+	// holeLife is the least time between two rebuilds for reads that have met a hole, which may have been mended.
+	holeLife = 30 * time.Second
 )
 
 // rebuilding makes stand-ins for the index blocks that the archive has lost. A read waits for one only briefly, but the
@@ -26,6 +28,7 @@ type rebuilding struct {
 	standIns map[wire.Position]index.StandIn // Never changed in place, so jobs can share it.
 	pieces   int
 	expireAt time.Duration
+	triedAt  map[wire.Position]time.Duration // When each stand-in's last rebuild ended.
 	running  []wire.Position
 	waiting  []waitingRead // Oldest first.
 }
@@ -39,8 +42,11 @@ type waitingRead struct {
 // worksAround reports whether a read that has met a loss in the archive will be tried again in another way.
 func (f *Feed) worksAround(r *read, err error) bool {
 	var lost *index.LostBlock
+	var hole *index.Hole
 	b := &f.rebuilding
 	switch {
+	case errors.As(err, &hole):
+		f.lookAgain(hole.Block)
 	case errors.As(err, &lost):
 		if !slices.Contains(b.running, lost.Block.At) {
 			if len(b.running) == maxRebuilds {
@@ -57,6 +63,16 @@ func (f *Feed) worksAround(r *read, err error) bool {
 		return true
 	}
 	return false
+}
+
+// lookAgain makes a stand-in anew, if it is old. The old one serves meanwhile, so no read waits.
+func (f *Feed) lookAgain(lost *index.LostBlock) {
+	b, at := &f.rebuilding, lost.Block.At
+	// One at a time, which leaves room for the rebuilds that reads wait for.
+	if triedAt, exists := b.triedAt[at]; exists && f.now-triedAt >= holeLife && len(b.running) == 0 {
+		b.running = append(b.running, at)
+		f.stepRebuild(at, index.NewRebuild(*lost, f.state.Deleted.Start()))
+	}
 }
 
 func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
@@ -79,6 +95,9 @@ func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
 		if done {
 			f.keepStandIn(at, standIn)
 		}
+		if _, exists := b.standIns[at]; exists {
+			b.triedAt[at] = f.now
+		}
 		b.running = slices.DeleteFunc(b.running, func(other wire.Position) bool { return other == at })
 		waiting := b.waiting
 		b.waiting = nil
@@ -98,19 +117,20 @@ func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
 
 func (f *Feed) keepStandIn(at wire.Position, standIn index.StandIn) {
 	b := &f.rebuilding
-	standIns := map[wire.Position]index.StandIn{at: standIn}
+	standIns := map[wire.Position]index.StandIn{}
 	if b.pieces += 1 + len(standIn); b.pieces > maxStandInPieces || b.standIns == nil {
-		b.pieces, b.expireAt = 1+len(standIn), f.now+standInLife
+		b.pieces, b.expireAt, b.triedAt = 1+len(standIn), f.now+standInLife, map[wire.Position]time.Duration{}
 	} else {
 		maps.Copy(standIns, b.standIns)
 	}
+	standIns[at] = standIn
 	b.standIns = standIns
 }
 
 func (f *Feed) watchRebuilds() {
 	b := &f.rebuilding
 	if f.now >= b.expireAt {
-		b.standIns = nil
+		b.standIns, b.triedAt = nil, nil
 	}
 	for ; len(b.waiting) > 0 && f.now-b.waiting[0].since > f.config.Patience; b.waiting = b.waiting[1:] {
 		if w := b.waiting[0]; !w.closed {

@@ -29,6 +29,7 @@ func (l *LostBlock) Unwrap() error { return l.Cause }
 // Hole is the error of a walk that has come to entries which are themselves lost.
 type Hole struct {
 	From, To wire.Index // They lie within these.
+	Block    *LostBlock // Whose stand-in has the hole.
 }
 
 // Error does not say outright that they are lost: an archive that gives wrong bytes for a while leaves a hole too.
@@ -249,8 +250,8 @@ func (r *Rebuild) take(p, first Pointer) {
 // takeHole accounts for any entries between a place and the oldest piece. Their times are not known, so they may be the latest.
 func (r *Rebuild) takeHole(after Place) {
 	if after.Offset < r.need.Offset {
-		end := Place{r.need.Index, r.need.Offset, r.lost.Block.End.Time}
-		hole := &Hole{From: max(after.Index, min(r.intact, end.Index-1)), To: end.Index}
+		end, lost := Place{r.need.Index, r.need.Offset, r.lost.Block.End.Time}, r.lost
+		hole := &Hole{From: max(after.Index, min(r.intact, end.Index-1)), To: end.Index, Block: &lost}
 		r.pieces = append(r.pieces, piece{Pointer{End: end}, hole})
 	}
 }

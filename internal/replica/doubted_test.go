@@ -318,3 +318,31 @@ func TestAForcedRestartReportsTwoFramesThatNobodyKnowsToBeCommitted(t *testing.T
 		t.Errorf("the damage is %q", salvage.Damage)
 	}
 }
+
+// Every sure copy is damaged. Of the two replicas that have a frame there, neither knows it to be committed.
+func TestAGapIsFilledThoughTwoFramesAreInDoubtThere(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "L22")
+	c := newTail(t, "right")
+	holder := c.stopAFollower()
+	c.moveOn()
+	c.damageRunningCopies()
+	c.revertLeader()
+	c.start(c.leader)
+	c.start(holder)
+	check(t, c.Wait(30*time.Second))
+	if !c.isWhole(holder) {
+		bug.Errorf("every voter is up, and the replica that has the committed frame does not serve it")
+	}
+
+	// The runbook's way out.
+	c.stop(c.leader)
+	c.disks[c.leader].Wipe()
+	c.start(c.leader)
+	c.stop(holder)
+	c.start(holder)
+	check(t, c.Wait(30*time.Second))
+	if !c.isWhole(holder) || !c.holds(holder, "right") || !c.holds(c.leader, "right") {
+		t.Error("the gap stays though the reverted replica was emptied")
+	}
+}

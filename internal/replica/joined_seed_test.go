@@ -332,3 +332,27 @@ func TestASurvivorIsNotTiedToTheArchiveByItsOwnUpload(t *testing.T) {
 		t.Errorf("noticed: %t, and %d objects were uploaded", isTold, len(archive.Names())-before)
 	}
 }
+
+// The shorter side's survivor has only its checkpoint to show for its frames after the fork, and those have no entries.
+func TestACheckpointShowsAForkByItsLastFrame(t *testing.T) {
+	t.Parallel()
+	long, short := newSide(t, topics("right", 5)...), newSide(t, topics("wrong", 3)...)
+	check(t, short.Wait(15*time.Second))
+	loseFrames(short.diskOf(1), short.at, 3)
+	_, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{long.diskOf(0), short.diskOf(1)}})
+	if !errors.Is(err, rescue.ErrForked) {
+		t.Errorf("a forced restart from both sides gave %v", err)
+	}
+}
+
+// The survivor has lost the frame that its checkpoint ends in, and the reverted leader has its own there, without entries.
+func TestAFrameInDoubtIsCheckedByTheCheckpointThatEndsThere(t *testing.T) {
+	t.Parallel()
+	c, reverted := newSide(t, topics("right", 1)...), newTailOf(t, nil, topics("wrong", 1))
+	check(t, c.Wait(15*time.Second))
+	loseFrames(c.diskOf(0), c.at, 1)
+	salvage, err := rescue.FromSurvivors(rescue.Wreck{Cluster: forkedCluster, Disks: []store.Disk{c.diskOf(0), reverted.disks[reverted.leader]}})
+	if check(t, err); salvage.EmptyInDoubt > 0 || len(salvage.Damage) == 0 {
+		t.Errorf("%d frames are kept in doubt, and the damage is %q", salvage.EmptyInDoubt, salvage.Damage)
+	}
+}

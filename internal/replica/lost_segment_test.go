@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -100,6 +101,35 @@ func checkReadsOf(t *testing.T, c *lockstep.Cluster, entries []placedEntry, i wi
 		}
 		if !slices.Equal(got, want) || meetsLoss && err == nil {
 			t.Fatalf("%+v gave %v and %v, and should give %v", request, got, err, want)
+		}
+	}
+}
+
+// The stand-in for an index block is made while another segment is missing too, which is then put back.
+func TestASegmentThatIsPutBackIsSoonReadThroughAStandIn(t *testing.T) {
+	t.Parallel()
+	_, _, entries := archivedLog(t)
+	for mended := range wire.Segment(6) {
+		c, archive, _ := archivedLog(t)
+		object := slices.Clone(archive.Stored(objectOf(mended), 0, 1<<30))
+		archive.Remove(objectOf(mended))
+		archive.Remove(objectOf(mended + 1))
+		readEach := func() (trouble error) {
+			for i, entry := range entries {
+				if entry.segment == mended {
+					_, err := c.ReadWith(c.Members[0], wire.ReadRequest{From: uint64(i), Until: wire.Index(i + 1), Credit: 1 << 30})
+					trouble = errors.Join(trouble, err)
+				}
+			}
+			return trouble
+		}
+		_ = readEach()
+		check(t, archive.Put(objectOf(mended), object))
+		check(t, c.Wait(time.Minute))
+		_ = readEach()
+		check(t, c.Wait(time.Second))
+		if err := readEach(); err != nil {
+			t.Errorf("segment %d has been back for a minute: %v", mended, err)
 		}
 	}
 }

@@ -4,20 +4,23 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
 // asksForAnySnapshot plays a relay's stolen key for 100 ms. It visits each replica, and asks for a snapshot however old.
-func (c *cramped) asksForAnySnapshot() {
+func (c *cramped) asksForAnySnapshot() { c.asksForAnySnapshotAs(wire.FirstRelay) }
+
+func (c *cramped) asksForAnySnapshotAs(thief wire.NodeID) {
 	for _, m := range c.Members {
 		now := replica.Now{Steady: c.Now(), Wall: c.Now().Milliseconds()}
 		tell := func(boot wire.Boot, body wire.Body) {
-			envelope := &wire.Envelope{From: wire.FirstRelay, FromBoot: 1, To: m.Status().Node, ToBoot: boot, Body: body}
+			envelope := &wire.Envelope{From: thief, FromBoot: 1, To: m.Status().Node, ToBoot: boot, Body: body}
 			m.Step(now, replica.FromPeer{Envelope: envelope})
 		}
-		tell(0, &wire.Visit{Self: wire.Member{ID: wire.FirstRelay}})
+		tell(0, &wire.Visit{Self: wire.Member{ID: thief}})
 		tell(m.Boot, wire.RequestSnapshot(1))
 	}
 	check(c.T, c.Wait(100*time.Millisecond))
@@ -69,5 +72,27 @@ func TestARelaysKeyKeepsNoNewsFromAFullFollower(t *testing.T) {
 	}
 	if follower := c.Members[index].Status(); follower.DiskFull {
 		t.Errorf("after 90 s it keeps the segments from %d, and the leader those from %d", follower.FirstLocal, c.leader().FirstLocal)
+	}
+}
+
+// As above, but the one that is full is another relay.
+func TestARelaysKeyKeepsNoNewsFromAFullRelay(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "S16")
+	c, _ := newFullRelay(t)
+	relay := c.Members[3]
+	for range 30 {
+		c.asksForAnySnapshotAs(wire.FirstRelay + 1)
+	}
+	c.appendHalfSegments(50)
+	for range 600 {
+		c.asksForAnySnapshotAs(wire.FirstRelay + 1)
+	}
+	if status := relay.Status(); status.DiskFull {
+		bug.Errorf("after a minute it keeps the segments from %d, and the leader those from %d", status.FirstLocal, c.leader().FirstLocal)
+	}
+	check(t, c.Wait(time.Minute))
+	if status := relay.Status(); status.DiskFull || status.Durable < c.leader().Commit {
+		t.Errorf("without the thief, the relay has synced to %v of %v", status.Durable, c.leader().Commit)
 	}
 }

@@ -285,6 +285,9 @@ func (s *shelf) putBack(salvage *Salvage, survivors []survivor, trustUnchecked b
 		return err
 	}
 	end := max(log.Archived, min(s.end(), salvage.committed().Segment()), followed)
+	if isForked, err := s.hasOtherFramesBesideAHole(log, survivors); isForked || err != nil {
+		return err
+	}
 	recorded, err := s.hashesRecordedBeyond(log)
 	if err != nil {
 		return err
@@ -345,6 +348,27 @@ func (s *shelf) hashesRecordedBeyond(log *state.State) (map[wire.Segment]wire.Ha
 
 // committed is how far the log is known to be. Another survivor's checkpoint may lie beyond what the one that was followed knew.
 func (s *Salvage) committed() wire.Position { return max(s.commit, s.replayed) }
+
+// hasOtherFramesBesideAHole compares the survivors with segments that their log does record as archived. The objects may still be
+// those of the other side of a fork, and a hole may have kept the archive's own replay from showing that.
+func (s *shelf) hasOtherFramesBesideAHole(log *state.State, survivors []survivor) (bool, error) {
+	isHole := func(segment wire.Segment) bool {
+		return segment >= log.Deleted && segment < log.Archived && !s.has(store.ArchiveName(log.History, segment))
+	}
+	for segment := log.Deleted; segment < log.Archived; segment++ {
+		if !s.hasSegment(segment) || !isHole(segment-1) && !isHole(segment+1) {
+			continue
+		}
+		frames, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return false, err
+		}
+		if slices.ContainsFunc(frames, func(frame wire.Frame) bool { return isOverruled(frame, survivors) }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
 
 // lastThatFollows is the last archived segment that goes on from the log's uncommitted tail, or else 0. A survivor hears late
 // of a commit, and such a segment shows that frames with these marks were committed.

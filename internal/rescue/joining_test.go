@@ -133,3 +133,38 @@ func TestASegmentThatTheIndexContradictsIsNotArchivedOnAnyonesWord(t *testing.T)
 		}
 	}
 }
+
+// flipDifferingFrame destroys, or restores, the header of the first frame in which the disks of withRevertedLeader differ.
+func (s *site) flipDifferingFrame(at wire.Position, disks ...int) {
+	for _, i := range disks {
+		for offset := range int64(wire.FrameHeaderBytes) {
+			s.disks[i].FlipBit(store.SegmentName(at.Segment()), at.Within()+offset, 0)
+		}
+	}
+}
+
+// With no damage, a frame that both sides sealed alike hides nothing. If the committed frame before it is lost, the leader's stands in.
+func TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne(t *testing.T) {
+	bug := knownbug.Expect(t, "W21")
+	s, follower, leader := withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
+	at := s.framesOf(follower)[4].Address()
+	s.flipDifferingFrame(at, leader)
+	for _, survivors := range [][]int{{follower, leader}, {leader, follower}} {
+		salvage, err := FromSurvivors(s.wreck(s.id, survivors...))
+		if !errors.Is(err, ErrForked) && (err != nil || salvage.State.Entries() != 6) {
+			t.Errorf("with no damage, survivors %v gave %+v and %v", survivors, salvage, err)
+		}
+	}
+
+	s.flipDifferingFrame(at, follower)
+	salvage, err := FromSurvivors(s.wreck(s.id, leader, follower))
+	if errors.Is(err, ErrUntied) {
+		return
+	}
+	if must(t, err); salvage.State.Entries() > 4 {
+		bug.Errorf("the leader's own frame is kept in the place of an acknowledged one")
+	}
+	if certain := salvage.State.Entries() - wire.Index(salvage.Uncertain); certain > 4 {
+		t.Errorf("%d entries are called certain", certain)
+	}
+}

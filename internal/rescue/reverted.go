@@ -98,6 +98,9 @@ func (s *Salvage) checkDoubt(found copyOf, survivors []survivor) (isRight, isKno
 	if isUnproven {
 		return false, false // The index was made from this very frame.
 	}
+	if start := s.origins.start; start.Digest != 0 && frame.End() == start.End && frame.Digest() != start.Digest {
+		return false, true
+	}
 	return s.askIndex(frame, survivors)
 }
 

@@ -67,6 +67,17 @@ func (f fingerprints) check(start wire.Position, digest uint32) (isSame, isKnown
 	return f[at].has(start, digest), true
 }
 
+// contradicts reports whether the log is known to reach a tip's position by another frame.
+func (f fingerprints) contradicts(tip wire.Tip) bool {
+	at := sort.Search(len(f), func(i int) bool { return f[i].To >= tip.End })
+	if at == len(f) || f[at].From >= tip.End {
+		return false
+	}
+	prints, offset := f[at].prints, uint32((tip.End - 1).Within())
+	after := sort.Search(len(prints)/printBytes, func(i int) bool { return binary.LittleEndian.Uint32(prints[i*printBytes:]) > offset })
+	return after > 0 && binary.LittleEndian.Uint32(prints[(after-1)*printBytes+4:]) != tip.Digest
+}
+
 // differences is what a comparison found among the frames of a survivor that pass for the log's by their terms.
 type differences struct {
 	committed store.Ranges // Other frames, which the survivor knows to be committed.
@@ -230,7 +241,7 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 
 // checkCheckpointAgrees returns ErrForked if the survivor's checkpoint lists another frame than a log has. Its own frames may not
 // show that, since those beneath a snapshot are absent or in doubt.
-func (s survivor) checkCheckpointAgrees(prints fingerprints) error {
+func (s survivor) checkCheckpointAgrees(log *state.State, prints fingerprints) error {
 	saved, err := checkpointed(s.Survey)
 	if err != nil {
 		return err
@@ -241,13 +252,18 @@ func (s survivor) checkCheckpointAgrees(prints fingerprints) error {
 			return fmt.Errorf("%w: the checkpoint of replica %d has another frame at %v than the seed", ErrForked, s.Manifest.Node, start)
 		}
 	}
+	// The index lists no frame without entries, but the checkpoint has the digest of its last. Other terms are compared by marks.
+	tip := wire.Tip{Mark: saved.Mark, Digest: saved.Digest}
+	if tip.Digest != 0 && log.History.ReignEnding(tip.End).Term == tip.Term && prints.contradicts(tip) {
+		return fmt.Errorf("%w: the checkpoint of replica %d ends in another frame at %v than the seed", ErrForked, s.Manifest.Node, tip.End)
+	}
 	return nil
 }
 
 // checkSameLog protects a survivor of the other side of a fork.
 func (s *Seed) checkSameLog(from survivor, first *state.State) error {
 	const advice = "To keep its side, make the seed here instead, with `tideline force-restart`. To give that up, move this directory away"
-	if err := cmp.Or(from.checkPassesThrough(first, s.commit), from.checkCheckpointAgrees(s.prints)); err != nil {
+	if err := cmp.Or(from.checkPassesThrough(first, s.commit), from.checkCheckpointAgrees(first, s.prints)); err != nil {
 		return fmt.Errorf("%w. %s", err, advice)
 	}
 	found, err := from.compareWith(first, first.Deleted, s.prints, s.Archive)
@@ -301,7 +317,7 @@ func (s *Salvage) checkOneSide(survivors []survivor) error {
 		return nil // The fingerprints are of its own frames.
 	}
 	for _, from := range survivors {
-		if err := cmp.Or(from.checkPassesThrough(s.State, s.committed()), from.checkCheckpointAgrees(s.prints)); err != nil {
+		if err := cmp.Or(from.checkPassesThrough(s.State, s.committed()), from.checkCheckpointAgrees(s.State, s.prints)); err != nil {
 			return fmt.Errorf("%w. Make the seed from one side alone", err)
 		}
 		found, err := from.compareWith(s.State, unarchived(s.State).Segment(), s.prints, nil)

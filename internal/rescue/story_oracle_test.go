@@ -222,7 +222,7 @@ func (w *world) judgeReport(r *attempt) {
 	report, log := r.report, r.report.State
 	isSilent := len(report.Damage) == 0
 	for _, damage := range report.Damage {
-		if w.seed%3 == plain && !w.overruled && accusation.MatchString(damage) {
+		if w.seed%3 == plain && accusation.MatchString(damage) && (!w.hasOverruled(r) || strings.Contains(damage, "so it was edited")) {
 			w.fail("accused: nothing was edited or forked, and the report says: %s", damage)
 		}
 	}
@@ -286,7 +286,7 @@ func (w *world) excuseStandIn(lost *sealed, given []*disk.Disk, archive *disk.Ar
 	})
 	tells := func(report *Salvage) bool {
 		return hasDoubts(report) && listsEntriesOf(report, lost) ||
-			slices.ContainsFunc(report.Damage, func(damage string) bool { return namesGapAt(damage, lost) })
+			w.vouched && slices.ContainsFunc(report.Damage, func(damage string) bool { return namesGapAt(damage, lost) })
 	}
 	// A report says nothing of frames that were sealed after it.
 	toldEarlier := func(report *Salvage) bool { return lost.Start() < report.State.Mark.End && tells(report) }

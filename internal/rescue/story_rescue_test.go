@@ -21,9 +21,10 @@ const rehearsals = 8
 
 // attempt is one fate of a dead cluster's devices, and the rescue from it.
 type attempt struct {
-	disks   map[wire.NodeID]*disk.Disk // Those that survive.
-	given   []wire.NodeID              // Those of them that the seed is made from. With none it is a restore.
-	archive *disk.Archive
+	disks    map[wire.NodeID]*disk.Disk // Those that survive.
+	given    []wire.NodeID              // Those of them that the seed is made from. With none it is a restore.
+	archive  *disk.Archive
+	isHarmed bool
 
 	report *Salvage
 	kept   []*sealed
@@ -31,6 +32,7 @@ type attempt struct {
 	voters []wire.NodeID
 	// hasTwoFrames says that a survivor was founded on the operator's word, though it was found to have another frame than the seed.
 	hasTwoFrames bool
+	isVouched    bool // Some survivor was founded on the operator's word.
 }
 
 func (w *world) rescue() {
@@ -84,6 +86,7 @@ func (w *world) drawFate() *attempt {
 			continue
 		}
 		for range pick(w, 0, 0, 0, 1, 1, 3) {
+			r.isHarmed = true
 			w.harmDisk(id, r.disks[id])
 		}
 		if w.oneIn(4) {
@@ -100,6 +103,7 @@ func (w *world) drawFate() *attempt {
 			w.must(r.archive.Put(name, w.archive.Stored(name, 0, 1<<30)))
 		}
 		for range pick(w, 0, 0, 1, 1, 3) {
+			r.isHarmed = true
 			w.harmArchive(r.archive)
 		}
 	}
@@ -177,7 +181,7 @@ func (w *world) salvage(r *attempt) {
 	if err == nil && r.archive != nil {
 		err = r.report.ReadArchive(r.archive)
 	}
-	if errors.Is(err, ErrForked) && (w.seed%3 != plain || w.overruled) {
+	if errors.Is(err, ErrForked) && (w.seed%3 != plain || w.hasOverruled(r)) {
 		w.end("refused as a fork")
 	}
 	if errors.Is(err, ErrNothingArchived) {
@@ -210,6 +214,13 @@ func (w *world) salvage(r *attempt) {
 	}
 }
 
+// hasOverruled reports whether a rescue is given a frame that an earlier one overruled. It may then truly speak of two logs.
+func (w *world) hasOverruled(r *attempt) bool {
+	return slices.ContainsFunc(w.overruled, func(f *sealed) bool {
+		return isInObject(r.archive, f) || slices.ContainsFunc(r.given, func(id wire.NodeID) bool { return f.isOn(r.disks[id]) })
+	})
+}
+
 // forceRestart follows the runbook if sources cannot be shown to be one log: it vouches for them only if nothing was reverted.
 // What a refused try has uploaded must be the committed log's, and is then added to the objects that need no judging.
 func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvage, error) {
@@ -220,11 +231,13 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 		}
 		w.trace("%v", err)
 		switch {
+		case w.seed%3 == plain && !w.wasHarmed && !r.isHarmed && len(report.Damage) == 0: // A survivor that was still filling has gaps.
+			w.fail("untied: nothing is missing, damaged or reverted, and the operator's word is needed: %v", err)
 		case w.seed%3 == plain && !wreck.TrustUnchecked:
 			wreck.TrustUnchecked = true
 		case w.seed%3 == plain:
 			return nil, err
-		case len(r.given) > 1:
+		default:
 			if w.count("survivors left out"); r.archive != nil {
 				log := w.committed.log()
 				if tip := w.frames.find(wire.Tip{Mark: report.State.Mark, Digest: report.State.Digest}); w.seed%3 == withForks {
@@ -234,8 +247,11 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 				*judged = r.archive.Names()
 			}
 			r.given, wreck.Disks = r.given[:len(r.given)-1], wreck.Disks[:len(r.given)-1]
-		default:
-			w.end("nothing ties the survivor to the archive")
+		}
+		if len(r.given) == 0 && r.archive == nil {
+			w.fail("untied: a lone survivor is refused, with no archive: %v", err)
+		} else if len(r.given) == 0 {
+			return FromArchive(r.archive, w.id)
 		}
 	}
 }
@@ -288,6 +304,7 @@ func (w *world) plant(r *attempt) {
 		if errors.Is(err, ErrUnchecked) && (w.seed%3 == plain || w.seed%3 == withReverts && slices.Contains(r.report.Holders(), id)) {
 			w.trace("replica %d is trusted: %v", id, err)
 			w.count("trusted")
+			r.isVouched = true
 			r.hasTwoFrames = r.hasTwoFrames || isOfTwoFrames(err.Error())
 			r.seed.RefuseUnchecked = false
 			plant()
@@ -315,9 +332,11 @@ func (w *world) plant(r *attempt) {
 func (w *world) carryOn(r *attempt) {
 	w.id, w.voters, w.disks, w.archive, w.haunting = r.seed.Cluster, r.voters, r.disks, r.archive, nil
 	w.reports = append(w.reports, r.report)
-	w.overruled = w.overruled || slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
-		return f.Start() < r.report.State.Mark.End && !slices.Contains(r.kept, f)
-	})
+	w.vouched, w.wasHarmed = w.vouched || r.isVouched, w.wasHarmed || r.isHarmed
+	dropped := slices.DeleteFunc(w.committed.log(), func(f *sealed) bool { return slices.Contains(r.kept, f) })
+	if len(dropped) > 0 && dropped[0].Start() < r.report.State.Mark.End {
+		w.overruled = append(w.overruled, dropped...)
+	}
 	w.nextID, w.committed = max(w.nextID, slices.Max(r.voters)), nil
 	for _, f := range r.kept {
 		w.committed, f.isCommitted = f, true
@@ -391,11 +410,31 @@ func (w *world) fillIn(r *attempt) (givenUp wire.Spans) {
 	for _, m := range w.Members {
 		w.trace("%+v", m.Status())
 	}
-	if w.seed%3 != plain && (r.hasTwoFrames || slices.ContainsFunc(r.report.Damage, isOfTwoFrames)) {
+	if w.seed%3 != plain && (r.hasTwoFrames || slices.ContainsFunc(r.report.Damage, isOfTwoFrames)) && w.lacksOnlyContested() {
 		w.end("the operator had to choose between two frames")
 	}
 	w.fail("stuck: the new cluster neither fills its gaps nor can give them up")
 	return nil
+}
+
+// lacksOnlyContested reports whether the disks have two frames of one term at some place, and no replica is held up at a frame
+// that some disk has and none contests.
+func (w *world) lacksOnlyContested() bool {
+	held := w.onDisks(slices.Collect(maps.Values(w.disks))...)
+	isContested := func(f *sealed) bool {
+		return held[f] && slices.ContainsFunc(w.frames.all, func(rival *sealed) bool {
+			return held[rival] && rival != f && rival.Start() == f.Start() && rival.Term() == f.Term()
+		})
+	}
+	for _, m := range w.Members {
+		for _, span := range m.Status().Unfound {
+			isWholeSomewhere := func(f *sealed) bool { return held[f] && f.Start() == span.From && !isContested(f) }
+			if slices.ContainsFunc(w.committed.log(), isWholeSomewhere) {
+				return false
+			}
+		}
+	}
+	return slices.ContainsFunc(w.frames.all, isContested)
 }
 
 func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(*sealed) bool, isTold bool) {
@@ -409,7 +448,11 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		return err
 	}
 	isDisplaced := func(f *sealed) bool {
-		return f.Start().Segment() >= m.Status().FirstLocal && !f.isOn(w.disks[id]) && mayBeLost(f) && !givenUp.Overlaps(f.Start(), f.End())
+		isRival := func(other *sealed) bool {
+			return other.Term() == f.Term() && other.Start() < f.End() && f.Start() < other.End() && other.isOn(w.disks[id])
+		}
+		return f.Start().Segment() >= m.Status().FirstLocal && !f.isOn(w.disks[id]) && mayBeLost(f) &&
+			!givenUp.Overlaps(f.Start(), f.End()) && slices.ContainsFunc(w.frames.all, isRival)
 	}
 	hasWaited := false
 	_ = read(0, 0) // What it did not give is asked for again.
@@ -421,6 +464,10 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		if trouble != nil && !hasWaited && !mayBeLost(f) && w.archive != nil {
 			w.wait(time.Minute) // For the replica that has the frame to mend the archive.
 			hasWaited, trouble = true, read(f.FirstIndex(), f.EndIndex())
+			if trouble != nil && strings.Contains(trouble.Error(), "entries between indexes") {
+				w.wait(100 * time.Millisecond) // That read has made it look again at a hole in its stand-in for an index block.
+				trouble = read(f.FirstIndex(), f.EndIndex())
+			}
 		}
 		isLocal := f.Start().Segment() >= m.Status().FirstLocal
 		isDeleted := !isLocal && w.archive == nil
@@ -444,7 +491,7 @@ func (w *world) judgeReplica(id wire.NodeID, givenUp wire.Spans, mayBeLost func(
 		case trouble != nil && slices.ContainsFunc(w.committed.log(), func(later *sealed) bool {
 			return isTold && isDisplaced(later) && hasIndexBlock(later) && strings.Contains(trouble.Error(), fmt.Sprintf("segment %d ", later.Start().Segment()))
 		}):
-			w.end("a frame in doubt is believed in the place of an index block")
+			w.count("frames unread, since one in doubt is believed in the place of their index block")
 		case trouble != nil:
 			w.fail("unread: replica %d does not serve %v: %v", id, f, trouble)
 		}

@@ -33,6 +33,9 @@ var usualStories = map[string][]uint64{
 	"L34": {9, 1224, 3462},
 	"L35": {36, 59, 206, 263, 626, 1189, 3041},
 	"L50": {701888, 813650, 814472, 900467},
+	"L59": {1200338},
+	"L60": {1201112},
+	"H45": {1100010},
 	"W21": {208, 211, 214, 801991, 813731},
 	"W36": {801459},
 	"W38": {702261},
@@ -72,7 +75,8 @@ type story struct {
 	counts map[string]int
 	faults []string
 	// hasTwins says that two tellings have sealed the same bytes after different frames, so a frame no longer names its log.
-	hasTwins bool
+	hasTwins  bool
+	ghostsLag time.Duration // How long each ghost idles when it has parted.
 }
 
 // ghost is some disks from another telling, which was the same up to one step. Lockstep is deterministic, so those are the
@@ -103,7 +107,9 @@ type world struct {
 
 	committed *sealed    // The last frame that is known to be.
 	reports   []*Salvage // Those that a cluster has carried on from.
-	overruled bool       // One of those kept a leader's lone tail in the place of committed frames, and so forked the log.
+	overruled []*sealed  // The committed frames that those gave up for a leader's lone tail, which forked the log.
+	vouched   bool       // A directory was founded for one of those on the operator's word.
+	wasHarmed bool       // The devices of one of those were damaged.
 	haunting  []*ghost
 	requests  wire.RequestID
 }
@@ -114,7 +120,13 @@ type theEnd struct{}
 func tell(seed uint64, counts map[string]int) []string {
 	s := &story{seed: seed, ghosts: map[int]*ghost{}, counts: counts}
 	s.tell(0)
-	return s.faults
+	if !s.hasTwins {
+		return s.faults
+	}
+	// The oracle knows a frame by its bytes, so it could not judge the rest. Twins need clocks that agree to the millisecond.
+	again := &story{seed: seed, ghosts: map[int]*ghost{}, counts: counts, ghostsLag: 7 * time.Millisecond}
+	again.tell(0)
+	return append(s.faults, again.faults...)
 }
 
 func (s *story) tell(partsAt int) {
@@ -427,6 +439,9 @@ func (w *world) haunt(leader wire.NodeID) {
 func (w *world) part(leader wire.NodeID) {
 	w.Rand, w.partedAt = rand.New(rand.NewPCG(w.seed, uint64(w.step))), w.step
 	g, ids := &ghost{disks: map[wire.NodeID]*disk.Disk{}, isForked: w.seed%3 == withForks && !w.oneIn(3)}, w.voters
+	if w.ghostsLag > 0 {
+		w.wait(w.ghostsLag)
+	}
 	if g.isForked {
 		if w.oneIn(2) {
 			w.stop(leader)
