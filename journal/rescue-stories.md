@@ -32,3 +32,7 @@ It also does if damage hides every frame at which two logs part, which is [L13](
 [L50](L50-a-longer-fork-passed-for-a-longer-log.md), [W36](W36-leftovers-were-called-a-fork.md) and [W38](W38-lost-hashes-outlasted-a-forced-restart.md). Four met what is left of W21 and of L22, and in the other two
 [the oracle was wrong](changed-tests.md#joins-that-are-refused). About 7,500 more, told with those fixes, found three more cases of L50, and another of W21.
 In seven the oracle was wrong, or lacked an excuse. So fresh stories still find faults, about one in 2,000, and all of the latest needed a log that had forked.
+
+**A third sweep,** by an independent review, told 9,800 fresh stories, from 1100001, 1200001, 1300001 and 1400001 on. The first 2,500 found three faults: [L59](L59-a-fork-in-a-checkpoints-last-frame.md),
+[L60](L60-uploads-beside-the-other-side.md) and [H45](H45-a-mended-hole-stayed-for-an-hour.md), which needed no fork. The other 7,300 had [narrower excuses](changed-tests.md#joins-that-are-refused), and 6,300 of them all three fixes.
+They found no fault. Two failed a new demand, which was [too strong](W21-two-logs-joined-into-one.md#what-is-left). That is one fault in about 3,300, and one in about 1,800 over this sweep and the second, so more are likely to remain.
