@@ -19,3 +19,13 @@ and no rollback of a disk alone excuses a loss. `TestAVoteIsInTheAnchorBeforeIts
 The term is written behind the anchor's record, where earlier releases do not look, so no version changes. A vote that an earlier release cast is not covered.
 
 A machine that is rolled back whole forgets its vote with its anchor. That is part of [the exception](L13-unwitnessed-rollback.md).
+
+**Review.** An independent review reached the fork again, through a rollback that is also damaged: see [L53](L53-a-damaged-rollback-lowers-the-anchors-vote.md). It found no way to make a sound disk Lost.
+
+- The anchor is written after the manifest, so a crash between them leaves it behind. Only a rebuilt disk can be behind a vote that it never cast, if it crashes there just as it is admitted. It then warns
+  and enters that term, which costs one election.
+- A disk that goes back to the vote's own term, from before the vote, is not noticed, and can vote there again. That vote is Unproven. It counts only in an election by all, which hears the first candidate
+  or its other voters, or in one that has drawn a new term.
+- A restore or a forced restart gives a new cluster ID, for which the old anchor counts as missing. The archive's copy has no vote, and its signature is as before.
+- Three real replicas went from e42393b to this code, back and forth again, each time after a handover and `kill -9`. They kept every entry, and none doubted its disk.
+- The anchor syncs beside the directory, as for any frame, and [the budget of promise 5](../docs/leadership.md#the-longest-pause) already allows a whole flush for each vote. That is by reading: the simulator gives the anchor's sync no time.

@@ -16,4 +16,6 @@ A replica that learns so withdraws its verdict, and searches again (`upkeep/loss
 **Tests.** `TestNothingIsOfferedToGiveUpOnTheWordOfAReplicaThatHasNotHeardThatItIsArchived` and `TestASearchFromBeforeASegmentWasArchivedOffersNothingToGiveUp`. Both failed before.
 The second also requires that the part is offered once the archive has really lost it.
 
-**Cost.** None in a format. The first half is in the client, so use this release's `give-up`.
+**Cost.** None in a format. The first half is in the client, so use this release's `give-up`. The second is in the replicas, so upgrade those first.
+
+**Review.** An independent review saw each test fail with its half undone, and found no way round them. Under `delete_old` a part that the others have deleted is no longer offered. It need not be: the seeker drops it once it hears of that.

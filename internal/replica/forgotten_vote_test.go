@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"tideline/internal/notice"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -18,6 +20,8 @@ type anchored struct {
 	t       *testing.T
 	disks   [4]*disk.Disk
 	anchors [4]store.Anchor
+
+	checkpointPause time.Duration // For the next start, or 0 for the usual one.
 }
 
 func newAnchored(t *testing.T) *anchored {
@@ -39,6 +43,7 @@ func (c *anchored) restart(ids ...wire.NodeID) {
 	for _, id := range ids {
 		config := configFor(id)
 		config.Anchor = new(c.anchors[id])
+		config.Timing.Checkpoint = cmp.Or(c.checkpointPause, config.Timing.Checkpoint)
 		hold := func(frame wire.Mark, voted wire.Term) func() error {
 			c.anchors[id] = c.anchors[id].Holding(frame).Voting(voted)
 			return func() error { return nil }
@@ -71,6 +76,29 @@ func (c *anchored) values(m *lockstep.Member) (values []string) {
 // and what that commits would give way to the first one's log.
 func TestADiskThatIsRolledBackOverAVoteHelpsNoEarlierTerm(t *testing.T) {
 	t.Parallel()
+	rollBackOverAVote(t, false)
+}
+
+// Each manifest of a damaged disk goes to the anchor too. Its old vote must not take the place of the later one there.
+func TestADamagedRollbackTakesNoVoteOutOfTheAnchor(t *testing.T) {
+	t.Parallel()
+	rollBackOverAVote(t, true)
+}
+
+// runDamaged spoils a replica's last frame, and lets it run alone until it has renewed its checkpoint.
+func (c *anchored) runDamaged(id wire.NodeID) {
+	survey, err := store.TakeSurvey(c.disks[id])
+	check(c.t, err)
+	last := survey.Frames[len(survey.Frames)-1].Start()
+	c.disks[id].FlipBit(store.SegmentName(last.Segment()), last.Within()+wire.StampBytes+10, 0)
+	c.checkpointPause = time.Millisecond
+	c.restart(id)
+	c.checkpointPause = 0
+	check(c.t, c.Until(func() bool { return c.Members[0].Posted[notice.CheckpointSaved] }))
+	check(c.t, c.Wait(20*time.Millisecond))
+}
+
+func rollBackOverAVote(t *testing.T, damagedAtFirst bool) {
 	for luck := range time.Duration(8) {
 		c := newAnchored(t)
 		_, err := c.Write(lockstep.Append("", 0, "first", nil))
@@ -89,6 +117,10 @@ func TestADiskThatIsRolledBackOverAVoteHelpsNoEarlierTerm(t *testing.T) {
 		check(t, c.Wait(20*time.Millisecond))
 		voter := one + other - winner
 		c.disks[voter].RollBack(images[voter])
+		if damagedAtFirst { // The operator then tries the same snapshot again.
+			c.runDamaged(voter)
+			c.disks[voter].RollBack(images[voter])
+		}
 
 		// The tail commits and is read. The voter does not hear of that.
 		c.restart(holder, voter)

@@ -127,15 +127,28 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 			"readers until the others have a leader that admits it. See 'A missing anchor' in the runbook")
 		r.newAnchorID = anchor.ID
 		return anchor
-	case m.Hard.Term != 0 && m.Hard.Term < anchor.Voted:
-		// A vote is a promise to help no earlier term. An unconfirmed election draws its term at random, and could draw one.
-		// A disk with no term is a founder's, and takes part only in a first election, which hears every voter.
-		board.Warn(notice.DiskRolledBack, "this disk was rolled back: it is in term %d, but its anchor has a vote in term %d; "+
-			"it lacks nothing that it acknowledged, and goes on in that term", m.Hard.Term, anchor.Voted)
-		m.Hard.Term, m.Hard.Vote = anchor.Voted, m.Node
 	}
+	m.recallVote(anchor.Voted, board)
 	m.AnchorID = anchor.ID
 	return anchor
+}
+
+// recallVote moves a disk that has forgotten a vote into that term. A vote is a promise to help no earlier term, and an unconfirmed
+// election, which draws its term at random, could draw one. A disk that is only damaged must move too, or its next flush would put
+// its old vote in the anchor.
+func (m *Manifest) recallVote(voted wire.Term, board *notice.Board) {
+	// A disk with no term is a founder's, and takes part only in a first election, which hears every voter.
+	if m.countsForNothing() || m.Hard.Term == 0 || m.Hard.Term >= voted {
+		return
+	}
+	board.Warn(notice.DiskRolledBack, "this disk was rolled back: it is in term %d, but its anchor has a vote in term %d; "+
+		"that took nothing that it acknowledged, and it goes on in that term", m.Hard.Term, voted)
+	m.Hard.Term, m.Hard.Vote = voted, m.Node
+}
+
+// countsForNothing reports whether the disk is Lost for more than damage. Nothing that it saves goes to the anchor.
+func (m *Manifest) countsForNothing() bool {
+	return m.Hard.Standing == wire.Lost && m.Hard.Held.End == 0
 }
 
 // CheckOtherAnchor follows CheckAnchor. It holds the directory against what the archive says of a different anchor of this

@@ -38,7 +38,7 @@ func (f *flush) run(devices Devices) (done int, err error) {
 // No commit rests on a Lost disk, or on the acknowledgement of a frame of an earlier term.
 func (f *flush) anchor(devices Devices) (wait func() error) {
 	m := f.written
-	if devices.Anchor == nil || m == nil || m.Hard.Standing == wire.Lost && m.Hard.Held.End == 0 {
+	if devices.Anchor == nil || m == nil || m.countsForNothing() {
 		return func() error { return nil }
 	}
 	var frame wire.Mark
