@@ -843,3 +843,17 @@ An independent review read these changes (099a4de), and wrote none of them.
 | `TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare` loses its wait and second fill | As strict. It fails when the write's size is made to count. |
 | `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` fills once, not four times | As strict. It fails when the refusal is answered at once. |
 | `TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders` loses its mark | Stricter, and otherwise the same. It fails without the fix. |
+
+## The narrowed excuses, and mixed strict recovery
+
+An independent review read these changes (8fb0157, e1d900a, b96e1c7), and wrote only what the verdicts say was undone.
+
+| change | verdict |
+| --- | --- |
+| A disk that is rolled back by itself excuses nothing | Stricter. |
+| A proof from a witness or a proxy counts as hearing of a commit | Stricter. What a voter has heard can only take an excuse away. |
+| A reverted leader's stale reads are excused only with a majority | Stricter. It keeps every earlier condition, and each revert begins the count again. |
+| `--mistakes` draws mixed strict recovery, and checks who counts in an unconfirmed term | It adds a demand, and draws from a stream of its own. About one seed in eight now runs mixed, where it ran without the setting. |
+| The operator of `--mistakes` turns strict recovery off with no alarm, if a Lost replica lacks it | Eased, and now undone. It hid [H40](H40-a-strict-stop-with-no-alarm.md), and would have passed any other stall beside such a replica. The operator again acts only on the alarm, and seed 600256 passes so. |
+| The rehearsals leave the anchor's vote out | As strict as before. With the vote in, a disk that had lost one would pass. They do not show that the anchor's vote leaves an intact disk alone. |
+| The tests of the anchor's file give `Hold` a vote of 0 | The same demands. |

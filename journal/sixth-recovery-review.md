@@ -15,7 +15,7 @@ An independent review read `internal/raft`, the store's recovery, the anchor and
 
 | what | how | result |
 | --- | --- | --- |
-| `strict_recovery` on only some replicas | `--mistakes` now draws it. 3,200 seeds, of which about 400 are mixed | A strict replica never leads an unconfirmed term, nor counts in one by its vote. A majority that lacks the setting resumes, and the others follow. If a lost replica lacks it, the stop of [L21](L21-old-disk-beside-a-damaged-holder.md) comes with no notice (seed 600256). The documents now say both. |
+| `strict_recovery` on only some replicas | `--mistakes` now draws it. 3,200 seeds, of which about 400 are mixed | A strict replica never leads an unconfirmed term, nor counts in one by its vote. A majority that lacks the setting resumes, and the others follow. If a lost replica lacks it, the stop of [L21](L21-old-disk-beside-a-damaged-holder.md) came with no notice (seed 600256), which is [H40](H40-a-strict-stop-with-no-alarm.md). |
 | The fixes for L37 and L39 | read, against twins, own elections that were won or lost, and logs that are cut | A run that is not listed is not asked, and one that counted is listed by every voter. |
 | Frames that are held for a file, and snapshots that are only read | read | The first is a delay within one leader's run and term. The second changes no log, and allows only drops that a committed state records. |
 | Replicas with different archives | read | Nothing is dropped or called lost on the word of an archive without the log's marker, and what is filled in is checked against the log. The exception was the second half of L52. |

@@ -28,7 +28,12 @@ func (n *Node) heldMoreThan(last wire.Mark) bool {
 
 // reportForgottenFrames tells the operator why strict recovery elects nobody, although every voter is there.
 func (n *Node) reportForgottenFrames() {
-	stalled := n.Leader() == 0 && n.now-n.stalledSince > n.timers.Grace
+	patience := n.timers.Grace
+	if !n.config.StrictRecovery {
+		// It cannot see whether the others have the setting. Without it they would have resumed unconfirmed by then.
+		patience += n.timers.Grace + n.timers.BetterLogWait + n.timers.ExtraLogWait
+	}
+	stalled := n.Leader() == 0 && n.now-n.stalledSince > patience
 	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.Mark{}) {
 		return
 	}
@@ -38,11 +43,31 @@ func (n *Node) reportForgottenFrames() {
 		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.pulse.Removed, p.id) })
 		return n.log.Membership().IsVoter(p.id) && !isRemoved && (!n.inTouch(p) || isGoodEnough)
 	}
-	if !n.config.StrictRecovery || slices.ContainsFunc(n.peers, mayYetWin) {
+	if slices.ContainsFunc(n.peers, mayYetWin) {
+		return
+	}
+	// An empty log lists no voters to wait for. And without the setting, a stall shows nothing unless the others could have ended it.
+	if (len(n.log.seats) == 0 || !n.config.StrictRecovery) && !n.refusesIntactMajority() {
 		return
 	}
 	n.nextForgottenAlarmAt = n.now + alarmInterval
 	n.board.Warn(notice.FramesForgotten, "this replica once held the log to %v, and no intact replica has that much. If another "+
 		"machine was rolled back, those entries may have been acknowledged. See 'Entries that only a lost disk had' in the runbook",
 		n.furthestHeld())
+}
+
+// refusesIntactMajority reports whether the intact replicas in touch are a majority, by their own logs, and this one has held more than each.
+func (n *Node) refusesIntactMajority() bool {
+	refused, seats := 0, 0
+	for _, p := range n.peers {
+		if !n.inTouch(p) || p.standing == wire.Lost {
+			continue
+		}
+		if !n.heldMoreThan(p.pulse.Last) {
+			return false
+		}
+		refused++
+		seats = max(seats, int(p.pulse.Seats))
+	}
+	return refused >= majority(seats)
 }

@@ -70,6 +70,26 @@ func TestStrictRecoveryHeedsADamagedHolder(t *testing.T) {
 	}
 }
 
+// The same, but the lost holder lacks the setting. It stops the others all the same, and only it knows why.
+func TestALostReplicaSaysWhyItStopsAStrictMajority(t *testing.T) {
+	for story, isDue := range map[string]bool{
+		"damage 2; rollback 1; start 3": true,
+		"wipe 2; rollback 1; start 3":   true,
+		"wipe 2; start 1 3":             false, // 1 can be elected.
+		"wipe 2; start 3":               false, // No majority is there.
+	} {
+		c := &cluster{t: t}
+		c.run("cluster 3 strict; elect 1; wait 100ms; image 1; partition 1 2; propose 1; wait 100ms; kill 1 2 3; heal")
+		isTold := func() bool { return strings.Contains(c.output.String(), "n2: "+string(notice.FramesForgotten)) }
+		if c.run("lenient 2; " + story + "; wait 2s; stand 3; wait 1s"); isTold() {
+			t.Errorf("%s\nthe alarm came while replicas without the setting might still have resumed", &c.output)
+		}
+		if c.run("wait 2s"); isTold() != isDue {
+			t.Errorf("%s\nafter %q it should be %t that the alarm is raised", &c.output, story, isDue)
+		}
+	}
+}
+
 // 4 cannot tell these two runs apart. In the second, to resume would lose a frame that 5 is about to bring back.
 func TestThreeDamagedLogsWaitForAVoterThatIsDown(t *testing.T) {
 	const start = "cluster 5; elect 1; propose 1; wait 100ms; image 1 2; partition 1 2 5; "

@@ -206,12 +206,11 @@ func (w *world) expectRecovery() {
 		if w.ledger.Forked() || w.probe(w.now()+patience) {
 			return
 		}
-		mayStopSilently := try > 0 && w.lostReplicaIsLenient()
 		if try > 0 && w.outcome.Notices[notice.HolderAwaited] > 0 { // See "Two frames under one mark" in the runbook.
 			w.each(w.resealers&w.ledger.Impaired, func(n *node) { w.replaceDirectory(n, action{Step: plan.Step{Verb: plan.Wipe}}) })
 		}
 		w.mend(w.machines)
-		if w.isStrict(1) && (w.outcome.Notices[notice.FramesForgotten] > 0 || mayStopSilently) {
+		if w.isStrict(1) && w.outcome.Notices[notice.FramesForgotten] > 0 {
 			w.endStrictRecovery()
 		}
 	}

@@ -62,11 +62,6 @@ func (w *world) isStrict(id wire.NodeID) bool {
 	return w.plan.Replica.StrictRecovery || int(id) <= w.plan.StrictReplicas
 }
 
-// lostReplicaIsLenient reports whether a replica that could stop a strict majority would not raise the alarm, for want of the setting.
-func (w *world) lostReplicaIsLenient() bool {
-	return w.those(w.machines, func(n *node) bool { return n.is(wire.Lost.String()) && !w.isStrict(n.ID()) }) != 0
-}
-
 // checkBet sees that no replica with strict recovery leads unconfirmed, or is counted in such a term on the strength of its vote.
 func (w *world) checkBet(n *node) {
 	log := n.Log()
