@@ -97,6 +97,7 @@ one user's small HTTP requests and the collector's room, that came to 1,601 MiB.
 **Tests.** `TestTenUsersCannotTakeAllConnections` and `TestGreedyUsersLeaveAFewPlacesForEachOfManyMore`.
 
 **Cost.** Users with many connections together get 19,375 of 20,000. No finite door has a place for any number of users: about 80 that each take eight use up the rest.
+`TestAHundredUsersCannotTakeAllConnections` shows that, and is expected to fail.
 
 ## One user filled the disks
 
@@ -109,6 +110,9 @@ They are in memory only, so no format changed.
 **Tests.** `TestOneUserCannotFillTheDisks`, and the others in `replica/disk_share_test.go`.
 
 **Cost.** With security and no retention, a lone user is refused up to 16 GiB before the disk is full. A look-up in a map for each command that has an owner.
+
+**What is left.** Each user may take eight ninths of what it finds, so a few in turn leave nothing (`TestSeveralUsersCannotFillTheDisks`, which is expected to fail).
+Only room that is reserved for each user would prevent that, and it was not tried.
 
 **Review.** An independent review found [three faults in the shares of the disk](S10-shares-of-the-disk.md), which are fixed. It found none, by reading, in the places for
 modest users, the kept frames or the pieces.

@@ -3,6 +3,8 @@ package fair
 import (
 	"slices"
 	"testing"
+
+	"tideline/internal/knownbug"
 )
 
 func TestEachGreedyUserLeavesAPartForTheNext(t *testing.T) {
@@ -41,6 +43,20 @@ func TestGreedyUsersLeaveAFewPlacesForEachOfManyMore(t *testing.T) {
 		}
 		if user == 0 && held != pool.Quota || held < 8 {
 			t.Fatalf("user %d got %d places", user, held)
+		}
+	}
+}
+
+func TestAHundredUsersCannotTakeAllConnections(t *testing.T) {
+	bug := knownbug.Expect(t, "S6")
+	pool, all := Places(20_000, 12_000), 0
+	for user := range 100 {
+		for held := 0; pool.Allows(1, held, all); held++ {
+			all++
+		}
+		if !pool.Allows(1, 0, all) {
+			bug.Errorf("after %d greedy users, one with no connection is refused", user+1)
+			return
 		}
 	}
 }
