@@ -250,6 +250,7 @@ func (s *State) forgetProducer(command *wire.ForgetProducer) {
 	row := s.producers.get(key)
 	s.accounts.list[row.account].forgotten.add(command.ID, row, s.clock.date)
 	s.accounts.refund(row.account, producerCharge(key))
+	s.tombstones.add(key, row)
 	s.producers.remove(key)
 	s.Forgotten = max(s.Forgotten, command.ID)
 }
@@ -289,6 +290,10 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		if refusal := p.screen(request, &sender); refusal != nil {
 			return Decision{Result: *refusal}
 		}
+	}
+	if mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark) && p.state.mayRepeatForgottenRow(key, mark, part.Batch) {
+		return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
+			"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
 	}
 	if request.Persistence.HeardUntil&wire.MayReorder != 0 && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
 		return Decision{Result: *askToReadBack(request, &sender)}

@@ -1,0 +1,44 @@
+package state
+
+import "tideline/internal/wire"
+
+// tombstonesPerGeneration bounds the memory: between one and two generations are kept.
+const tombstonesPerGeneration = 1 << 13
+
+// tombstone is how far a forgotten row had come. Its producer may start the same epoch again at 0, as franz-go does after a purge.
+// The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
+type tombstone struct {
+	epoch  uint16
+	next   uint32
+	newest int64
+}
+
+func tombstoneOf(row *producer) tombstone { return tombstone{row.epoch, row.next, row.newest} }
+
+// covers reports whether the row can have saved this batch.
+func (t tombstone) covers(mark wire.Producer, batch wire.Batch) bool {
+	isBehind := mark.Sequence < t.next && t.next-mark.Sequence <= sequenceMask/2
+	return mark.Epoch == t.epoch && isBehind && batch.MaxTime() <= t.newest
+}
+
+// tombstones has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
+// Only a leader's planning may read them, and never the applying of a frame.
+type tombstones struct {
+	newer, older map[string]tombstone
+}
+
+func (t *tombstones) add(key string, row *producer) {
+	if t.newer == nil || len(t.newer) == tombstonesPerGeneration {
+		t.newer, t.older = make(map[string]tombstone), t.newer
+	}
+	t.newer[key] = tombstoneOf(row)
+}
+
+// mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
+func (s *State) mayRepeatForgottenRow(key string, mark wire.Producer, batch wire.Batch) bool {
+	// The stored row is the old one for as long as its expiry is only planned.
+	if row := s.producers.get(key); row != nil && tombstoneOf(row).covers(mark, batch) {
+		return true
+	}
+	return s.tombstones.newer[key].covers(mark, batch) || s.tombstones.older[key].covers(mark, batch)
+}

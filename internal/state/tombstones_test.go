@@ -1,0 +1,70 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"tideline/internal/knownbug"
+	"tideline/internal/wire"
+)
+
+// expiring is a leader that has planned to forget producer 1, which had sent eight batches.
+func expiring(t *testing.T) *leader {
+	l := producing(t, 8)
+	for l.date < 2*testIdle {
+		l.date += longestTick
+		l.commit()
+	}
+	l.commands = l.planner.Expiries(64 << 10)
+	return l
+}
+
+func fromFranz(sequence int, value string, time int) *wire.AppendRequest {
+	return persisting(batchOf(0, sequence, value, time), wire.Persistence{KeepsTimes: true})
+}
+
+func TestALateCopyIsNotSavedAfterItsForgottenProducerStartsAgain(t *testing.T) {
+	for name, meanwhile := range map[string]func(*leader) *leader{
+		"while the expiry is planned": func(l *leader) *leader { return l },
+		"once it is applied":          func(l *leader) *leader { l.commit(); return l },
+		"under the next leader":       func(l *leader) *leader { l.commit(); return newLeader(l.t, l.state, l.planner.limits) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := expiring(t)
+			l.expect(wire.OK, fromFranz(0, "new 0", 100))
+			l = meanwhile(l)
+			for i := 1; i < 8; i++ {
+				l.expect(wire.Unchecked, fromFranz(i, fmt.Sprint("old ", i), i))
+				l.expect(wire.OK, fromFranz(i, fmt.Sprint("new ", i), 100+i))
+			}
+			l.expect(wire.OK, fromFranz(8, "dated long ago, under a number that was never used", 0))
+			l.commit()
+		})
+	}
+}
+
+func TestAForgottenProducerMayBackdateInANewEpoch(t *testing.T) {
+	l := expiring(t)
+	l.commit()
+	l.expect(wire.OK, batchOf(1, 0, "new", 100))
+	l.expect(wire.OK, batchOf(1, 1, "dated long ago", 0))
+}
+
+func TestOnlyTheLatestTombstonesAreKept(t *testing.T) {
+	var kept tombstones
+	for i := range 2*tombstonesPerGeneration + 1 {
+		kept.add(fmt.Sprint(i), &producer{})
+	}
+	if count := len(kept.newer) + len(kept.older); count != tombstonesPerGeneration+1 {
+		t.Errorf("%d are kept", count)
+	}
+}
+
+func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t *testing.T) {
+	bug := knownbug.Expect(t, "W31")
+	l := expiring(t).succeeded()
+	l.expect(wire.OK, fromFranz(0, "new 0", 100))
+	if l.decide(fromFranz(1, "old 1", 1)).Code == wire.OK {
+		bug.Errorf("the batch is saved twice")
+	}
+}
