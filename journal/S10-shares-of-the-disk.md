@@ -24,6 +24,12 @@ That breaks no promise. The order of P12 is promised to Kafka producers with [th
 
 ## Less than a ninth
 
-**Open.** The round `shares` has one user append 1 MB at a time, to segments of 2 MiB, until it is refused. At `e42393b` and `8c652df` it found 378 MB free and left 32 MB, where a ninth is 42 MB.
-The others went on in that room. The likely cause is that the unused end of a segment's file is charged to nobody, which would matter less with the default of 64 MiB. That was not traced, and no fix was tried.
-`TestAUserLeavesTheOthersANinthOfTheDisk` shows it, and is expected to fail.
+**How it showed.** The round `shares` has one user append 1 MB at a time, to segments of 2 MiB, until it is refused. At `e42393b` and `8c652df` it found 378 MB free and left 32 MB, where a ninth is 42 MB.
+
+**Cause.** The room was counted in whole files, and the user's writes in frames. A file of 2.5 MiB held two of those appends, and the rest of it was charged to nobody.
+
+**Fix.** A frame that ends a segment pays for the rest of its file. If the segment ends early because a frame does not fit, that frame pays.
+
+**Tests.** `TestAUserLeavesANinthOfTheDisksThoughItsAppendsWasteTheEndsOfFiles` left 9.7% and 7.9% without the fix. `TestAUserLeavesTheOthersANinthOfTheDisk` plays the round, and now passes.
+
+**Cost.** Such a user is refused sooner. As with a frame's padding, the first user in the frame pays, so a modest one is now and then charged for the end of a file. That is at most 512 KiB, unless the frame did not fit.

@@ -857,3 +857,14 @@ An independent review read these changes (8fb0157, e1d900a, b96e1c7), and wrote 
 | The operator of `--mistakes` turns strict recovery off with no alarm, if a Lost replica lacks it | Eased, and now undone. It hid [H40](H40-a-strict-stop-with-no-alarm.md), and would have passed any other stall beside such a replica. The operator again acts only on the alarm, and seed 600256 passes so. |
 | The rehearsals leave the anchor's vote out | As strict as before. With the vote in, a disk that had lost one would pass. They do not show that the anchor's vote leaves an intact disk alone. |
 | The tests of the anchor's file give `Hold` a vote of 0 | The same demands. |
+
+## The round `laggard`
+
+An independent review read these changes (1be6fa7), and wrote only the last row.
+
+| change | verdict |
+| --- | --- |
+| It runs alone | As strict. It takes every job, and so needs the same 20,000 appends a second with fewer rivals for the cores. Rounds that only wait may still run beside it. |
+| A ticker paces its writers, where each slept for 20 ms | Stricter. They now offer the 27,500 appends a second that were meant, and no more, since a ticker drops the ticks that were missed. The limits and faults are the same. |
+| P5 is owed only once its writers start | Right. The judge counted from the start of the load, and blamed the cluster for writers that did not exist yet. The excuse ends before they connect, and 5 s before the first fault. It also covers the usual writers for that moment without faults, as in `crowded`. |
+| The tests that play `shares` and `long` lose their marks | Stricter: any break now fails them, but for P111 under N58, which was given up. Nobody else has checked this. |

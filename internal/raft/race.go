@@ -41,6 +41,15 @@ func (r *race) noteSlowMessage(now time.Duration, rate uint64) {
 	}
 }
 
+// rateToBeat adds a margin for a large append. The leader's copies of it share one link, and they are twice as many as a follower
+// must deliver to win. So twice one copy's rate is a mere tie, which a leader loses if it waits a little for a processor.
+func rateToBeat(rate uint64, large bool) uint64 {
+	if large {
+		return rate + rate/2
+	}
+	return rate
+}
+
 // advanceRace spares the leader while a slow message is under way, and no other leader is known to be much faster.
 func (f *follower) advanceRace() {
 	r := &f.race

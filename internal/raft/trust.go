@@ -148,7 +148,7 @@ func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
 		if role.leader == from {
 			role.arriving = true
 			role.largeUnderWay = role.largeUnderWay || large
-			role.race.noteSlowMessage(n.now, part.SlowRate())
+			role.race.noteSlowMessage(n.now, rateToBeat(part.SlowRate(), large))
 		}
 	case *leader:
 		if p := role.progressOf(from); p != nil {

@@ -77,6 +77,7 @@ func (r *Replica) applyAll() {
 }
 
 func (r *Replica) apply(bytes int) {
+	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
 	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
 		frame := r.node.Log().FrameAt(r.state.Mark.End)
 		bytes -= frame.SlotBytes()

@@ -85,6 +85,20 @@ func TestAUserLeavesAPartOfTheDisksWhateverItWrites(t *testing.T) {
 	}
 }
 
+// Her segments end with part of each file unused, which the others cannot have either.
+func TestAUserLeavesANinthOfTheDisksThoughItsAppendsWasteTheEndsOfFiles(t *testing.T) {
+	t.Parallel()
+	for _, bytes := range []int{crampedSegment / 5, crampedSegment * 2 / 5, crampedSegment * 3 / 5} {
+		c := newShared(t, 120)
+		found := c.disks[0].Free()
+		c.untilRefused(func() wire.Code { return c.appendAs("mallory", bytes) })
+		// Her last append can take one more file. She is not refused much too soon either.
+		if left := c.disks[0].Free(); left < found/9-crampedSegment || left > found/7 {
+			t.Errorf("with appends of %d bytes she found %d bytes free, and left %d", bytes, found, left)
+		}
+	}
+}
+
 func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 20)

@@ -37,6 +37,27 @@ func TestAnAppendThatTakesSecondsToSendDeposesNobody(t *testing.T) {
 	}
 }
 
+// Every machine has the same link, which all that it sends must share. The throttle only makes the leader's four copies
+// advance together, as over TCP. A follower needs to reach just two others, so it must not take that for a better link.
+func TestALongAppendDeposesNoLeaderWhoseCopiesShareItsLink(t *testing.T) {
+	t.Parallel()
+	written, err := plan.Parse(`set as in production
+set network-bytes-a-second 2800000
+set writers 0
+set readers 0
+set producers 1
+set entries-a-second 1
+set entries-per-append 3
+set entry-bytes 700000
+expect 1 appends
+throttle leader to 660000 bytes a second
+expect no election in 12s`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustPass(t, sweep.Options{Last: 4, Plan: written.WithSeed, Workers: 1})
+}
+
 // The large append's client has sent it to every node, so each proxy's link to the leader is full of it. About 1 seed in 1,500 shows that.
 func TestASmallAppendDoesNotWaitBehindTheRetriesOfALargeOne(t *testing.T) {
 	bug := knownbug.Sometimes(t, "H7")

@@ -50,7 +50,7 @@ func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(strea
 		}
 	})
 	assert.That(err == nil, "a committed frame can be decoded")
-	bill.settle()
+	s.Spending.settle(&bill, frame)
 	s.addBatches(frame, grew)
 	if !s.IsHalfApplied() {
 		s.finishFrame()

@@ -12,6 +12,10 @@ import (
 type Spending struct {
 	bytes  map[Spender]*int64
 	counts []*int64 // The map's values.
+
+	// FileBytes is the size of a segment's file. The end that a segment leaves unused is spent like the rest.
+	FileBytes int
+	skipped   int // The end that the latest frame left unused, if that frame had no spender.
 }
 
 // Spender keeps a user's groups apart from its other writes, so that its consumers go on when its producers are refused.
@@ -57,11 +61,19 @@ type bill struct {
 	payer  *int64 // The frame's first spender.
 }
 
-// settle charges for the padding and the index, since the smallest write can take a whole block.
-func (b *bill) settle() {
-	if b.payer != nil {
-		*b.payer += int64(max(b.unpaid, 0))
+// settle charges for the padding and the index, since the smallest write can take a whole block. A frame that ends a segment
+// also pays for the rest of its file. If it is an empty one, the frame that did not fit comes next, and that pays.
+func (s *Spending) settle(b *bill, frame wire.Frame) {
+	unused := 0
+	if frame.End().Segment() != frame.Start().Segment() {
+		unused = max(s.FileBytes-int(frame.Start().Within())-frame.SlotBytes(), 0)
 	}
+	if b.payer == nil {
+		s.skipped = unused
+		return
+	}
+	*b.payer += int64(max(b.unpaid, 0) + s.skipped + unused)
+	s.skipped = 0
 }
 
 func (s *Spending) charge(frame *bill, command wire.Command) {

@@ -1,4 +1,4 @@
-// Package outages_test shows the open outages that need real networks, by running their rounds of test/promises.
+// Package outages_test shows the outages, open or fixed, that need real networks or disks, by running their rounds of test/promises.
 package outages_test
 
 import (
@@ -13,14 +13,15 @@ import (
 	"tideline/internal/local/localtest"
 )
 
-var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
+var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)( N\d+)?`)
 
-// play runs a round. Only the promises that are named may break in it.
+// play runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
 func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	if os.Getenv("TIDELINE_OUTAGES") == "" {
 		t.Skip("NOT RUN: it needs root, four idle cores and over a minute: set TIDELINE_OUTAGES=1")
 	}
-	command := exec.Command("../promises/run", round)
+	command := exec.Command("test/promises/run", round)
+	command.Dir = "../.." // A broken round leaves its evidence in bin/, which git ignores only there.
 	command.Env = append(os.Environ(), "TIDELINE="+localtest.Binary(t))
 	output, err := command.CombinedOutput()
 	t.Logf("%s", output)
@@ -29,9 +30,11 @@ func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 		t.Fatalf("the round gave no verdict: %v", err)
 	}
 	for _, found := range breaks {
-		if promise := found[1]; slices.Contains(expected, promise) {
+		switch promise := found[1]; {
+		case found[2] == " N58": // P111 was given up: see docs/promises.md.
+		case slices.Contains(expected, promise):
 			bug.Errorf("%s broke in the round %s", promise, round)
-		} else {
+		default:
 			t.Errorf("%s broke", promise)
 		}
 	}
@@ -50,9 +53,9 @@ func TestALeaderOnASlowLinkHoldsUpNoAppendForThreeSeconds(t *testing.T) {
 }
 
 func TestALongAppendDeposesNoLeaderWhoseLinkIsAsGoodAsAny(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "H39"), "long", "P23", "P82")
+	play(t, nil, "long")
 }
 
 func TestAUserLeavesTheOthersANinthOfTheDisk(t *testing.T) {
-	play(t, knownbug.Sometimes(t, "S6"), "shares", "P110", "P111") // P111 was given up: see N58 in docs/promises.md.
+	play(t, nil, "shares")
 }
