@@ -15,3 +15,6 @@ A Kafka or HTTP client matches replies by its own counter or by their order, and
 **Tests.** `TestARevertedClientTakesNoForgottenReplyForANewRequest` and `TestRequestsAreNumberedByTheClock` fail without the fix.
 
 **Cost.** About four bytes in each request and reply.
+
+**Review.** An independent review found no fault. The clock is the monotonic time since the client was made, so no date plays a part. Each ID is also higher than the last, whatever the clock does,
+which is all that the search among tries needs. Nodes only copy or compare an ID, and it reaches no JSON. `TestRequestIDsRiseWhileTheClockStandsStill` fails if an ID is only the time.

@@ -10,3 +10,8 @@
 `TestALeaderWithTheSmallestDiskMakesWayAgain`, which began by waiting for the refusal that no longer comes.
 
 **Cost.** That leader's disk fills, as it would have under the next leader, and it is then replaced like any full one. Until then it refuses every user: for 0.6 s in virtual time.
+
+## During an upgrade
+
+A follower of e42393b does not tell its room, and is taken to have the leader's. So such a leader still refuses a heavy user, and no longer hands over. To take the room for plenty instead
+would let one user fill equal disks during every upgrade. `TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade` is expected to fail, and demands that a handover ends the refusal.

@@ -11,4 +11,8 @@ One handover later that user had filled both disks, and everybody was refused. A
 
 **Cost.** While one disk is short, the others' counts only shrink to what their logs have grown by. That refuses nobody while a majority has room.
 
-**Limit.** A leader's pulse does not tell its room. So if the only short disk in touch is the leader's, the follower still starts again, as one that restarts does.
+## What is left
+
+A leader's pulse does not tell its room. So if the only short disk in touch is the leader's, the follower still starts again, as one that restarts does.
+An independent review showed that one user can then fill that disk, which stops everybody while the third replica is down.
+`TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort` is expected to fail. No fix was tried: for the leader to tell its room, a pulse needs another field.

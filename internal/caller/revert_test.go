@@ -44,3 +44,16 @@ func TestARevertedClientTakesNoForgottenReplyForANewRequest(t *testing.T) {
 func successOf(send Send) *wire.Result {
 	return &wire.Result{ID: send.Message.(wire.Write).Routing().ID, Code: wire.OK}
 }
+
+// Tries are found by a binary search, and a coarse clock gives many of them one time.
+func TestRequestIDsRiseWhileTheClockStandsStill(t *testing.T) {
+	c := New(Config{Seeds: []string{addrOf(1)}, DatesRequests: true}, [2]uint64{})
+	var last wire.RequestID
+	for _, c.now = range []time.Duration{0, 0, time.Hour, time.Hour, time.Second, time.Hour + 1} {
+		id := c.newRequestID()
+		if id <= last {
+			t.Fatalf("at %v the ID %d came after %d", c.now, id, last)
+		}
+		last = id
+	}
+}

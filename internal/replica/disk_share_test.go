@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -428,5 +429,66 @@ func TestAFollowerThatRetainsMoreCountsForWhenItLeads(t *testing.T) {
 		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != to {
 			t.Fatalf("after a handover to %d another user's append gave %v under replica %d", to, code, c.leader().Node)
 		}
+	}
+}
+
+// A leader's pulse does not tell its room. Replica 2 is down, so replica 3 hears of no short disk while it follows.
+func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "S15")
+	c := newCrampedWith(t, func(config *replica.Config) {
+		if config.Node == 3 {
+			config.RetainBytes = 500 * crampedSegment
+		}
+	})
+	c.handOverTo(1)
+	c.leaveRoom(20, 0)
+	c.Members = slices.Delete(c.Members, 1, 2)
+	check(t, c.Wait(3*time.Second))
+	for turn, to := range []wire.NodeID{1, 3, 1, 3} {
+		c.handOverTo(to)
+		c.fillAs("mallory")
+		switch code := c.appendAs("alice", 0); {
+		case code == wire.OK:
+		case turn > 0 && code == wire.DiskFull:
+			bug.Errorf("after a handover to %d another user's append gave %v", to, code)
+			return
+		default:
+			t.Fatalf("in turn %d another user's append gave %v", turn, code)
+		}
+	}
+}
+
+// The followers' pulses are those of e42393b, so the leader takes their disks to be like its own.
+func TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "S12")
+	c := newShared(t, 1000)
+	c.Alter = func(envelope *wire.Envelope) {
+		if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse && !pulse.Leads {
+			pulse.WantedRoom = 0
+		}
+	}
+	short := c.leader().Node
+	c.leaveRoom(10, int(short)-1)
+	c.fillAs("alice")
+	check(t, c.Wait(10*time.Second))
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		bug.Errorf("her append gave %v, though a majority had room", code)
+	}
+	c.handOverTo(short%3 + 1)
+	if code := c.appendAs("alice", 0); code != wire.OK {
+		t.Errorf("after a handover her append gave %v", code)
+	}
+}
+
+func (c *cramped) handOverTo(to wire.NodeID) {
+	c.Helper()
+	if c.leader().Node != to {
+		c.try(&wire.HandoverRequest{To: to})
+	}
+	check(c.T, c.Wait(time.Second))
+	if leader := c.leader().Node; leader != to {
+		c.Fatalf("replica %d leads, and not %d", leader, to)
 	}
 }

@@ -124,11 +124,28 @@ func TestAFollowerThatLacksTheBundlesCatchesUpInTime(t *testing.T) {
 	}
 }
 
-// The seed that first showed H28, until a change to the core moved that elsewhere.
-func TestAGroupReadsOnUnderTheSeedThatFirstStalledIt(t *testing.T) {
+// Each of these showed its plan's open bug, until a fix or a change to the core moved that elsewhere.
+func TestSeedsThatOnceShowedAnOutagePass(t *testing.T) {
 	t.Parallel()
-	const seed = 201526
-	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: loadPlan(t, "gaps-on-every-replica").WithSeed, Workers: 1})
+	for name, seeds := range map[string][]uint64{
+		"gaps-on-every-replica":         {201526, 10},
+		"proxy-with-a-slow-clock":       {37},
+		"relay-between-distant-sites":   {5010654},
+		"small-frames-that-need-repair": {897},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range seeds {
+				mustPass(t, sweep.Options{First: seed, Last: seed, Plan: loadPlan(t, name).WithSeed, Workers: 1})
+			}
+		})
+	}
+}
+
+// The followers keep no bundles, some bundles are forged and the others held up, and only two frames may be in flight.
+func TestALogWithATinyWindowKeepsUpThoughItsFramesNeedRepairs(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H47"), failure.Steady, "small-frames-that-need-repair")
 }
 
 // Every replica is filling a gap, a frame at a time, and none can yet serve the group's next read.

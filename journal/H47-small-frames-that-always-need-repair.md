@@ -1,4 +1,4 @@
-# Small frames that always needed a repair made the log crawl
+# H47: small frames that always needed a repair made the log crawl
 
 2027-01-05
 
@@ -9,6 +9,13 @@ waited for its bundles and then for a repair, and the log fell behind its writer
 
 **Fix** (`compact/sender.go`). Once most small frames have needed a repair for a while, that node gets the next 256 frames whole. Repairs of frames over 4 KiB do not count, since those save the leader's link more. Nor do those for a node that is behind.
 
-**Test.** `TestSmallFramesThatKeepNeedingRepairsGoWhole` failed before. That seed passes. Its shrunken plan, with its forged bundles and its window of three frames, still misses under 1 of 60 seeds.
+**Test.** `TestSmallFramesThatKeepNeedingRepairsGoWhole` failed before. That seed passes. So does its shrunken plan.
 
 **Cost.** The leader sends such a node more bytes for those 256 frames.
+
+**Review.** An independent review found no fault by reading: the change only chooses between two forms of a frame that every release reads, and a node that asks for needless repairs gets whole frames, as one that is behind does.
+
+## What is left
+
+That plan, with its forged bundles and its window of three frames, still misses under 1 of 71 seeds. Frames are still being repaired while the append waits, and that seed passes
+without the forging, the held copies or the outsider's slow clock. `TestALogWithATinyWindowKeepsUpThoughItsFramesNeedRepairs` replays it, and is expected to fail.
