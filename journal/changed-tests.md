@@ -868,3 +868,16 @@ An independent review read these changes (1be6fa7), and wrote only the last row.
 | A ticker paces its writers, where each slept for 20 ms | Stricter. They now offer the 27,500 appends a second that were meant, and no more, since a ticker drops the ticks that were missed. The limits and faults are the same. |
 | P5 is owed only once its writers start | Right. The judge counted from the start of the load, and blamed the cluster for writers that did not exist yet. The excuse ends before they connect, and 5 s before the first fault. It also covers the usual writers for that moment without faults, as in `crowded`. |
 | The tests that play `shares` and `long` lose their marks | Stricter: any break now fails them, but for P111 under N58, which was given up. Nobody else has checked this. |
+
+## The last changes to the simulator's tests and to the whole check
+
+An independent review read these changes, and wrote only the last two.
+
+| change | verdict |
+| --- | --- |
+| The simulator's client goes by the answer to any try of its question for the last number (731c282) | The old one was wrong: the caller takes a late success of an earlier try, and was then held to a later answer that may count its own appends. The new one is as strict, and also checks a caller that goes by an earlier try. The planted bug `reopens-at-last` is still caught at seed 1. |
+| H28's expected failure replays seed 1 (d202eaf) | Fair: the same check fails at the same step. Seed 10 had been dropped, and is back as a test that must pass. |
+| The spool's test writes on the accepted end (a0e6ab5) | The old one was wrong ([H37](H37-a-test-that-left-a-peers-bytes-unread.md)). The bytes and the demands are the same. |
+| More of `make test` runs side by side (b99f049) | As strict. Its only change to Go files is `t.Parallel()`. Every target still runs, with the same flags and seeds, and `test/cost` has only changed groups. Each job's status is counted before the cores are widened, so any failure still fails the whole. |
+| Three plans of H7 replay other seeds: 400 for the relay, 52 for the slow clock and 98 for the overload | The old ones no longer showed their bugs, and stay as tests that must pass. Each new one fails the same check at the last step. Nobody else has checked this. |
+| Three expected failures of H7 try one more seed: 145 for the link that carries most of the load, 292 for links that were all slow, and 439 for two outsiders | Their first seeds no longer showed the bugs, and still run, with the same verdicts. Nobody else has checked this. |

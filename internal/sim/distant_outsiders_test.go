@@ -54,11 +54,8 @@ func TestAppendsResumeBetweenDistantSitesThoughASlowOutsiderWins(t *testing.T) {
 func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Sometimes(t, "H7")
-	written, seeds, missed := distantOutsiders(t, "80ms"), uint64(300), 0
-	if testing.Short() {
-		seeds = 1
-	}
-	for seed := range seeds {
+	written, seeds, missed := distantOutsiders(t, "80ms"), firstSeedsAnd(300, 439), 0
+	for _, seed := range seeds {
 		switch got := sim.Run(written.WithSeed(seed), nil); {
 		case got.Failure == nil:
 		case got.Failure.Check == failure.Check(audit.Resumes) && got.Step == len(written.Steps)-1:
@@ -68,9 +65,9 @@ func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
 		}
 	}
 	if missed > 4 {
-		t.Errorf("%d of %d seeds missed promise 5, which is far more than is known", missed, seeds)
+		t.Errorf("%d of %d seeds missed promise 5, which is far more than is known", missed, len(seeds))
 	} else if missed > 0 {
-		bug.Errorf("%d of %d seeds missed promise 5", missed, seeds)
+		bug.Errorf("%d of %d seeds missed promise 5", missed, len(seeds))
 	}
 }
 

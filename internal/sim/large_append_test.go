@@ -109,7 +109,10 @@ expect appends to resume`)
 // The first outsider is spared until the next race, and then the two may lead in turn.
 func TestAppendsResumeBetweenDistantSitesWhoseLinksWereAllSlow(t *testing.T) {
 	t.Parallel()
-	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Check(audit.Resumes), "set as in production\nset distance 75ms"+loadOnSlowLinks+`
+	missesLastStep(t, knownbug.Sometimes(t, "H7"), 6, failure.Check(audit.Resumes), `
+set as in production
+set seed 292
+set distance 75ms`+loadOnSlowLinks+`
 wait 2400ms
 rescue a majority without leader
 delay outsider-a,outsider-b by 80ms

@@ -16,7 +16,7 @@ import (
 	"tideline/internal/sim/sweep"
 )
 
-// missesLastStep runs a plan under its first few seeds. Only a failure of this check at the last step is the known bug.
+// missesLastStep runs a plan under its first few seeds, and any that it names. Only a failure of this check at the last step is the known bug.
 // Which seeds show it moves with every change to the core, so its callers use knownbug.Sometimes.
 func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure.Check, script string) {
 	t.Helper()
@@ -24,11 +24,8 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 	if err != nil {
 		t.Fatal(err)
 	}
-	if testing.Short() {
-		seeds = 1
-	}
-	missed := 0
-	for seed := range seeds {
+	missed, tried := 0, firstSeedsAnd(seeds, written.Seed)
+	for _, seed := range tried {
 		switch got := sim.Run(written.WithSeed(seed), nil); {
 		case got.Failure == nil:
 		case got.Failure.Check == check && got.Step == len(written.Steps)-1:
@@ -38,8 +35,22 @@ func missesLastStep(t *testing.T, bug *knownbug.Bug, seeds uint64, check failure
 		}
 	}
 	if missed > 0 {
-		bug.Errorf("%d of %d seeds missed %q", missed, seeds, script[strings.LastIndex(script, "\n")+1:])
+		bug.Errorf("%d of %d seeds missed %q", missed, len(tried), script[strings.LastIndex(script, "\n")+1:])
 	}
+}
+
+// firstSeedsAnd adds a seed that is known to show a rare bug. A short run has only seed 0.
+func firstSeedsAnd(count, known uint64) (seeds []uint64) {
+	if testing.Short() {
+		return []uint64{0}
+	}
+	for seed := range count {
+		seeds = append(seeds, seed)
+	}
+	if known >= count {
+		seeds = append(seeds, known)
+	}
+	return seeds
 }
 
 // A client with one append competes with the backlogs of others, and with their retries, for room in full queues.
@@ -64,6 +75,7 @@ func TestALinkThatCarriesMostOfTheLoadHoldsUpNoAppend(t *testing.T) {
 	t.Parallel()
 	missesLastStep(t, knownbug.Sometimes(t, "H7"), 2, failure.Expected, `
 set as in production
+set seed 145
 set writers 0
 set readers 0
 set producers 10
@@ -129,6 +141,7 @@ func TestSeedsThatOnceShowedAnOutagePass(t *testing.T) {
 	t.Parallel()
 	for name, seeds := range map[string][]uint64{
 		"gaps-on-every-replica":         {201526, 10},
+		"overload-after-an-outage":      {1},
 		"proxy-with-a-slow-clock":       {37},
 		"relay-between-distant-sites":   {5010654},
 		"small-frames-that-need-repair": {897},
