@@ -5,14 +5,12 @@ One handover later that user had filled both disks, and everybody was refused. A
 
 **Cause.** Such a replica kept its counts only while a majority was short, which only a leader works out. As a follower it started them again at every frame.
 
-**Fix** (`HearsOfShortDisk`). In any role it keeps them while a replica in touch says that it is short.
+**Fix** (`OthersHaveRoom`). In any role it keeps them while a replica in touch says that it is short.
 
 **Test.** `TestAFollowerThatRetainsMoreCountsForWhenItLeads` fails without it.
 
 **Cost.** While one disk is short, the others' counts only shrink to what their logs have grown by. That refuses nobody while a majority has room.
 
-## What is left
-
-A leader's pulse does not tell its room. So if the only short disk in touch is the leader's, the follower still starts again, as one that restarts does.
-An independent review showed that one user can then fill that disk, which stops everybody while the third replica is down.
-`TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort` is expected to fail. No fix was tried: for the leader to tell its room, a pulse needs another field.
+**Review.** A leader's pulse does not tell its room. An independent review showed that with the third replica down, the follower still forgave, and one user then filled the leader's disk.
+Now it forgives only while it also knows of a majority that has room. `TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort` failed before.
+Without such a majority, as among replicas of e42393b, the counts only shrink to what the log has grown by. That too refuses nobody until the disks are short.

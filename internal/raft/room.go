@@ -80,12 +80,18 @@ func (l *leader) filesBefore(p *progress) int64 {
 	return int64(room.Before) + free
 }
 
-// HearsOfShortDisk reports whether a replica in touch has said that it has few files free. A leader does not say.
-func (n *Node) HearsOfShortDisk() bool {
-	return slices.ContainsFunc(n.peers, func(p *peer) bool {
+// OthersHaveRoom reports whether no replica in touch has said that it has few files free, and enough for a majority with this one
+// have said that they have many. A leader does not say, so its disk may be short.
+func (n *Node) OthersHaveRoom() bool {
+	isShort := func(p *peer) bool {
 		files, told := p.pulse.FreeFiles()
 		return told && files < wire.ManyFiles && n.inTouch(p)
-	})
+	}
+	hasMany := func(p *peer) bool {
+		files, _ := p.pulse.FreeFiles()
+		return files == wire.ManyFiles
+	}
+	return !slices.ContainsFunc(n.peers, isShort) && n.majorityAmong(hasMany)
 }
 
 // isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.

@@ -46,7 +46,7 @@ func (r *Replica) refundDropped() {
 	seen, first := &r.writes.refunds, r.store.Manifest().First
 	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
 	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
-	if !seen.begun || r.retentionKeepsUp() && !r.node.HearsOfShortDisk() {
+	if !seen.begun || r.retentionKeepsUp() && r.node.OthersHaveRoom() {
 		r.state.Spending.Forgive()
 		seen.begun, seen.leastHeld = true, held
 	} else if first > seen.first {

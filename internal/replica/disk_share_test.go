@@ -435,7 +435,6 @@ func TestAFollowerThatRetainsMoreCountsForWhenItLeads(t *testing.T) {
 // A leader's pulse does not tell its room. Replica 2 is down, so replica 3 hears of no short disk while it follows.
 func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S15")
 	c := newCrampedWith(t, func(config *replica.Config) {
 		if config.Node == 3 {
 			config.RetainBytes = 500 * crampedSegment
@@ -445,16 +444,11 @@ func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
 	c.leaveRoom(20, 0)
 	c.Members = slices.Delete(c.Members, 1, 2)
 	check(t, c.Wait(3*time.Second))
-	for turn, to := range []wire.NodeID{1, 3, 1, 3} {
+	for _, to := range []wire.NodeID{1, 3, 1, 3} {
 		c.handOverTo(to)
 		c.fillAs("mallory")
-		switch code := c.appendAs("alice", 0); {
-		case code == wire.OK:
-		case turn > 0 && code == wire.DiskFull:
-			bug.Errorf("after a handover to %d another user's append gave %v", to, code)
-			return
-		default:
-			t.Fatalf("in turn %d another user's append gave %v", turn, code)
+		if code := c.appendAs("alice", 0); code != wire.OK {
+			t.Fatalf("after a handover to %d another user's append gave %v", to, code)
 		}
 	}
 }
