@@ -22,3 +22,7 @@ A gap between the parts of the message was the first guess, and was wrong. Stall
 **Cost.** Such a race takes half as much ballast again. While it lasts, a leader whose links are over a third as fast as the rest is kept, where it was a half.
 With one link to each machine that is two thirds, or less if the follower's three streams share it evenly. A leader that is starved below that is still replaced.
 Ballast is at most 4 MiB, so the margin shrinks once one copy comes at over 7 MB a second. The largest append then needs under 2 s.
+
+**Review.** An independent review saw the simulator's test fail without the fix, and compared the two under a load of appends of 2.1 MB, with 60 seeds for each case. Where every machine had 100 Mbit/s
+and the leader's links 0.3 or 2.2 MB a second, none missed promise 5. The longest resumption rose from 3.1 s to 3.6 s. Where every machine had 2.8 MB a second, under a quarter of the load,
+25 of 120 missed it without the fix and 30 with it. Those links are [full](H7-full-links.md#what-is-left), which is open.

@@ -32,4 +32,7 @@ That breaks no promise. The order of P12 is promised to Kafka producers with [th
 
 **Tests.** `TestAUserLeavesANinthOfTheDisksThoughItsAppendsWasteTheEndsOfFiles` left 9.7% and 7.9% without the fix. `TestAUserLeavesTheOthersANinthOfTheDisk` plays the round, and now passes.
 
-**Cost.** Such a user is refused sooner. As with a frame's padding, the first user in the frame pays, so a modest one is now and then charged for the end of a file. That is at most 512 KiB, unless the frame did not fit.
+**Cost.** Such a user is refused sooner. As with a frame's padding, the user with the frame's largest command pays, so a modest one is now and then charged for the end of a file. That is at most 512 KiB, unless its own write did not fit.
+
+**Review.** An independent review found that the frame's first user paid at first, so that a light user could be refused for another's appends: [H46](H46-a-light-user-paid-for-anothers-file-ends.md).
+The counts are in no snapshot, frame or message, so replicas of different releases store the same. They differ only in when they refuse as leaders.

@@ -867,7 +867,7 @@ An independent review read these changes (1be6fa7), and wrote only the last row.
 | It runs alone | As strict. It takes every job, and so needs the same 20,000 appends a second with fewer rivals for the cores. Rounds that only wait may still run beside it. |
 | A ticker paces its writers, where each slept for 20 ms | Stricter. They now offer the 27,500 appends a second that were meant, and no more, since a ticker drops the ticks that were missed. The limits and faults are the same. |
 | P5 is owed only once its writers start | Right. The judge counted from the start of the load, and blamed the cluster for writers that did not exist yet. The excuse ends before they connect, and 5 s before the first fault. It also covers the usual writers for that moment without faults, as in `crowded`. |
-| The tests that play `shares` and `long` lose their marks | Stricter: any break now fails them, but for P111 under N58, which was given up. Nobody else has checked this. |
+| The tests that play `shares` and `long` lose their marks | Stricter: any break now fails them, but for P111 under N58, which was given up. A second review agrees: only that one probe names N58. But it breaks in every run of `shares`, and so hid a round that stopped after it. A round that is not staged now fails the test. That review read the two tests, and did not run them. |
 
 ## The last changes to the simulator's tests and to the whole check
 

@@ -100,6 +100,27 @@ func TestAUserLeavesANinthOfTheDisksThoughItsAppendsWasteTheEndsOfFiles(t *testi
 	}
 }
 
+// Alice's empty append comes first in each frame that mallory's makes too large for the rest of its file.
+func TestAUserDoesNotPayForTheFileEndsThatAnothersAppendsWaste(t *testing.T) {
+	t.Parallel()
+	c := newCrampedWith(t, func(config *replica.Config) {
+		config.HasArchive, config.RetainBytes = false, 0
+		config.Limits.FrameBytes = crampedSegment / 8 // As with segments of 2 MiB.
+	})
+	c.leaveRoom(120, 0, 1, 2)
+	c.untilRefused(func() wire.Code {
+		small := lockstep.Append("", 0, "alice", nil)
+		large := lockstep.Append("", 0, "mallory", make([]byte, crampedSegment*3/5))
+		small.Owner, large.Owner = "alice", "mallory"
+		results, err := c.Write(small, large)
+		check(t, err)
+		if code := c.appendAs("alice", 0); code != wire.OK {
+			t.Fatalf("an append of the user who has written little gave %v", code)
+		}
+		return results[slices.IndexFunc(results, func(r *wire.Result) bool { return r.ID == large.ID })].Code
+	})
+}
+
 func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 20)

@@ -57,8 +57,9 @@ func (s *Spending) ShrinkTo(limit int64) {
 
 // bill is what is left to pay of a frame's room on disk.
 type bill struct {
-	unpaid int
-	payer  *int64 // The frame's first spender.
+	unpaid  int
+	payer   *int64 // The spender of the frame's largest command. A small one that shares the frame did not make it overrun its file.
+	largest int
 }
 
 // settle charges for the padding and the index, since the smallest write can take a whole block. A frame that ends a segment
@@ -94,8 +95,8 @@ func (s *Spending) charge(frame *bill, command wire.Command) {
 	size := wire.EstimateSize(command)
 	*bytes += int64(size)
 	frame.unpaid -= size
-	if frame.payer == nil {
-		frame.payer = bytes
+	if size > frame.largest {
+		frame.payer, frame.largest = bytes, size
 	}
 }
 

@@ -29,6 +29,9 @@ func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	if !strings.Contains(string(output), "VERDICT") || err != nil && len(breaks) == 0 {
 		t.Fatalf("the round gave no verdict: %v", err)
 	}
+	if strings.Contains(string(output), "NOT STAGED:") {
+		t.Error("the round was not played to its end") // A break that is allowed would hide that.
+	}
 	for _, found := range breaks {
 		switch promise := found[1]; {
 		case found[2] == " N58": // P111 was given up: see docs/promises.md.
