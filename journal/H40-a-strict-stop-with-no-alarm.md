@@ -15,3 +15,6 @@ by when they would have resumed unconfirmed if they could.
 **Tests.** `TestALostReplicaSaysWhyItStopsAStrictMajority` and `TestAnEmptiedReplicaThatHearsNobodyCallsNoEntriesForgotten`. Both failed before, and so did the seed.
 
 **Cost.** None: only a warning changes. The stop itself is L21, and stays open.
+
+**Review.** An independent review saw both tests fail with the fix undone. By reading, an emptied replica can still raise the alarm while a holder is only down: of five it waits for three, and it counts a learner among them.
+It has no log to tell it who the voters are. So the runbook now says to start any voter that is down first.

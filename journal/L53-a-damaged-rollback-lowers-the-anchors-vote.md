@@ -12,3 +12,7 @@ It ran long enough to save a manifest. The same snapshot was then restored again
 **Test.** `TestADamagedRollbackTakesNoVoteOutOfTheAnchor` saw two entries at one index in 5 of its 8 runs without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review found one more disk that did the same: see [L54](L54-a-disk-of-an-earlier-anchor-lowers-the-vote.md). By reading, the anchor's vote can still go down when a leader admits a rebuilt disk,
+when a founder with no term votes in a first election, under an earlier release, and when the anchor is itself damaged or rolled back. It found no wrong term for a sound disk, whose manifest is written before the anchor,
+nor after a restore or a forced restart, whose new cluster ID finds no vote.

@@ -40,6 +40,10 @@ func (c *anchored) restart(ids ...wire.NodeID) {
 	now := c.Now()
 	c.Cluster = lockstep.Cluster{Transit: 5 * time.Millisecond} // Nothing is in flight.
 	check(c.t, c.Wait(now))
+	c.start(ids...)
+}
+
+func (c *anchored) start(ids ...wire.NodeID) {
 	for _, id := range ids {
 		config := configFor(id)
 		config.Anchor = new(c.anchors[id])
@@ -76,21 +80,64 @@ func (c *anchored) values(m *lockstep.Member) (values []string) {
 // and what that commits would give way to the first one's log.
 func TestADiskThatIsRolledBackOverAVoteHelpsNoEarlierTerm(t *testing.T) {
 	t.Parallel()
-	rollBackOverAVote(t, false)
+	rollBackOverAVote(t, noDetour)
 }
 
 // Each manifest of a damaged disk goes to the anchor too. Its old vote must not take the place of the later one there.
 func TestADamagedRollbackTakesNoVoteOutOfTheAnchor(t *testing.T) {
 	t.Parallel()
-	rollBackOverAVote(t, true)
+	rollBackOverAVote(t, damagedSnapshot)
 }
 
-// runDamaged spoils a replica's last frame, and lets it run alone until it has renewed its checkpoint.
+// So does each manifest of a disk that names an earlier anchor of the replica.
+func TestARollbackToBeforeTheAnchorTakesNoVoteOutOfIt(t *testing.T) {
+	t.Parallel()
+	rollBackOverAVote(t, snapshotOfAnEarlierAnchor)
+}
+
+// detour is what the operator restores and runs, before the sound snapshot.
+type detour int
+
+const (
+	noDetour detour = iota
+	damagedSnapshot
+	snapshotOfAnEarlierAnchor
+)
+
+// renewAnchors has each follower in turn lose its anchor and be admitted again. It returns their disks from just before the admission.
+func (c *anchored) renewAnchors() map[wire.NodeID]disk.Image {
+	images := make(map[wire.NodeID]disk.Image)
+	for _, m := range slices.Clone(c.Members) {
+		if m.Status().Role == wire.Leader {
+			continue
+		}
+		id := m.Status().Node
+		c.Members = slices.DeleteFunc(c.Members, func(other *lockstep.Member) bool { return other == m })
+		c.anchors[id] = store.Anchor{}
+		c.start(id)
+		check(c.t, c.Until(func() bool {
+			isAdmitted := c.Members[len(c.Members)-1].Status().Standing == wire.Proven
+			if !isAdmitted {
+				images[id] = c.disks[id].Image()
+			}
+			return isAdmitted
+		}))
+		check(c.t, c.Wait(time.Second))
+	}
+	return images
+}
+
+// runDamaged spoils a replica's last frame, and lets it run alone.
 func (c *anchored) runDamaged(id wire.NodeID) {
 	survey, err := store.TakeSurvey(c.disks[id])
 	check(c.t, err)
 	last := survey.Frames[len(survey.Frames)-1].Start()
 	c.disks[id].FlipBit(store.SegmentName(last.Segment()), last.Within()+wire.StampBytes+10, 0)
+	c.runAlone(id)
+}
+
+// runAlone lasts until the replica has renewed its checkpoint.
+func (c *anchored) runAlone(id wire.NodeID) {
 	c.checkpointPause = time.Millisecond
 	c.restart(id)
 	c.checkpointPause = 0
@@ -98,12 +145,16 @@ func (c *anchored) runDamaged(id wire.NodeID) {
 	check(c.t, c.Wait(20*time.Millisecond))
 }
 
-func rollBackOverAVote(t *testing.T, damagedAtFirst bool) {
+func rollBackOverAVote(t *testing.T, first detour) {
 	for luck := range time.Duration(8) {
 		c := newAnchored(t)
 		_, err := c.Write(lockstep.Append("", 0, "first", nil))
 		check(t, err)
 		check(t, c.Wait(time.Second+luck*time.Millisecond))
+		var earlier map[wire.NodeID]disk.Image
+		if first == snapshotOfAnEarlierAnchor {
+			earlier = c.renewAnchors()
+		}
 		old := c.isolateLeader(wire.Proven)
 		old.Submit(lockstep.Append("", 0, "tail", nil))
 		check(t, c.Wait(20*time.Millisecond))
@@ -116,11 +167,15 @@ func rollBackOverAVote(t *testing.T, damagedAtFirst bool) {
 		winner := c.isolateLeader(wire.Unproven).Status().Node
 		check(t, c.Wait(20*time.Millisecond))
 		voter := one + other - winner
-		c.disks[voter].RollBack(images[voter])
-		if damagedAtFirst { // The operator then tries the same snapshot again.
-			c.runDamaged(voter)
+		switch first {
+		case damagedSnapshot:
 			c.disks[voter].RollBack(images[voter])
+			c.runDamaged(voter)
+		case snapshotOfAnEarlierAnchor:
+			c.disks[voter].RollBack(earlier[voter])
+			c.runAlone(voter)
 		}
+		c.disks[voter].RollBack(images[voter])
 
 		// The tail commits and is read. The voter does not hear of that.
 		c.restart(holder, voter)

@@ -126,6 +126,7 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 		board.Warn(notice.AnchorMissing, "this disk's anchor is missing, so the disk may be old; it will not vote or answer "+
 			"readers until the others have a leader that admits it. See 'A missing anchor' in the runbook")
 		r.newAnchorID = anchor.ID
+		m.recallVote(anchor.Voted, board)
 		return anchor
 	}
 	m.recallVote(anchor.Voted, board)
@@ -134,8 +135,8 @@ func (r *Recovered) CheckAnchor(anchor Anchor, freshID uint64, board *notice.Boa
 }
 
 // recallVote moves a disk that has forgotten a vote into that term. A vote is a promise to help no earlier term, and an unconfirmed
-// election, which draws its term at random, could draw one. A disk that is only damaged must move too, or its next flush would put
-// its old vote in the anchor.
+// election, which draws its term at random, could draw one. A disk that is only damaged, or names another anchor, must move too, or
+// its next flush would put its old vote in the anchor.
 func (m *Manifest) recallVote(voted wire.Term, board *notice.Board) {
 	// A disk with no term is a founder's, and takes part only in a first election, which hears every voter.
 	if m.countsForNothing() || m.Hard.Term == 0 || m.Hard.Term >= voted {
