@@ -1,4 +1,4 @@
-# W30 and W31: a late copy fitted the row of a producer that had started again
+# W30: a late copy fitted the row of a producer that had started again
 
 **How it showed.** `tideline sim --kafka --seed 1720` failed at 4da1907: a new batch got `INVALID_RECORD`, because an old one had been saved a second time under its number.
 
@@ -11,12 +11,11 @@ is answered as unknown if the old row can have saved it: it has that epoch, a lo
 
 **Tests.** `TestALateCopyIsNotSavedAfterItsForgottenProducerStartsAgain` fails without the fix, and so does the seed. `TestAForgottenProducerMayBackdateInANewEpoch` shows what it spares.
 
-**Cost.** About 2 MB of memory with names of ordinary length. A forgotten producer that purges, and then dates a batch no later than its old ones, can have that fail as unknown. It goes on under a new epoch. No format changes.
+**Cost.** About 2 MB of memory with names of ordinary length. A forgotten producer that purges, and then dates a batch no later than its old ones, can have that fail as unknown. It goes on under a new epoch, or [after five failures](W34-tombstones-erased-or-never-passed.md). No format changes.
+
+**Review.** An independent review found two faults, [W34](W34-tombstones-erased-or-never-passed.md). The maps are never ranged over, no snapshot holds them and no frame's applying reads them.
+Each forgotten row costs one insertion, and each batch of a producer that may have been forgotten three lookups.
 
 ## What is left
 
-Tombstones are in no snapshot. So the copy is still saved if the leader has since loaded its state from one, or has forgotten over 8,192 more rows (W31,
-`TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten`). To store them would change the state's format, and any bound on them leaves the second case.
-
-What lasts is the latest date in all of a user's forgotten batches. To hold every batch to that would fail the late events of any long-lived producer, which never purged.
-A narrower form of that rule was [tried on real clients, and undone](W12-late-copy-of-a-renumbered-batch.md#what-is-left).
+A leader that lacks the tombstone still saves the copy: [W31](W31-a-leader-without-the-tombstone.md).

@@ -88,10 +88,8 @@ func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
 	return p.state.AgeInMinutes() >= age+vouchMinutes
 }
 
-// screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
-func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
-	batch, user := request.Batches[0].Batch, request.Owner
-	mark, _ := batch.Producer()
+// believed is what the door has shown, less the counts of failures that do not vouch for this batch.
+func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.Persistence {
 	shown := request.Persistence
 	if shown.Doubted == request.Digest {
 		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
@@ -102,6 +100,14 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	if p.mayHaveExpiredSince(shown.DoubtedAt) {
 		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
 	}
+	return shown
+}
+
+// screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
+func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
+	batch, user := request.Batches[0].Batch, request.Owner
+	mark, _ := batch.Producer()
+	shown := p.believed(request, sender)
 	time := batch.MaxTime()
 	if shown.Rebatches {
 		time = batch.FirstTime() // New records may have joined those that are saved.

@@ -291,7 +291,8 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	if mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark) && p.state.mayRepeatForgottenRow(key, mark, part.Batch) {
+	mayHaveStartedAgain := mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark)
+	if mayHaveStartedAgain && p.state.mayRepeatForgottenRow(key, mark, part.Batch) && !p.believed(request, &sender).PastDoubts {
 		return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
 			"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
 	}

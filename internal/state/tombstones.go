@@ -31,7 +31,12 @@ func (t *tombstones) add(key string, row *producer) {
 	if t.newer == nil || len(t.newer) == tombstonesPerGeneration {
 		t.newer, t.older = make(map[string]tombstone), t.newer
 	}
-	t.newer[key] = tombstoneOf(row)
+	stone := tombstoneOf(row)
+	if earlier := t.newer[key]; earlier.epoch == stone.epoch {
+		// The producer has been forgotten before, perhaps when it had come further.
+		stone.next, stone.newest = max(stone.next, earlier.next), max(stone.newest, earlier.newest)
+	}
+	t.newer[key] = stone
 }
 
 // mayRepeatForgottenRow is asked of a batch that its producer's present row expects.

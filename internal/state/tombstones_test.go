@@ -68,3 +68,40 @@ func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t
 		bug.Errorf("the batch is saved twice")
 	}
 }
+
+// forgetting plans and applies the expiry of producer 1's row.
+func (l *leader) forgetting() {
+	l.commit()
+	for until := l.date + 2*testIdle; l.date < until; l.date += longestTick {
+		l.commit()
+	}
+	l.commands = l.planner.Expiries(64 << 10)
+	l.commit()
+}
+
+func TestAShortRowDoesNotEraseTheTombstoneOfALongerOne(t *testing.T) {
+	l := producing(t, 8)
+	l.forgetting()
+	l.expect(wire.OK, fromFranz(0, "second 0", 100))
+	l.forgetting()
+	l.expect(wire.OK, fromFranz(0, "third 0", 200))
+	l.expect(wire.Unchecked, fromFranz(1, "old 1", 1))
+	l.expect(wire.OK, fromFranz(1, "third 1", 201))
+}
+
+// Not every client raises its epoch after a failure. One that gives the number to its next batch must not fail for ever.
+func TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
+	l := producing(t, 8)
+	l.forgetting()
+	l.expect(wire.OK, fromFranz(0, "new 0", 100))
+	l.commit()
+	l.state.clock.age += vouchMinutes * 60_000
+	now := l.state.AgeInMinutes()
+	first := fromFranz(1, "backdated", 1)
+	l.expect(wire.Unchecked, first)
+
+	vouched := wire.Persistence{PastDoubts: true, DoubtedAt: now, Doubted: first.Digest}
+	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "backdated", 1), vouched))
+	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.Persistence{PastDoubts: true, DoubtedAt: now - vouchMinutes}))
+	l.expect(wire.OK, persisting(batchOf(0, 1, "the sixth", 1), vouched))
+}

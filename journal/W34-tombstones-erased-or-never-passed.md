@@ -1,0 +1,12 @@
+# W34: a tombstone could be erased, or stop a producer
+
+**How it showed.** An independent review of [W30](W30-a-late-copy-after-a-purge.md) found both with tests of the planner.
+
+**Cause.** A producer that was forgotten twice in one epoch kept only its second tombstone. If that row was the shorter, a late copy from the first was saved again.
+And a tombstone refused without end. A client that gives a failed batch's number to the next one, and keeps its epoch, failed for as long as its dates were no later than its old ones.
+
+**Fix.** Tombstones of one epoch are merged. A tombstone yields after five different batches have failed on one connection, on the same terms as [every other doubt](W2-forgotten-producers.md).
+
+**Tests.** `TestAShortRowDoesNotEraseTheTombstoneOfALongerOne` and `TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch` fail without the fix.
+
+**Cost.** None added. Such a client still has five batches fail for each that is saved, until its numbers or its dates pass the old row's. No format changes.
