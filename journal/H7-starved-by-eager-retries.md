@@ -25,3 +25,7 @@ can still wait long for its turn in the queue, so the README's row on overload s
 - A client that paused for over a second between tries, as Kafka's may, began its wait again each time. The pause may now be 6 s.
 
 `TestAConnectionThatBacksOffIsNotStarvedByTheStarved` failed in both ways before. A client that makes a new connection for each try still gets no help.
+
+**After an outage.** The plan `overload-after-an-outage` misses promise 5 under seed 125, for the same reason. A leader is elected after 1.2 s and keeps its term, but the backlogs fill its queue,
+and it answers about 1,000 writes a second with `busy`, the probe's retries among them. The probe is answered after 5.5 s, as a repeat of an append that was already saved. If it is allowed that long,
+the rest of the run passes every check, so this is only a delay. `TestAppendsResumeWhileBacklogsDrain` is expected to fail.

@@ -879,5 +879,17 @@ An independent review read these changes, and wrote only the last two.
 | H28's expected failure replays seed 1 (d202eaf) | Fair: the same check fails at the same step. Seed 10 had been dropped, and is back as a test that must pass. |
 | The spool's test writes on the accepted end (a0e6ab5) | The old one was wrong ([H37](H37-a-test-that-left-a-peers-bytes-unread.md)). The bytes and the demands are the same. |
 | More of `make test` runs side by side (b99f049) | As strict. Its only change to Go files is `t.Parallel()`. Every target still runs, with the same flags and seeds, and `test/cost` has only changed groups. Each job's status is counted before the cores are widened, so any failure still fails the whole. |
-| Three plans of H7 replay other seeds: 400 for the relay, 52 for the slow clock and 98 for the overload | The old ones no longer showed their bugs, and stay as tests that must pass. Each new one fails the same check at the last step. Nobody else has checked this. |
-| Three expected failures of H7 try one more seed: 145 for the link that carries most of the load, 292 for links that were all slow, and 439 for two outsiders | Their first seeds no longer showed the bugs, and still run, with the same verdicts. Nobody else has checked this. |
+| Three plans of H7 replay other seeds: 400 for the relay, 52 for the slow clock and 98 for the overload | The old ones no longer showed their bugs, and stay as tests that must pass. Each new one fails the same check at the last step. See the next section. |
+| Three expected failures of H7 try one more seed: 145 for the link that carries most of the load, 292 for links that were all slow, and 439 for two outsiders | Their first seeds no longer showed the bugs, and still run, with the same verdicts. See the next section. |
+
+## The new seeds of H7's expected failures
+
+Another independent review ran all six and read their traces. No limit or verdict changed, and every old seed still runs.
+
+| seed | verdict |
+| --- | --- |
+| 400 for the relay | Fair. The slow outsider wins first, and the next leader comes too late for a client behind the relay. |
+| 52 for the slow clock | Wrong: it fails the same check for another reason. The slow replica leads, gives up its term and wins the next, so the append waits for a leader. The plan now replays seed 94, where the append goes to that replica as a follower under a steady leader. Seed 52 has a test of its own, and the README names both. Of seeds 0 to 900, 13 miss, and not all were traced. Nobody else has checked this. |
+| 98 for the overload | Fair. The leader is steady, and writes are turned away as `busy`. |
+| 145 for the link that carries most of the load | Fair. The throttled leader is kept, and 2% of the appends are late. |
+| 292 for links that were all slow, 439 for two outsiders | Fair. In each, the two outsiders lead in turn. |

@@ -105,7 +105,11 @@ func loadPlan(t *testing.T, name string) *plan.Plan {
 // replaysMiss runs a shrunken plan under its own seed. A change to the core may hide the miss without curing it.
 func replaysMiss(t *testing.T, bug *knownbug.Bug, check failure.Check, name string) {
 	t.Helper()
-	written := loadPlan(t, name)
+	replaysMissOf(t, bug, check, name, loadPlan(t, name))
+}
+
+func replaysMissOf(t *testing.T, bug *knownbug.Bug, check failure.Check, name string, written *plan.Plan) {
+	t.Helper()
 	switch got := sim.Run(written, nil); {
 	case got.Failure == nil:
 	case got.Failure.Check == check && got.Step == len(written.Steps)-1:
@@ -258,10 +262,31 @@ func TestAClientSoonLeavesAProxyWithASlowClock(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Steady, "proxy-with-a-slow-clock")
 }
 
+// Under this seed the slow clock is the leader's. It gives up its term, and then wins the next one.
+func TestALeaderWithASlowClockIsSoonReplaced(t *testing.T) {
+	t.Parallel()
+	const name = "proxy-with-a-slow-clock"
+	replaysMissOf(t, knownbug.Sometimes(t, "H7"), failure.Steady, name, loadPlan(t, name).WithSeed(52))
+}
+
 // The limits are tiny, so the backlogs that a run of faults leaves are an overload.
 func TestALightWriterIsServedWhileBacklogsDrain(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H7"), failure.Steady, "overload-after-an-outage")
+}
+
+// Under this seed the backlogs fill the new leader's queue, and the writer's retries are turned away until 5 s have passed.
+func TestAppendsResumeWhileBacklogsDrain(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Sometimes(t, "H7")
+	written := loadPlan(t, "overload-after-an-outage").WithSeed(125)
+	switch got := sim.Run(written, nil); {
+	case got.Failure == nil:
+	case got.Failure.Check == failure.Check(audit.Resumes):
+		bug.Errorf("seed 125 missed %q", written.Steps[got.Step])
+	default:
+		t.Errorf("it ended at step %d with %v", got.Step, got.Failure)
+	}
 }
 
 // A flush takes 3.6 s here, and an election needs up to four in a row even if nothing disturbs it.
