@@ -11,3 +11,13 @@
 **Tests.** That story, and `TestASegmentThatIsPutBackIsSoonReadThroughAStandIn`. Both fail without it.
 
 **Cost.** A reader that keeps asking for lost entries causes a rebuild every 30 s, one at a time.
+
+**Review.** An independent review found that the fix had a fault of its own. If a sound segment was absent just while a stand-in was made anew, the new one had a larger hole, and replaced the old.
+Entries that could be read before were then refused for another 30 s after the archive had recovered. Now a stand-in is replaced only by one that mends some hole (`StandIn.Mends`).
+`TestAStandInIsNotReplacedByAWorseOne` fails without that. Nobody else has reviewed this change.
+
+## What is left
+
+The read that sets off the rebuild fails as `unavailable`, however long the segment has been back, until the stand-in's hour is over. `TestTheFirstReadOfASegmentThatWasPutBackSucceeds` is expected to fail.
+To make that read wait would hold up readers of entries that really are lost, and it would get the same code whenever the rebuild took over 0.6 s.
+A stand-in that mends one hole while another segment is briefly absent does replace the old one, and its own hole is then mended in the same way.

@@ -13,3 +13,5 @@ so that a seed does not take a frame for which its own survivor would then refus
 **Tests.** That story, `TestACheckpointShowsAForkByItsLastFrame` and `TestAFrameInDoubtIsCheckedByTheCheckpointThatEndsThere`. Each fails without its part.
 
 **Cost.** None. Only frames of one term are compared, and those differ only after a revert.
+
+**Review.** An independent review saw the story and both tests fail with the fix undone, and found no fault by reading. Every release that saved a checkpoint's digest took it from the last frame, and a checkpoint of a6f969f has none and is not compared.

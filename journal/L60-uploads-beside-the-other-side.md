@@ -12,3 +12,5 @@ Only then did the command say that the archive held another log, by when it held
 **Test.** That story, which fails without it.
 
 **Cost.** Two more objects are read for each hole. An object of which no survivor has any frame cannot be compared so.
+
+**Review.** An independent review saw the story fail with the fix undone, and found no fault by reading. One object that differs keeps every hole from being filled, even those before the fork.

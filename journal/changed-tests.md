@@ -791,6 +791,13 @@ Another independent review judged those changes, and wrote the narrowings.
 | A frame in doubt in the place of an index block | It is L13's row, but it ended the story early. The frames up to that block are now judged, and the replica must have a rival of the same term there. |
 | After its minute's wait, a read that meets a hole in a stand-in is tried once more | New with [H45](H45-a-mended-hole-stayed-for-an-hour.md), whose fix mends the hole for the next read. Story 1100010 still fails without that fix. |
 
+A third review judged two of those.
+
+| change | verdict |
+| --- | --- |
+| The read that is tried once more | Eased: story 1100010 fails without the second try, even with the fix. It hid [what is left of H45](H45-a-mended-hole-stayed-for-an-hour.md#what-is-left), which now has a row and an expected failure. It stays, since it allows one retry of one error, and the entries must then be served. |
+| A cluster that was never damaged may be refused if the report has `DAMAGE` | It hides no bug. In 1300530 and 1400562 committed frames are on none of the given devices, no frame ties what lies before them to the rest, and the runbook has the refusal. But any `DAMAGE` was an excuse, even a false one. The oracle must now also find such a frame by itself (`lacksAFrame`). |
+
 ## The simulator's excuses, against the README
 
 An independent review held every excuse against the README's exception, and read the changes to them from ae7ce19 to e42393b. It wrote only the three narrowings.

@@ -92,7 +92,8 @@ func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
 			f.stepRebuild(at, rebuild)
 			return
 		}
-		if done {
+		// One that mends nothing may be worse than the old one, if the archive was failing while it was made.
+		if old, exists := b.standIns[at]; done && (!exists || standIn.Mends(old)) {
 			f.keepStandIn(at, standIn)
 		}
 		if _, exists := b.standIns[at]; exists {

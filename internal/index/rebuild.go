@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"tideline/internal/wire"
 )
@@ -44,6 +45,23 @@ type StandIn []piece
 type piece struct {
 	Pointer
 	hole *Hole
+}
+
+// Mends reports whether it leads to some entry that lies in a hole of an older stand-in for the same block.
+func (s StandIn) Mends(old StandIn) bool {
+	for i, p := range old {
+		if p.hole == nil {
+			continue
+		}
+		last := sort.Search(len(s), func(j int) bool { return s[j].End.Offset >= p.End.Offset })
+		if last == len(s) || s[last].hole == nil {
+			return true
+		}
+		if last > 0 && (i == 0 || s[last-1].End.Offset > old[i-1].End.Offset) {
+			return true // The hole begins later than it did.
+		}
+	}
+	return false
 }
 
 // Log is a Source that can also be read in order.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -130,6 +132,54 @@ func TestASegmentThatIsPutBackIsSoonReadThroughAStandIn(t *testing.T) {
 		check(t, c.Wait(time.Second))
 		if err := readEach(); err != nil {
 			t.Errorf("segment %d has been back for a minute: %v", mended, err)
+		}
+	}
+}
+
+// readSegments reads each entry of some segments by itself, and returns the first error.
+func readSegments(c *lockstep.Cluster, entries []placedEntry, segments ...wire.Segment) (first error) {
+	for i, entry := range entries {
+		if slices.Contains(segments, entry.segment) {
+			_, err := c.ReadWith(c.Members[0], wire.ReadRequest{From: uint64(i), Until: wire.Index(i + 1), Credit: 1 << 30})
+			first = cmp.Or(first, err)
+		}
+	}
+	return first
+}
+
+// Only a read that fails has the stand-in made anew.
+func TestTheFirstReadOfASegmentThatWasPutBackSucceeds(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "H45")
+	c, archive, entries := archivedLog(t)
+	object := slices.Clone(archive.Stored(objectOf(2), 0, 1<<30))
+	archive.Remove(objectOf(2))
+	archive.Remove(objectOf(3))
+	_ = readSegments(c, entries, 2)
+	check(t, archive.Put(objectOf(2), object))
+	check(t, c.Wait(time.Minute))
+	if err := readSegments(c, entries, 2); err != nil {
+		bug.Errorf("the segment has been back for a minute: %v", err)
+	}
+}
+
+// A reader of lost entries has a stand-in made anew just while a sound segment is absent, so the new one would have a larger hole.
+func TestAStandInIsNotReplacedByAWorseOne(t *testing.T) {
+	t.Parallel()
+	for sound := range wire.Segment(6) {
+		c, archive, entries := archivedLog(t)
+		lost, object := sound+1, slices.Clone(archive.Stored(objectOf(sound), 0, 1<<30))
+		archive.Remove(objectOf(lost))
+		_ = readSegments(c, entries, lost)
+		check(t, readSegments(c, entries, sound))
+		check(t, c.Wait(31*time.Second))
+
+		archive.Remove(objectOf(sound))
+		_ = readSegments(c, entries, lost)
+		check(t, c.Wait(time.Second))
+		check(t, archive.Put(objectOf(sound), object))
+		if err := readSegments(c, entries, sound); err != nil {
+			t.Errorf("segment %d is back, and could be read before: %v", sound, err)
 		}
 	}
 }

@@ -221,6 +221,14 @@ func (w *world) hasOverruled(r *attempt) bool {
 	})
 }
 
+// lacksAFrame reports whether a part of the reported log is on none of the given devices, as when a survivor was still filling in.
+func (w *world) lacksAFrame(r *attempt, report *Salvage) bool {
+	return slices.ContainsFunc(w.committed.log(), func(f *sealed) bool {
+		isWanted := f.Start() >= report.State.Deleted.Start() && f.End() <= report.State.Mark.End
+		return isWanted && !isInObject(r.archive, f) && !slices.ContainsFunc(r.given, func(id wire.NodeID) bool { return f.isOn(r.disks[id]) })
+	})
+}
+
 // forceRestart follows the runbook if sources cannot be shown to be one log: it vouches for them only if nothing was reverted.
 // What a refused try has uploaded must be the committed log's, and is then added to the objects that need no judging.
 func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvage, error) {
@@ -231,7 +239,7 @@ func (w *world) forceRestart(r *attempt, wreck Wreck, judged *[]string) (*Salvag
 		}
 		w.trace("%v", err)
 		switch {
-		case w.seed%3 == plain && !w.wasHarmed && !r.isHarmed && len(report.Damage) == 0: // A survivor that was still filling has gaps.
+		case w.seed%3 == plain && !w.wasHarmed && !r.isHarmed && (len(report.Damage) == 0 || !w.lacksAFrame(r, report)):
 			w.fail("untied: nothing is missing, damaged or reverted, and the operator's word is needed: %v", err)
 		case w.seed%3 == plain && !wreck.TrustUnchecked:
 			wreck.TrustUnchecked = true
