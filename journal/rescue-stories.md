@@ -36,3 +36,6 @@ In seven the oracle was wrong, or lacked an excuse. So fresh stories still find 
 **A third sweep,** by an independent review, told 9,800 fresh stories, from 1100001, 1200001, 1300001 and 1400001 on. The first 2,500 found three faults: [L59](L59-a-fork-in-a-checkpoints-last-frame.md),
 [L60](L60-uploads-beside-the-other-side.md) and [H45](H45-a-mended-hole-stayed-for-an-hour.md), which needed no fork. The other 7,300 had [narrower excuses](changed-tests.md#joins-that-are-refused), and 6,300 of them all three fixes.
 They found no fault. Two failed a new demand, which was [too strong](W21-two-logs-joined-into-one.md#what-is-left). That is one fault in about 3,300, and one in about 1,800 over this sweep and the second, so more are likely to remain.
+
+**A fourth sweep,** by another independent review, told 3,325 fresh stories, from 1500001 and 1510001 on. About 1,500 of them had the last change for H45, and the narrower excuse for a refusal.
+One failed, 1511149, which is [L61](L61-doubted-frames-beside-the-archives.md) and is open.
