@@ -809,7 +809,7 @@ An independent review held every excuse against the README's exception, and read
 | `--mistakes`: no voter had heard of the commit | Too wide, and now narrowed. It overlooked a witness's proof, and the proof that comes with a proxy's results. |
 | `--mistakes`: the old voter had acknowledged the lost frame | Slightly wide. It goes by terms and positions, so an acknowledgement in another history can pass. The other four terms still apply. |
 | `--mistakes`: a reverted run that nobody had warned | Slightly wide. One such vote or acknowledgement is enough, where the README has it reach a majority. The fork must be of a frame that its replica acknowledged. |
-| `--mistakes`: a reverted leader's stale reads | Too wide, and now narrowed. With five replicas one follower's answer ended the history, where a read needs two. It now takes a majority. |
+| `--mistakes`: a reverted leader's stale reads | Too wide, and now narrowed. With five replicas one follower's answer ended the history, where a read needs two. It now takes a majority. It also missed an answer that counts only after a later commit: see [W35](W35-an-answer-that-counted-late.md). |
 | `--mistakes`: a stop as replaced or reverted, once any replica has had a twin | It could pass over a needless stop of another replica, but no loss. |
 | The rehearsals leave the anchor's vote out | Made for L51. It keeps them as strict, since that vote would hide a disk that had failed to keep it. |
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tideline/internal/knownbug"
+	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"
 )
@@ -15,6 +16,12 @@ func TestAWholeMachineRolledBackWithNoWitnessLosesNothing(t *testing.T) {
 	if losesEntries(t, "unwinnable", 1) {
 		bug.Errorf("acknowledged entries were lost")
 	}
+}
+
+// W35: the only follower in reach answers a reverted leader first, and its answer counts only after a later commit.
+func TestAStaleReadIsExcusedThoughItsConfirmationCountedLate(t *testing.T) {
+	const seed = 500161
+	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
 }
 
 func losesEntries(t *testing.T, name string, seeds uint64) bool {

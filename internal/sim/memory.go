@@ -102,10 +102,30 @@ func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	}
 }
 
+// confirmation is a follower's answer to a heartbeat of a reverted leader.
+type confirmation struct {
+	from      wire.NodeID
+	term      wire.Term
+	acked     wire.Position // How far the follower had acknowledged.
+	committed wire.Position // How far the cluster had committed when the answer came.
+}
+
+// staleConfirmers are the followers whose answers count for reads under a leader's commit, although more was committed before they came.
+// An answer counts once the leader has committed all that the follower had acknowledged, which may be long after it came.
+func staleConfirmers(answers []confirmation, term wire.Term, commit wire.Position) (followers place.Set) {
+	for _, answer := range answers {
+		if answer.term == term && answer.acked <= commit && commit < answer.committed {
+			followers |= place.SetOf(answer.from)
+		}
+	}
+	return followers
+}
+
 // excuseStaleLeader ends the history if a reverted leader that lacks committed frames is confirmed by a majority which has had
 // nothing from it since the snapshot, and has acknowledged none of those frames. Its linearizable reads are then stale.
 func (w *world) excuseStaleLeader(n *node, events []replica.Event) {
-	if !n.past.isReverted || n.past.wasTold || n.Status.Role != wire.Leader {
+	p := &n.past
+	if !p.isReverted || p.wasTold || n.Status.Role != wire.Leader {
 		return
 	}
 	for _, event := range events {
@@ -113,14 +133,14 @@ func (w *world) excuseStaleLeader(n *node, events []replica.Event) {
 		if !isPeer {
 			continue
 		}
-		_, isReply := from.Envelope.Body.(*wire.HeartbeatReply)
-		if !isReply || from.Envelope.Standing != wire.Proven || from.Envelope.Reminder.Acked > n.Status.Commit {
-			continue
+		envelope := from.Envelope
+		if _, isReply := envelope.Body.(*wire.HeartbeatReply); isReply && envelope.Standing == wire.Proven {
+			p.confirmations = append(p.confirmations, confirmation{envelope.From, envelope.Term, envelope.Reminder.Acked, w.ledger.End()})
 		}
-		n.past.confirmers |= place.SetOf(from.Envelope.From)
-		isConfirmed := 2*(n.past.confirmers.Count()+1) > len(n.Log().Membership().Seats())
-		if isConfirmed && n.Status.Commit < w.ledger.End() {
-			w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
-		}
+	}
+	p.confirmations = slices.DeleteFunc(p.confirmations, func(c confirmation) bool { return c.committed <= n.Status.Commit })
+	followers := staleConfirmers(p.confirmations, n.Status.Term, n.Status.Commit)
+	if followers != 0 && 2*(followers.Count()+1) > len(n.Log().Membership().Seats()) {
+		w.ledger.Excuse("the stale reads of replica %v, which was reverted", n.Place)
 	}
 }

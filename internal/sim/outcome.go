@@ -51,8 +51,9 @@ type past struct {
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
 	forgotten  *aftermath // What the revert took from this run.
-	confirmers place.Set  // The followers that have answered its heartbeats, and knew no better.
 	wasTold    bool       // It has had an envelope that one of those hearers made afterwards.
+
+	confirmations []confirmation // Of followers that knew no better.
 }
 
 // outcomeWatcher is the machine.Watcher of such a run.
