@@ -94,6 +94,7 @@ It found two faults. Each test, in `replica/doubted_seed_test.go`, failed before
   It can follow a forced restart too, if a reverted survivor is founded with `--trust-unchecked`. If the frame takes the place of an index block, the entries that the block covers cannot be read (stories 700063 and 810250).
 - If two logs differ under one mark, and nobody knows either frame to be committed, there may be no leader until the operator chooses (`TestAppendsResumeBesideAFrameUnderAReusedMark`).
   That breaks promise 5. Before, either log could win, and an acknowledged frame could be lost.
+  In `--mistakes` 504258, at `742bf90`, the reverted leader was caught and emptied, but the other four were split two and two. Leaders were elected, and none could commit. They raised the same alarm. `e42393b` fails that seed too.
 - If such a pair are the last copies of a frame, neither is read until the operator empties the reverted replica (`TestAGapIsFilledThoughTwoFramesAreInDoubtThere`, which follows the runbook out).
 
 ## A forced restart archived frames in doubt

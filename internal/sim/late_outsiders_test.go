@@ -25,3 +25,9 @@ func TestAppendsResumeThoughALossyReplicaWinsTwice(t *testing.T) {
 	t.Parallel()
 	replaysMiss(t, knownbug.Sometimes(t, "H51"), failure.Check(audit.Resumes), "lossy-leader-wins-again")
 }
+
+// Two restarted voters hold the whole log, but count only once a frame that names them commits, and that waits for a slow voter.
+func TestAppendsResumeThoughAnAdmissionWaitsForASlowVoter(t *testing.T) {
+	t.Parallel()
+	replaysMiss(t, knownbug.Sometimes(t, "H52"), failure.Check(audit.Resumes), "admission-behind-a-slow-voter")
+}
