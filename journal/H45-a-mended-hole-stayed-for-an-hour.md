@@ -14,7 +14,7 @@
 
 **Review.** An independent review found that the fix had a fault of its own. If a sound segment was absent just while a stand-in was made anew, the new one had a larger hole, and replaced the old.
 Entries that could be read before were then refused for another 30 s after the archive had recovered. Now a stand-in is replaced only by one that mends some hole (`StandIn.Mends`).
-`TestAStandInIsNotReplacedByAWorseOne` fails without that. Nobody else has reviewed this change.
+`TestAStandInIsNotReplacedByAWorseOne` fails without that. A further review [found no fault in it](changed-tests.md#two-changes-that-came-with-the-review-of-h45).
 
 ## What is left
 

@@ -7,8 +7,15 @@ No given disk had the committed ones. The archive had segment 28, and lacked 27.
 The story went on regardless, through a second forced restart. A replica of the last cluster then called itself whole without the committed frames of segment 28, and could not read the log from its start,
 since two of those frames had index blocks. The archive still had them.
 
-**Cause,** by reading. `checkDoubt` asks the other survivors and the index about a frame in doubt, but not the archive. `firstOtherFrame` finds the difference, and only reports it.
+**Cause,** by reading. `checkDoubt` asks the other survivors and the index about a frame in doubt, but not the archive. `firstOtherFrame` found the difference, and only reported it.
 With no other copy in reach, the new cluster [believes such frames](L22-reverted-with-its-memory.md#what-is-left).
 
-**Open.** No fix has been tried. One would have the seed carry the archive's frames, as it does [spare ones](L32-a-spare-frame-was-given-up.md), and have `found` drop the survivor's.
-But the archive may be of [the other side of a fork](L43-a-spare-frame-of-the-other-side.md), so that needs a review of its own. `TestFramesInDoubtGiveWayToThoseInTheArchive` is expected to fail.
+**Fix** (`checkDoubts`). If the archive has other frames beneath what is known to be committed, and those that would be kept there are in doubt, `force-restart` refuses, even with `--despite-damage`.
+It names the survivor to leave out, or `restore`. Only `--trust-unchecked` goes on, as [for sources that nothing ties](W21-two-logs-joined-into-one.md#a-join-takes-a-consent-of-its-own), and then with the old outcome, of which the refusal warns.
+If none of those frames has entries or an index block, on either side, no reader needs them, and the difference is still only `DAMAGE`.
+To have the seed carry the archive's frames would keep more, but the archive may be of [the other side of a fork](L43-a-spare-frame-of-the-other-side.md).
+
+**Test.** `TestFramesInDoubtGiveWayToThoseInTheArchive` tells that story, and fails without the fix. Its operator now follows the advice: `restore` in some fates, and another survivor alone in the one that goes on.
+It depends on the story's seed, so a change that reshuffles the stories can make it pass for nothing. Nobody else has reviewed the fix.
+
+**Cost.** To leave the survivor out gives up what only it holds. In that story `restore` keeps 124 of 153 entries, and `found` says that the survivor's log is longer.

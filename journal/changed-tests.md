@@ -900,3 +900,12 @@ Another independent review ran all six and read their traces. No limit or verdic
 | 98 for the overload | Fair. The leader is steady, and writes are turned away as `busy`. |
 | 145 for the link that carries most of the load | Fair. The throttled leader is kept, and 2% of the appends are late. |
 | 292 for links that were all slow, 439 for two outsiders | Fair. In each, the two outsiders lead in turn. |
+
+## Two changes that came with the review of H45
+
+Another independent review judged these parts of 187b160.
+
+| change | verdict |
+| --- | --- |
+| `lacksAFrame` in the stories' oracle | Stricter. Every refusal that failed a story before still does, and the oracle goes by the devices' bytes. Stories 1300530 and 1400562 still pass. Any absent committed frame is an excuse, even one that is not where the sources meet. |
+| `StandIn.Mends` | Right, by reading and by its test, which tries every pair of layouts of five entries. It relies on no two holes being neighbours, which is how a rebuild makes them. A stand-in that mends one hole and has another still replaces the old one, as H45's journal says. |

@@ -38,4 +38,4 @@ In seven the oracle was wrong, or lacked an excuse. So fresh stories still find 
 They found no fault. Two failed a new demand, which was [too strong](W21-two-logs-joined-into-one.md#what-is-left). That is one fault in about 3,300, and one in about 1,800 over this sweep and the second, so more are likely to remain.
 
 **A fourth sweep,** by another independent review, told 3,325 fresh stories, from 1500001 and 1510001 on. About 1,500 of them had the last change for H45, and the narrower excuse for a refusal.
-One failed, 1511149, which is [L61](L61-doubted-frames-beside-the-archives.md) and is open.
+One failed, 1511149, which is [L61](L61-doubted-frames-beside-the-archives.md) and is now refused.

@@ -387,3 +387,53 @@ func (s *shelf) reportOtherFrames(salvage *Salvage, survivors []survivor) error 
 	}
 	return err
 }
+
+// checkDoubts refuses a log that has frames in doubt beneath committed ones, where the archive has others. The new cluster would
+// believe them. The archive's cannot simply take their place, since it may be of the other side of a fork. The shelf may be nil.
+func (s *shelf) checkDoubts(salvage *Salvage, survivors []survivor) error {
+	log := salvage.State
+	for segment := unarchived(log).Segment(); s != nil && segment.Start() < salvage.committed(); segment++ {
+		if !s.hasSegment(segment) {
+			continue
+		}
+		archived, err := s.readSegment(segment, log.GivenUp, func(wire.Frame) bool { return true })
+		if err != nil && !errors.Is(err, store.ErrDamaged) {
+			return err
+		}
+		others := slices.DeleteFunc(archived, func(frame wire.Frame) bool {
+			isSame, isKnown := salvage.prints.check(frame.Start(), frame.Digest())
+			return isSame || !isKnown || frame.Start() >= salvage.committed()
+		})
+		if len(others) == 0 {
+			continue
+		}
+		for _, from := range survivors {
+			own, err := from.framesLike(log, segment)
+			if err != nil {
+				return err
+			}
+			own = slices.DeleteFunc(own, func(frame wire.Frame) bool {
+				isKept, _ := salvage.prints.check(frame.Start(), frame.Digest())
+				isContested := slices.ContainsFunc(others, func(other wire.Frame) bool { return other.Start() < frame.End() && frame.Start() < other.End() })
+				return !isKept || !isContested || !from.doubts(frame.Start())
+			})
+			if len(own) > 0 && slices.ContainsFunc(slices.Concat(own, others), isForReaders) {
+				return fmt.Errorf("%w: replica %d has a frame in doubt at %v, and the archive has another there, so it may have been "+
+					"reverted. Leave its directory out, or use `tideline restore` if it is the only survivor. Either gives up what only "+
+					"it holds. With --trust-unchecked its frames are kept in place of the archive's, and earlier entries may become "+
+					"unreadable", ErrUntied, from.Manifest.Node, own[0].Start())
+			}
+		}
+	}
+	return nil
+}
+
+// isForReaders reports whether a frame has entries or an index block. All else that it does is in the state already.
+func isForReaders(frame wire.Frame) bool {
+	has := frame.Entries() > 0
+	_ = frame.Commands(func(command wire.Command) { // What does not parse holds no block.
+		_, isBlock := command.(*wire.IndexBlock)
+		has = has || isBlock
+	})
+	return has
+}

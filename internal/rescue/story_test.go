@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -63,13 +62,8 @@ func TestStories(t *testing.T) {
 
 // A reverted leader holds its own frames in doubt beneath a snapshot. The archive has the committed ones, beyond a segment that it lacks.
 func TestFramesInDoubtGiveWayToThoseInTheArchive(t *testing.T) {
-	bug := knownbug.Expect(t, "L61")
 	for _, fault := range tell(1511149, map[string]int{}) {
-		if strings.HasPrefix(fault, "unread:") {
-			bug.Errorf("%s", fault)
-		} else {
-			t.Error(fault)
-		}
+		t.Error(fault)
 	}
 }
 

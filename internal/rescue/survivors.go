@@ -82,6 +82,11 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !wreck.TrustUnchecked {
+		if err := shelf.checkDoubts(best, survivors); err != nil {
+			return best, err
+		}
+	}
 	return best, best.checkJoins(wreck.TrustUnchecked)
 }
 
