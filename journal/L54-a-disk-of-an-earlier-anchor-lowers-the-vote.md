@@ -12,4 +12,6 @@ and one index held two entries as in [L51](L51-a-forgotten-vote.md).
 
 **Test.** `TestARollbackToBeforeTheAnchorTakesNoVoteOutOfIt` saw two entries at one index in 5 of its 8 runs without the fix.
 
-**Cost.** None. An anchor that is really missing has no vote, so nothing changes for its disk. The fix has had no review of its own.
+**Cost.** None. An anchor that is really missing has no vote, so nothing changes for its disk.
+
+**Review.** An independent review read the fix and found no fault. It only raises a term and spends a vote, as on the other paths, and the disk still starts as Lost.

@@ -10,3 +10,6 @@ And a tombstone refused without end. A client that gives a failed batch's number
 **Tests.** `TestAShortRowDoesNotEraseTheTombstoneOfALongerOne` and `TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch` fail without the fix.
 
 **Cost.** None added. Such a client still has five batches fail for each that is saved, until its numbers or its dates pass the old row's. No format changes.
+
+**Review.** By reading, an independent review found no way for a late copy to pass: a count of failures lapses before any row can expire, and does not vouch for a batch that is among them.
+It found one limit, which has no test. A tombstone covers the 2^30 numbers before its end. So if the first row had come further than that, the merged tombstone does not cover the lowest numbers of the second.

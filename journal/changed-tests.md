@@ -909,3 +909,10 @@ Another independent review judged these parts of 187b160.
 | --- | --- |
 | `lacksAFrame` in the stories' oracle | Stricter. Every refusal that failed a story before still does, and the oracle goes by the devices' bytes. Stories 1300530 and 1400562 still pass. Any absent committed frame is an excuse, even one that is not where the sources meet. |
 | `StandIn.Mends` | Right, by reading and by its test, which tries every pair of layouts of five entries. It relies on no two holes being neighbours, which is how a rebuild makes them. A stand-in that mends one hole and has another still replaces the old one, as H45's journal says. |
+
+## The checks of a reverted run
+
+| change | verdict |
+| --- | --- |
+| The excuse for a reverted leader's stale read ([W35](W35-an-answer-that-counted-late.md)) | Fair, by an independent review's reading. It needs a majority of answers in the leader's term, no message from a peer that knows better, and a frame that was committed before each answer came and lies beyond what its sender had acknowledged. Those are the README's terms, and an answer counts just when `raft/read.go` counts it. It is slightly wide in two ways, as it was before: it ends the history whether or not a read is served, and it counts an answer to a heartbeat from before the snapshot, whose sender may have heard more since. |
+| Which envelopes must stop a reverted run ([W48](W48-an-answer-made-earlier-in-the-round.md)) | Within one round, after an earlier envelope from that run, it goes by the echoes, since the time cannot tell which answer came first. Everywhere else it is as strict, or stricter. Nobody else has checked this. |

@@ -24,6 +24,27 @@ func TestAStaleReadIsExcusedThoughItsConfirmationCountedLate(t *testing.T) {
 	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
 }
 
+// W48: a leader thaws, and in one round answers a proxy's earlier requests and then reads one that the proxy has forgotten.
+func TestAnAnswerMadeBeforeTheForgottenEnvelopeWasReadStopsNobody(t *testing.T) {
+	const seed = 505175
+	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
+}
+
+// A leader sends envelopes at the very time of a snapshot, and others at that same time once it has been reverted.
+func TestARevertIsNoticedThoughTheRunSendsAgainInTheSameNanosecond(t *testing.T) {
+	bug := knownbug.Expect(t, "W47")
+	const seed = 505014
+	report := sweep.Run(t.Context(), sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
+	var text strings.Builder
+	report.Write(&text)
+	switch {
+	case strings.Contains(text.String(), "is still proven after"):
+		bug.Errorf("the reverted replica went on after a message from one that knew better")
+	case !report.Passed():
+		t.Fatal(text.String())
+	}
+}
+
 func losesEntries(t *testing.T, name string, seeds uint64) bool {
 	written, err := scenario.Load(name)
 	if err != nil {

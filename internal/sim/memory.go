@@ -13,7 +13,7 @@ import (
 type aftermath struct {
 	boot wire.Boot
 	sent map[uint64]bool // Its envelopes, by the time at which they were made.
-	// hearers are the runs that have had any of those. Each comes with the time of its own last envelope before that.
+	// hearers are the runs that have had any of those. Each comes with the time of its last envelope that may be from before that.
 	hearers map[wire.Boot]uint64
 }
 
@@ -49,12 +49,12 @@ func passesCompact(envelope *wire.Envelope) bool {
 	return false
 }
 
-func (a *aftermath) noteHeard(hearer *past, envelope *wire.Envelope) {
+func (a *aftermath) noteHeard(hearer wire.Boot, spokeAt uint64, envelope *wire.Envelope) {
 	if a == nil || envelope.FromBoot != a.boot || !a.sent[madeAt(envelope)] {
 		return
 	}
-	if _, hasHeard := a.hearers[hearer.boot]; !hasHeard {
-		a.hearers[hearer.boot] = hearer.spokeAt
+	if _, hasHeard := a.hearers[hearer]; !hasHeard {
+		a.hearers[hearer] = spokeAt
 	}
 }
 
@@ -65,17 +65,36 @@ func (a *aftermath) dropHearer(boot wire.Boot) {
 	}
 }
 
+// answeredEarlierAt is the time of a round that has sent a peer something, and whose earlier events include one from that peer.
+// Otherwise it is 0. All of a round's envelopes have one time, although the answer to one event is made before the next is read.
+func answeredEarlierAt(peer wire.NodeID, earlier []replica.Event, effects *replica.Effects) (at uint64) {
+	isFromPeer := func(event replica.Event) bool {
+		from, isPeer := event.(replica.FromPeer)
+		return isPeer && from.Envelope.From == peer
+	}
+	if !slices.ContainsFunc(earlier, isFromPeer) {
+		return 0
+	}
+	for _, envelope := range effects.ToPeers {
+		if envelope.To == peer {
+			at = max(at, madeAt(envelope))
+		}
+	}
+	return at
+}
+
 // followMemory keeps track of who has heard a machine since its snapshot.
 func (w *world) followMemory(n *node, events []replica.Event, effects *replica.Effects) {
 	p := &n.past
-	for _, event := range events {
+	for i, event := range events {
 		from, isPeer := event.(replica.FromPeer)
 		if !isPeer || passesCompact(from.Envelope) || slices.Contains(n.Log().Membership().Removed, from.Envelope.From) {
 			continue
 		}
 		sender := &w.nodes[place.Of(from.Envelope.From)].past
-		sender.since.noteHeard(p, from.Envelope)
-		sender.forgotten.noteHeard(p, from.Envelope)
+		spokeAt := max(p.spokeAt, answeredEarlierAt(from.Envelope.From, events[:i], effects))
+		sender.since.noteHeard(p.boot, spokeAt, from.Envelope)
+		sender.forgotten.noteHeard(p.boot, spokeAt, from.Envelope)
 		if p.isReverted && from.Envelope.ToBoot == p.boot && effects.Halt == nil {
 			n.checkRevertNoticed(from.Envelope)
 		}
@@ -91,11 +110,13 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 	}
 }
 
-// checkRevertNoticed goes by what the sender has heard, if the envelope shows that it was made after that, and else by its echo.
+// checkRevertNoticed goes by what the sender has heard, if the envelope shows that it was made after that, and else by its echoes.
 func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	forgotten := n.past.forgotten
 	heardAfter, hasHeard := forgotten.hearers[envelope.FromBoot]
-	knowsBetter := forgotten.sent[envelope.Echo] || hasHeard && madeAt(envelope) > heardAfter && !awaitsDisk(envelope)
+	isForgotten := func(stamp uint64) bool { return forgotten.sent[stamp] }
+	echoesForgotten := isForgotten(envelope.Echo) || slices.ContainsFunc(envelope.Reminder.Echoes, isForgotten)
+	knowsBetter := echoesForgotten || hasHeard && madeAt(envelope) > heardAfter && !awaitsDisk(envelope)
 	n.past.wasTold = n.past.wasTold || knowsBetter
 	if knowsBetter && n.Status.Standing != wire.Lost {
 		failure.Raise(failure.RevertNoticed, "replica %v is still %v after a %T from %d", n.Place, n.Status.Standing, envelope.Body, envelope.From)
