@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -85,6 +87,36 @@ func (a api) request(ctx context.Context, node *local.Node, line, body string, h
 		request.Header.Set(headers[0], headers[1])
 	}
 	return request
+}
+
+// The library checks base64 with a regular expression. Under the race detector that takes most of a second for one large
+// entry, and a writer that spent it there would be counted as waiting for the cluster.
+func init() {
+	openapi3.DefineStringFormatValidator("byte", openapi3.NewCallbackValidator(checkBase64))
+}
+
+// checkBase64 accepts exactly what openapi3.FormatOfStringByte matches.
+func checkBase64(text string) error {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/-_"
+	if rest := strings.TrimLeft(strings.TrimRight(text, "="), alphabet); rest != "" {
+		return fmt.Errorf("not base64 from %.20q on", rest)
+	}
+	return nil
+}
+
+func TestBase64IsCheckedAsStrictlyAsByTheLibrary(t *testing.T) {
+	library := regexp.MustCompile(openapi3.FormatOfStringByte)
+	schema := openapi3.NewBytesSchema()
+	for _, before := range []string{"", "a", "=", "a="} {
+		for _, after := range []string{"", "a", "=", "=="} {
+			for char := range rune(300) {
+				text := before + string(char) + after
+				if err := schema.VisitJSON(text); (err == nil) != library.MatchString(text) {
+					t.Errorf("%q is judged otherwise than by the library: %v", text, err)
+				}
+			}
+		}
+	}
 }
 
 // conforms checks the response, and also the request if the door accepted it.
