@@ -16,6 +16,11 @@ If none of those frames has entries or an index block, on either side, no reader
 To have the seed carry the archive's frames would keep more, but the archive may be of [the other side of a fork](L43-a-spare-frame-of-the-other-side.md).
 
 **Test.** `TestFramesInDoubtGiveWayToThoseInTheArchive` tells that story, and fails without the fix. Its operator now follows the advice: `restore` in some fates, and another survivor alone in the one that goes on.
-It depends on the story's seed, so a change that reshuffles the stories can make it pass for nothing. Nobody else has reviewed the fix.
+It depends on the story's seed, so a change that reshuffles the stories can make it pass for nothing.
 
 **Cost.** To leave the survivor out gives up what only it holds. In that story `restore` keeps 124 of 153 entries, and `found` says that the survivor's log is longer.
+
+**Review.** An independent review read the fix, saw its test fail without it, and found no fault. It only reads and refuses, and the command makes no seed after that error. The review told no new stories. By reading, it has two limits:
+
+- `--trust-unchecked` is one consent for several risks. An operator who gives it for another reason never sees this refusal, though the report still says `DAMAGE`.
+- It compares only what it can read of the archive: not the frames behind damage in a segment, and none if the archive could not be used.

@@ -14,3 +14,5 @@ In one way the check is stricter: any forgotten stamp among an envelope's echoes
 **Test.** `TestAnAnswerMadeBeforeTheForgottenEnvelopeWasReadStopsNobody` is that seed, which failed before.
 
 **Cost.** None.
+
+**Review.** An independent review [found the change fair](changed-tests.md#the-checks-of-a-reverted-run), and slightly wide within that one round. It catches a planted bug in the same seeds as before.

@@ -915,4 +915,10 @@ Another independent review judged these parts of 187b160.
 | change | verdict |
 | --- | --- |
 | The excuse for a reverted leader's stale read ([W35](W35-an-answer-that-counted-late.md)) | Fair, by an independent review's reading. It needs a majority of answers in the leader's term, no message from a peer that knows better, and a frame that was committed before each answer came and lies beyond what its sender had acknowledged. Those are the README's terms, and an answer counts just when `raft/read.go` counts it. It is slightly wide in two ways, as it was before: it ends the history whether or not a read is served, and it counts an answer to a heartbeat from before the snapshot, whose sender may have heard more since. |
-| Which envelopes must stop a reverted run ([W48](W48-an-answer-made-earlier-in-the-round.md)) | Within one round, after an earlier envelope from that run, it goes by the echoes, since the time cannot tell which answer came first. Everywhere else it is as strict, or stricter. Nobody else has checked this. |
+| Which envelopes must stop a reverted run ([W48](W48-an-answer-made-earlier-in-the-round.md)) | Within one round, after an earlier envelope from that run, it goes by the echoes, since the time cannot tell which answer came first. Everywhere else it is as strict, or stricter. Another independent review found it fair: an answer cannot echo what its sender had yet to read. Seed 505175 fails under the old checker and passes under the new. With a planted bug that keeps no stamps, both fail the same 5 of 150 seeds of `--mistakes`. It is slightly wide: in that one round, an answer that was made afterwards and wrongly lacks the echo also passes, and does not end the excuses for a reverted run. |
+
+## The refusal for L61
+
+| change | verdict |
+| --- | --- |
+| `TestFramesInDoubtGiveWayToThoseInTheArchive` is no longer expected to fail | Stricter, by an independent review: the story is the same, and any fault now fails it. It fails as before when `checkDoubts` is left out. It does not look for the refusal itself, and despite its name the archive's frames are not put in the survivor's place. |
