@@ -922,3 +922,7 @@ Another independent review judged these parts of 187b160.
 | change | verdict |
 | --- | --- |
 | `TestFramesInDoubtGiveWayToThoseInTheArchive` is no longer expected to fail | Stricter, by an independent review: the story is the same, and any fault now fails it. It fails as before when `checkDoubts` is left out. It does not look for the refusal itself, and despite its name the archive's frames are not put in the survivor's place. |
+
+## The HTTP tests' check of base64
+
+As strict, by an independent review's reading of 85e3124 (H54). No limit, workload or verdict changed, and `TestBase64IsCheckedAsStrictlyAsByTheLibrary` holds the scan to the expression that it replaces.

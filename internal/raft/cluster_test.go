@@ -110,6 +110,8 @@ type machine struct {
 
 // cluster runs nodes on a network that takes no time. No follower stands until the script says so.
 type cluster struct {
+	accusation string // The text of the latest notice that a disk is old.
+
 	t      *testing.T
 	output strings.Builder
 	lost   []string    // The kinds of body that the network drops.
@@ -228,6 +230,9 @@ func (c *cluster) hasGhost(id wire.NodeID) bool {
 
 func (c *cluster) report(m *machine) {
 	for _, posted := range m.notices.Take() {
+		if posted.Name == notice.DiskRolledBack {
+			c.accusation = posted.Text
+		}
 		if posted.Level != notice.Trace && posted.Name != notice.LeaderFound {
 			c.printf("n%d: %s", m.id, posted.Name)
 		}

@@ -28,7 +28,9 @@ var ErrRemoved = errors.New("this replica was removed from the cluster")
 var ErrReplaced = errors.New("another process has been admitted as this replica")
 
 // ErrReverted is the Halt of a run whose machine was reverted together with its memory. The next run is rebuilt.
-var ErrReverted = errors.New("this machine was reverted to a snapshot of its memory. Start the replica again, and the others rebuild it")
+// A run that has been replaced can get the same evidence, so the advice covers both.
+var ErrReverted = errors.New("this machine was reverted to a snapshot of its memory, or another process has been admitted as " +
+	"this replica. If another machine runs as this replica, leave this one stopped. Otherwise start it again, and the others rebuild it")
 
 // ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
 var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
