@@ -93,6 +93,10 @@ func (r *Replica) aimReadBack(connection Connection, request *wire.ReadRequest) 
 	back := request.ReadBack
 	offsets, until := r.state.LatestBatches(back.Producer, r.sessions[connection].reader.User, back.Stream)
 	switch {
+	case r.node.Standing() != wire.Proven:
+		// The feed would say Unavailable, which the door takes for lost entries, and for which it fails the batch for good.
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.Busy, Detail: "this replica has not caught up since it started"})
+		return false
 	case until != back.Until:
 		r.send(connection, &wire.Result{ID: request.ID, Code: wire.Busy, Detail: "this node and the leader differ on the producer's last batch"})
 		return false
