@@ -67,6 +67,7 @@ func fleetServeCommand(clusters *[]fleet.Cluster) *cobra.Command {
 	flags.StringVar(&machine.DataDir, "data", "", "where the replicas keep their data, as an absolute path")
 	flags.StringVar(&machine.LogDir, "logs", "logs", "where to write their configurations and logs")
 	flags.BoolVar(&machine.DirectIO, "direct-io", true, "their direct_io")
+	// Makes new clusters. Off, since a restart must never found again. No gain to measure. See journal/L11-founded-again.md.
 	flags.BoolVar(&found, "found", false, "found the clusters first: only at this machine's first start")
 	command.MarkFlagRequired("host")
 	command.MarkFlagRequired("data")

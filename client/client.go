@@ -27,14 +27,18 @@ type Config struct {
 	// Addrs are the native addresses, as host:port, of one or more replicas. The client learns the rest.
 	Addrs []string
 	// TLS, User and Password are for a cluster that has security. TLS needs only RootCAs, with the cluster's authority.
+	// They are unset because a cluster without security speaks no TLS. The gain was not measured. See journal/security.md.
 	TLS            *tls.Config
 	User, Password string
 	// AvoidRelays keeps the client from any relay that is not in Addrs. A relay sees the password of whoever logs in
 	// there, so set this for a user whose rights are worth more than a relay is guarded.
+	// It is off because relays take load off the replicas. The gain was not measured. See journal/charging-users.md.
 	AvoidRelays bool
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first live one that answers.
+	// It is unset because a client need not know the ID. Set it if the addresses could ever lead to another cluster. There is
+	// no gain to measure. See journal/L11-founded-again.md.
 	Cluster string
 	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
 	// without a replica that can serve it. The default is DefaultTimeout.
@@ -42,9 +46,13 @@ type Config struct {
 
 	// ClientID names the sequence of this client's appends. The log remembers it until it is retired, and only one
 	// client at a time may append under it. By default the log hands out an ID, which lasts as long as this client.
+	// That needs no care, and leaves nothing behind. Name one if a later process must repeat an append without saving it
+	// twice. There is no gain to measure. See journal/client-outcomes.md.
 	ClientID string
 	// Remember is how many of the latest results the log should keep for the ID, up to MaxRemember, so that a later
 	// process that repeats those appends is told their indexes. By default it keeps what this client might still ask.
+	// More costs memory on every replica, so set it only if a later process repeats older appends. The gain was not measured.
+	// See journal/repeats.md.
 	Remember int
 
 	// BufferBytes bounds the appends that are not yet saved or refused. Further ones wait. The default is 16 MiB.
@@ -54,6 +62,8 @@ type Config struct {
 	ReadAheadBytes int
 	// QuickCallbacks promises that Submit's callbacks never block and never call the client. They may then run on the
 	// goroutine that reads the network, which saves a goroutine's waking for each.
+	// It is off because a callback that breaks the promise stalls the client. Turn it on for a heavy writer whose callbacks
+	// only count or signal. Its gain was not measured apart, and no journal entry covers it.
 	QuickCallbacks bool
 }
 

@@ -1,5 +1,8 @@
 //go:build browser
 
+// The tag tests the page in a real browser. It is off so that `go test ./...` needs only Go. `make browser` and `make test`
+// set it. The gain was not measured. See journal/the-whole-check.md.
+
 package test
 
 import (

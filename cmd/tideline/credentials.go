@@ -18,6 +18,8 @@ type credentials struct{ authority, user, passwordFile string }
 
 func (c *credentials) addFlags(command *cobra.Command) {
 	flags := command.Flags()
+	// These, or their variables, turn on TLS and a login. Unset, since a cluster without security speaks no TLS. Set them for
+	// one that has it. The gain was not measured. See journal/security.md.
 	flags.StringVar(&c.authority, "ca", "", "use TLS, and trust this authority, such as ca.crt (or set TIDELINE_CA)")
 	flags.StringVar(&c.user, "user", "", "log in as this user (or set TIDELINE_USER)")
 	flags.StringVar(&c.passwordFile, "password-file", "",

@@ -73,6 +73,7 @@ which is 7100 unless given, replicas PORT+20, Kafka clients PORT+40 and HTTP cli
 			return s.init(hosts, relays, command.OutOrStdout())
 		},
 	}
+	// None by default: see add-host's --relay for what they gain and when to have them, and journal/relays.md.
 	command.Flags().StringSliceVar(&relays, "relays", nil, "hosts for relays: copies that serve readers and have no vote")
 	s.addFlags(command)
 	return command
@@ -97,7 +98,12 @@ func newAddHostCommand() *cobra.Command {
 			return s.addHost(hosts[0], first, command.OutOrStdout())
 		},
 	}
+	// A relay adds capacity for reads, and no work for a commit. Off, since it adds no safety. Use it when readers fill the
+	// followers' links. The flag has no figure of its own. See journal/relays.md.
 	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
+	// A gateway takes writes without receiving the log. On VMs, append p99 was 70 to 80 ms with three relays and five
+	// gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when writes fill the relays' links. See
+	// journal/gateways.md.
 	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
 	command.MarkFlagsMutuallyExclusive("relay", "gateway")
 	s.addFlags(command)

@@ -58,6 +58,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags := command.Flags()
 	flags.StringArrayVar(&query.Streams, "stream", nil, "read only this stream; may be repeated")
 	flags.Uint64Var(&from, "from", 0, "the index to start at")
+	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")

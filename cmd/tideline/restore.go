@@ -61,9 +61,15 @@ func newForceRestartCommand() *cobra.Command {
 		}
 		return salvageAndSetAside(settings, options, others, aside)
 	})
+	// Lets a cluster go on without a majority of its disks. Off, so that nobody loses appends by accident. Use it once those
+	// disks cannot come back. No gain to measure. See journal/disaster-recovery.md.
 	accepted := command.Flags().Bool(risk, false, "accept the risk (required)")
 	command.Flags().StringArrayVar(&others, "with", nil, "also read another survivor's data directory, or a copy of it")
+	// Gives a seed though whole entries lie beyond damage. Unset, since they leave the log. Use it if no other survivor can
+	// mend the damage. No gain to measure. See journal/12-stranded-entries.md.
 	command.Flags().StringVar(&aside, "set-aside", "", "give up the entries beyond damage, and write them to this new file")
+	// Keeps entries that nothing ties to the rest. Off, since it can join two sides of a fork. Use it only if you know that
+	// no source was reverted or forked. No gain to measure. See journal/W21-two-logs-joined-into-one.md.
 	command.Flags().BoolVar(&trustUnchecked, "trust-unchecked", false, "mend the archive, and join sources, even where nothing shows that they are one log")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*accepted {
@@ -95,9 +101,18 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	path := command.Flags().String("seed", "", "the file to write, which must not exist")
 	command.MarkFlagRequired("seed")
 	var options host.Rescue
+	// Gives a seed from damaged sources. Off, since what is damaged may be lost. Use it once you have read the report and
+	// cannot mend it. No gain to measure. See journal/disaster-recovery.md.
 	command.Flags().BoolVar(&options.DespiteDamage, "despite-damage", false, "go on even if the disk or the archive is damaged")
+	// Finds rot before the new cluster relies on it. Off, since it reads the whole archive. Use it if there is time, and in
+	// rehearsals. Neither gain nor time was measured. See journal/L16-forced-restart-keeps-all.md.
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
+	// Restores an archive that is older than its signatures. Off, since anyone who could write there could forge it. Use it
+	// only for objects of a release that did not sign, or from before security. No gain to measure. See
+	// journal/W11-what-only-the-archive-knows.md.
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
+	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
+	// old cluster is to live on. No gain to measure. See journal/S2-false-successor.md.
 	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
 		salvage, err := find(settings, options)

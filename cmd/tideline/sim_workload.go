@@ -32,11 +32,15 @@ func (f *workloadFlags) addTo(command *cobra.Command) {
 	set.StringVar(&f.profile, "profile", perf.DefaultProfile,
 		"with --workload: the machines, as a .toml file or one of "+strings.Join(perf.ProfileNames(), ", "))
 	set.StringArrayVar(&f.settings, "set", nil, "with --workload: change a `key` of the profile, as in disk.sync_ms=5")
+	// These two model more machines. At 150,000 appends a second, p99 was 371 ms with 8 and 0, and 35 ms with 3 and 5. None
+	// by default, as in a new cluster. Use them to size a large one. See journal/gateways.md.
 	set.IntVar(&f.relays, "relays", 0, "with --workload: add this many relays")
 	set.IntVar(&f.gateways, "gateways", 0, "with --workload: add this many gateways")
 	set.Float64Var(&f.seconds, "seconds", 0, "with --workload: measure for this long instead, and drop the later faults")
 	set.Float64Var(&f.warmup, "warmup", 0, "with --workload: warm up for this many seconds instead")
 	set.Float64Var(&f.rate, "rate", 0, "with --workload: scale the producers' rates to this many entries a second in all")
+	// Shows what writes alone can do. Off, since it flatters the workload. Use it to tell whether readers are the limit. The
+	// gain was not measured. No journal entry covers it.
 	set.BoolVar(&f.noReaders, "no-readers", false, "with --workload: leave out the consumers")
 }
 

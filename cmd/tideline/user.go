@@ -50,6 +50,8 @@ at random and printed once, alone on standard output. The file keeps only its ha
 		RunE: u.change, Example: "  tideline user change billing --read '*' --groups ''\n" +
 			"  tideline user change billing --new-password > billing.password",
 	})
+	// Shuts out whoever has the old password. Off, so that a change of rights does not lock the user's clients out. Use it
+	// after a leak. No gain to measure. No journal entry covers it.
 	change.Flags().BoolVar(&u.newPassword, "new-password", false, "draw a new password, and print it")
 	command.AddCommand(add, change, &cobra.Command{
 		Use: "remove NAME", Short: "Remove a user", Args: cobra.ExactArgs(1), RunE: u.remove,

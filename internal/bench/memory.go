@@ -28,6 +28,8 @@ const (
 // thousands, so a collection delays every client at once, which real clients never suffer, and a virtual machine can
 // take milliseconds to supply fresh memory. So the heap is touched beforehand, with room for the whole run.
 func (r *run) setMemoryAside(ctx context.Context) {
+	// Either variable saves that memory. They are unset because collections then show in the waits. Set one on a machine that
+	// is short of memory. The gain was not measured. See journal/load-generator.md.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -23,37 +23,62 @@ type Config struct {
 	// Bind is the host to listen on, where that is not the one that others dial.
 	Bind    string `toml:"bind,omitempty"`
 	DataDir string `toml:"data_dir"`
+	// PIDFile lets a script find the process. It is unset because systemd needs none. Set it if your supervisor does. There
+	// is no gain to measure. No journal entry covers it.
 	PIDFile string `toml:"pid_file,omitempty"`
 	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
 	AnchorFile string `toml:"anchor_file,omitempty"`
 	// Dir is the directory that the configuration was loaded from, if any.
 	Dir string `toml:"-"`
 
-	// Follow is the source that a relay prefers.
+	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it so that a distant
+	// site fetches the log once. The gain was not measured. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
+	// StrictRecovery waits where a rolled-back machine could lose acknowledged entries: 938 in the last audit without it
+	// (README, L13). It is off because that wait breaks promise 5. Turn it on, on every replica, if machines may be restored
+	// whole and a loss is worse than an outage. See journal/L13-unwitnessed-rollback.md.
 	StrictRecovery bool `toml:"strict_recovery"`
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
 	ProofKeyGeneration uint32 `toml:"proof_key_generation,omitempty"`
 	// RoundTripMS is the least round trip that the timers allow for. Elections measure it too, and follow a longer one.
-	RoundTripMS  int64 `toml:"round_trip_ms,omitempty"`
-	RetainMB     int64 `toml:"retain_mb"`
-	DeleteOld    bool  `toml:"delete_old"`
-	SegmentMB    int64 `toml:"segment_mb,omitempty"`
-	DirectIO     bool  `toml:"direct_io"`
-	Prewarm      bool  `toml:"prewarm"`
-	CreateTopics bool  `toml:"create_topics"`
+	// At 0 they suit one data centre, where a larger value only slows a failover. Set it between distant sites. Its gain over
+	// the measured round trip alone was not measured, and no journal entry covers the key: see docs/leadership.md.
+	RoundTripMS int64 `toml:"round_trip_ms,omitempty"`
+	// RetainMB bounds the disk, and lets files be reused: in a trial a sync's p99 was 0.8 to 2.5 ms on used blocks in ten
+	// runs of eleven, and 2.4 to 120 ms on new ones, though a second VM showed no gain. It is off because it needs an archive
+	// or DeleteOld. Set it if the log will outgrow the disk. See journal/used-blocks.md and journal/full-disk.md.
+	RetainMB int64 `toml:"retain_mb"`
+	// DeleteOld bounds the disk without an archive. It is off because it destroys acknowledged entries. Turn it on, on every
+	// voter, if nobody needs those beyond RetainMB. The gain was not measured. See journal/L3-deletion-needs-consent.md.
+	DeleteOld bool  `toml:"delete_old"`
+	SegmentMB int64 `toml:"segment_mb,omitempty"`
+	DirectIO  bool  `toml:"direct_io"`
+	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
+	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
+	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
+	Prewarm      bool `toml:"prewarm"`
+	CreateTopics bool `toml:"create_topics"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 
 	// Insecure allows a replica without Security to listen beyond loopback.
+	// That saves making certificates; the gain in speed was not measured. It is off because whoever reaches a port can then
+	// ruin the log. Turn it on only in a closed network for tests. No journal entry covers it.
 	Insecure bool `toml:"insecure,omitempty"`
 	// HTTPHosts are more names by which HTTP clients may call a replica without Security.
-	HTTPHosts []string  `toml:"http_hosts,omitempty"`
-	Security  *Security `toml:"security,omitempty"`
-	Limits    Limits    `toml:"limits"`
-	Quotas    Quotas    `toml:"quotas,omitempty"`
+	// There are none by default, since each is a name that DNS rebinding could use. List a load balancer's. There is no gain
+	// to measure. See journal/12-open-host-and-modes.md.
+	HTTPHosts []string `toml:"http_hosts,omitempty"`
+	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
+	// on beyond loopback, as `tideline init` does. The gain was not measured. See journal/security.md.
+	Security *Security `toml:"security,omitempty"`
+	Limits   Limits    `toml:"limits"`
+	Quotas   Quotas    `toml:"quotas,omitempty"`
 
+	// Archive keeps dropped segments readable, and lets a cluster that has lost every disk be restored. It is off because it
+	// needs storage that all replicas share. Set it in production, on another device than the log's. The gain was not
+	// measured. See journal/disaster-recovery.md, and journal/used-blocks.md for the cost of sharing a device.
 	Archive Archive `toml:"archive,omitempty"`
 	Testing Testing `toml:"testing,omitempty"`
 	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
@@ -62,11 +87,15 @@ type Config struct {
 
 // Member is a replica and the addresses, as host:port, at which others find it.
 type Member struct {
-	ID    wire.NodeID `toml:"id"`
-	Addr  string      `toml:"addr"`
-	Peer  string      `toml:"peer"`
-	Kafka string      `toml:"kafka,omitempty"`
-	HTTP  string      `toml:"http,omitempty"`
+	ID   wire.NodeID `toml:"id"`
+	Addr string      `toml:"addr"`
+	Peer string      `toml:"peer"`
+	// Kafka opens the door for Kafka's clients. It is off because it needs a port, and that protocol carries only some of the
+	// promises. Set it on every replica if you have such clients. The gain was not measured. See journal/kafka-door.md.
+	Kafka string `toml:"kafka,omitempty"`
+	// HTTP opens the HTTP door, the metrics and the live page. It is off because it needs a port. Set it for HTTP clients,
+	// and on any replica that you monitor. The gain was not measured. See journal/http-door.md and journal/seeing-it.md.
+	HTTP string `toml:"http,omitempty"`
 }
 
 // Archive is where old segments go: a directory that all replicas share, a bucket, or nowhere.
@@ -89,8 +118,11 @@ type S3 struct {
 // Testing holds what has no place in production.
 type Testing struct {
 	// FaultAddr is a loopback address at which anyone may cut the replica off or break its disk.
+	// That is why it is off. Set it only in a test or a benchmark that makes faults, which then needs no root. The gain was
+	// not measured. No journal entry covers it.
 	FaultAddr string `toml:"fault_addr,omitempty"`
 	// SlowNetwork lets those faults slow the network too. Every connection then has goroutines in place of a poller.
+	// That costs speed, so turn it on only in a test of slow links. The gain was not measured. No journal entry covers it.
 	SlowNetwork bool `toml:"slow_network,omitempty"`
 }
 

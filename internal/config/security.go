@@ -19,6 +19,8 @@ type Security struct {
 	Names []string `toml:"names,omitempty"`
 	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate,
 	// whose key can then stop no other cluster.
+	// It is empty because a new cluster has none. Set it to what restore or force-restart prints. There is no gain to
+	// measure. See journal/S2-false-successor.md.
 	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
 }
 

@@ -24,7 +24,9 @@ type StateQuota struct {
 	Offsets      int64 `toml:"offsets,omitempty"`
 	Partitions   int64 `toml:"partitions,omitempty"`
 	GroupStateMB int64 `toml:"group_state_mb,omitempty"`
-	StateMB      int64 `toml:"state_mb,omitempty"`
+	// StateMB caps all of one user's state. It is off because each user's share of the total bounds that already. Set it to
+	// hold a user below its share. The gain was not measured. See journal/quotas.md.
+	StateMB int64 `toml:"state_mb,omitempty"`
 }
 
 func (q StateQuotas) resolve() state.Quotas {

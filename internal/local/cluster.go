@@ -42,6 +42,8 @@ type Options struct {
 	// Port is the first of a new cluster's PortCount ports. The default is any free range.
 	Port int
 	// RetainMB is retain_mb for new replicas.
+	// This and the next four are off as the keys that they set are: config.Config says what each gains, when to turn it on,
+	// and where the journal has it.
 	RetainMB int64
 	// Prewarm is prewarm for new replicas.
 	Prewarm bool

@@ -37,11 +37,15 @@ import (
 const memoryCap = 3 << 30
 
 var (
+	// These three show whether an attack holds up reads, reads from disk or commits. They are off so that the figure is an
+	// append's alone. Use the one that the attack aims at. The gain was not measured, and no journal entry covers them.
 	readBack   = flag.Bool("read-back", false, "have the bystander read each entry back, and time both")
 	replay     = flag.Bool("replay", false, "with -read-back, read the bystander's first entry, which may have left the cache")
 	commits    = flag.Bool("commit", false, "have the bystander commit a Kafka offset after each append, and time both")
 	width      = flag.Int("width", mostBatches, "how many streams a wide append has")
 	valueBytes = flag.Int("value", 5, "the size of the bystander's entries")
+	// Shows whether an attack can depose a leader. Off, since an attacker can use every node. Use it after a change to how
+	// leaders are judged. The gain was not measured. No journal entry covers it.
 	leaderOnly = flag.Bool("leader-only", false, "attack only the leader's native door, so that it is busier than its followers")
 	crowdBytes = flag.Int("crowd-bytes", 60<<10, "the size of the request that each of all-at-once's idle connections has sent")
 	backlogMB  = flag.Int("backlog", 20, "how many megabytes many-reads has to replay")
@@ -71,6 +75,8 @@ func main() {
 	binary := flag.String("binary", "bin/tideline", "the tideline program")
 	relays := flag.Int("relays", 0, "how many relays to start")
 	length := flag.Duration("for", 10*time.Second, "how long to attack")
+	// Shows whether an attack holds up a relay's clients. Off, since it needs -relays. Use it after a change to relays. The
+	// gain was not measured. No journal entry covers it.
 	viaRelay := flag.Bool("via-relay", false, "let the bystander reach only the relays")
 	cpuProfile := flag.String("cpu", "", "where to save the first leader's processor profile, of the attack's last seconds")
 	heapProfile := flag.String("heap", "", "where to save the first leader's heap profile")

@@ -1,5 +1,8 @@
 //go:build clients
 
+// The tag tests clients in other languages. It is off so that `go test ./...` needs only Go. `make clients` and `make test`
+// set it. The gain was not measured. See journal/the-whole-check.md.
+
 package kafka
 
 import (

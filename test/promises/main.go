@@ -49,10 +49,16 @@ func main() {
 	flag.IntVar(&options.jobs, "jobs", min(2, 1+runtime.NumCPU()/8), "rounds at a time; each wants 4 cores and 5 GB")
 	flag.IntVar(&options.repeat, "repeat", 1, "play each round under so many seeds")
 	flag.Float64Var(&options.load, "load", 1, "scales the clients' rates; try 0.3 on two cores")
+	// Lets a script pass over known narrowings. Empty, since each is a broken promise. Use it to look for new breaks only. No
+	// gain to measure. No journal entry covers it.
 	flag.StringVar(&options.allow, "allow", "", "narrowings that are not to count in the exit code, such as N1,N9")
 	flag.StringVar(&options.out, "out", "bin/broken-promises", "where a broken round's logs and history are kept")
+	// Keeps the evidence. Off, since it takes disk space. Use it to look into a round that held. No gain to measure. No
+	// journal entry covers it.
 	flag.BoolVar(&options.keep, "keep", false, "keep the logs of sound rounds too")
 	flag.BoolVar(&options.verbose, "v", false, "print each fault")
+	// Shows that the check can see a lost write. Off, since no log survives such disks. Use it after a change to the check.
+	// No gain to measure. No journal entry is about it: see docs/audit.md.
 	flag.BoolVar(&options.lyingDisk, "lying-disks", false, "disks ignore flushes, so the round power must fail")
 	var names []string
 	for args := os.Args[1:]; len(args) > 0; args = flag.Args() {

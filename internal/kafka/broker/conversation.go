@@ -42,6 +42,8 @@ type Config struct {
 	// DeleteBeyondBytes is how much of the newest log is kept if the rest is deleted. It is 0 if nothing is ever lost.
 	DeleteBeyondBytes int64
 	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
+	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
+	// sooner. The gain was not measured. See journal/kafka-default-clients.md.
 	MayBeProxied bool
 	// Spread is any number. Conversations with different ones send their consumers to different followers.
 	Spread int

@@ -32,23 +32,41 @@ type Settings struct {
 	KafkaClients int
 
 	// ByReference spares the network from encoding frames and entries.
+	// It is off because that leaves the codecs untested. Turn it on at production's sizes. Its gain was not measured apart.
+	// See journal/true-scale.md.
 	ByReference bool
 	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
+	// That finds a missing sync without a crash. It is off in a written plan since it takes time, and most drawn plans have
+	// it. Its gain was not measured apart. See journal/planted-bugs.md.
 	Rehearse bool
 	// MayLose lets the run pass although it loses entries in the one way that is excused.
+	// It is off so that any loss fails a written plan. Turn it on beside whole rollbacks, as drawn plans do. There is no gain
+	// to measure. See journal/12-excused-loss-shown-as-green.md.
 	MayLose bool
 	// MayHalt lets faults impair a majority of disks.
+	// It is off since the log may then rightly stop. Turn it on to test that stop. There is no gain to measure. No journal
+	// entry covers it.
 	MayHalt bool
 	// WholeCopies keeps a file-level copy from lacking a file, as it otherwise does half of the time.
+	// It is off since real copies can. Turn it on where a plan needs the copy complete. There is no gain to measure. No
+	// journal entry covers it.
 	WholeCopies bool
 	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
 	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.
+	// It is off since it checks less. Turn it on for twins and reverts. The gain was not measured. See
+	// journal/fifth-recovery-review.md.
 	ByOutcome bool
 	// Uneven gives each machine sizes of its own for segments, frames and retention.
+	// It is off so that a plan's sizes are the ones that it names. Turn it on to test mixed settings. The gain was not
+	// measured. See journal/fifth-recovery-review.md.
 	Uneven bool
 	// StrictReplicas gives strict recovery to the replicas up to this one, in a cluster that otherwise lacks it.
+	// It is off since that is an operator's mistake. Set it to test one. The gain was not measured. See
+	// journal/sixth-recovery-review.md.
 	StrictReplicas int
 	// MirrorsAnchors has replicas keep copies of their anchors in the archive, if there is one.
+	// It is off so that a plan tests recovery without that help. Turn it on to test the copies. The gain was not measured.
+	// See journal/L13-unwitnessed-rollback.md.
 	MirrorsAnchors bool
 }
 
