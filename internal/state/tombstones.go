@@ -9,15 +9,19 @@ const tombstonesPerGeneration = 1 << 13
 // The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
 type tombstone struct {
 	epoch  uint16
+	first  uint32 // It covers the numbers from this one, and before next.
 	next   uint32
 	newest int64
 }
 
-func tombstoneOf(row *producer) tombstone { return tombstone{row.epoch, row.next, row.newest} }
+// tombstoneOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
+func tombstoneOf(row *producer) tombstone {
+	return tombstone{epoch: row.epoch, first: row.next - min(row.next, sequenceMask/2), next: row.next, newest: row.newest}
+}
 
 // covers reports whether the row can have saved this batch.
 func (t tombstone) covers(mark wire.Producer, batch wire.Batch) bool {
-	isBehind := mark.Sequence < t.next && t.next-mark.Sequence <= sequenceMask/2
+	isBehind := t.first <= mark.Sequence && mark.Sequence < t.next
 	return mark.Epoch == t.epoch && isBehind && batch.MaxTime() <= t.newest
 }
 
@@ -32,8 +36,9 @@ func (t *tombstones) add(key string, row *producer) {
 		t.newer, t.older = make(map[string]tombstone), t.newer
 	}
 	stone := tombstoneOf(row)
-	if earlier := t.newer[key]; earlier.epoch == stone.epoch {
+	if earlier, found := t.newer[key]; found && earlier.epoch == stone.epoch {
 		// The producer has been forgotten before, perhaps when it had come further.
+		stone.first = min(stone.first, earlier.first)
 		stone.next, stone.newest = max(stone.next, earlier.next), max(stone.newest, earlier.newest)
 	}
 	t.newer[key] = stone

@@ -105,3 +105,16 @@ func TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	l.expect(wire.Unchecked, persisting(batchOf(0, 1, "old 1", 1), wire.Persistence{PastDoubts: true, DoubtedAt: now - vouchMinutes}))
 	l.expect(wire.OK, persisting(batchOf(0, 1, "the sixth", 1), vouched))
 }
+
+// A tombstone reaches back 2^30 numbers, and the second row's lie further than that behind the end of the first.
+func TestAVeryLongRowDoesNotHideTheTombstoneOfAShortOne(t *testing.T) {
+	l := producing(t, 8)
+	l.state.producers.edit(producerKey(1, "", wire.PartitionStream("t", 0))).next = 1<<30 + 100
+	l.forgetting()
+	l.expect(wire.OK, fromFranz(0, "second 0", 100))
+	l.expect(wire.OK, fromFranz(1, "second 1", 101))
+	l.forgetting()
+	l.expect(wire.OK, fromFranz(0, "third 0", 200))
+	l.expect(wire.Unchecked, fromFranz(1, "second 1", 101))
+	l.expect(wire.OK, fromFranz(1, "third 1", 201))
+}
