@@ -10,5 +10,5 @@ A starved test takes several times as long, and promise 5 is judged by the slowe
 
 **Fix.** The tests check base64 with a plain scan that accepts the same strings. Every request and response is still validated. No limit, workload or verdict has changed, and neither has the product.
 
-**Tests.** `TestBase64IsCheckedAsStrictlyAsByTheLibrary` compares the two checks. It shows that nothing was loosened, and would pass without the fix too.
-The evidence for the fix is [the runs under load](fault-tests-in-a-row.md#two-http-tests-on-a-crowded-machine): 18 of 114 pauses were over 2 s without it, and none of 168 with it.
+**Tests.** `TestBase64IsNotCheckedByTheLibrarysRegularExpression` fails without the fix. It shows which check is in use, and times nothing. `TestBase64IsCheckedAsStrictlyAsByTheLibrary` shows that nothing was loosened.
+The evidence that this shortens the pauses is [the runs under load](fault-tests-in-a-row.md#two-http-tests-on-a-crowded-machine): 18 of 114 pauses were over 2 s without it, and none of 168 with it.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -95,11 +96,13 @@ func init() {
 	openapi3.DefineStringFormatValidator("byte", openapi3.NewCallbackValidator(checkBase64))
 }
 
+var errNotBase64 = errors.New("not base64")
+
 // checkBase64 accepts exactly what openapi3.FormatOfStringByte matches.
 func checkBase64(text string) error {
 	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/-_"
 	if rest := strings.TrimLeft(strings.TrimRight(text, "="), alphabet); rest != "" {
-		return fmt.Errorf("not base64 from %.20q on", rest)
+		return fmt.Errorf("%w from %.20q on", errNotBase64, rest)
 	}
 	return nil
 }
@@ -116,6 +119,13 @@ func TestBase64IsCheckedAsStrictlyAsByTheLibrary(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A format has one validator, and the error shows whose it is. To time the check instead would fail on a busy machine.
+func TestBase64IsNotCheckedByTheLibrarysRegularExpression(t *testing.T) {
+	if err := openapi3.NewBytesSchema().VisitJSON("a!"); !errors.Is(err, errNotBase64) {
+		t.Errorf("the plain scan is not in use: %v", err)
 	}
 }
 
