@@ -31,6 +31,7 @@ unless they are conditional on it or the user numbers them. The four rules of th
 
 - Connections take turns by bytes. When a fair share is 25 KB a second, one large append waits seconds for its turn, and its writer has nothing confirmed meanwhile.
 - A leader counts as loaded only while it replicates half of its recent peak. On full links its rate can dip below that for 0.6 s, which looks just like a throttled link, and a majority may then replace it.
-- An HTTP client that gives each try 0.5 s can go unanswered while every write takes longer.
+- An HTTP client that gives each try 0.5 s can go unanswered while a round trip to the leader takes longer. A follower answers a retry [as a linearizable read](H5-commits-that-outlast-a-proxy.md#a-client-that-cannot-reach-the-leader), and each try must ask anew.
+  `TestAnHTTPWriterWithShortTriesIsAnsweredOnFullLinks` shows it in virtual time, with 0.3 s added to every message between replicas, and is expected to fail. With that added only to frames and forwarded writes, a retry was answered in 0.3 s.
 
 `TestFullLinksStarveNoWriterAndDeposeNobody` plays the round, and is still expected to fail now and then.

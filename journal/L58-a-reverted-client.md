@@ -10,11 +10,15 @@ A connection can deliver that: the machine's TCP state goes back too, so a reque
 **Fix.** It numbers them with its clock, in nanoseconds (`Config.DatesRequests`), so a late reply to a forgotten write or read matches nothing. The new append is then sent again, and is refused if the forgotten one took its sequence number.
 A node only copies an ID, whatever its release. The simulator's clients still count from 1, since it reverts none.
 
-A Kafka or HTTP client matches replies by its own counter or by their order, and no server can change that. Restart one whose machine was reverted with its memory.
-
 **Tests.** `TestARevertedClientTakesNoForgottenReplyForANewRequest` and `TestRequestsAreNumberedByTheClock` fail without the fix.
 
 **Cost.** About four bytes in each request and reply.
 
 **Review.** An independent review found no fault. The clock is the monotonic time since the client was made, so no date plays a part. Each ID is also higher than the last, whatever the clock does,
 which is all that the search among tries needs. Nodes only copy or compare an ID, and it reaches no JSON. `TestRequestIDsRiseWhileTheClockStandsStill` fails if an ID is only the time.
+
+## Kafka and HTTP clients
+
+These match replies by their own counter or by their order, and no server can change that. Restart one whose machine was reverted with its memory. Two tests are expected to fail.
+`TestARevertedHTTPClientTakesNoForgottenAnswerForANewRequest` gives Go's HTTP client the door's real answer to a forgotten append.
+`TestARevertedKafkaProducerCanTellAForgottenAnswerFromItsOwn` shows that the answers to two batches under one number are the same bytes. Neither reverts a real machine or its TCP state.
