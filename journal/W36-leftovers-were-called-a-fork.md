@@ -10,4 +10,9 @@
 
 **Test.** That story, which fails without it.
 
-**Cost.** None. If such a leftover is the last committed frame on a disk, that disk is still refused, and must be left out.
+**Cost.** None.
+
+## What is left
+
+If such a leftover is the last committed frame on a disk, that disk is still refused, and must be left out. `TestADiskThatEndsInALeftoverIsNotCalledAFork` shows it, and is expected to fail.
+That disk has lost its checkpoints, restarted, and lost its later segments. No fix was tried: to pass over that mark would also pass over a true fork whose last committed frame lies in such a part.
