@@ -15,3 +15,4 @@ stopped too, and a retry from the callback is not.
 
 **Review.** An independent review read the chain against timeouts, tries in doubt and renumbering, and found no way past it for
 numbered appends.
+A later test did: [W52](W52-a-chain-kept-only-its-last-link.md).

@@ -36,7 +36,8 @@ type appends struct {
 	opening   *Call        // The errand that asks for an ID, or for a named one's last number.
 	spent     *wire.Result // Why no more numbers may be given out under this ID.
 
-	chains map[string]*chainLink // By stream, the last link.
+	chains  map[string]*chain // By stream.
+	chained uint64            // How many appends have been chained.
 }
 
 // numbering is who chooses sequence numbers. The first append decides.

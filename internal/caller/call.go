@@ -100,7 +100,7 @@ func (c *Caller) end(call *Call, outcome Outcome) {
 	outcome.Retried = call.write.inDoubt
 	call.Outcome = outcome
 	if call.link != nil {
-		call.link.noteOutcome(&outcome)
+		c.noteOutcome(call.link, &outcome)
 	}
 	if isStripe := call.query != nil && call.query.stripe != nil; !isStripe {
 		c.effects.Done = append(c.effects.Done, call)

@@ -2,6 +2,7 @@ package caller
 
 import (
 	"fmt"
+	"slices"
 
 	"tideline/internal/wire"
 )
@@ -11,9 +12,18 @@ import (
 // Such an append counts on the offsets that those ahead of it will leave. When one of them is refused the rest move up a
 // number, and a rival's entries may by then have made their conditions true. So the client refuses them itself.
 type chainLink struct {
-	ahead   []*chainLink // For each stream of its conditions, the last append before it that wrote or required it.
-	streams []string
-	failure *wire.Result // Nil unless it has ended without success.
+	order   uint64   // Of submission.
+	streams []string // Those that it requires or writes.
+	ended   bool
+	failure *wire.Result // Its own. Nil unless it has ended without success.
+	stopper *wire.Result // The failure of one that it depends on.
+}
+
+// chain is all that a stream's appends need to know of each other. The last link would not do: it may only write the
+// stream, or end before those ahead of it, and so never learn of their failure.
+type chain struct {
+	waiting []*chainLink // With a condition on the stream, and not stopped through it. In order.
+	failed  []*chainLink // Whose failure the user has yet to be told.
 }
 
 // Chain makes a conditional append depend on the chained ones that share a stream with its conditions, and whose outcomes
@@ -23,29 +33,37 @@ func (c *Caller) Chain(call *Call) {
 	if len(request.Conditions) == 0 || request.Sequence != 0 { // The user's own numbers leave a gap, which does the same.
 		return
 	}
-	link := new(chainLink)
+	c.appends.chained++
+	link := &chainLink{order: c.appends.chained}
 	for _, condition := range request.Conditions {
-		if ahead := c.appends.chains[condition.Stream]; ahead != nil {
-			link.ahead = append(link.ahead, ahead)
+		if chain := c.chainOf(condition.Stream); len(chain.failed) > 0 {
+			link.stopper = chain.failed[0].failure
+		} else {
+			chain.waiting = append(chain.waiting, link)
 		}
 		link.streams = append(link.streams, condition.Stream)
 	}
 	for _, part := range request.Batches {
 		link.streams = append(link.streams, part.Stream)
 	}
-	if c.appends.chains == nil {
-		c.appends.chains = make(map[string]*chainLink)
-	}
-	for _, stream := range link.streams {
-		c.appends.chains[stream] = link
-	}
 	call.link = link
+}
+
+func (c *Caller) chainOf(stream string) *chain {
+	a := &c.appends
+	if a.chains == nil {
+		a.chains = make(map[string]*chain)
+	}
+	if a.chains[stream] == nil {
+		a.chains[stream] = new(chain)
+	}
+	return a.chains[stream]
 }
 
 // Abandon says that an append which was given to Chain will never be submitted.
 func (c *Caller) Abandon(call *Call) {
 	if call.link != nil {
-		call.link.noteOutcome(&Outcome{Verdict: Refused, Result: &wire.Result{Code: wire.Busy}})
+		c.noteOutcome(call.link, &Outcome{Verdict: Refused, Result: &wire.Result{Code: wire.Busy}})
 	}
 }
 
@@ -54,38 +72,56 @@ func (call *Call) IsChained() bool { return call.link != nil }
 
 // Unchain says that the user is about to be told the outcome.
 func (c *Caller) Unchain(call *Call) {
-	link := call.link
-	if link == nil {
+	if call.link == nil {
 		return
 	}
-	for _, stream := range link.streams {
-		if c.appends.chains[stream] == link {
+	for _, stream := range call.link.streams {
+		chain := c.appends.chains[stream]
+		if chain == nil {
+			continue
+		}
+		// Users are told in the order of the outcomes, so this is the first, and the swap moves nothing.
+		if at := slices.Index(chain.failed, call.link); at >= 0 {
+			chain.failed[at] = chain.failed[0]
+			chain.failed = chain.failed[1:]
+		}
+		for len(chain.waiting) > 0 && chain.waiting[0].ended {
+			chain.waiting = chain.waiting[1:]
+		}
+		if len(chain.waiting) == 0 && len(chain.failed) == 0 {
 			delete(c.appends.chains, stream)
 		}
 	}
 }
 
-// noteOutcome lets go of the appends ahead, or a long pipeline would never be collected.
-func (link *chainLink) noteOutcome(outcome *Outcome) {
-	link.ahead = nil
-	if outcome.Verdict != Succeeded {
-		link.failure = new(*outcome.Result)
+// noteOutcome passes a failure on to the later appends that have a condition on any of this one's streams.
+func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
+	link.ended = true
+	if outcome.Verdict == Succeeded {
+		return
+	}
+	link.failure = new(*outcome.Result)
+	for _, stream := range link.streams {
+		chain := c.chainOf(stream)
+		chain.failed = append(chain.failed, link)
+		for last := len(chain.waiting) - 1; last >= 0 && chain.waiting[last].order > link.order; last-- {
+			chain.waiting[last].stopper = link.failure
+			chain.waiting = chain.waiting[:last]
+		}
 	}
 }
 
 // stopBehindFailure refuses an append that is due to be sent if one that it depends on has failed, and reports whether it
 // did. A try that is already on its way needs no stopping: its number follows one that is not saved.
 func (c *Caller) stopBehindFailure(call *Call) bool {
-	if call.link == nil || call.write.inDoubt {
+	if call.link == nil || call.link.ended || call.write.inDoubt {
 		return false
 	}
-	for _, ahead := range call.link.ahead {
-		if ahead.failure != nil {
-			result := *ahead.failure
-			result.Detail = fmt.Sprintf("a conditional append before it was not saved (%v)", result.Code)
-			c.abort(call, Stopped, &result)
-			return true
-		}
+	if call.link.stopper != nil {
+		result := *call.link.stopper
+		result.Detail = fmt.Sprintf("a conditional append before it was not saved (%v)", result.Code)
+		c.abort(call, Stopped, &result)
+		return true
 	}
 	return false
 }
