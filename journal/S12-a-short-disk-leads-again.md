@@ -4,14 +4,27 @@
 
 **Cause.** It knew nothing of the others' room. So it handed over when it refused a user, at most once in ten minutes.
 
-**Fix.** Shares are of [the room that a majority has](S6-quotas-add-up.md#disks-of-different-sizes), so such a leader refuses nobody. The handover and its timer are gone.
+**Fix.** Shares are of [the room that a majority has](S6-quotas-add-up.md#disks-of-different-sizes), so such a leader refuses nobody. The handover was removed, and [has been put back](#the-handover-is-back).
 
-**Tests.** `TestALeaderWithTheSmallestDiskRefusesNobodyWhileAMajorityHasRoom` and `TestAUserThatIsRefusedCausesNoHandover` fail without it. The first replaces
+**Tests.** `TestALeaderWithTheSmallestDiskRefusesNobodyWhileAMajorityHasRoom` fails without it. It replaces
 `TestALeaderWithTheSmallestDiskMakesWayAgain`, which began by waiting for the refusal that no longer comes.
 
 **Cost.** That leader's disk fills, as it would have under the next leader, and it is then replaced like any full one. Until then it refuses every user: for 0.6 s in virtual time.
 
-## During an upgrade
+## The handover is back
 
-A follower of e42393b does not tell its room, and is taken to have the leader's. So such a leader still refuses a heavy user, and no longer hands over. To take the room for plenty instead
-would let one user fill equal disks during every upgrade. `TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade` is expected to fail, and demands that a handover ends the refusal.
+**How it showed.** An independent review found that without the handover such a leader refused a heavy user for as long as an upgrade lasted. And the round `shares` broke P111, which e42393b had promised, in every run.
+
+**Cause.** A follower of e42393b does not tell its room, and is taken to have the leader's. To take the room for plenty instead would let one user fill equal disks during every upgrade.
+
+**Fix** (`replica/disk_share.go`). A leader that refuses a user hands over again, at most once in ten minutes. Shares are still of a majority's room.
+
+**Tests.** `TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade` and `TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes` fail without it, and `shares` may no longer break P111.
+[Five tests had counted on there being no handover](changed-tests.md#the-handover-after-a-refusal).
+
+**Cost.** While a user is refused each replica hands over once in ten minutes, as in e42393b, even where all have told their room and the next can do no better.
+
+## What is left
+
+During an upgrade, such a leader that is elected again within the ten minutes refuses the user for the rest of them (`TestALeaderWithTheSmallestDiskMakesWayAgainDuringAnUpgrade`, which is expected to fail).
+Its followers' pulses are those of disks that are all short. There, to serve the user would break P110, and to hand over again would break P111.

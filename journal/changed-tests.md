@@ -926,3 +926,13 @@ Another independent review judged these parts of 187b160.
 ## The HTTP tests' check of base64
 
 As strict, by an independent review's reading of 85e3124 (H54). No limit, workload or verdict changed, and `TestBase64IsCheckedAsStrictlyAsByTheLibrary` holds the scan to the expression that it replaces.
+
+## The handover after a refusal
+
+[S12](S12-a-short-disk-leads-again.md#the-handover-is-back) restores P111. These tests were written or shortened while it was withdrawn.
+
+| change | why it is as strict |
+| --- | --- |
+| `TestAUserThatIsRefusedCausesNoHandover` becomes `TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes` | The old one demanded that P111 be broken. The new one demands exactly one handover by each replica, no more for ten minutes, and one more each after that. Another user must still be served. |
+| `TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem` and `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` wait for the handovers | They have those waits in e42393b. No check is changed. |
+| `TestOneUserCannotFillASmallDiskThatAMajorityNeeds` and `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` hand the lead back after the refusal | The leader with the large disk must still save every append up to the refusal, and then serve the other user. |

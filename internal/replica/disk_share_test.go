@@ -125,6 +125,7 @@ func TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 20)
 	c.fillAs("mallory")
+	check(t, c.Wait(time.Second)) // For the leader to pass on.
 	if code := c.commitAs("mallory"); code != wire.OK {
 		t.Errorf("her group's commit gave %v", code)
 	}
@@ -196,18 +197,36 @@ func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
 	}
 }
 
-func TestAUserThatIsRefusedCausesNoHandover(t *testing.T) {
+func TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
-	term := c.leader().Term
+	term, began := c.leader().Term, c.Now()
 	c.fillAs("mallory")
-	for range 60 {
-		c.appendAs("mallory", wire.BlockBytes)
-		check(t, c.Wait(time.Second))
+	for _, step := range []struct {
+		until time.Duration
+		terms wire.Term
+	}{{time.Minute, 3}, {9*time.Minute + 50*time.Second, 3}, {12 * time.Minute, 6}} {
+		for c.Now() < began+step.until {
+			check(t, c.Wait(5*time.Second))
+			c.appendAs("mallory", wire.BlockBytes)
+		}
+		if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms != step.terms {
+			t.Fatalf("after %v and %d changes of leader, another user's append gave %v", step.until, terms, code)
+		}
 	}
-	if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms > 0 {
-		t.Errorf("after %d changes of leader, another user's append gave %v", terms, code)
-	}
+}
+
+// fillUnder has one leader save a user's appends until it refuses one. It hands over then, and is made to lead again.
+func (c *cramped) fillUnder(leader wire.NodeID, user string) {
+	c.Helper()
+	c.untilRefused(func() wire.Code {
+		if now := c.leader().Node; now != leader {
+			c.Fatalf("replica %d took over before %d refused anybody", now, leader)
+		}
+		return c.appendAs(user, wire.BlockBytes)
+	})
+	check(c.T, c.Wait(time.Second))
+	c.handOverTo(leader)
 }
 
 func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
@@ -239,7 +258,7 @@ func TestOneUserCannotFillASmallDiskThatAMajorityNeeds(t *testing.T) {
 		loseOther(c, other)
 		c.Members = slices.DeleteFunc(c.Members, func(m *lockstep.Member) bool { return m == nil })
 		check(t, c.Wait(2*time.Second))
-		c.fillAs("mallory")
+		c.fillUnder(leader, "mallory")
 		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != leader {
 			t.Errorf("the third replica %s, and another user's append gave %v under replica %d", name, code, c.leader().Node)
 		}
@@ -284,7 +303,7 @@ func TestOneUserCannotFillDisksThatRetainLessThanTheLeaders(t *testing.T) {
 		c.try(&wire.HandoverRequest{To: 3})
 	}
 	c.leaveRoom(20, 0, 1)
-	c.fillAs("mallory")
+	c.fillUnder(3, "mallory")
 	if saved := c.fillAs("alice"); saved == 0 || c.leader().Node != 3 {
 		t.Errorf("replica %d saved %d appends of another user", c.leader().Node, saved)
 	}
@@ -327,7 +346,10 @@ func TestNoSmallAppendOvertakesALargeOneThatIsBeyondTheShare(t *testing.T) {
 func TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
-	c.fillAs("alice")
+	for range 4 { // Until none passes on.
+		c.fillAs("alice")
+		check(t, c.Wait(time.Second))
+	}
 	old := c.Members[c.leader().Node-1]
 	alone := c.Cluster // Its clock stands still meanwhile.
 	alone.Members = []*lockstep.Member{old}
@@ -474,26 +496,48 @@ func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
 	}
 }
 
-// The followers' pulses are those of e42393b, so the leader takes their disks to be like its own.
-func TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "S12")
-	c := newShared(t, 1000)
+// newUpgrading has a leader with a short disk. The followers' pulses are those of e42393b, so it takes their disks to be like its own.
+func newUpgrading(t *testing.T) (c *cramped, short wire.NodeID) {
+	c = newShared(t, 1000)
 	c.Alter = func(envelope *wire.Envelope) {
 		if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse && !pulse.Leads {
 			pulse.WantedRoom = 0
 		}
 	}
-	short := c.leader().Node
+	short = c.leader().Node
 	c.leaveRoom(10, int(short)-1)
+	return c, short
+}
+
+func TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c, short := newUpgrading(t)
 	c.fillAs("alice")
 	check(t, c.Wait(10*time.Second))
 	if code := c.appendAs("alice", 0); code != wire.OK {
-		bug.Errorf("her append gave %v, though a majority had room", code)
+		t.Errorf("her append gave %v, though a majority had room", code)
 	}
 	c.handOverTo(short%3 + 1)
 	if code := c.appendAs("alice", 0); code != wire.OK {
 		t.Errorf("after a handover her append gave %v", code)
+	}
+}
+
+// It has had its one handover, and cannot tell this from a round of handovers among disks that are all short.
+func TestALeaderWithTheSmallestDiskMakesWayAgainDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "S12")
+	c, short := newUpgrading(t)
+	c.fillUnder(short, "alice")
+	for _, wait := range []time.Duration{0, 10 * time.Minute} {
+		check(t, c.Wait(wait))
+		c.appendAs("alice", 0)
+		check(t, c.Wait(5*time.Second))
+		if code := c.appendAs("alice", 0); code != wire.OK && wait == 0 {
+			bug.Errorf("her append gave %v, though a majority had room", code)
+		} else if code != wire.OK {
+			t.Errorf("after ten minutes her append gave %v", code)
+		}
 	}
 }
 

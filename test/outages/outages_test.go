@@ -13,7 +13,7 @@ import (
 	"tideline/internal/local/localtest"
 )
 
-var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)( N\d+)?`)
+var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)
 
 // play runs a round. Only the promises that are named may break in it. If there are none, it needs no bug.
 func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
@@ -36,7 +36,6 @@ func play(t *testing.T, bug *knownbug.Bug, round string, expected ...string) {
 	}
 	for _, found := range breaks {
 		switch promise := found[1]; {
-		case found[2] == " N58": // P111 was given up: see docs/promises.md.
 		case slices.Contains(expected, promise):
 			bug.Errorf("%s broke in the round %s", promise, round)
 		default:

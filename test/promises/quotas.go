@@ -269,7 +269,7 @@ func shares(c *cluster) {
 	c.during(c.span("void", 0, ""), gorge)
 	const slack = 2e6 + 2<<20 // The user's last append, the other's, and the part of a segment's file that counts as no room.
 	c.probe("P110", freeBytes(n)+slack >= found/9, "a user found %d bytes free, and left only %d", found, freeBytes(n))
-	c.probe("P111/N58", says("short of room", time.Second), "node %v refused a user, and did not hand over", n)
+	c.probe("P111", says("short of room", time.Second), "node %v refused a user, and did not hand over", n)
 	c.clients.hushed.Store(false)
 	c.during(c.span("abuse", 0, "a user that writes all that it can"), func() {
 		c.handover(c.ranked()[1])
