@@ -137,4 +137,4 @@ On real ext4 volumes of 300, 80 and 80 MB, e42393b let one user stop another, an
 
 **Review.** An independent review found two faults where `retain_mb` differs, [S14](S14-refused-below-the-largest-retention.md) and [S15](S15-a-follower-forgave-the-shares.md), which are fixed.
 By reading, it found no way to confuse the field's two meanings: both of its readers go by the same pulse's `Leads`, and neither meaning decides what is dropped.
-A leader with the smallest disk, whose followers both run e42393b, refuses a heavy user and no longer hands over. That ends with a handover or the next replica's upgrade.
+A leader with the smallest disk, whose followers both run e42393b, refused a heavy user and no longer handed over. [It does again.](S12-a-short-disk-leads-again.md#the-handover-is-back)

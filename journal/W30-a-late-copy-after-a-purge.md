@@ -18,4 +18,4 @@ Each forgotten row costs one insertion, and each batch of a producer that may ha
 
 ## What is left
 
-A leader that lacks the tombstone still saves the copy: [W31](W31-a-leader-without-the-tombstone.md).
+A leader that lacked the tombstone still saved the copy: [W31](W31-a-leader-without-the-tombstone.md).

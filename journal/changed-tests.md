@@ -936,3 +936,9 @@ As strict, by an independent review's reading of 85e3124 (H54). No limit, worklo
 | `TestAUserThatIsRefusedCausesNoHandover` becomes `TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes` | The old one demanded that P111 be broken. The new one demands exactly one handover by each replica, no more for ten minutes, and one more each after that. Another user must still be served. |
 | `TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem` and `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` wait for the handovers | They have those waits in e42393b. No check is changed. |
 | `TestOneUserCannotFillASmallDiskThatAMajorityNeeds` and `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` hand the lead back after the refusal | The leader with the large disk must still save every append up to the refusal, and then serve the other user. |
+
+## A leader without the tombstone
+
+| change | why it is as strict |
+| --- | --- |
+| `TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten` sends the copy as the present door does, and loses its mark ([W31](W31-a-leader-without-the-tombstone.md)) | It also covers dropped tombstones, and demands that late events are saved. Its old body, whose request is that of a door of e42393b, is kept unchanged as `TestALateCopyIsNotSavedThroughADoorOfTheLastRelease`. |

@@ -16,6 +16,8 @@ type session struct {
 	openedAt time.Duration
 	// logAge is in minutes, as of then. See wire.Persistence.ConnectedAt.
 	logAge wire.Sequence
+	// logEnd is how far this node had applied the log by then.
+	logEnd wire.Position
 	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
 	rejected bool
 	// told is its latest Welcome.
@@ -35,11 +37,22 @@ func (s *session) date(shown *wire.Persistence) {
 	shown.ConnectedAt = s.logAge
 }
 
+// fillInSighting replaces wire.SightedOnConnecting.
+func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
+	if request.Persistence.HeardUntil&wire.SightedOnConnecting == 0 || request.Check() != nil {
+		return
+	}
+	part := request.Batches[0]
+	mark, _ := part.Batch.Producer()
+	request.Persistence.ShowSighting(r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd))
+}
+
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	s := r.sessions[connection]
 	if s == nil {
 		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
 		s.logAge = max(r.state.AgeInMinutes(), r.leadersAge)
+		s.logEnd = r.state.Mark.End
 		r.sessions[connection] = s
 		r.greet(connection, message)
 		return
@@ -51,6 +64,7 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 	case wire.Write:
 		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
 			s.date(&appending.Persistence)
+			r.fillInSighting(s, appending)
 		}
 		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recallForClient(s, from, request) {
 			r.enqueue(from, request, nil)

@@ -239,6 +239,9 @@ func (s *State) rememberProducer(part *ownedBatch) {
 		s.accounts.charge(p.account, producerCharge(key))
 	}
 	mayBeForgotten := created && mark.ID <= s.Forgotten
+	if mayBeForgotten {
+		s.beginnings.add(key, s.Mark.End+1) // The mark is still that of the frame before.
+	}
 	assert.That(p.expects(mark) || mayBeForgotten || p.isLatest(mark) && part.Batch.MaxTime() > p.newest,
 		"a producer's batches enter the log once each, in order")
 	p.add(mark, part.Batch, part.digest)
@@ -292,9 +295,14 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		}
 	}
 	mayHaveStartedAgain := mark.ID <= p.doubts.highestID && sender.known() && sender.expects(mark)
-	if mayHaveStartedAgain && p.state.mayRepeatForgottenRow(key, mark, part.Batch) && !p.believed(request, &sender).PastDoubts {
-		return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
-			"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
+	if mayHaveStartedAgain && !p.believed(request, &sender).PastDoubts {
+		if p.state.mayRepeatForgottenRow(key, mark, part.Batch) {
+			return Decision{Result: refusal(wire.Unchecked, "producer %d had used number %d before it was forgotten and started again: "+
+				"this batch may be in the log or not, and nothing was added", mark.ID, mark.Sequence)}
+		}
+		if refusal := p.askForSighting(request, &sender); refusal != nil {
+			return Decision{Result: *refusal}
+		}
 	}
 	if request.Persistence.HeardUntil&wire.MayReorder != 0 && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
 		return Decision{Result: *askToReadBack(request, &sender)}

@@ -66,6 +66,7 @@ type State struct {
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
 	tombstones      tombstones
+	beginnings      beginnings
 
 	Spending Spending
 }

@@ -60,7 +60,48 @@ func TestOnlyTheLatestTombstonesAreKept(t *testing.T) {
 	}
 }
 
+// sighted is a batch from a door that can be asked what its connection has seen.
+func sighted(end wire.Offset, request *wire.AppendRequest) *wire.AppendRequest {
+	request.Persistence.ShowSighting(end)
+	return request
+}
+
 func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t *testing.T) {
+	for name, loseTombstone := range map[string]func(*leader) *leader{
+		"it has restarted": (*leader).succeeded,
+		"it has forgotten many more": func(l *leader) *leader {
+			l.commit()
+			for i := range 2 * tombstonesPerGeneration {
+				l.state.tombstones.add(producerKey(0, "", fmt.Sprint(i)), &producer{})
+			}
+			return l
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := loseTombstone(expiring(t))
+			opened := l.expect(wire.OK, fromFranz(0, "new 0", 100)).Offset + 1
+			for inOldRow := range opened {
+				if asked := l.expect(wire.Busy, sighted(inOldRow, fromFranz(1, "old 1", 1))); asked.Offset != opened {
+					t.Fatalf("the row ends at %d, and the door is told %d", opened, asked.Offset)
+				}
+			}
+			for i := 1; i <= producerWindow; i++ { // A full pipeline.
+				l.expect(wire.OK, sighted(opened, fromFranz(i, fmt.Sprint("late event ", i), 1)))
+			}
+			l.expect(wire.OK, sighted(0, fromFranz(producerWindow+1, "dated after all that is forgotten", 100)))
+		})
+	}
+}
+
+func TestALeaderThatHasEveryTombstoneAsksForNoSighting(t *testing.T) {
+	l := expiring(t)
+	l.commit()
+	l.expect(wire.OK, batchOf(1, 0, "new", 100))
+	l.expect(wire.OK, sighted(0, batchOf(1, 1, "dated long ago", 0)))
+}
+
+// That door sends the same bytes for a late event of a producer that never purged.
+func TestALateCopyIsNotSavedThroughADoorOfTheLastRelease(t *testing.T) {
 	bug := knownbug.Expect(t, "W31")
 	l := expiring(t).succeeded()
 	l.expect(wire.OK, fromFranz(0, "new 0", 100))
@@ -117,4 +158,20 @@ func TestAVeryLongRowDoesNotHideTheTombstoneOfAShortOne(t *testing.T) {
 	l.expect(wire.OK, fromFranz(0, "third 0", 200))
 	l.expect(wire.Unchecked, fromFranz(1, "second 1", 101))
 	l.expect(wire.OK, fromFranz(1, "third 1", 201))
+}
+
+func TestARowWhoseBeginningIsDroppedIsNotTakenForOlder(t *testing.T) {
+	var kept beginnings
+	const rows = 3*tombstonesPerGeneration + 1
+	for i := range wire.Position(rows) {
+		kept.add(fmt.Sprint(int64(i)), i)
+	}
+	for i := range wire.Position(rows) {
+		if by := kept.of(fmt.Sprint(int64(i))); by < i || by > i && i >= rows-tombstonesPerGeneration {
+			t.Fatalf("the row that began at %d is said to have begun by %d", i, by)
+		}
+	}
+	if count := len(kept.newer) + len(kept.older); count != tombstonesPerGeneration+1 {
+		t.Errorf("%d are kept", count)
+	}
 }

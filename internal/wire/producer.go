@@ -63,6 +63,10 @@ const MayRedate Offset = 1 << 63
 // since. It asks the leader to have the door read back first. To earlier leaders it too says no more than 0 does.
 const MayReorder Offset = 1 << 62
 
+// SightedOnConnecting is what a door gives to Persistence.ShowSighting to have its own replica fill in the end of the producer's row,
+// if that row is older than the connection. It goes no further than that replica.
+const SightedOnConnecting Offset = 1 << 61
+
 // ReadBack names one of the latest batches that a user's Kafka producer has saved. The door compares it with a batch that may be
 // a retry, and shows it to nobody, so the right to append is enough.
 //
@@ -93,6 +97,7 @@ type Persistence struct {
 	// saved, it has had that answer, and another number 0 is no retry.
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
+	// For any other number see ShowSighting.
 	HeardOpening bool
 	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
@@ -105,6 +110,21 @@ type Persistence struct {
 	// Doubted is the contents of the batch that was first turned away under this very number, or 0. Another with those contents
 	// is its retry, whatever its date, so PastDoubts and KeepsNumbers do not vouch for it. It is sent only with one of them.
 	Doubted Digest
+}
+
+// ShowSighting is for a batch whose number is not 0. It says that the door can be asked whether the connection had seen the producer's
+// present row before this batch. If end is not 0, it had seen the row that has a batch ending there.
+//
+// It uses HeardOpening and the offset in HeardUntil, which leaders up to e42393b read only for number 0.
+func (p *Persistence) ShowSighting(end Offset) {
+	p.HeardOpening = true
+	p.HeardUntil = p.HeardUntil&(MayRedate|MayReorder) | end
+	p.Rebatches = p.Rebatches || end != 0 // Or HeardUntil is not sent. It makes a leader doubt more, and never less.
+}
+
+// Sighting returns what ShowSighting was given, and whether it was called.
+func (p *Persistence) Sighting(mark Producer) (end Offset, canBeAsked bool) {
+	return p.HeardUntil &^ (MayRedate | MayReorder), p.HeardOpening && mark.Sequence != 0
 }
 
 func (p *Persistence) code(c *Codec) {

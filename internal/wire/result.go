@@ -89,7 +89,7 @@ type Result struct {
 	ID       RequestID
 	Code     Code
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
-	Offset   Offset   // Of that same entry. With Unchecked it asks a Kafka door to read back, if it is not 0: see ReadBack.
+	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and to ShowSighting with Busy.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see Persistence.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.

@@ -81,6 +81,7 @@ type Conversation struct {
 	streaks     streaks
 	openings    openings
 	receipts    receipts
+	sightings   sightings
 	comparisons []*comparison // The first is under way.
 	backlog     backlog
 	library     library
@@ -144,7 +145,7 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conversation) Held() int {
-	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes() + c.receipts.bytes
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes() + c.receipts.bytes + c.sightings.bytes
 }
 
 func (c *Conversation) grow(x *exchange, bytes int) {

@@ -19,6 +19,9 @@ func (l library) keepsBatches() bool { return l == java || l == franzGo }
 // keepsDates reports whether the library is known to leave its records' times alone when it renumbers them.
 func (l library) keepsDates() bool { return l.keepsBatches() || l == librdkafka }
 
+// mayStartAgain reports whether the library may go back to number 0 without raising its epoch, as franz-go does after a purge.
+func (l library) mayStartAgain() bool { return l != java && l != sarama }
+
 // waitsForVersions reports whether the library is known to send nothing until its ApiVersions is answered.
 func (l library) waitsForVersions() bool { return l == java || l == franzGo || l == librdkafka }
 

@@ -34,6 +34,7 @@ type submission struct {
 	persistence wire.Persistence // As of its arrival.
 	then        func(protocol.Code, *wire.Result)
 
+	sighted wire.Offset // What the latest try showed of the producer's row. See sightings.
 	tries   int
 	inDoubt bool // An earlier try may have saved it, or may yet.
 	// resubmittedBefore is the conversation's count of resubmissions when the latest try was sent.
@@ -67,6 +68,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {
 			s.persistence.ConnectedAt = wire.Undated
 		}
+		c.sightings.arrive(s.sentBatch)
 	}
 	c.submit(s)
 }
@@ -75,6 +77,10 @@ func (c *Conversation) submit(s *submission) {
 	s.tries++
 	s.resubmittedBefore = c.resubmitted
 	request := &wire.AppendRequest{ToTopic: true, Persistence: s.persistence}
+	if s.idempotent && s.mark.Sequence != 0 && c.library.mayStartAgain() {
+		s.sighted = c.sightings.before(s.sentBatch)
+		request.Persistence.ShowSighting(s.sighted)
+	}
 	request.Batches = []wire.StreamBatch{{Stream: s.stream, Batch: s.batch}}
 	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })
 }
@@ -90,6 +96,8 @@ func (c *Conversation) takeResult(s *submission, result *wire.Result) {
 	switch {
 	case c.shouldResubmit(s, result.Code):
 		s.inDoubt = s.inDoubt || result.Code == wire.Unknown
+		c.resubmit(s)
+	case asksForSighting(result) && c.sightings.want(s) && s.tries < maxTries:
 		c.resubmit(s)
 	case result.Code == wire.Unchecked && result.Offset != 0:
 		c.readBack(s, *result)
@@ -120,6 +128,9 @@ func (c *Conversation) conclude(s *submission, result *wire.Result) {
 	}
 	if s.persistence.Rebatches && s.idempotent {
 		c.receipts.note(code, s, result.Offset)
+	}
+	if s.idempotent && c.library.mayStartAgain() {
+		c.sightings.note(s, result)
 	}
 	s.then(c.gaps.revise(code, s.sentBatch), result)
 }
