@@ -20,7 +20,7 @@
 **Fix** (`replica/disk_share.go`). A leader that refuses a user hands over again, at most once in ten minutes. Shares are still of a majority's room.
 
 **Tests.** `TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade` and `TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes` fail without it, and `shares` may no longer break P111.
-[Five tests had counted on there being no handover](changed-tests.md#the-handover-after-a-refusal).
+[Six tests had counted on there being no handover](changed-tests.md#the-handover-after-a-refusal).
 
 **Cost.** While a user is refused each replica hands over once in ten minutes, as in e42393b, even where all have told their room and the next can do no better.
 

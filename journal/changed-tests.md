@@ -935,7 +935,7 @@ As strict, by an independent review's reading of 85e3124 (H54). No limit, worklo
 | --- | --- |
 | `TestAUserThatIsRefusedCausesNoHandover` becomes `TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes` | The old one demanded that P111 be broken. The new one demands exactly one handover by each replica, no more for ten minutes, and one more each after that. Another user must still be served. |
 | `TestAShareOfTheDisksOutlastsAnElectionAndGrowsWithThem` and `TestADeposedLeaderDoesNotRefuseTheRetryOfASavedAppend` wait for the handovers | They have those waits in e42393b. No check is changed. |
-| `TestOneUserCannotFillASmallDiskThatAMajorityNeeds` and `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` hand the lead back after the refusal | The leader with the large disk must still save every append up to the refusal, and then serve the other user. |
+| `TestOneUserCannotFillASmallDiskThatAMajorityNeeds`, `TestOneUserCannotFillDisksThatRetainLessThanTheLeaders` and `TestAFollowerThatRetainsMoreCountsForWhenItLeads` hand the lead back after the refusal | The same leader must still save every append up to the refusal, and then serve the other user. |
 
 ## A leader without the tombstone
 

@@ -468,7 +468,7 @@ func TestAFollowerThatRetainsMoreCountsForWhenItLeads(t *testing.T) {
 		if c.leader().Node != to {
 			c.try(&wire.HandoverRequest{To: to})
 		}
-		c.fillAs("mallory")
+		c.fillUnder(to, "mallory")
 		if code := c.appendAs("alice", 0); code != wire.OK || c.leader().Node != to {
 			t.Fatalf("after a handover to %d another user's append gave %v under replica %d", to, code, c.leader().Node)
 		}
