@@ -9,6 +9,7 @@
 //   - scrub.go reads old data to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
+//     passing.go finds out which of those that it never had a peer still has, since they need the same check.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record.
 //
@@ -85,6 +86,7 @@ type Upkeep struct {
 	deletion    deletion
 	measuring   measuring
 	dropping    dropping
+	passing     passing
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
 }
@@ -114,6 +116,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.Fetch:
 		u.serveFetch(envelope.From, body)
 	case *wire.Fetched:
+		u.receiveHolding(envelope.From, body)
 		u.receiveFetched(envelope.From, body)
 	case *wire.ArchiveOrder:
 		u.receiveOrder(envelope.From, body.Segment)

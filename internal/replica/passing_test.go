@@ -1,0 +1,94 @@
+package replica_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"tideline/internal/sim/disk"
+	"tideline/internal/wire"
+)
+
+// rebuild empties a replica, lets it keep only this many segments, and requires that it becomes whole.
+func (c *trio) rebuild(which int, segments int64) {
+	c.Helper()
+	c.disks[which] = disk.New(uint64(10 + which))
+	c.retain(segments, false, which)
+	c.restart(0, 1, 2)
+	check(c.T, c.Wait(30*time.Second))
+	if status := c.Members[which].Status(); status.MissingBytes > 0 || status.Commit != c.Members[(which+1)%3].Status().Commit {
+		c.Fatalf("replica %d is not whole: %+v", which+1, status)
+	}
+}
+
+// keepingFrom is a trio whose log has 40 segments, of which all keep about so many.
+func keepingFrom(t *testing.T, shared *disk.Archive, kept int64) *trio {
+	c := newTrio(t, shared)
+	c.retain(kept, false, 0, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(40)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	return c
+}
+
+func TestNewReplicasThatKeepLessHaveTheArchiveMendedBeforeTheyAreWhole(t *testing.T) {
+	t.Parallel()
+	for _, kept := range []int64{0, 25} {
+		shared := disk.NewArchive(1)
+		c := keepingFrom(t, shared, kept)
+		good := map[wire.Segment][]byte{}
+		for _, segment := range []wire.Segment{c.firstLocal()[0], 20, 33} {
+			good[segment] = bytes.Clone(shared.Stored(objectOf(segment), 0, math.MaxInt))
+			shared.FlipBit(objectOf(segment), 2*wire.BlockBytes+50, 0)
+		}
+		for which := range 3 {
+			c.rebuild(which, 2)
+		}
+		c.expectDroppedAreIn(shared, 35)
+		for segment, object := range good {
+			if !bytes.Equal(shared.Stored(objectOf(segment), 0, math.MaxInt), object) {
+				t.Errorf("no replica has segment %d any more, and it is damaged in the archive", segment)
+			}
+		}
+	}
+}
+
+// Else every rebuild would read the whole archive, and damage that nobody can mend would keep it from ending.
+func TestANewReplicaReadsBackNothingThatItsPeersHaveDropped(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 10)
+	dropped, read := c.firstLocal()[0], map[wire.Segment]bool{}
+	shared.Remove(objectOf(3))
+	shared.Before = func(operation disk.Operation) error {
+		for segment := range dropped {
+			if strings.HasPrefix(operation.Name, objectOf(segment)) {
+				read[segment] = true
+			}
+		}
+		return nil
+	}
+	c.rebuild(2, 2)
+	if len(read) > len(c.Members) { // Each replica's scrub reads one as it starts.
+		t.Errorf("%d of the %d dropped segments were read", len(read), dropped)
+	}
+}
+
+func TestANewReplicaThatKeepsLessBecomesWholeWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 10)
+	shared.Before = func(disk.Operation) error { return errors.New("unreachable") }
+	c.rebuild(2, 2)
+	if firsts := c.firstLocal(); firsts[2] != firsts[0] {
+		t.Errorf("the replicas keep from %v, though nothing could be read back", firsts)
+	}
+	shared.Before = nil
+	check(t, c.Wait(15*time.Second))
+	if first := c.firstLocal()[2]; first < 35 {
+		t.Errorf("the archive is back, and the new replica still keeps from %d", first)
+	}
+}

@@ -1,0 +1,127 @@
+package upkeep
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A search gives a silent peer searchPatience retries. Once it has found the oldest segment, it rests for searchPause.
+const searchPatience, searchPause = 4, 4
+
+// passing is for the segments that a replica never had, and does not want. To pass over one and call itself whole lets the
+// operator retire the replicas that do have it, and those may never have read it back. So the replica reads it back
+// itself, unless no peer has it any more: whoever dropped it has done that, and nobody could mend it now.
+//
+// Replicas drop their oldest segments first, so a binary search finds the oldest that any has. It asks with a Fetch of
+// one frame, which earlier releases answer too.
+type passing struct {
+	unheldBefore wire.Segment // No peer that answered has any segment before this one.
+	heldBefore   wire.Segment // If not 0, a peer had the segment just before this one.
+	search       *search
+	searchAt     time.Duration
+}
+
+type search struct {
+	before   wire.Segment // The oldest segment that a peer has lies before this one, or is of no concern.
+	segment  wire.Segment // The one that is being asked for.
+	from     wire.Position
+	awaited  []wire.NodeID
+	lacking  []wire.NodeID
+	since    time.Duration
+	remindAt time.Duration
+}
+
+// isHeldElsewhere reports whether a peer is known to keep the log from a segment on, or from before it.
+func (p *passing) isHeldElsewhere(segment wire.Segment) bool {
+	return p.heldBefore != 0 && segment >= max(p.heldBefore-1, p.unheldBefore)
+}
+
+// searchPeers goes on for as long as the oldest segment, which must lie before wanted, may need reading back for their sake.
+func (u *Upkeep) searchPeers(wanted wire.Segment) {
+	p, oldest := &u.passing, u.Store.Manifest().First
+	if oldest >= wanted || u.config.Node.IsRelay() {
+		p.search = nil
+		return
+	}
+	if p.search == nil && u.now >= p.searchAt && u.mayInherit(oldest) {
+		p.search, p.unheldBefore = &search{before: wanted}, oldest
+		u.askFor(oldest, u.otherMembers())
+	}
+	s := p.search
+	switch {
+	case s == nil:
+	case len(s.awaited) == 0 || len(s.lacking) > 0 && u.now-s.since >= searchPatience*u.config.Retry:
+		// A silent peer counts as down. Its copies stay where they are, and it is not asked again.
+		p.unheldBefore = s.segment + 1
+		u.narrowSearch(s.lacking)
+	case u.now >= s.remindAt:
+		u.remindPeers()
+	}
+}
+
+// mayInherit reports whether a peer may have a segment of which this replica has nothing, or only the part that it has
+// fetched since its check failed.
+func (u *Upkeep) mayInherit(segment wire.Segment) bool {
+	if segment < u.passing.unheldBefore || !u.missing().Overlaps(store.WholeSegment(segment)) {
+		return false
+	}
+	p := u.pendingDrop(segment)
+	return len(u.held(segment)) == 0 || p != nil && p.inherited
+}
+
+func (u *Upkeep) otherMembers() (ids []wire.NodeID) {
+	for _, member := range u.Node.Log().Membership().Members {
+		if member.ID != u.config.Node {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func (u *Upkeep) narrowSearch(peers []wire.NodeID) {
+	p := &u.passing
+	switch s := p.search; {
+	case len(peers) == 0: // It is the only member.
+		p.search, p.unheldBefore = nil, s.before
+	case p.unheldBefore < s.before:
+		u.askFor(p.unheldBefore+(s.before-p.unheldBefore)/2, peers)
+	case p.isHeldElsewhere(s.before):
+		p.search, p.searchAt = nil, u.now+searchPause*u.config.Retry
+	default:
+		p.search = nil
+	}
+}
+
+func (u *Upkeep) askFor(segment wire.Segment, peers []wire.NodeID) {
+	s := u.passing.search
+	// Nobody has what was given up, which says nothing of the segments before it.
+	s.segment, s.from = segment, u.State.GivenUp.Skip(segment.Start())
+	s.awaited, s.lacking, s.since = peers, nil, u.now
+	u.remindPeers()
+}
+
+func (u *Upkeep) remindPeers() {
+	s := u.passing.search
+	s.remindAt = u.now + u.config.Retry/2
+	for _, id := range s.awaited {
+		u.Node.Send(id, &wire.Fetch{From: s.from, To: (s.from.Segment() + 1).Start(), MaxBytes: 1})
+	}
+}
+
+func (u *Upkeep) receiveHolding(from wire.NodeID, fetched *wire.Fetched) {
+	p, s := &u.passing, u.passing.search
+	if s == nil || fetched.From != s.from || !slices.Contains(s.awaited, from) {
+		return
+	}
+	switch {
+	case len(fetched.Frames) > 0 || fetched.Doubted != wire.Tip{}:
+		s.before, p.heldBefore = s.segment, s.segment+1
+		u.narrowSearch(slices.Concat(s.awaited, s.lacking))
+	case fetched.Searched:
+		s.awaited = slices.DeleteFunc(s.awaited, func(id wire.NodeID) bool { return id == from })
+		s.lacking = append(s.lacking, from)
+	}
+}

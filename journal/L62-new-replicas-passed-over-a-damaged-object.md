@@ -1,0 +1,20 @@
+# L62: replacing the replicas retired the last good copies of a segment
+
+2027-01-06. Fixed. `e42393b` has it.
+
+**How it showed.** An independent tester of the operator's tools found it on real processes. Three replicas held a whole log of 400 MB, and four bytes of one archived segment rotted.
+Each was then replaced, by the runbook, with a machine that had `retain_mb = 4`. `status` showed nothing missing throughout. Half of 40,000 acknowledged entries could no longer be read, in 3 runs of 3.
+
+**Cause.** [L14's read-back](L14-archive-damage.md) ran only when a replica dropped a segment that it had. A new replica passed over what it never had, and called itself whole.
+That let the old ones be removed or emptied, and those had never had a reason to read anything back.
+
+**Fix** (`upkeep/passing.go`). A replica passes over such a segment unchecked only if no peer has it any more. It finds the oldest that any has by a binary search, with fetches of one frame.
+From there on it reads each back from the archive first, and has a gap until then. Damage is mended from the peers as before. If the archive is down, it fetches those segments instead.
+
+**Tests.** `TestNewReplicasThatKeepLessHaveTheArchiveMendedBeforeTheyAreWhole` and `TestANewReplicaThatKeepsLessBecomesWholeWhileTheArchiveIsDown` fail without the fix.
+`TestANewReplicaReadsBackNothingThatItsPeersHaveDropped` bounds its cost. The tester's case now reads all 40,000.
+
+**Cost.** No format or protocol changes. A new replica that keeps less than a peer reads the difference from the archive once before it is whole, which is the whole log if a peer has `retain_mb = 0`.
+While the archive is down it stores that difference, and its disk may fill. The search takes a few round trips, and a fetch's patience once if a member is down. None of this was timed.
+
+**Not covered.** A member that does not answer counts as down, so what it alone has is not read back. Nor is that which only a replica has that `member remove` takes out: the others read it back when they dropped it.
