@@ -1,6 +1,7 @@
 // "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records.
 const net = require('net')
-const { Kafka, CompressionTypes, Partitioners, logLevel } = require('kafkajs')
+const { Kafka, CompressionTypes, logLevel } = require('kafkajs')
+const keepPartitions = require('./partitioner')
 
 // kafkajs leaves a broker only when it cannot connect to it, and a frozen one still accepts connections. So a broker that
 // leaves a request unanswered is shunned, for a while or until another has said who leads.
@@ -22,7 +23,7 @@ async function produce(brokers, topic, clientId) {
   const retry = { initialRetryTime: 100, maxRetryTime: 200, retries: Number.MAX_SAFE_INTEGER }
   const kafka = new Kafka({ brokers, clientId, socketFactory, retry, logLevel: logLevel.NOTHING })
   const producer = kafka.producer({
-    idempotent: true, maxInFlightRequests: 1, retry, createPartitioner: Partitioners.DefaultPartitioner,
+    idempotent: true, maxInFlightRequests: 1, retry, createPartitioner: keepPartitions,
   })
   // Tideline's metadata never names a deposed leader. A leader that it does name was only slow, and deserves another try.
   producer.on(producer.events.REQUEST, ({ payload }) => { if (payload.apiName === 'Metadata') shunnedUntil = {} })
@@ -31,6 +32,7 @@ async function produce(brokers, topic, clientId) {
   for await (const text of process.stdin) {
     const lines = (rest + text).split('\n')
     rest = lines.pop()
+    // One send at a time: kafkajs gives the sequence number of a send that awaits its retry to any other.
     await producer.send({ topic, compression: CompressionTypes.GZIP, messages: lines.map(value => ({ value })) })
   }
   await producer.disconnect()
