@@ -17,7 +17,7 @@ The count was first kept by the leader. The simulator then saved a batch twice, 
 five. So the door counts, on one connection (`kafka/broker/streaks.go`).
 
 When one partition of a send fails, kafkajs takes back the numbers of all. Its next batches then conflict with saved ones, and did so for
-ever. So a client that the door has seen reuse a number may do so (`TestAProducerThatReusesANumberIsNeitherDoubledNorStuck`).
+ever. So a client that the door has seen reuse a number may do so (`TestAProducerThatReusesANumberIsNeitherDoubledNorStuck`), within the limits of [W51](W51-a-number-reused-before-its-retry.md).
 
 With the idle time cut to 3 s, Java and librdkafka went on with no failure, kafkajs and kafka-python with one, and aiokafka with five.
 No record was doubled, and each that was acknowledged was saved.

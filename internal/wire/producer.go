@@ -89,7 +89,7 @@ type Persistence struct {
 	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
 	KeepsNumbers bool
 	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch
-	// was saved and only another partition's failed.
+	// was saved and only another partition's failed. It is set only if the send that had this number is not expected back.
 	ReusesNumbers bool
 	// KeepsTimes says that it is not kafkajs, the one client known to date each try anew. So a batch with other times may be new.
 	KeepsTimes bool

@@ -21,6 +21,7 @@ import (
 	"tideline/assay/record"
 	"tideline/internal/config"
 	"tideline/internal/knownbug"
+	"tideline/internal/local"
 	"tideline/internal/local/localtest"
 	"tideline/internal/wire"
 )
@@ -98,6 +99,29 @@ func TestClientKafkaJSDefaultPartitionerDoublesNothingWhileTheTopicGrows(t *test
 	}
 }
 
+// W51: while "a" backs off, the other sends come under its number. They may fail. With one broker no two are ever in flight.
+func TestClientKafkaJSDoublesNoRecordOfOverlappingSends(t *testing.T) {
+	if saved := startLossyWith(t, local.Options{Replicas: 1}, 1).sendOverlapping(); hasDouble(saved) {
+		t.Errorf("four different records were sent, and the log has %v", saved)
+	}
+}
+
+// The retry may go to another broker while a send is in flight to the first, and so get the next number.
+func TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers(t *testing.T) {
+	bug := knownbug.Sometimes(t, "W51")
+	if saved := startLossy(t, 1).sendOverlapping(); hasDouble(saved) {
+		bug.Errorf("four different records were sent, and the log has %v", saved)
+	}
+}
+
+func (c *lossy) sendOverlapping() []string {
+	c.loseNextSuccess(func() {})
+	localtest.Must(c.t, c.kafkaJS(advisedPartitioner, `await Promise.allSettled([...'abcd'].map(value => send({ value })))`))
+	return c.values()
+}
+
+func hasDouble(sorted []string) bool { return len(slices.Compact(slices.Clone(sorted))) < len(sorted) }
+
 const (
 	advisedPartitioner = `require('./clients/node/partitioner')`
 	defaultPartitioner = `require('kafkajs').Partitioners.DefaultPartitioner`
@@ -146,10 +170,14 @@ type lossy struct {
 	retried    atomic.Bool            // A success has been let through since.
 }
 
-// startLossy runs the proxies on 127.0.0.2, in front of replicas on 127.0.0.1.
 func startLossy(t *testing.T, partitions int32) *lossy {
+	return startLossyWith(t, local.Options{}, partitions)
+}
+
+// startLossyWith runs the proxies on 127.0.0.2, in front of replicas on 127.0.0.1.
+func startLossyWith(t *testing.T, options local.Options, partitions int32) *lossy {
 	front := strings.NewReplacer("127.0.0.1", "127.0.0.2").Replace
-	c := &lossy{cluster: startCluster(t, func(settings *config.Config) {
+	c := &lossy{cluster: startClusterWith(t, options, func(settings *config.Config) {
 		settings.Bind = "127.0.0.1"
 		settings.Kafka = front(settings.Kafka)
 		for i := range settings.Members {

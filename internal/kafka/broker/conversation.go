@@ -79,6 +79,7 @@ type Conversation struct {
 	resubmitted int // How many times one has been sent again.
 	gaps        gaps
 	streaks     streaks
+	reuse       reuse
 	openings    openings
 	receipts    receipts
 	sightings   sightings
@@ -120,8 +121,9 @@ type exchange struct {
 	awaited   int
 	deadline  time.Duration
 
-	awaitsLull    bool // Its response is held back. See backlog.
-	expandedBytes int  // Of its batches that were compared with receipts.
+	awaitsLull    bool        // Its response is held back. See backlog.
+	expandedBytes int         // Of its batches that were compared with receipts.
+	saved         []sentBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
 }
 
 // question is a message to the replica that awaits its reply.
@@ -330,6 +332,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 		}
 		if x.response != nil && c.effects.HangUp == nil {
 			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
+			c.reuse.answered(x, c.exchanges[1:])
 		}
 		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
 		c.exchangeBytes -= x.bytes

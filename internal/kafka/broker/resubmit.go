@@ -50,6 +50,7 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.mark, s.idempotent = batch.Producer()
 		s.checksum = batch.Digest()
 		s.persistence = c.streaks.persistence(s)
+		s.persistence.ReusesNumbers = s.persistence.ReusesNumbers && c.reuse.allows(s.sentBatch)
 		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
 		s.persistence.OpensAlone = c.library == franzGo
 		s.persistence.Rebatches = !c.library.keepsBatches()
@@ -123,6 +124,12 @@ func (c *Conversation) conclude(s *submission, result *wire.Result) {
 	}
 	s.contents, s.forgotten, s.logAge = result.Digest, result.NoRow, result.Sequence
 	c.streaks.note(code, s)
+	if s.idempotent && s.mark.Epoch == 0 { // The log lets no later epoch reuse a number.
+		c.reuse.note(code, s.sentBatch)
+		if code == protocol.None && !s.persistence.KeepsTimes {
+			s.exchange.saved = append(s.exchange.saved, s.sentBatch)
+		}
+	}
 	if s.persistence.OpensAlone && s.idempotent {
 		c.openings.note(code, s.sentBatch)
 	}

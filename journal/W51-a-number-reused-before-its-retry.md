@@ -1,0 +1,43 @@
+# W51: a kafkajs send lost its number while it backed off, and was saved again
+
+2027-01-06
+
+**How it showed.** An independent tester of the clients shared each kafkajs 2.2.4 producer among two or eight sends, with the documented settings, and killed a replica nine times in 30 s.
+Every such producer had 1 to 8 acknowledged records twice, in one partition. Those that sent one at a time had none.
+
+**Cause.** Send A is saved under number n, and its answer is lost. kafkajs takes n back, and A backs off. B comes under n and is refused. That shows the door a client that reuses numbers ([W2](W2-forgotten-producers.md)),
+so C is saved under n, in A's place. A's retry then has a later number, and is new to the log. The rule took A for given up, with no evidence.
+
+**Fix.** The door asks the log to reuse a number only when the send that holds it is not expected back (`kafka/broker/reuse.go`). That is at once if this connection told that send of a failure, in another partition, that kafkajs does not retry.
+Otherwise batches must have failed under the number for 2 s. Meanwhile other sends are refused, and A's retry is answered as a repeat, which ends the wait. The documented settings now also ask for one send at a time.
+
+**Attempts that failed.** The number of a send that had succeeded was at first reused at once. Two producers with eight sends each still had five doubles apiece: later sends had overtaken A, and its retry came behind them.
+
+Then the wait was 40 s, to outlast kafkajs's longest back-off by default, or 3 s after a success. Nothing was doubled. But a kill within the wait could leave the client two batches behind the log, and four of eight producers with eight sends never wrote again.
+
+**Tests.** `TestASendThatAwaitsItsRetryKeepsItsNumber` and the three named `TestTheNumberOf...` use a real door and replica in virtual time. `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses the real client, and one replica.
+With five it failed once in 24 runs, as the first case below would, so that form is an expected failure. The tester's script was run for 35 s with more producers, three times with the fix and once without:
+
+| | without | with |
+|---|---|---|
+| records doubled by each producer whose sends overlap | 3 to 9 | 0, in all 21 |
+| two sends at a time: failed sends, and the longest pause | 3, 0.1 s | 40 to 91, 0.25 s |
+| eight at a time: failed sends | 14 to 62, and once 1,131 | 974 to 4,342 |
+| eight at a time: the longest pause | 0.2 s, and once in 6 9.7 s | 2.0 s, and once in 18 to the end |
+| one at a time: doubled or failed | 0 | 0 |
+
+**Cost.** Those failures and pauses. A producer that sends one at a time fails for 2 s, where it failed one send, if it runs out of retries on a saved send or changes connections after a failed one.
+A connection keeps about 3,000 more stream names at most. No format or protocol changes. The door decides, so a node of e42393b doubles as before until it is upgraded.
+
+## What is left
+
+kafkajs numbers a try when it begins, and counts back when any try fails. It holds a lock for each broker, not for each partition. So while another send is in flight to another node, A's retry can take n + 1 with no number reused.
+That is byte for byte a new record with equal contents, which must be saved (`TestARetryThatAnOverlappingSendRenumberedIsNotSavedTwice`, `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`).
+
+A retry that comes after the wait is also saved twice (`TestALateRetryOfAnOverlappedSendIsNotSavedTwice`), as it can with kafkajs's default back-off after a long outage. Until it comes, its producer sends the same as one that has given A up, so any bound leaves a case.
+
+A client that has counted back past two saved batches is refused from then on (`TestAKafkaJSProducerThatIsTwoBatchesBehindGoesOn`). That was so before, and the wait makes it likelier.
+Only the latest number can be reused: a replica of e42393b asserts that when it applies a frame, so to allow more would stop it.
+
+The log could instead remember A's contents, and answer "unknown" when they come again. That was not built. In a send to several partitions each such failure makes kafkajs take back saved numbers in the others,
+whose contents would be remembered in turn. So a producer that repeats values could fail for ever, even one send at a time.
