@@ -65,15 +65,22 @@ func (c *Client) Append(ctx context.Context, records ...Record) (Receipt, error)
 	return c.AppendBatch(ctx, Batch{Records: records})
 }
 
-// AppendBatch is Append with conditions or a sequence number.
+// AppendBatch is Append with conditions or a sequence number. The failure of an earlier Submit stops it as it would a later one.
 func (c *Client) AppendBatch(ctx context.Context, batch Batch) (Receipt, error) {
 	s := newSubmission(&batch)
-	if err := c.do(ctx, &s.call); err != nil {
-		return Receipt{}, err
+	if len(batch.If) > 0 {
+		c.mu.Lock()
+		c.caller.ChainLast(&s.call)
+		c.mu.Unlock()
 	}
+	err := c.do(ctx, &s.call)
 	c.mu.Lock()
+	c.caller.Unchain(&s.call)
 	s.released = s.call.Released()
 	c.mu.Unlock()
+	if err != nil {
+		return Receipt{}, err
+	}
 	defer s.recycle()
 	return receiptOf(&s.call.Outcome), nil
 }

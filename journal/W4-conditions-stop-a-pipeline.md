@@ -7,7 +7,7 @@ refused, and the other two were saved.
 
 **Fix.** `Submit` chains each conditional append to those ahead of it that share a stream with its conditions (`caller/chain.go`). If one
 fails, the rest are refused for the same reason. An append stays in the chain until its callback begins, so one that waited for room is
-stopped too, and a retry from the callback is not.
+stopped too, and a retry from the callback is not stopped by it ([but may be by another](H56-retries-that-stop-each-other.md)).
 
 **Tests.** `TestARefusedConditionStopsTheAppendsBehindIt`, `caller/chain_test.go`, and the planted bug `conditions-do-not-stop`.
 

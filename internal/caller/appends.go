@@ -15,7 +15,8 @@ import (
 //     retried until it is saved, even after its user has been told Unknown.
 //
 // When an append in doubt cannot be saved, because it is now refused or because a freed number lies before it, the
-// client ID is spent. An issued ID is swapped for a fresh one. With a named ID, every later append is refused.
+// client ID is spent. An issued ID is swapped for a fresh one, and is retired first if a try under it may still land, since
+// that would then follow later appends. With a named ID, every later append is refused.
 //
 // Numbers that the user chose are never changed, so only the first rule applies to them.
 type appends struct {
@@ -35,6 +36,8 @@ type appends struct {
 	lastSaved wire.Sequence
 	opening   *Call        // The errand that asks for an ID, or for a named one's last number.
 	spent     *wire.Result // Why no more numbers may be given out under this ID.
+	hasStrays bool         // An append left the pipeline unsaved, with a try in doubt.
+	retiring  string       // The spent ID that must be retired before the next is opened.
 
 	chains  map[string]*chain // By stream.
 	chained uint64            // How many appends have been chained.
@@ -100,6 +103,7 @@ func (c *Caller) settle(call *Call) {
 	a.bytes, a.litter = a.bytes-call.write.size, a.litter+call.write.size
 	if call.write.sequence > a.lastSaved {
 		a.halted = true
+		a.hasStrays = a.hasStrays || call.write.inDoubt
 	}
 	for a.queue.len() > 0 && a.queue.items()[0].write.settled {
 		front := &a.queue.items()[0].write
@@ -136,6 +140,9 @@ func (c *Caller) sendAppends() {
 		}
 		if c.stopBehindFailure(call) || c.shed(call) {
 			continue
+		}
+		if c.awaitsThoseAhead(call) {
+			return
 		}
 		if call.write.sequence == 0 && a.numbering == byCaller {
 			if a.next == 0 || a.spent != nil {

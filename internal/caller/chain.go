@@ -14,6 +14,8 @@ import (
 type chainLink struct {
 	order   uint64   // Of submission.
 	streams []string // Those that it requires or writes.
+	follows bool     // It has a condition on a stream of one that had not ended when it was submitted.
+	alone   bool     // Its user waits for it, so no later append counts on it.
 	ended   bool
 	failure *wire.Result // Its own. Nil unless it has ended without success.
 	stopper *wire.Result // The failure of one that it depends on.
@@ -24,19 +26,27 @@ type chainLink struct {
 type chain struct {
 	waiting []*chainLink // With a condition on the stream, and not stopped through it. In order.
 	failed  []*chainLink // Whose failure the user has yet to be told.
+	open    int          // How many that require or write the stream have not ended.
 }
 
 // Chain makes a conditional append depend on the chained ones that share a stream with its conditions, and whose outcomes
 // the user has yet to be told. A driver calls it as soon as the user submits the append, before any wait for room.
-func (c *Caller) Chain(call *Call) {
+func (c *Caller) Chain(call *Call) { c.addLink(call, false) }
+
+// ChainLast is Chain for an append whose user waits for the outcome. Its own failure stops no other.
+func (c *Caller) ChainLast(call *Call) { c.addLink(call, true) }
+
+func (c *Caller) addLink(call *Call, alone bool) {
 	request := call.Request.(*wire.AppendRequest)
-	if len(request.Conditions) == 0 || request.Sequence != 0 { // The user's own numbers leave a gap, which does the same.
+	if len(request.Conditions) == 0 {
 		return
 	}
 	c.appends.chained++
-	link := &chainLink{order: c.appends.chained}
+	link := &chainLink{order: c.appends.chained, alone: alone}
 	for _, condition := range request.Conditions {
-		if chain := c.chainOf(condition.Stream); len(chain.failed) > 0 {
+		chain := c.chainOf(condition.Stream)
+		link.follows = link.follows || chain.open > 0
+		if len(chain.failed) > 0 {
 			link.stopper = chain.failed[0].failure
 		} else {
 			chain.waiting = append(chain.waiting, link)
@@ -45,6 +55,11 @@ func (c *Caller) Chain(call *Call) {
 	}
 	for _, part := range request.Batches {
 		link.streams = append(link.streams, part.Stream)
+	}
+	if !alone {
+		for _, stream := range link.streams {
+			c.chainOf(stream).open++
+		}
 	}
 	call.link = link
 }
@@ -75,6 +90,7 @@ func (c *Caller) Unchain(call *Call) {
 	if call.link == nil {
 		return
 	}
+	call.link.ended = true // One that its user waited for may never have been submitted.
 	for _, stream := range call.link.streams {
 		chain := c.appends.chains[stream]
 		if chain == nil {
@@ -88,7 +104,7 @@ func (c *Caller) Unchain(call *Call) {
 		for len(chain.waiting) > 0 && chain.waiting[0].ended {
 			chain.waiting = chain.waiting[1:]
 		}
-		if len(chain.waiting) == 0 && len(chain.failed) == 0 {
+		if len(chain.waiting) == 0 && len(chain.failed) == 0 && chain.open == 0 {
 			delete(c.appends.chains, stream)
 		}
 	}
@@ -97,7 +113,18 @@ func (c *Caller) Unchain(call *Call) {
 // noteOutcome passes a failure on to the later appends that have a condition on any of this one's streams.
 func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
 	link.ended = true
+	if link.alone {
+		return
+	}
+	for _, stream := range link.streams {
+		c.chainOf(stream).open--
+	}
 	if outcome.Verdict == Succeeded {
+		return
+	}
+	// The user's number is far behind the ID's last, or the ID is retired. Nothing new can be saved under the next number
+	// either, and only the log can say whether an earlier process saved that append.
+	if c.appends.numbering == byUser && (outcome.Result.Code == wire.Unchecked || outcome.Result.Code == wire.ClientRetired) {
 		return
 	}
 	link.failure = new(*outcome.Result)
@@ -111,8 +138,14 @@ func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
 	}
 }
 
+// awaitsThoseAhead holds an append back under a named ID. Another process may have that name too, and may save something
+// else under the number before this one's. No gap would then stop it.
+func (c *Caller) awaitsThoseAhead(call *Call) bool {
+	return c.config.ClientID != "" && call.link != nil && call.link.follows && c.appends.inFlight > 0
+}
+
 // stopBehindFailure refuses an append that is due to be sent if one that it depends on has failed, and reports whether it
-// did. A try that is already on its way needs no stopping: its number follows one that is not saved.
+// did. A try that is already on its way needs no stopping: its ID is an issued one, and its number follows one that is not saved.
 func (c *Caller) stopBehindFailure(call *Call) bool {
 	if call.link == nil || call.link.ended || call.write.inDoubt {
 		return false

@@ -20,7 +20,10 @@ func (c *Caller) tidyAppends() {
 	}
 	if a.spent != nil && !a.halted && a.queue.len() > 0 && a.queue.items()[0].write.sequence == 0 {
 		if c.config.ClientID == "" {
-			a.client, a.next, a.lastSaved, a.spent = "", 0, 0, nil
+			if a.hasStrays && !isGone(a.spent) {
+				a.retiring = a.client
+			}
+			a.client, a.next, a.lastSaved, a.spent, a.hasStrays = "", 0, 0, nil, false
 		} else {
 			c.refuseWaiting(c.strandedBy(a.spent))
 		}
@@ -28,7 +31,9 @@ func (c *Caller) tidyAppends() {
 	switch wanted := a.numbering == byCaller && a.next == 0 && a.queue.len() > 0; {
 	case wanted && a.opening == nil:
 		request := &wire.ClientRequest{Action: wire.OpenID}
-		if a.client != "" {
+		if a.retiring != "" {
+			request = &wire.ClientRequest{Action: wire.RetireID, Client: a.retiring}
+		} else if a.client != "" {
 			request = &wire.ClientRequest{Action: wire.LastSequence, Client: a.client}
 		}
 		a.opening = &Call{Request: request, deadline: Never}
@@ -59,6 +64,8 @@ func (c *Caller) opened(result *wire.Result) {
 	a := &c.appends
 	c.stopOpening()
 	switch {
+	case a.retiring != "" && (result.Code.Saved() || isGone(result)):
+		a.retiring = ""
 	case !result.Code.Saved():
 		c.refuseWaiting(Answered, result)
 	case a.client == "":
@@ -144,9 +151,14 @@ func (c *Caller) spend(call *Call, result *wire.Result) {
 	}
 }
 
+// isGone reports whether an answer says that nothing more can be saved under its client ID.
+func isGone(result *wire.Result) bool {
+	return result.Code == wire.ClientRetired || result.Code == wire.NotIssued
+}
+
 // strandedBy explains the end of an append whose client ID was spent by this answer.
 func (c *Caller) strandedBy(result *wire.Result) (Cause, *wire.Result) {
-	if result.Code == wire.ClientRetired || result.Code == wire.NotIssued {
+	if isGone(result) {
 		return Answered, result
 	}
 	detail := fmt.Sprintf("client ID %q cannot safely number any more appends (%v: %s)",

@@ -23,7 +23,7 @@ import (
 //	view N [term= leader= latency= cluster= ...]  changes what they say
 //	news N                                        has them say it unasked
 //	pinged N SPAN                                 says how long its latest ping took
-//	append|read|handover|status CALL [timeout=]   submits a call
+//	append|read|handover|status CALL [timeout=]   submits a call; an append with if=STREAM has a condition
 //	answer CALL CODE [field=...]                  answers its latest try; "id" is the request that opens a client ID
 //	trickle CALL SPAN                             keeps the request or the answer of its latest try on the way, for so long
 //	entries|members|consume|cancel CALL ..., wait SPAN, links, room
@@ -216,6 +216,10 @@ func (s *script) submit(verb, name string) {
 		request := appendOf(name, s.number("bytes", 0))
 		request.Sequence = wire.Sequence(s.number("seq", 0))
 		call.Request = request
+		if stream, given := s.options["if"]; given {
+			request.Conditions = []wire.Condition{{Stream: stream}}
+			s.caller.Chain(call)
+		}
 	case "status":
 		call.Request = &wire.StatusRequest{}
 	case "read":
@@ -284,7 +288,7 @@ func (s *script) showSend(send Send) {
 func (s *script) showDone(call *Call) {
 	outcome := call.Outcome
 	text := []string{"pending", "SUCCEEDED", "REFUSED", "UNKNOWN"}[outcome.Verdict] +
-		[]string{"", ", timed out", ", cancelled", ", shut down", ", stranded"}[outcome.Cause]
+		[]string{"", ", timed out", ", cancelled", ", shut down", ", stranded", ", stopped"}[outcome.Cause]
 	if outcome.Verdict != Succeeded {
 		text += fmt.Sprintf(" (%v)", outcome.Result.Code)
 	}

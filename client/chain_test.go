@@ -1,0 +1,64 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"tideline/client"
+	"tideline/internal/knownbug"
+	"tideline/internal/local"
+	"tideline/internal/local/localtest"
+)
+
+func conditional(stream string, offset uint64) client.Batch {
+	return client.Batch{Records: []client.Record{{Stream: stream}}, If: []client.Condition{{Stream: stream, NextOffset: offset}}}
+}
+
+// holdCallbacks saves a rival's entry, and keeps the client from making any callback until release is called.
+func holdCallbacks(t *testing.T, log *client.Client, stream string) (release func()) {
+	held, released := make(chan error), make(chan struct{})
+	log.Submit(t.Context(), client.Batch{Records: []client.Record{{Stream: stream}}}, func(_ client.Receipt, err error) {
+		held <- err
+		<-released
+	})
+	localtest.Must(t, <-held)
+	return func() { close(released) }
+}
+
+func TestARefusedConditionStopsABlockingAppendBehindIt(t *testing.T) {
+	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
+	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
+	release := holdCallbacks(t, log, "s")
+	log.Submit(ctx, conditional("s", 0), func(client.Receipt, error) {})
+	_, err := log.AppendBatch(ctx, conditional("s", 1))
+	release()
+	wantError(t, err, client.ErrRefused, client.ErrConditionFailed)
+	localtest.Must(t, log.Flush(ctx))
+	must(log.AppendBatch(ctx, conditional("s", 1)))
+}
+
+func TestConditionalAppendsThatRetryFromTheirCallbacksAreSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "H56")
+	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
+	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
+	release := holdCallbacks(t, log, "s")
+	var try func(offset uint64, tries int)
+	try = func(offset uint64, tries int) {
+		log.Submit(ctx, conditional("s", offset), func(_ client.Receipt, err error) {
+			var refusal *client.Error
+			switch {
+			case err == nil:
+			case !errors.Is(err, client.ErrConditionFailed) || !errors.As(err, &refusal):
+				t.Error(err)
+			case tries < 100:
+				try(refusal.NextOffset, tries+1)
+			default:
+				bug.Errorf("an append was refused %d times, with no rival but one that was refused too", tries)
+			}
+		})
+	}
+	try(0, 1)
+	try(0, 1)
+	release()
+	localtest.Must(t, log.Flush(ctx))
+}
