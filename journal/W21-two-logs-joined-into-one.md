@@ -28,17 +28,32 @@ So is an archive that has lost a page of hashes. Those were all that tied its ol
 
 **Cost.** The refusal comes in place of the report, and the way out of H3 needs the flag. No format changes.
 
+## A link in each frame
+
+2027-01-06
+
+A tie takes a frame in common for proof of the log before it. But a frame named only the mark that it follows, so two sides could seal the same one after different ones: the same commands, index and commit position,
+in the same millisecond. The stories' clocks made that common, about once in 2,000. A real leader's clock must go back with it, and be as exact.
+If the frames that differ were then destroyed, the reverted leader's disk was, byte for byte, one that a sound leader could have left with that damage.
+
+**Fix** (`linkTo` in `wire/frame.go`). The header had two bytes that were always zero, and that no release reads. The leader now folds the previous frame's CRC into them. The frame's own CRC covers them,
+so a difference is passed on from each frame to the next. Nothing reads the link: the comparisons that a rescue already makes now see that the frames differ, and it refuses or leaves the tail out.
+
+**Tests.** `TestAFrameThatBothSidesSealedAlikeJoinsNoTail` and `TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne` were expected to fail, and pass. Both fail if the link is left 0.
+
+**Cost.** No header grows, and no version changes. But CRCs are coded as varints elsewhere, so some messages and index blocks differ by a byte. That changed the course of 3 of the simulator's first 40 seeds.
+
 ## What is left
 
-A tie takes a frame in common for proof of the log before it. But a frame names only the mark that it follows, so two sides can seal the same one after different ones: the same commands, index and commit position,
-in the same millisecond. The stories' clocks make that common, about once in 2,000. A real leader's clock must go back with it, and be as exact.
+Frames that a leader of e42393b or earlier sealed have no link, and cannot be given one. No rule can refuse such a reverted disk and accept the sound one with the same bytes.
+To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing.
 
-If the frames that differ are then destroyed, the reverted leader's disk is, byte for byte, one that a sound leader could have left with that damage. No rule can refuse the one and accept the other.
-To refuse both is to refuse every join, and then the flag would be given every time, and tell nothing. A digest of the previous frame in each header would close it for new frames. That is a new frame format, and is not built.
-`TestAFrameThatBothSidesSealedAlikeJoinsNoTail` is expected to fail.
+A link has 16 bits, so two different frames give the same one once in 65,535 times. That must come on top of all the rest. A longer one needs a new frame format, which e42393b could not read during a rolling upgrade.
+
+`TestAFrameThatIsAlikeEvenInItsLinkJoinsNoTail` stands for both cases, and is expected to fail.
 
 **Review.** An independent review found that the same holds if the committed frame is the one that is destroyed: the leader's own then stands in, as uncertain
-(`TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne`, which is expected to fail). With no damage nothing is joined.
+(`TestAFrameThatIsAlikeEvenInItsLinkVouchesForNoEarlierOne`, which is expected to fail). With no damage nothing is joined.
 The refusal met no ordinary disaster: the real-process tests of rescues, the simulator's disasters, and the audit's rounds `rescue`, `survivors`, `restore`, `signatures`, `twice` and `give-up` pass without the flag.
 The stories now require that a cluster which was never damaged or reverted does not need it, unless its report has `DAMAGE` anyway.
 That happens if the only survivor was still filling in beneath a snapshot, and the archive has a segment there beyond one that was never uploaded (stories 1300530 and 1400562).

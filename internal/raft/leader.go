@@ -98,8 +98,9 @@ func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
 }
 
 func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
+	last := n.log.lastTip()
 	frame := wire.SealFrame(wire.FrameHeader{
-		Cluster: n.config.Cluster, Term: n.hard.Term, After: n.log.Last(), Commit: n.log.Commit().End,
+		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.Mark, AfterDigest: last.Digest, Commit: n.log.Commit().End,
 		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
 	}, commands)
 	n.log.append(frame)

@@ -8,8 +8,8 @@ import (
 	"tideline/internal/wire"
 )
 
-// A frame names only the mark that it follows. After a revert with memory, two logs share their marks, and one's frames would pass
-// for the other's next. So before a survivor adds to the log, all that it has of the log so far must be the same.
+// A frame is fitted to the log by the mark that it follows. After a revert with memory, two logs share their marks, and one's frames
+// would pass for the other's next. So before a survivor adds to the log, all that it has of the log so far must be the same.
 
 // joiner decides whose frames may extend one log.
 type joiner struct {

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -80,16 +81,67 @@ func TestDamageJoinsNoTailOfARevertedLeaderToTheCommittedLog(t *testing.T) {
 	}
 }
 
-// The leader's clock went back too, and it sealed its second frame again, byte for byte. So its disk is that of a sound leader.
-func TestAFrameThatBothSidesSealedAlikeJoinsNoTail(t *testing.T) {
-	bug := knownbug.Expect(t, "W21")
-	s, follower, leader := withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
+// withAlikeFrames is withRevertedLeader, where the leader's clock went back too, and its second frame has the same commands and time.
+// With equal links, as when e42393b sealed both and wrote 0, the leader's disk is that of a sound leader.
+func withAlikeFrames(t *testing.T, hasEqualLinks bool) (s *site, follower, leader int) {
+	const linkEnd = 12
+	s, follower, leader = withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
+	differing, alike := s.framesOf(follower)[4], s.framesOf(follower)[5]
+	s.flipDifferingFrame(differing.Address(), leader)
+	var logs [2]map[wire.Position]wire.Frame
+	for side, i := range []int{follower, leader} {
+		logs[side] = map[wire.Position]wire.Frame{}
+		_, err := Inspect(s.disks[i], func(frame wire.Frame, _ bool) error {
+			logs[side][frame.Start()] = slices.Clone(frame)
+			return nil
+		})
+		must(t, err)
+	}
+	s.flipDifferingFrame(differing.Address(), leader)
+	for start, own := range logs[1] {
+		right := logs[0][start]
+		isAlike := right != nil && slices.Equal(own[linkEnd:], right[linkEnd:])
+		if start == alike.Start() && !isAlike {
+			t.Fatal("the second frames are not alike, so this tests nothing")
+		}
+		if hasEqualLinks && isAlike {
+			s.rewrite(leader, right)
+		}
+	}
+	return s, follower, leader
+}
+
+// rewrite puts a frame in its slot on a disk, with the seal that the disk's own replica would have given it.
+func (s *site) rewrite(i int, frame wire.Frame) {
+	const sealBytes = 4
+	survey, err := store.TakeSurvey(s.disks[i])
+	must(s.T, err)
+	sealed := append(binary.LittleEndian.AppendUint64(nil, uint64(survey.Manifest.Key)), frame[:4]...)
+	seal, name := binary.LittleEndian.AppendUint32(nil, wire.Checksum(sealed)), store.SegmentName(frame.Start().Segment())
+	at, want := frame.Address().Within()-sealBytes, append(seal, frame...)
+	for offset, has := range slices.Clone(s.disks[i].Visible(name, at, len(want))) {
+		for bit := range 8 {
+			if (has^want[offset])>>bit&1 != 0 {
+				s.disks[i].FlipBit(name, at+int64(offset), bit)
+			}
+		}
+	}
+}
+
+func TestAFrameThatBothSidesSealedAlikeJoinsNoTail(t *testing.T) { joinsNoTail(t, false, t.Errorf) }
+
+func TestAFrameThatIsAlikeEvenInItsLinkJoinsNoTail(t *testing.T) {
+	joinsNoTail(t, true, knownbug.Expect(t, "W21").Errorf)
+}
+
+func joinsNoTail(t *testing.T, hasEqualLinks bool, fail func(string, ...any)) {
+	s, follower, leader := withAlikeFrames(t, hasEqualLinks)
 	salvage, err := FromSurvivors(s.wreck(s.id, follower, leader))
 	if errors.Is(err, ErrUntied) {
 		return
 	}
 	if must(t, err); salvage.State.Entries() > 6 {
-		bug.Errorf("the log goes on from the committed frames with one that followed another")
+		fail("the log goes on from the committed frames with one that followed another")
 	}
 	if uncertain := wire.Index(salvage.Uncertain); salvage.State.Entries()-uncertain != 6 {
 		t.Errorf("of %d entries, %d are called uncertain", salvage.State.Entries(), uncertain)
@@ -143,10 +195,17 @@ func (s *site) flipDifferingFrame(at wire.Position, disks ...int) {
 	}
 }
 
-// With no damage, a frame that both sides sealed alike hides nothing. If the committed frame before it is lost, the leader's stands in.
 func TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne(t *testing.T) {
-	bug := knownbug.Expect(t, "W21")
-	s, follower, leader := withRevertedLeader(t, []string{"acknowledged", "alike"}, []string{"in its place", "alike", "its own tail"})
+	vouchesForNoEarlierOne(t, false, t.Errorf)
+}
+
+func TestAFrameThatIsAlikeEvenInItsLinkVouchesForNoEarlierOne(t *testing.T) {
+	vouchesForNoEarlierOne(t, true, knownbug.Expect(t, "W21").Errorf)
+}
+
+// With no damage, a frame that both sides sealed alike hides nothing. If the committed frame before it is lost, the leader's may not stand in.
+func vouchesForNoEarlierOne(t *testing.T, hasEqualLinks bool, fail func(string, ...any)) {
+	s, follower, leader := withAlikeFrames(t, hasEqualLinks)
 	at := s.framesOf(follower)[4].Address()
 	s.flipDifferingFrame(at, leader)
 	for _, survivors := range [][]int{{follower, leader}, {leader, follower}} {
@@ -162,7 +221,7 @@ func TestAFrameThatBothSidesSealedAlikeVouchesForNoEarlierOne(t *testing.T) {
 		return
 	}
 	if must(t, err); salvage.State.Entries() > 4 {
-		bug.Errorf("the leader's own frame is kept in the place of an acknowledged one")
+		fail("the leader's own frame is kept in the place of an acknowledged one")
 	}
 	if certain := salvage.State.Entries() - wire.Index(salvage.Uncertain); certain > 4 {
 		t.Errorf("%d entries are called certain", certain)

@@ -12,6 +12,7 @@ import (
 
 // A salvage may be pieced together from several sources. That they nowhere differ does not make them one log, since damage can
 // hide all that two sides of a fork would differ in. It takes a frame in common: whoever has a frame has the log before it.
+// The frame's link makes that so (see wire.Frame).
 
 // ErrUntied refuses to join sources that may be of two logs.
 var ErrUntied = errors.New("no seed can be made safely")

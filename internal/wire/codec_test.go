@@ -142,8 +142,8 @@ func TestAFrameKeepsItsHeaderAndCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	got := FrameHeader{
-		frame.Cluster(), frame.Term(), frame.After(), frame.Commit(), frame.FirstIndex(), frame.Entries(), frame.Time(),
-		frame.End().Within() == 0,
+		frame.Cluster(), frame.Term(), frame.After(), header.AfterDigest, frame.Commit(), frame.FirstIndex(), frame.Entries(),
+		frame.Time(), frame.End().Within() == 0,
 	}
 	if got != *header || !reflect.DeepEqual(frame.Membership(), commands[0]) {
 		t.Errorf("%+v came back as %+v, with the membership %+v", *header, got, frame.Membership())

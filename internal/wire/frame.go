@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"tideline/internal/assert"
 	"tideline/internal/prefetch"
@@ -13,12 +14,15 @@ import (
 //
 //	0     4        8         9       10     12        16        24     32
 //	+-----+--------+---------+-------+------+---------+---------+------+
-//	| CRC | length | version | flags | zero | entries | cluster | term |
+//	| CRC | length | version | flags | link | entries | cluster | term |
 //	+-----+--------+---------+-------+------+---------+---------+------+
 //	32              40      48       56            64     72
 //	+---------------+-------+--------+-------------+------+----------
 //	| previous term | start | commit | first index | time | commands
 //	+---------------+-------+--------+-------------+------+----------
+//
+// The link is made from the previous frame's CRC. So two logs that have parted seal no equal frame later, and a frame in common
+// shows that the log before it is common too. Nothing needs to read it. Releases up to e42393b wrote 0.
 //
 // The CRC covers everything after itself. In a segment a frame takes a slot of whole blocks, beginning at its start
 // position: StampBytes for the local disk's own use, the frame, and zeros. No write ever touches an earlier slot.
@@ -39,6 +43,7 @@ const (
 	frameLengthAt       = 4
 	frameVersionAt      = 8
 	frameFlagsAt        = 9
+	frameLinkAt         = 10
 	frameEntriesAt      = 12
 	frameClusterAt      = 16
 	frameTermAt         = 24
@@ -58,6 +63,7 @@ type FrameHeader struct {
 	Cluster     ClusterID
 	Term        Term
 	After       Mark     // The log that the frame extends.
+	AfterDigest uint32   // Of the frame that ends there, or 0 if that is not known.
 	Commit      Position // The leader's commit position when it sealed the frame.
 	FirstIndex  Index
 	Entries     int
@@ -88,6 +94,7 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	if len(commands) > 0 && commands[0].commandTag() == tagMembership {
 		f[frameFlagsAt] |= flagMembership
 	}
+	binary.LittleEndian.PutUint16(f[frameLinkAt:], linkTo(header.AfterDigest))
 	binary.LittleEndian.PutUint32(f[frameEntriesAt:], uint32(header.Entries))
 	binary.LittleEndian.PutUint64(f[frameClusterAt:], uint64(header.Cluster))
 	binary.LittleEndian.PutUint64(f[frameTermAt:], uint64(header.Term))
@@ -98,6 +105,14 @@ func SealFrame(header FrameHeader, commands []Command) Frame {
 	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
 	binary.LittleEndian.PutUint32(f, Checksum(f[frameLengthAt:]))
 	return f
+}
+
+// linkTo folds a digest into the two bytes that earlier releases left zero, and never read. It is 0 only if that is not known.
+func linkTo(digest uint32) uint16 {
+	if digest == 0 {
+		return 0
+	}
+	return uint16(digest%math.MaxUint16) + 1
 }
 
 // FrameLength reads the length that a frame claims, before anything is verified. It is 0 if the claim is absurd.
