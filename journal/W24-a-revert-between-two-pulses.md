@@ -49,6 +49,6 @@ A peer cannot stop a reverted run by a stamp in these cases. Its echo of a pulse
 - The reverted run has since sent envelopes in over 16,384 rounds, without hearing that peer. Pulses are remembered for several minutes whatever the load.
 - It has had over 32 gaps in that run's envelopes, while none of its own pulses was answered. It then keeps the earliest 16 stamps and the latest 16.
 
-Nor can it if the run makes the same stamp again, which is an open bug: [W47](W47-a-stamp-used-twice.md).
+A stamp has since gained a digest, so that a run which sends again at the same time does not make the same one: [W47](W47-a-stamp-used-twice.md).
 
 If nobody in reach has heard the run since the snapshot, nothing tells the revert from a pause. That is [the exception](L13-unwitnessed-rollback.md#under-strict-recovery).

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,9 +10,9 @@ import (
 
 // The one echo of reverted.go shows only a forgotten pulse, and only until a later pulse replaces it. Reminders cover the rest.
 //
-// An envelope is stamped with the time at which it was made. Its receiver keeps the stamp, and echoes all that it keeps in
-// every envelope to that run. It drops a stamp only for a later one whose sender is known to have remembered it. A run that
-// has forgotten the first has then forgotten the second too. That is known in two ways:
+// An envelope is stamped with the time at which it was made, and a digest of its contents. Its receiver keeps the stamp, and
+// echoes all that it keeps in every envelope to that run. It drops a stamp only for a later one whose sender is known to have
+// remembered it. A run that has forgotten the first has then forgotten the second too. That is known in two ways:
 //
 //   - the later envelope names the stamp as its previous one, which is the usual case; or
 //   - after a loss, it is a pulse that answers one of this replica's which echoed the stamp.
@@ -36,13 +37,13 @@ type acquaintance struct {
 	boot           wire.Boot
 	readsReminders bool
 	kept           []keptStamp
-	lastSent       [chains]uint64
+	lastSent       [chains]wire.Stamp
 	// unremindedAt is when that peer was last sent a pulse without these echoes. This run may have had it all the same.
 	unremindedAt time.Duration
 }
 
 type keptStamp struct {
-	stamp   uint64
+	stamp   wire.Stamp
 	heardAt time.Duration
 }
 
@@ -72,16 +73,15 @@ func (p *peer) acquaint(boot wire.Boot) *acquaintance {
 func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 	a := from.acquaint(envelope.FromBoot)
 	a.readsReminders = a.readsReminders || !envelope.Reminder.IsEmpty()
-	stamp := envelope.Reminder.Stamp
+	stamp := envelope.Stamp()
 	var checkedUntil time.Duration
 	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		stamp = pulse.SentAt
 		a.readsReminders = a.readsReminders || pulse.ReadsReminders
 		if answered := time.Duration(pulse.Echo); envelope.ToBoot == n.config.Boot && answered > a.unremindedAt {
 			checkedUntil = answered
 		}
 	}
-	if stamp == 0 {
+	if stamp.At == 0 {
 		return
 	}
 	a.kept = slices.DeleteFunc(a.kept, func(k keptStamp) bool {
@@ -96,7 +96,8 @@ func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 // remind stamps an envelope and gives it its echoes, if the run that it is for can read them.
 func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	n.stampTimes.add(n.now, rememberedStamps)
-	if _, isPulse := envelope.Body.(*wire.Pulse); isPulse {
+	pulse, isPulse := envelope.Body.(*wire.Pulse)
+	if isPulse {
 		for _, a := range to.acquaintances {
 			if a.boot != envelope.ToBoot || !a.readsReminders {
 				a.unremindedAt = n.now
@@ -105,6 +106,9 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	}
 	a := to.acquaintanceOf(envelope.ToBoot)
 	if a == nil || !a.readsReminders {
+		if isPulse {
+			pulse.Digest = n.stamps.add(n.now, envelope).Digest
+		}
 		return
 	}
 	chain, reminder := int(envelope.Lane()), &envelope.Reminder
@@ -118,14 +122,13 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 			reminder.Acked = f.acked
 		}
 	}
-	reminder.Stamp, reminder.Previous = uint64(n.now), a.lastSent[chain]
-	a.lastSent[chain] = reminder.Stamp
-	reminder.Echoes = make([]uint64, 0, len(a.kept))
-	for _, k := range a.kept {
-		if k.stamp != envelope.Echo {
-			reminder.Echoes = append(reminder.Echoes, k.stamp)
-		}
+	reminder.Previous = a.lastSent[chain]
+	reminder.Echoes = make([]wire.Stamp, len(a.kept))
+	for i, k := range a.kept {
+		reminder.Echoes[i] = k.stamp
 	}
+	reminder.Stamp = n.stamps.add(n.now, envelope)
+	a.lastSent[chain] = reminder.Stamp
 }
 
 // IsRemindedBy reports whether a run echoes this one's stamps, so that its answer to a forgotten request would stop this one.
@@ -139,8 +142,35 @@ func (n *Node) IsRemindedBy(id wire.NodeID, boot wire.Boot) bool {
 	return a != nil && a.readsReminders
 }
 
-func (n *Node) hasForgottenStamp(stamp uint64) bool {
-	return n.stampTimes.lacks(stamp, rememberedStamps)
+func (n *Node) hasForgottenStamp(stamp wire.Stamp) bool {
+	return n.stampTimes.lacks(stamp.At, rememberedStamps) || n.stamps.lacks(stamp)
+}
+
+// madeStamps are a run's latest stamps, in order of time. A round makes several, so they reach less far back than the times do.
+type madeStamps struct {
+	latest   []wire.Stamp
+	since    uint64 // None from this time on has been dropped.
+	digester wire.Digester
+}
+
+// add makes an envelope's stamp, and records it.
+func (m *madeStamps) add(now time.Duration, envelope *wire.Envelope) wire.Stamp {
+	if len(m.latest) == 2*rememberedStamps {
+		m.since = m.latest[rememberedStamps-1].At + 1
+		m.latest = slices.Delete(m.latest, 0, rememberedStamps)
+	}
+	stamp := wire.Stamp{At: uint64(now), Digest: m.digester.Digest(envelope)}
+	m.latest = append(m.latest, stamp)
+	return stamp
+}
+
+// lacks reports whether a stamp is missing, although it is too recent to have been dropped.
+func (m *madeStamps) lacks(stamp wire.Stamp) bool {
+	if stamp.Digest == 0 || stamp.At < m.since {
+		return false
+	}
+	first, _ := slices.BinarySearchFunc(m.latest, stamp.At, func(made wire.Stamp, at uint64) int { return cmp.Compare(made.At, at) })
+	return !slices.Contains(m.latest[first:], stamp)
 }
 
 // sendingTimes are the latest times at which a run has sent something, in order.

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,60 @@ func (s *revertStory) step(isAfterRevert bool) {
 	}
 }
 
+// 2 is reverted with its clock, and says something else at the same nanosecond. 1 has both envelopes.
+func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
+	frames := func(time int64) wire.Body {
+		return &wire.Replicate{Frames: []wire.Frame{wire.SealFrame(wire.FrameHeader{Time: time}, nil)}}
+	}
+	for name, bodies := range map[string][2]wire.Body{
+		"a field":                                {&wire.HeartbeatReply{Round: 1}, &wire.HeartbeatReply{Round: 2}},
+		"a frame":                                {frames(1), frames(2)},
+		"a bundle":                               {&wire.Forward{Bundle: wire.Bundle{1}}, &wire.Forward{Bundle: wire.Bundle{2}}},
+		"a copy, or none":                        {&wire.HeartbeatReply{}, &wire.BundleCopy{}},
+		"a pulse":                                {&wire.Pulse{Whole: 1}, &wire.Pulse{Whole: 2}},
+		"a pulse to a run that it has not heard": {&wire.Pulse{Whole: 1}, &wire.Pulse{Whole: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			revert := c.snapshot("cluster 3; elect 3; wait 100ms", "2")
+			one, at := c.machine("1"), c.machine("2").now+time.Nanosecond
+			sayAt := func(two *machine, body wire.Body) *wire.Envelope {
+				two.SetTime(at)
+				to := one.boot
+				if pulse, isPulse := body.(*wire.Pulse); isPulse {
+					two.notePulseSent()
+					pulse.SentAt, pulse.ReadsReminders = uint64(at), true
+					if name != "a pulse" {
+						to = 0
+					}
+				}
+				return two.envelope(one.id, to, body)
+			}
+			one.keepStamp(one.find(2), sayAt(c.machine("2"), bodies[0]))
+			revert(true)
+			two := c.machine("2")
+			one.keepStamp(one.find(2), sayAt(two, bodies[1]))
+			if two.Receive(one.say(two, &wire.HeartbeatReply{})); !two.Reverted() {
+				t.Error("it has not stopped")
+			}
+		})
+	}
+}
+
+// The digests are dropped before the times are, and in the middle of a round.
+func TestAStampOfALongRoundAccusesNobody(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; wait 100ms")
+	one, two := c.machine("1"), c.machine("2")
+	one.Receive(two.say(one, &wire.HeartbeatReply{}))
+	for round := range uint64(3 * rememberedStamps) {
+		two.envelope(one.id, one.boot, &wire.HeartbeatReply{Round: round})
+	}
+	if two.Receive(one.say(two, &wire.HeartbeatReply{})); two.Reverted() {
+		t.Error("a sound replica has stopped")
+	}
+}
+
 func TestFewStampsAreKept(t *testing.T) {
 	c := &cluster{t: t}
 	c.run("cluster 3; elect 1; wait 100ms")
@@ -169,6 +224,20 @@ func TestAnOldStampAccusesNobody(t *testing.T) {
 	}
 }
 
+// An earlier release takes a pulse's digest for a sighting of some replica, which may by chance be a real one.
+func TestASightingThatHasReachedNothingIsPassedOver(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 3; elect 1; wait 100ms")
+	one := c.machine("1")
+	before := one.Sightings()
+	for id := range wire.NodeID(5) {
+		one.recordSighting(wire.Sighting{Node: id})
+	}
+	if !slices.Equal(one.Sightings(), before) || one.hard.Standing != wire.Proven {
+		t.Errorf("it is %v, and its sightings are %v", one.hard.Standing, one.Sightings())
+	}
+}
+
 // 2 runs an earlier release, which would refuse an envelope with a reminder, and sends none.
 func TestAnEarlierReleaseIsSentNoReminder(t *testing.T) {
 	c := &cluster{t: t}
@@ -181,7 +250,7 @@ func TestAnEarlierReleaseIsSentNoReminder(t *testing.T) {
 		if envelope.From == 2 {
 			envelope.Reminder = wire.Reminder{}
 			if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-				pulse.ReadsReminders = false
+				pulse.ReadsReminders, pulse.Digest = false, 0
 			}
 		}
 		c.deliver(envelope)

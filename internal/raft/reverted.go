@@ -24,8 +24,9 @@ const rememberedPulses = 4096
 type memory struct {
 	pulseTimes  sendingTimes
 	stampTimes  sendingTimes // See reminder.go.
-	lastLed     wire.Term    // The latest term that this run has led.
-	furthestAck wire.Mark    // The term and position of its furthest acknowledgement.
+	stamps      madeStamps
+	lastLed     wire.Term // The latest term that this run has led.
+	furthestAck wire.Mark // The term and position of its furthest acknowledgement.
 	isReverted  bool
 }
 

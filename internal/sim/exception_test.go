@@ -30,19 +30,28 @@ func TestAnAnswerMadeBeforeTheForgottenEnvelopeWasReadStopsNobody(t *testing.T) 
 	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
 }
 
-// A leader sends envelopes at the very time of a snapshot, and others at that same time once it has been reverted.
+// W47: a leader sends envelopes at the very time of a snapshot, and others at that same time once it has been reverted.
 func TestARevertIsNoticedThoughTheRunSendsAgainInTheSameNanosecond(t *testing.T) {
-	bug := knownbug.Expect(t, "W47")
-	const seed = 505014
-	report := sweep.Run(t.Context(), sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
-	var text strings.Builder
-	report.Write(&text)
-	switch {
-	case strings.Contains(text.String(), "is still proven after"):
-		bug.Errorf("the reverted replica went on after a message from one that knew better")
-	case !report.Passed():
-		t.Fatal(text.String())
+	written, err := plan.Parse(`set replicas 3
+set may-lose true
+set by-outcome true
+set writers 1
+set readers 0
+wait 500ms
+snapshot the machines
+shut down leader for 1ms
+revert 3 at 1
+wait 1s`)
+	if err != nil {
+		t.Fatal(err)
 	}
+	mustPass(t, sweep.Options{First: 1, Last: 100, Plan: written.WithSeed, Workers: 1})
+}
+
+// W47: a peer has had only what the run sent after its revert, at the same time as envelopes that were lost.
+func TestAnEnvelopeIsNotTakenForAForgottenOneOfTheSameNanosecond(t *testing.T) {
+	const seed = 505014
+	mustPass(t, sweep.Options{First: seed, Last: seed, Plan: plan.DrawMistakes, Workers: 1})
 }
 
 func losesEntries(t *testing.T, name string, seeds uint64) bool {

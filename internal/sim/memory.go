@@ -12,22 +12,19 @@ import (
 // aftermath is what one run has done since a snapshot that could give away a revert to it.
 type aftermath struct {
 	boot wire.Boot
-	sent map[uint64]bool // Its envelopes, by the time at which they were made.
+	sent map[wire.Stamp]bool // Its envelopes.
+	// times are when those were made, less any at which it has sent a pulse since the revert. The echo of a pulse is only a time.
+	times map[uint64]bool
 	// hearers are the runs that have had any of those. Each comes with the time of its last envelope that may be from before that.
 	hearers map[wire.Boot]uint64
 }
 
 func newAftermath(boot wire.Boot) *aftermath {
-	return &aftermath{boot: boot, sent: map[uint64]bool{}, hearers: map[wire.Boot]uint64{}}
+	return &aftermath{boot: boot, sent: map[wire.Stamp]bool{}, times: map[uint64]bool{}, hearers: map[wire.Boot]uint64{}}
 }
 
 // madeAt is when an envelope was made, by its sender's clock, or 0 if it does not say.
-func madeAt(envelope *wire.Envelope) uint64 {
-	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		return pulse.SentAt
-	}
-	return envelope.Reminder.Stamp
-}
+func madeAt(envelope *wire.Envelope) uint64 { return envelope.Stamp().At }
 
 // awaitsDisk reports whether an envelope may have been made some rounds before it was sent.
 func awaitsDisk(envelope *wire.Envelope) bool {
@@ -50,7 +47,7 @@ func passesCompact(envelope *wire.Envelope) bool {
 }
 
 func (a *aftermath) noteHeard(hearer wire.Boot, spokeAt uint64, envelope *wire.Envelope) {
-	if a == nil || envelope.FromBoot != a.boot || !a.sent[madeAt(envelope)] {
+	if a == nil || envelope.FromBoot != a.boot || !a.sent[envelope.Stamp()] {
 		return
 	}
 	if _, hasHeard := a.hearers[hearer]; !hasHeard {
@@ -105,7 +102,10 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 		at := madeAt(envelope)
 		p.spokeAt = max(p.spokeAt, at)
 		if p.since != nil && p.since.boot == p.boot && at > before && !awaitsDisk(envelope) {
-			p.since.sent[at] = true
+			p.since.sent[envelope.Stamp()], p.since.times[at] = true, true
+		}
+		if _, isPulse := envelope.Body.(*wire.Pulse); isPulse && p.isReverted {
+			delete(p.forgotten.times, at)
 		}
 	}
 }
@@ -114,8 +114,8 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	forgotten := n.past.forgotten
 	heardAfter, hasHeard := forgotten.hearers[envelope.FromBoot]
-	isForgotten := func(stamp uint64) bool { return forgotten.sent[stamp] }
-	echoesForgotten := isForgotten(envelope.Echo) || slices.ContainsFunc(envelope.Reminder.Echoes, isForgotten)
+	isForgotten := func(stamp wire.Stamp) bool { return forgotten.sent[stamp] }
+	echoesForgotten := forgotten.times[envelope.Echo] || slices.ContainsFunc(envelope.Reminder.Echoes, isForgotten)
 	knowsBetter := echoesForgotten || hasHeard && madeAt(envelope) > heardAfter && !awaitsDisk(envelope)
 	n.past.wasTold = n.past.wasTold || knowsBetter
 	if knowsBetter && n.Status.Standing != wire.Lost {

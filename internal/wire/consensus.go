@@ -30,7 +30,8 @@ type Pulse struct {
 	Relays        []RelaySeen // Only now and then.
 	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
 
-	ReadsReminders bool // The sender can decode a Reminder.
+	ReadsReminders bool   // The sender can decode a Reminder.
+	Digest         uint32 // With SentAt, the stamp of an envelope that has no reminder. It is sent only with ReadsReminders.
 
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.

@@ -90,6 +90,11 @@ func totalLength(frames []Frame) (total int) {
 }
 
 func (e *Envelope) Fields(c *Codec) {
+	e.codeHead(c)
+	tagged(c, &e.Body, Body.bodyTag, freshBody)
+}
+
+func (e *Envelope) codeHead(c *Codec) {
 	Uint(c, &e.From)
 	Uint(c, &e.FromBoot)
 	Uint(c, &e.To)
@@ -99,7 +104,6 @@ func (e *Envelope) Fields(c *Codec) {
 	Uint(c, &e.Founding)
 	Uint(c, &e.Echo)
 	e.Reminder.Fields(c)
-	tagged(c, &e.Body, Body.bodyTag, freshBody)
 }
 
 const (

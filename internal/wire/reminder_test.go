@@ -19,8 +19,8 @@ func TestAnEnvelopeWithoutAReminderIsAsEarlierReleasesCodeIt(t *testing.T) {
 
 func TestEarlierReleasesTakeReadsRemindersForAnEmptySighting(t *testing.T) {
 	seen := []Sighting{{Node: 1, Reached: Mark{Term: 2, End: BlockBytes}}}
-	got := Marshal(nil, &Pulse{Sightings: seen, ReadsReminders: true})
-	if want := Marshal(nil, &Pulse{Sightings: slices.Concat(seen, []Sighting{{}})}); !bytes.Equal(got, want) {
+	got := Marshal(nil, &Pulse{Sightings: seen, ReadsReminders: true, Digest: 3})
+	if want := Marshal(nil, &Pulse{Sightings: slices.Concat(seen, []Sighting{{Node: 3}})}); !bytes.Equal(got, want) {
 		t.Errorf("it is %v, and they need %v", got, want)
 	}
 	var theirs Pulse

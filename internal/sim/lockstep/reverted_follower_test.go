@@ -16,7 +16,7 @@ import (
 func withoutReminders(envelope *wire.Envelope) {
 	envelope.Reminder = wire.Reminder{}
 	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		pulse.ReadsReminders = false
+		pulse.ReadsReminders, pulse.Digest = false, 0
 	}
 }
 
