@@ -167,15 +167,28 @@ func writeNew(path string, write func(io.Writer) error) error {
 func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	log := salvage.State
 	fmt.Fprintf(out, "Cluster %v was read from %s.\n\n", salvage.Cluster, salvage.Source)
-	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", log.Entries(), log.Mark.Term, log.Mark.End)
+	kept, end := salvage.Kept()
+	term := log.Mark.Term
+	if salvage.Tail != nil {
+		term = log.History.ReignEnding(end).Term
+	}
+	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
 	if salvage.Uncertain > 0 {
 		fmt.Fprintf(out, "         The last %d of them may never have been acknowledged.\n", salvage.Uncertain)
+	}
+	if kept < log.Entries() {
+		fmt.Fprintf(out, `GIVEN UP are the entries from index %d before index %d. Their indexes and offsets stay taken.
+         A read that reaches them fails, and must start again after them.
+`, kept, log.Entries())
 	}
 	fmt.Fprintf(out, `LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.
          Their indexes and offsets will be given to other entries.
 CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first.
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
 `, log.Entries())
+	if kept < log.Entries() {
+		fmt.Fprintln(out, "         One that has had so many appends given up that this number is not remembered is retired.")
+	}
 	for _, node := range salvage.Holders() {
 		fmt.Fprintf(out, "NEEDED   is the directory of replica %d. Keep it until 'tideline status' shows nothing to fill in.\n", node)
 	}

@@ -52,11 +52,28 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	if err != nil {
 		return nil, err
 	}
-	salvage, err := s.salvage(cluster)
+	salvage, err := s.salvageAll(cluster)
 	if err != nil {
 		return nil, err
 	}
 	return salvage, s.findHoles(salvage)
+}
+
+// salvageAll turns to a state that is ahead of the archive, if a replay leaves segments out.
+func (s *shelf) salvageAll(cluster wire.ClusterID) (*Salvage, error) {
+	replayed, replayErr := s.salvage(cluster)
+	var reached wire.Mark
+	if replayErr == nil {
+		reached = replayed.State.Mark
+	} else if !errors.Is(replayErr, ErrNothingArchived) {
+		return nil, replayErr
+	}
+	if s.end().Start() > reached.End {
+		if ahead, err := s.salvageAhead(cluster, reached); ahead != nil || err != nil {
+			return ahead, err
+		}
+	}
+	return replayed, replayErr
 }
 
 // openShelf goes by the given lineage if the archive has no state to take one from.

@@ -420,7 +420,8 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 			neighbours = append(neighbours, from-1, segment+1)
 		}
 	}
-	for segment, end := log.Mark.End.Segment(), s.end(); segment < end; segment++ {
+	_, kept := salvage.Kept()
+	for segment, end := kept.Segment(), s.end(); segment < end; segment++ {
 		if s.hasSegment(segment) {
 			salvage.OutOfReach = append(salvage.OutOfReach, segment)
 		}
@@ -432,7 +433,7 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 		}
 	}
 	// Segments are uploaded a few at a time, so a crash can leave a few beyond the first that is absent.
-	tooFar := max(log.Archived+store.UploadsAhead, log.Mark.End.Segment())
+	tooFar := max(log.Archived+store.UploadsAhead, kept.Segment())
 	if end := s.end(); end > tooFar {
 		salvage.damaged("the archive has segments up to %d, which are of no use without segment %d", end-1, log.Archived)
 	} else if list := store.HashesName(s.lineage, hashtree.Above(tooFar, 0)); tooFar < s.limit && s.has(list) {

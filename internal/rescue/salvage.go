@@ -38,6 +38,8 @@ type Salvage struct {
 	JoinedUnchecked wire.Position
 	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since an earlier one is absent.
 	OutOfReach []wire.Segment
+	// Tail is nil unless the state is ahead of the archive.
+	Tail *Tail
 	// OtherCopies is the archived states that were not used, since the log records another replica's copy. A replay agrees with them.
 	OtherCopies []string
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
@@ -62,6 +64,14 @@ type Salvage struct {
 
 // Entries is those from one index up to another.
 type Entries struct{ From, To wire.Index }
+
+// Kept is the index and the position at which the kept log ends.
+func (s *Salvage) Kept() (wire.Index, wire.Position) {
+	if s.Tail != nil {
+		return s.Tail.Entries.From, s.Tail.From
+	}
+	return s.State.Entries(), s.State.Mark.End
+}
 
 // IsSetAside reports whether the stranded entries were handed over to be kept.
 func (s *Salvage) IsSetAside() bool { return s.setAside != nil }

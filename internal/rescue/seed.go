@@ -164,6 +164,9 @@ func (s *Seed) prepareSurvivor(from survivor, node wire.NodeID, first *state.Sta
 	if err := cmp.Or(s.checkSameFounding(from, first), s.checkNothingStranded(from, first), s.checkNoBetter(from, first)); err != nil {
 		return err
 	}
+	if err := checkNotInTail(from, first); err != nil {
+		return err
+	}
 	if err := s.checkSameLog(from, first); err != nil {
 		return err
 	}

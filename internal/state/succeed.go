@@ -1,6 +1,10 @@
 package state
 
-import "tideline/internal/wire"
+import (
+	"slices"
+
+	"tideline/internal/wire"
+)
 
 // leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
 const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
@@ -20,6 +24,35 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.Membership = membership
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents = 0, nil
+}
+
+// GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there
+// must not be told that it is saved. So each ID goes back to its last number that is kept, or is retired if that is not remembered.
+func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
+	s.GivenUp = append(slices.Clip(s.GivenUp), wire.Span{From: from, To: s.Mark.End})
+	if first == s.Entries() {
+		return
+	}
+	for slot := range s.clients.used {
+		if id := s.clients.at(slot).name; id != "" && !wire.IsIssued(id) {
+			s.forgetAppendsFrom(id, first)
+		}
+	}
+}
+
+func (s *State) forgetAppendsFrom(id string, first wire.Index) {
+	c := s.clients.edit(id)
+	kept := len(c.results)
+	for kept > 0 && c.results[kept-1].index >= first {
+		kept--
+	}
+	s.accounts.refund(c.account, c.charge(id))
+	c.last -= wire.Sequence(len(c.results) - kept)
+	c.results = slices.Clone(c.results[:kept])
+	s.accounts.charge(c.account, c.charge(id))
+	if kept == 0 && c.last > 0 {
+		s.retireClient(&wire.RetireClient{Client: id})
+	}
 }
 
 func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }

@@ -1,0 +1,21 @@
+# L63: an archive with every sealed segment could not be restored
+
+**How it showed.** A cluster that had used `delete_old` was given an archive, which caught up. Every disk was lost before the open segment was
+sealed. `restore` said that the archive held no log, though it had 19 whole segments. After a give-up, it kept 203 of 3,002 entries. On a busy log this
+lasted for as long as the archive had a backlog. Found by an independent tester of the operator's tools. [H4](H4-rescue-commands-fail.md) had left it.
+
+**Cause.** No replay can pass a deletion or a give-up, so a later state is needed. A replica can upload only its present one, and a restore used a state
+only if the archive had all of the log up to it.
+
+**Fix.** If a deletion or a give-up keeps a replay from segments that the archive has, the restore starts from the newest state although that is ahead
+(`internal/rescue/ahead.go`). It checks the segments as before, and the seed gives up the log between the last of them and the state. Named client IDs are wound
+back, so that no retry is told that an entry there is saved. `found` refuses a survivor that has some of that part. Only the reader changed, so the
+archives of e42393b are restored too, which was checked with that release's processes.
+
+Uploading a state as of the segment's end would not do. After a deletion no replica has one or can compute one, and it would not help the archives that exist.
+
+**Tests.** `TestARestoreKeepsTheSegmentsThatOnlyAStateAheadOfThemCanReach`, `TestASurvivorWithSomeOfTheTailIsNotFoundedOver`,
+`TestAStateThatIsAheadIsTakenOnTheArchivesWord`.
+
+**Cost.** No format changes. Such a restore needs `--despite-damage`. If the missing part had entries, their indexes stay taken, and consumers must be moved past them.
+A named ID whose remembered appends all lie there is retired. The new cluster uploads a state with each segment of that part.
