@@ -61,7 +61,7 @@ func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	s.seed = filepath.Join(c.t.TempDir(), "new.seed")
 	said := run(c.t, "", append(command, "--config", node.ConfigPath, "--seed", s.seed)...).done()
 	c.t.Log(said)
-	found := regexp.MustCompile(`(?s)every entry from index (\d+) on.*cluster = "(\w+)"`).FindStringSubmatch(said)
+	found := regexp.MustCompile(`(?s)the first (\d+) entries.*cluster = "(\w+)"`).FindStringSubmatch(said)
 	fmt.Sscan(found[1], &s.kept)
 	must(c.t, s.cluster.UnmarshalText([]byte(found[2])))
 	return s

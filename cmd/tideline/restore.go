@@ -147,6 +147,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 			return err
 		}
 		describeNextSteps(command.OutOrStdout(), *path, seed, salvage.State.History, settings)
+		describeUnplaced(command.OutOrStdout(), salvage.Unplaced, seed, settings)
 		return nil
 	})
 }
@@ -174,18 +175,23 @@ func describeLoss(out io.Writer, salvage *rescue.Salvage, options host.Rescue) {
 	}
 	fmt.Fprintf(out, "KEPT     the first %d entries, to term %d and position %v.\n", kept, term, end)
 	if salvage.Uncertain > 0 {
-		fmt.Fprintf(out, "         The last %d of them may never have been acknowledged.\n", salvage.Uncertain)
+		fmt.Fprintf(out, "         The last %d of them may never have been acknowledged, and others may have been in their place.\n", salvage.Uncertain)
 	}
 	if kept < log.Entries() {
 		fmt.Fprintf(out, `GIVEN UP are the entries from index %d before index %d. Their indexes and offsets stay taken.
          A read that reaches them fails, and must start again after them.
 `, kept, log.Entries())
 	}
-	fmt.Fprintf(out, `LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.
-         Their indexes and offsets will be given to other entries.
+	// A later leader may have replaced the survivor's uncommitted tail, so the histories can part where that begins.
+	parting := log.Entries() - wire.Index(salvage.Uncertain)
+	fmt.Fprintf(out, "LOST     every entry from index %d on, if there were any, even those that were acknowledged and read.\n", parting)
+	if salvage.Uncertain > 0 {
+		fmt.Fprintf(out, "         The only exceptions are any that are among those last %d, which nothing here can tell.\n", salvage.Uncertain)
+	}
+	fmt.Fprint(out, `         Their indexes and offsets will be given to other entries.
 CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafka's cannot be, so stop them first.
          Every issued client ID has expired. A named ID goes on from the last of its numbers that was kept.
-`, log.Entries())
+`)
 	if kept < log.Entries() {
 		fmt.Fprintln(out, "         One that has had so many appends given up that this number is not remembered is retired.")
 	}
@@ -266,4 +272,28 @@ and on each of them:
   2. tideline found --config FILE --seed %s
   3. tideline serve --config FILE
 `, seed.Cluster, certify, path)
+}
+
+// describeUnplaced leaves it to the operator, since a cluster that merely shares the archive must not be stopped.
+func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.Seed, settings config.Config) {
+	var quoted []string
+	for _, cluster := range unplaced {
+		if config.IsSuccessor(cluster) {
+			quoted = append(quoted, strconv.Quote(cluster.String()))
+		}
+	}
+	if len(quoted) == 0 || seed.Cluster.IsRehearsal() {
+		return
+	}
+	fmt.Fprintf(out, `
+The archive also knows of clusters that began from a seed and have archived no segment. If they carried on from %v,
+the new cluster must stop their replicas too, and only its config can tell it so. In step 1, put this next to the key cluster:
+
+  forebears = [%s]
+
+Leave out any that only shares the archive, and is to live on.
+`, seed.Dead, strings.Join(quoted, ", "))
+	if settings.Security != nil {
+		fmt.Fprintln(out, "Add the same IDs to the forebears in [security], before you make the certificates.")
+	}
 }

@@ -61,7 +61,7 @@ func (r *Replica) Forebears() []wire.ClusterID {
 	if r.config.Cluster.IsRehearsal() {
 		return nil
 	}
-	return r.state.History.Forebears(r.config.Cluster)
+	return append(r.state.History.Forebears(r.config.Cluster), r.config.Forebears...)
 }
 
 // crowded reports whether to ask a reader to try another relay. Left to chance, the busiest of 32 has a quarter more

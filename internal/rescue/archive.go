@@ -56,7 +56,11 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	if err != nil {
 		return nil, err
 	}
-	return salvage, s.findHoles(salvage)
+	if err := s.findHoles(salvage); err != nil {
+		return nil, err
+	}
+	s.findUnplaced(salvage)
+	return salvage, s.findSuccessors(salvage)
 }
 
 // salvageAll turns to a state that is ahead of the archive, if a replay leaves segments out.

@@ -233,3 +233,24 @@ func TestAPartlyGivenUpSegmentWhoseHashesAreLostIsDropped(t *testing.T) {
 		t.Errorf("after a forced restart the survivor keeps the segments from %d", first)
 	}
 }
+
+// H59. The archive is lost together with a majority, and the new cluster has none.
+func TestWhatWentWithTheArchiveCanBeGivenUpWithoutOne(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 100)
+	s.die(1, 2, 3, 4)
+	s.archive = nil
+	s.startDespiteDamage(s.fromSurvivor(0))
+	for losses := s.losses(); len(losses) > 0; losses = s.losses() {
+		s.giveUp(losses)
+	}
+	s.Members = s.Members[:4]
+	s.disks[4].Wipe()
+	s.start(4)
+	must(t, s.Wait(20*time.Second))
+	for _, m := range s.Members {
+		if got := m.Status(); got.Standing != wire.Proven || got.MissingBytes != 0 {
+			t.Errorf("replica %d is %v, and lacks %d bytes", got.Node, got.Standing, got.MissingBytes)
+		}
+	}
+	s.requireEntries(wire.Index(len(s.values)-2*entriesPerSegment), wire.Index(len(s.values)))
+}

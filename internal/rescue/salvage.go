@@ -40,6 +40,8 @@ type Salvage struct {
 	OutOfReach []wire.Segment
 	// Tail is nil unless the state is ahead of the archive.
 	Tail *Tail
+	// Unplaced is the clusters of which the archive has only anchors. Any of them may have carried on from this one.
+	Unplaced []wire.ClusterID
 	// OtherCopies is the archived states that were not used, since the log records another replica's copy. A replay agrees with them.
 	OtherCopies []string
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.

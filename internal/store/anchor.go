@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tideline/internal/notice"
 	"tideline/internal/wire"
@@ -95,6 +96,14 @@ const AnchorsFolder = ".anchors"
 // AnchorName is the name of a replica's anchor in the archive.
 func AnchorName(owner Owner) string {
 	return fmt.Sprintf("%s%d", anchorsPrefix(owner.Cluster), owner.Node)
+}
+
+// ParseAnchorName returns the cluster in a name that AnchorName made.
+func ParseAnchorName(name string) (cluster wire.ClusterID, valid bool) {
+	file, isAnchor := strings.CutPrefix(name, AnchorsFolder+"/")
+	id, _, _ := strings.Cut(file, "-")
+	valid = isAnchor && cluster.UnmarshalText([]byte(id)) == nil
+	return cluster, valid
 }
 
 func anchorsPrefix(cluster wire.ClusterID) string {

@@ -42,13 +42,15 @@ func (u *Upkeep) measureLoss(w *filler) {
 	if w.unfoundTo != 0 && u.hasSkippedArchive(w) {
 		w.failures, w.unfoundTo = 0, 0 // There is one more source, so the search begins again.
 	}
-	if w.failures < searchRounds || w.unfoundTo != 0 || archived && (!u.config.HasArchive || id == 0) {
+	// A cluster that was forced without its forebear's archive, and has adopted none, has no archive to wait for.
+	hasNoArchive := !u.config.HasArchive && id == 0
+	if w.failures < searchRounds || w.unfoundTo != 0 || archived && !hasNoArchive && (!u.config.HasArchive || id == 0) {
 		return
 	}
 	w.busy = true
 	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
 		var err error
-		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived {
+		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived || hasNoArchive {
 			return rest.To, err
 		}
 		read := identified(devices.Archive, id, reader.Medium(devices.Archive))
@@ -62,6 +64,11 @@ func (u *Upkeep) measureLoss(w *filler) {
 			return
 		}
 		w.unfoundTo, w.searchedArchive = to, archived
+		if archived && hasNoArchive {
+			u.Board.Warn(notice.FillStuck, "the log from %v to %v is on no replica in reach. It was archived, but the config has no "+
+				"[archive]. Add that if the archive still exists, or if no copy is left, see `tideline give-up`", w.rest.From, to)
+			return
+		}
 		u.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
 			"a copy, or if none is left, see `tideline give-up`", w.rest.From, to)
 	})

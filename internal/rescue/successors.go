@@ -1,0 +1,52 @@
+package rescue
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// findSuccessors looks in the other clusters' folders for a log that carries on from the salvage's. The operator may have given
+// the ID of a cluster that was restored long ago, and would leave out all that has been archived since.
+func (s *shelf) findSuccessors(salvage *Salvage) error {
+	for _, folder := range s.clusters() {
+		var other wire.ClusterID
+		if other.UnmarshalText([]byte(folder)) != nil || other == salvage.Cluster || other.IsRehearsal() {
+			continue
+		}
+		if slices.Contains(s.lineage.Forebears(salvage.Cluster), other) {
+			continue
+		}
+		theirs := shelf{archive: s.archive, names: s.names}
+		var unknown *wire.VersionError // An unrelated cluster may run a later release.
+		if err := theirs.learnLineage(other); err != nil && !errors.As(err, &unknown) {
+			return err
+		}
+		if forebears := theirs.lineage.Forebears(other); slices.Contains(forebears, salvage.Cluster) {
+			salvage.damaged("cluster %v carries on from %v, and what it has archived is left out. Unless you mean to give that up, "+
+				"restore with cluster = %q in the config", other, forebears, other)
+		}
+	}
+	return nil
+}
+
+// findUnplaced lists the clusters that have run with this archive, and that neither it nor the salvage's history says more of.
+func (s *shelf) findUnplaced(salvage *Salvage) {
+	known := append(salvage.State.History.Forebears(salvage.Cluster), salvage.Cluster)
+	for _, name := range s.names {
+		cluster, isAnchor := store.ParseAnchorName(name)
+		if !isAnchor || slices.Contains(known, cluster) {
+			continue
+		}
+		known = append(known, cluster)
+		hasState := func(name string) bool {
+			return strings.HasPrefix(name, cluster.String()) && strings.HasSuffix(name, store.StateSuffix)
+		}
+		if !slices.ContainsFunc(s.names, hasState) {
+			salvage.Unplaced = append(salvage.Unplaced, cluster)
+		}
+	}
+}

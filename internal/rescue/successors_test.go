@@ -1,0 +1,59 @@
+package rescue
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/replica"
+	"tideline/internal/sim/disk"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// L64.
+func TestARestoreNamesTheClusterThatCarriedOnFromThisOne(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	first := s.id
+	s.die(0, 1, 2, 3, 4)
+	s.carryOn(s.fromArchive())
+	s.append(20)
+	salvage, err := FromArchive(s.archive, first)
+	must(t, err)
+	if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], s.id.String()) {
+		t.Errorf("a restore of the first cluster reports %q", salvage.Damage)
+	}
+	if damage := s.fromArchive().Damage; damage != nil {
+		t.Errorf("a restore of the second reports %q", damage)
+	}
+}
+
+func TestARehearsalDoesNotCarryOnFromTheClusterThatItCopied(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	live := s.id
+	s.die(0, 1, 2, 3, 4)
+	salvage := s.fromArchive()
+	s.id = wire.RehearsalPrefix - 1<<32 // The site adds that.
+	s.carryOn(salvage)
+	s.append(20)
+	salvage, err := FromArchive(s.archive, live)
+	if must(t, err); salvage.Damage != nil || len(s.fromArchive().State.History.Forebears(s.id)) != 1 {
+		t.Errorf("a restore of the live cluster reports %q", salvage.Damage)
+	}
+}
+
+// L65. The second cluster is lost before it has archived anything, so the third is restored from the first's log.
+func TestAClusterThatArchivedNothingCanBeNamedAsAForebear(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	first, second := s.id, wire.ClusterID(77)
+	for _, cluster := range []wire.ClusterID{first, second} {
+		must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: cluster, Node: 1}), []byte("anchor")))
+	}
+	s.die(0, 1, 2, 3, 4)
+	salvage := s.fromArchive()
+	s.adjust = func(config *replica.Config) { config.Forebears = salvage.Unplaced }
+	s.carryOn(salvage)
+	if got := s.Members[0].Forebears(); !slices.Equal(got, []wire.ClusterID{first, second}) {
+		t.Errorf("the new cluster stops the replicas of %v", got)
+	}
+}
