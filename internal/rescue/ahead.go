@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -25,8 +24,7 @@ type Tail struct {
 // salvageAhead returns nil unless a state that is ahead of the archive keeps segments which a replay to this mark cannot reach.
 func (s *shelf) salvageAhead(cluster wire.ClusterID, reached wire.Mark) (*Salvage, error) {
 	for _, name := range slices.Backward(s.names) {
-		isOwnState := strings.HasPrefix(name, cluster.String()) && strings.HasSuffix(name, store.StateSuffix)
-		if !isOwnState || slices.Contains(s.rejectedStates, name) {
+		if !isStateOf(name, cluster) || slices.Contains(s.rejectedStates, name) {
 			continue
 		}
 		salvage, err := s.attemptAhead(cluster, name, reached)

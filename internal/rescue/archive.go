@@ -27,6 +27,8 @@ type shelf struct {
 	lineage wire.History
 	// lineageFrom is the state that it was taken from, if any.
 	lineageFrom hashed
+	// tracedFrom is the end of the segment that it was traced back from, if no state could give it.
+	tracedFrom wire.Position
 
 	// rejectedStates and limit are what earlier attempts at a replay have found to be edited or invalid: the states
 	// that must not be started from, and the segment before which the log must end.
@@ -50,6 +52,9 @@ type suspect struct {
 func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error) {
 	s, err := openShelf(archive, cluster, wire.History{{Cluster: cluster}})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.traceLineage(cluster); err != nil {
 		return nil, err
 	}
 	salvage, err := s.salvageAll(cluster)
@@ -76,6 +81,10 @@ func (s *shelf) salvageAll(cluster wire.ClusterID) (*Salvage, error) {
 		if ahead, err := s.salvageAhead(cluster, reached); ahead != nil || err != nil {
 			return ahead, err
 		}
+	}
+	if _, hasSegments := s.firstSegmentOf(cluster); replayErr != nil && hasSegments && s.lineageFrom.name == "" {
+		return nil, fmt.Errorf("%w. The ID is right, but no replay reaches its segments, and each %s object in its folder is "+
+			"damaged or absent: put one back from a backup", replayErr, store.StateSuffix)
 	}
 	return replayed, replayErr
 }
@@ -156,7 +165,7 @@ func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 
 func (s *shelf) learnLineage(cluster wire.ClusterID) error {
 	for _, name := range s.names {
-		if !strings.HasPrefix(name, cluster.String()) || !strings.HasSuffix(name, store.StateSuffix) {
+		if !isStateOf(name, cluster) {
 			continue
 		}
 		if found, hash, err := s.readState(name); err != nil {

@@ -62,6 +62,10 @@ func (s *Salvage) CheckSignatures(verify Verify) error {
 	if err != nil {
 		return err
 	}
+	// A lineage that was traced is the cluster's own word only if the log goes on to the segment that it was traced from.
+	if s.State.Mark.End < shelf.tracedFrom {
+		signers = []wire.ClusterID{s.Cluster}
+	}
 	s.Unsigned = nil
 	for _, object := range s.roots.objects() {
 		flaw, err := shelf.checkSigned(object, signersOf(object.name, signers), verify)

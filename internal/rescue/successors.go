@@ -3,7 +3,6 @@ package rescue
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"tideline/internal/store"
 	"tideline/internal/wire"
@@ -22,7 +21,11 @@ func (s *shelf) findSuccessors(salvage *Salvage) error {
 		}
 		theirs := shelf{archive: s.archive, names: s.names}
 		var unknown *wire.VersionError // An unrelated cluster may run a later release.
-		if err := theirs.learnLineage(other); err != nil && !errors.As(err, &unknown) {
+		err := theirs.learnLineage(other)
+		if err == nil {
+			err = theirs.traceLineage(other)
+		}
+		if err != nil && !errors.As(err, &unknown) {
 			return err
 		}
 		if forebears := theirs.lineage.Forebears(other); slices.Contains(forebears, salvage.Cluster) {
@@ -42,10 +45,7 @@ func (s *shelf) findUnplaced(salvage *Salvage) {
 			continue
 		}
 		known = append(known, cluster)
-		hasState := func(name string) bool {
-			return strings.HasPrefix(name, cluster.String()) && strings.HasSuffix(name, store.StateSuffix)
-		}
-		if !slices.ContainsFunc(s.names, hasState) {
+		if !s.hasStateOf(cluster) {
 			salvage.Unplaced = append(salvage.Unplaced, cluster)
 		}
 	}
