@@ -3,7 +3,7 @@
 2027-01-06. Fixed. `e42393b` has it.
 
 **How it showed.** An independent tester of the core found it on real processes. A Go client submitted A, with a condition that was still ahead of the stream. One try was held up, and the next was refused,
-so A ended as unknown. The client's next append was saved. The first try then arrived, its condition now held, and A was saved behind it, in 3 runs of 3. P12 promises the order of submission.
+so A ended as unknown. The client's next append was saved. The first try then arrived, its condition now held, and A was saved behind it, in 3 runs of 3. P12 promises the order of submission. A tester of the clients found the same after a pause of the leader.
 
 **Cause.** The client swapped its spent ID for a fresh one. Nothing ordered the tries under the old ID before those under the new.
 

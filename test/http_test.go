@@ -239,3 +239,24 @@ func TestHTTPRefusesAppendsWhileDisksAreFull(t *testing.T) {
 	eventually(t, "the same append is saved", func() bool { return send().status == 200 })
 	a.call(follower, "GET /v1/end?"+slowly, "").is(200, fmt.Sprintf(`"end":%d,`, sequence))
 }
+
+func TestAnHTTPReadByTimeStartsWithinAnAppend(t *testing.T) {
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	a, node := c.api(), c.Node(1)
+	a.call(node, "POST /v1/append?"+slowly, `{"client":"a","sequence":1,"entries":[{"stream":"t","value":"a","time":1000},
+		{"stream":"t","value":"b","time":2000},{"stream":"t","value":"c","time":1500}]}`).is(200)
+	for query, want := range map[string]string{"stream=t": "b\nc\n", "limit=1": "b\n"} {
+		if got := a.call(node, "GET /v1/read?text=true&from_time=2000&"+query, "").is(200).body; got != want {
+			t.Errorf("%s gave %q, want %q", query, got, want)
+		}
+	}
+	var first string
+	for event := range a.events(patient(t), node, "from_time=2000", "") {
+		if first = event.data; first != "" {
+			break
+		}
+	}
+	if !strings.Contains(first, `"value":"b"`) {
+		t.Errorf("a subscription began with %q", first)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"tideline/internal/config"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
 )
 
 // appendNumbers appends 1000 entries that are the same in any cluster, but for the one at the odd index.
@@ -54,4 +55,18 @@ func TestVerifyNamesTheFirstEntryThatDiffers(t *testing.T) {
 		"  one version is held by 1\n  one version is held by 2, 3, 4, 5\n")
 	verify(1, "The first difference is in entry 617", "--entry", "617")
 	verify(0, "Replicas 1, 2, 3, 4, 5 agree on entry 618.", "--entry", "618")
+}
+
+func TestVerifyAsksNoGatewayForALog(t *testing.T) {
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1, Configure: func(settings *config.Config) {
+		if settings.ID.IsRelay() {
+			settings.ID, settings.Kafka = wire.FirstGateway, ""
+		}
+	}}), t}
+	c.appendNumbers(-1)
+	gateway, err := c.AddRelay()
+	must(t, err)
+	must(t, gateway.Start())
+	until(t, c.Node(1), "lists the gateway", func(s *wire.Status) bool { return len(s.Relays) > 0 })
+	run(t, "", "verify", "--addr", c.Node(1).Config.Addr, "--timeout", "1m").done()
 }

@@ -17,6 +17,7 @@ import (
 	"tideline/client"
 	"tideline/internal/verify"
 	"tideline/internal/web"
+	"tideline/internal/wire"
 )
 
 // hashPatience bounds one stretch of entries, which may be 64 GB in an archive.
@@ -86,6 +87,7 @@ func findCopies(ctx context.Context, log *client.Client, settings client.Config)
 	holders := status.Members
 	if !settings.AvoidRelays {
 		holders = slices.Concat(status.Members, status.Relays)
+		holders = slices.DeleteFunc(holders, func(node client.Member) bool { return wire.NodeID(node.ID).IsGateway() }) // It keeps no log.
 	}
 	copies := make([]verify.Copy, len(holders))
 	var asking sync.WaitGroup

@@ -56,6 +56,8 @@ type Config struct {
 type Archives interface {
 	NewReader() *store.Reader
 	Review(*store.Reader)
+	// IsFilling reports whether some of the log is missing here, and is on its way.
+	IsFilling() bool
 }
 
 // Feed serves all of one replica's readers.
@@ -250,6 +252,8 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 		code := wire.Unavailable
 		if errors.Is(err, errGone) {
 			code = wire.Gone
+		} else if r.mayBeEarly {
+			code = wire.Busy
 		}
 		f.fail(r, &wire.Result{Code: code, Detail: err.Error()})
 		return

@@ -82,6 +82,9 @@ type read struct {
 	subscriptions []subscription
 	active        []*subscription // Those whose streams may have entries for it. The rest are parked.
 
+	// mayBeEarly marks a read back that began while a gap was being filled. Unavailable would have the door fail a batch for good.
+	mayBeEarly bool
+
 	started      bool
 	told         wire.Index // The Next of the last message. The cursor moves on silently over other streams' entries.
 	plannedEnd   wire.Index // The end of the log when its entries were last pulled.
@@ -123,6 +126,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
 		},
 	}
+	r.mayBeEarly = request.ReadBack != nil && f.archives.IsFilling()
 	r.subscriptions = newSubscriptions(r, request.Streams)
 	reader.add(r)
 	f.recount(reader)

@@ -19,6 +19,7 @@ package upkeep
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tideline/internal/notice"
@@ -167,6 +168,11 @@ func (u *Upkeep) settled() wire.Position { return min(u.State.Mark.End, u.Store.
 
 // HasGap reports whether any of the log that this replica should hold is missing.
 func (u *Upkeep) HasGap() bool { return len(u.missing()) > 0 }
+
+// IsFilling reports whether there is a gap, and no part of it has been looked for in vain.
+func (u *Upkeep) IsFilling() bool {
+	return u.HasGap() && !slices.ContainsFunc(u.filling.fillers, func(w *filler) bool { return w.stuck })
+}
 
 func (u *Upkeep) missing() store.Ranges { return u.Store.Manifest().Missing }
 

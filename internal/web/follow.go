@@ -22,6 +22,7 @@ const (
 type eventStream struct {
 	*visit
 	part     bytes.Buffer
+	start    dateLine
 	begun    bool
 	torn     bool // An event has been begun and not finished.
 	pushedAt time.Time
@@ -34,7 +35,7 @@ func (v *visit) follow() error {
 	if id := v.request.Header.Get("Last-Event-ID"); id != "" {
 		v.resume(request, id)
 	}
-	s := &eventStream{visit: v, ledAt: time.Now()}
+	s := &eventStream{visit: v, start: dateLineOf(request), ledAt: time.Now()}
 	e := exchange{entries: s.add, pulse: s.pulse}
 	e.Request = request
 	err := v.carry(&e)
@@ -73,6 +74,9 @@ func (s *eventStream) add(entries *wire.Entries) error {
 		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.Cluster, entries.From)
 	}
 	err := s.unpack(entries, func(entry *rawEntry) error {
+		if s.start.holdsBack(entry) {
+			return nil
+		}
 		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.Cluster, entry.index+1)
 		s.torn = true
 		if err := s.writeEntry(&s.part, entry); err != nil {

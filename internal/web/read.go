@@ -38,6 +38,23 @@ func (v *visit) readRequest() *wire.ReadRequest {
 	return request
 }
 
+// dateLine holds back the entries before the first that is dated so late. The replica starts with the whole append that has it.
+type dateLine struct{ at int64 }
+
+func dateLineOf(request *wire.ReadRequest) dateLine {
+	if request.Origin != wire.FromTime {
+		return dateLine{math.MinInt64}
+	}
+	return dateLine{int64(request.From)}
+}
+
+func (d *dateLine) holdsBack(entry *rawEntry) bool {
+	if entry.Time >= d.at {
+		d.at = math.MinInt64
+	}
+	return entry.Time < d.at
+}
+
 func asMilliseconds(text string) (uint64, error) {
 	if moment, err := time.Parse(time.RFC3339, text); err == nil {
 		return uint64(max(moment.UnixMilli(), 0)), nil
@@ -56,6 +73,7 @@ func asBound(number *uint64) uint64 {
 type listing struct {
 	*visit
 	plain bool
+	start dateLine
 	until wire.Index
 	left  uint64 // How many more entries the client wants.
 
@@ -75,7 +93,8 @@ func (v *visit) read() error {
 		return refuse(wire.Invalid, "text needs HTTP/1.1, in every proxy too, since over HTTP/1.0 a part of it would look like the whole")
 	}
 	e := exchange{entries: l.add}
-	e.Request = v.readRequest()
+	request := v.readRequest()
+	e.Request, l.start = request, dateLineOf(request)
 	switch err := v.carry(&e); {
 	case err != nil && !l.begun:
 		return err
@@ -102,6 +121,9 @@ func (l *listing) add(entries *wire.Entries) error {
 		if l.left == 0 || entry.index >= l.until {
 			l.next = min(l.next, entry.index)
 			return errEnough
+		}
+		if l.start.holdsBack(entry) {
+			return nil
 		}
 		l.left--
 		if l.plain {

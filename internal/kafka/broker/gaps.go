@@ -17,8 +17,14 @@ const (
 // batches, or stop for good. But the missing batch has usually only been overtaken: it timed out on the way to another
 // replica, and is about to be sent again. So a gap is at first answered with a code that asks for just that.
 type gaps struct {
-	saved   sentBatch                // The latest that was.
-	doubted map[string]wire.Producer // By stream, the lowest batch that has skipped since one did not.
+	saved   sentBatch      // The latest that was.
+	doubted map[string]gap // By stream.
+}
+
+// gap is about the batches that have skipped since one did not.
+type gap struct {
+	lowest, latest wire.Producer
+	stands         bool // The client has been told so, and may have given the lowest up.
 }
 
 // sentBatch is what is kept of a batch while the replica decides.
@@ -37,16 +43,24 @@ func (g *gaps) revise(code protocol.Code, batch sentBatch) protocol.Code {
 		}
 		return code
 	}
-	lowest, doubted := g.doubted[batch.stream]
+	known, doubted := g.doubted[batch.stream]
+	lowest := known.lowest
+	if doubted && (lowest == batch.mark || known.stands && known.latest == batch.mark) {
+		known.stands = true
+		g.doubted[batch.stream] = known
+		return code
+	}
 	adjacent := g.saved.stream == batch.stream && g.saved.ordinal+1 == batch.ordinal
-	if doubted && lowest == batch.mark || adjacent && batch.at-g.saved.at < HardOnTheHeels {
+	if adjacent && batch.at-g.saved.at < HardOnTheHeels {
 		return code
 	}
 	if g.doubted == nil || len(g.doubted) > maxDoubts {
-		g.doubted = make(map[string]wire.Producer)
+		g.doubted = make(map[string]gap)
 	}
 	if sameRun := lowest.ID == batch.mark.ID && lowest.Epoch == batch.mark.Epoch; !sameRun || lowest.Sequence > batch.mark.Sequence {
-		g.doubted[batch.stream] = batch.mark
+		known = gap{lowest: batch.mark}
 	}
+	known.latest = batch.mark
+	g.doubted[batch.stream] = known
 	return protocol.NotEnoughReplicas
 }

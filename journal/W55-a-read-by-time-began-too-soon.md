@@ -1,0 +1,13 @@
+# W55: an HTTP read by time began before its entry
+
+2027-01-06. Fixed. `e42393b` has it.
+
+**How it showed.** Two independent testers, of the operator's tools and of the clients, each found it on real processes. Of one append with entries dated 1000 and 2000, `from_time=2000` gave both. docs/http.md promises the first that is dated so late.
+
+**Cause.** The replica's index finds the append, and the door passed all of it on.
+
+**Fix** (`web/read.go`). A read or a subscription holds entries back until the first that is dated so late. The Go client's `AtTime` promises the append, and is unchanged.
+
+**Test.** `TestAnHTTPReadByTimeStartsWithinAnAppend` is the testers' case, and fails without the fix.
+
+**Cost.** None in speed. A subscription from a time that no entry has reached now sends nothing until one does.
