@@ -26,7 +26,9 @@ func (c *cluster) newGateway(i int) *node {
 	n := &node{id: firstGatewayID + i, slot: 110 + i, revive: nothing, program: c.program, gone: context.Background()}
 	n.ip = fmt.Sprintf("10.77.%d.2", n.slot)
 	c.equip(n)
-	c.mustCommand("add-host", n.ip, "--gateway", "--dir", "setup")
+	if c.plan.secure {
+		c.mustCommand("add-host", n.ip, "--gateway", "--dir", "setup")
+	}
 	c.configure(n, "")
 	return n
 }

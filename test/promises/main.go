@@ -40,9 +40,9 @@ func main() {
 		serveDisk(os.Args[2], size)
 		return
 	}
-	if len(os.Args) == 3 && os.Args[1] == "memory" {
+	if len(os.Args) == 3 && strings.HasSuffix(os.Args[1], "memory") {
 		pid, _ := strconv.Atoi(os.Args[2])
-		serveMemory(pid)
+		serveMemory(pid, os.Args[1] == "connected-memory")
 		return
 	}
 	flag.Uint64Var(&options.seed, "seed", 0, "decides the faults and the requests (default: random)")

@@ -38,12 +38,14 @@ type memoryImage struct {
 	threads map[int]*threadState
 	regions map[int64][]byte
 	savedAt time.Time
+
+	keepsConnections bool
 }
 
 // serveMemory takes a step at each line of its input. The first copy is of the running process, and only makes the second quick.
-func serveMemory(pid int) {
+func serveMemory(pid int, keepsConnections bool) {
 	runtime.LockOSThread() // Only the thread that has attached may trace.
-	m, lines := &memoryImage{pid: pid, threads: map[int]*threadState{}}, bufio.NewScanner(os.Stdin)
+	m, lines := &memoryImage{pid: pid, keepsConnections: keepsConnections, threads: map[int]*threadState{}}, bufio.NewScanner(os.Stdin)
 	for _, step := range []func(){m.copyRegions, m.save, m.restore, m.rewindClock} {
 		if lines.Scan() {
 			step()
@@ -143,7 +145,9 @@ func (m *memoryImage) restore() {
 	for from, data := range m.regions {
 		m.move(unix.ProcessVMWritev, from, data)
 	}
-	m.breakConnections()
+	if !m.keepsConnections {
+		m.breakConnections()
+	}
 }
 
 // rewindClock puts the process's monotonic clock back to the snapshot. The kernel cannot do that for a running process, so the Go

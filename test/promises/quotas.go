@@ -220,8 +220,10 @@ func megabytes(text []byte, pattern string) float64 {
 	return number / 1e6
 }
 
-// liveHeap asks for a profile after a collection. Only a request from the node's own loopback may.
-func liveHeap(n *node) float64 {
+func liveHeap(n *node) float64 { return megabytes(heapProfile(n), `# HeapAlloc = (\d+)`) }
+
+// heapProfile asks for one after a collection. Only a request from the node's own loopback may.
+func heapProfile(n *node) []byte {
 	local := &http.Client{Timeout: 20 * time.Second, Transport: &http.Transport{DialContext: func(ctx context.Context, _, addr string) (conn net.Conn, err error) {
 		within(n.slot, func() {
 			conn, err = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}}).DialContext(ctx, "tcp", addr)
@@ -237,7 +239,7 @@ func liveHeap(n *node) float64 {
 		must(err)
 		response.Body.Close()
 	}
-	return megabytes(profile, `# HeapAlloc = (\d+)`)
+	return profile
 }
 
 // shares has one user write until it is refused, and go on trying at each new leader. The others must keep their room.

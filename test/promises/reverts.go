@@ -3,10 +3,8 @@ package main
 // Machines that are reverted together with their memory.
 
 import (
-	"bufio"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -24,6 +22,9 @@ func (c *cluster) halt(n *node) (thaw func()) {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.process.Process.Pid))
 		for _, path := range paths {
 			state, _ := os.ReadFile(path)
+			if len(paths) == 1 && strings.Contains(string(state), ") Z ") {
+				panic(unstaged(fmt.Sprintf("node %v had exited", n)))
+			}
 			isRunning = isRunning || !strings.Contains(string(state), ") T ")
 		}
 	}
@@ -34,16 +35,7 @@ func (c *cluster) halt(n *node) (thaw func()) {
 // The kernel's tables cannot be put back, so clients are kept away, and it fails if the node has opened or closed anything.
 func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
 	pid, leaders := n.process.Process.Pid, c.leaders()
-	keeper := exec.Command("/proc/self/exe", "memory", fmt.Sprint(pid))
-	keeper.Stderr = os.Stderr
-	in, err := keeper.StdinPipe()
-	must(err)
-	out, err := keeper.StdoutPipe()
-	must(err)
-	must(keeper.Start())
-	go keeper.Wait()
-	memory := &disk{in: in, out: bufio.NewReader(out)} // It is spoken to as a disk is.
-
+	memory := keeper(pid, "memory")
 	mount, err := os.Open(n.disk.mount)
 	must(err)
 	defer mount.Close()
@@ -60,7 +52,7 @@ func (c *cluster) tryRevert(n, through *node) (thaw, heal func()) {
 	if openFiles(pid) != files || c.leaders() != leaders {
 		c.note("no revert, with %d new leaders. %s", c.leaders()-leaders, difference(files, openFiles(pid)))
 		thaw()
-		in.Close()
+		memory.in.Close()
 		return nil, nil
 	}
 	c.fault("revert with memory", n)

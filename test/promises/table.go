@@ -2,27 +2,30 @@ package main
 
 // The list of rounds.
 
+import "fmt"
+
 type round struct {
-	name, about  string
-	play         func(*cluster)
-	after        func(*cluster) // Runs once the final log has been read.
-	settings     string
-	archive      bool
-	secure       bool
-	twins        bool // Adds writers that share an ID and number their own appends.
-	defaultKafka bool // Holds franz-go with its default timeouts to P5 too.
-	crowd        int
-	founders     int
-	diskMB       int
-	fork         string
-	markApart    bool   // Each node has a second device, for its mark of progress.
-	far          bool   // The replicas return in distant sites.
-	noWitness    bool   // Go clients and the relay cannot reach the replicas that return first.
-	tables       string // More settings, which go after the plain keys.
-	earlier      string // The commit whose program the cluster begins with.
-	light        bool   // It has a tenth of the load.
-	alone        bool   // It needs all the cores, so it takes every job.
-	waits        bool   // It mostly waits, under a tenth of the load, so it counts as no job.
+	name, about   string
+	play          func(*cluster)
+	after         func(*cluster) // Runs once the final log has been read.
+	settings      string
+	archive       bool
+	secure        bool
+	twins         bool // Adds writers that share an ID and number their own appends.
+	defaultKafka  bool // Holds franz-go with its default timeouts to P5 too.
+	crowd         int
+	founders      int
+	diskMB        int
+	fork          string
+	markApart     bool   // Each node has a second device, for its mark of progress.
+	far           bool   // The replicas return in distant sites.
+	noWitness     bool   // Go clients and the relay cannot reach the replicas that return first.
+	tables        string // More settings, which go after the plain keys.
+	earlier       string // The commit whose program the cluster begins with.
+	nextAuthority bool   // The clients also trust an authority in the directory "next".
+	light         bool   // It has a tenth of the load.
+	alone         bool   // It needs all the cores, so it takes every job.
+	waits         bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
 
 // jobs is how many of the jobs a round takes.
@@ -117,5 +120,21 @@ var rounds = []*round{
 	{name: "dates", about: "reads from a time at each door, before and after deletions, wipes and a power cut", play: (*cluster).short, after: dates, settings: "segment_mb = 1\n" + deleting, light: true},
 	{name: "shares", about: "one user tries to fill the disks, through elections", play: shares, settings: "segment_mb = 2", secure: true, diskMB: 400, light: true},
 	{name: "displaced", about: "a machine hears that its replica was rebuilt on another, and starts again", play: displaced, settings: small, light: true},
+	{name: "renumbering", about: "producers that renumber, redate and rebatch their retries, through faults; hidden records and topics", play: renumbering, after: hiding, settings: retaining, archive: true, light: true},
+	{name: "uneven", about: "one user writes all that it can, beside two small disks and beside three", play: unevenDisks, settings: "segment_mb = 2", secure: true, diskMB: 400, light: true},
+	{name: "full-follower", about: "a follower and the relay are too full to hear what is archived", play: fullFollower, settings: retaining, archive: true, light: true},
+	{name: "last-places", about: "greedy users take all of a door's connections that they can", play: lastPlaces, settings: small, tables: fmt.Sprintf("[limits]\nconnections = %d\n", doorPlaces), secure: true, light: true},
+	{name: "kept-frames", about: "the leader's memory while a follower and the relay fall far behind", play: (*cluster).short, after: keptFrames, settings: "segment_mb = 32", founders: 3, light: true},
+	{name: "backlog", about: "a Go client submits more than slow disks can take", play: backlog, settings: small, light: true},
+	{name: "anchored-votes", about: "an election needs two voters whose anchors hang", play: anchoredVotes, settings: small, markApart: true, light: true},
+	{name: "reverted-gateway", about: "a gateway forgets an append whose answer is on its way", play: revertedGateway, settings: small, light: true},
+	{name: "reverted-client", about: "so does a Go client", play: revertedClient, settings: small, light: true},
+	{name: "going-back", about: "a rolling restart back to e42393b, and forward again", play: goingBack, settings: retaining, archive: true},
+	{name: "seeds", about: "found with seeds of both versions, and without the archive; a restore beside a hole", play: func(c *cluster) { largeEntries(c); largeEntries(c) }, after: seeds, settings: small, archive: true, light: true},
+	{name: "last-copy", about: "a frame is given up, of which an unrecorded object has the last copy", play: func(c *cluster) { loneFrame(c); largeEntries(c) }, after: lastCopy, settings: small, light: true},
+	{name: "both-states", about: "after an upgrade from a6f969f, the archive has two versions of one state", play: upgrade, after: bothStates, settings: retaining, archive: true, earlier: firstRelease, light: true},
+	{name: "authority", about: "the authority is replaced under load, by the steps of security.md", play: newAuthority, settings: small, secure: true, nextAuthority: true},
+	{name: "refusals", about: "single requests and commands that must be refused; a quiet follow; an orderly exit", play: (*cluster).short, after: refusals, settings: "segment_mb = 1\n" + deleting, light: true},
+	{name: "pipelines", about: "conditional appends behind one that fails, callbacks, and reads that go on from a position, through faults", play: pipelines, settings: small, light: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
 }

@@ -31,10 +31,14 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`the upgrade from e42393b;a displaced machine;other frames in one term;found compares every frame;a rescue joins only one log;`+
 	`given-up frames stay in the archive;shares of the disk;a short leader makes way;the last connections;frames for a laggard;`+
 	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time;`+
-	`shares of a majority's room;the anchor covers each vote;any forgotten envelope;a reverted relay;redated records are read back`, ";")
+	`shares of a majority's room;the anchor covers each vote;any forgotten envelope;a reverted relay;redated records are read back;`+
+	`a reverted Go client;hidden records;going back to e42393b;a new authority;a new key of the proofs;a survivor in doubt;`+
+	`a comparison is put off;what Kafka's door leaves out;offsets never expire;other names for the HTTP door;the live page's rights;`+
+	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
+	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays`, ";")
 
 // unreached are the promises that no round tries.
-var unreached = strings.Fields("P107 P108 P109 P112 P113 P114 P115 P116 P117 P118 P119 P120 P122 P123")
+var unreached = strings.Fields("P128 P129 P130 P132 P134 P137 P142 P143")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -86,7 +90,12 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P104", "upgrade-fourth upgrade-orderly", "P1 P2 P3 P4 P14 P16 P18 P25 P27 P54"},
 	{"P105", "displaced", "P1 P2 P18"},
 	{"P110", "shares", "P38"},
+	{"P116", "renumbering", "P1 P4"},
 	{"P121", "reverted", "P1 P2 P3 P68"},
+	{"P122", "reverted-gateway", "P1 P11"},
+	{"P123", "renumbering", "P1 P4"},
+	{"P124", "reverted-client", "P1 P11"},
+	{"P126", "going-back", "P1 P2 P3 P4 P14 P16 P18 P27"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.
