@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/wire"
@@ -141,7 +142,7 @@ func (c *Caller) sendAppends() {
 		if c.stopBehindFailure(call) || c.shed(call) {
 			continue
 		}
-		if c.awaitsThoseAhead(call) {
+		if c.awaitsThoseAhead(call) || a.outrunsFront(call) {
 			return
 		}
 		if call.write.sequence == 0 && a.numbering == byCaller {
@@ -165,6 +166,13 @@ func (c *Caller) sendAppends() {
 		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
 		c.sendTry(call, request)
 	}
+}
+
+// outrunsFront reports whether saving this append could make the log forget the oldest unsettled one, which may need a retry.
+// A bound on the queue's length would not do, since saved appends are swept from behind one that is in doubt.
+func (a *appends) outrunsFront(call *Call) bool {
+	front, sequence := a.queue.items()[0].write.sequence, cmp.Or(call.write.sequence, a.next)
+	return front != 0 && sequence > front && sequence-front >= wire.MaxKeep
 }
 
 func (c *Caller) appendAnswered(call *Call, result *wire.Result, again bool) {
