@@ -1,13 +1,17 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tideline/client"
 	"tideline/internal/knownbug"
 	"tideline/internal/local"
 	"tideline/internal/local/localtest"
+	"tideline/internal/wire"
 )
 
 func conditional(stream string, offset uint64) client.Batch {
@@ -61,4 +65,39 @@ func TestConditionalAppendsThatRetryFromTheirCallbacksAreSaved(t *testing.T) {
 	try(0, 1)
 	release()
 	localtest.Must(t, log.Flush(ctx))
+}
+
+// The first ones in line give up at one instant, and the last has a condition that counts on one of them. Which goroutine
+// then runs first is the scheduler's choice, so this is tried many times.
+func TestAnAppendThatGivesUpWaitingForRoomStopsThoseBehindIt(t *testing.T) {
+	for try := 0; try < 2000 && !t.Failed(); try++ {
+		synctest.Test(t, func(t *testing.T) {
+			log := stub(func(request wire.Message) wire.Message {
+				if len(request.(*wire.AppendRequest).Conditions) > 0 {
+					t.Error("a conditional append was sent behind one that gave up")
+				}
+				return nil
+			}).client(t, client.Config{BufferBytes: 2000, Timeout: 2 * time.Second})
+			ignore := func(client.Receipt, error) {}
+			log.Submit(t.Context(), kilobyte(), ignore)
+
+			ctx, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			for range try % 3 {
+				go log.Submit(ctx, kilobyte(), ignore)
+				synctest.Wait()
+			}
+			large := kilobyte()
+			large.If = []client.Condition{{Stream: "stream"}}
+			go log.Submit(ctx, large, ignore)
+			synctest.Wait()
+			var err error
+			go log.Submit(t.Context(), conditional("stream", 1), func(_ client.Receipt, failure error) { err = failure })
+			synctest.Wait()
+
+			giveUp()
+			log.Flush(t.Context())
+			wantError(t, err, client.ErrRefused)
+		})
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -110,7 +111,6 @@ type Client struct {
 	avoidRelays bool
 	born        time.Time
 	sockets     sync.WaitGroup // The goroutines of all links.
-	turn        chan struct{}  // Held by the append that is next to get room.
 
 	mu     sync.Mutex
 	caller *caller.Caller
@@ -118,9 +118,7 @@ type Client struct {
 	timer  *time.Timer
 	wakeAt time.Duration
 
-	waiting int                 // Appends that want room.
-	blocked *wire.AppendRequest // The one whose turn it is.
-	roomy   chan struct{}       // Tells it that it fits.
+	line list.List // A *place for each append that wants room, in the order that they came.
 
 	finished    []*submission // Their callbacks have yet to run.
 	dispatching bool
@@ -143,7 +141,6 @@ func New(config Config) (*Client, error) {
 		born:        time.Now(),
 		quick:       config.QuickCallbacks,
 		avoidRelays: config.AvoidRelays,
-		turn:        make(chan struct{}, 1),
 		links:       map[caller.Link]*link{},
 		wakeAt:      caller.Never,
 		caller: caller.New(caller.Config{
@@ -208,10 +205,7 @@ func (c *Client) carryOut(now time.Duration) {
 	for _, call := range effects.Done {
 		call.Tag.(waiter).finish(call)
 	}
-	if c.blocked != nil && c.caller.HasRoom(c.blocked) {
-		c.blocked = nil
-		close(c.roomy)
-	}
+	c.offerRoom()
 	if c.setAlarm(now, effects.WakeAt); creditDue {
 		c.carryOut(now)
 	}
@@ -251,7 +245,10 @@ func (s signal) finish(*caller.Call) { close(s) }
 func (c *Client) do(ctx context.Context, call *caller.Call) error {
 	done := make(signal)
 	call.Tag = done
-	if err := c.start(ctx, call); err != nil {
+	c.mu.Lock()
+	err := c.start(ctx, call)
+	c.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	select {
@@ -262,15 +259,13 @@ func (c *Client) do(ctx context.Context, call *caller.Call) error {
 	return failure(ctx, &call.Outcome)
 }
 
-// start submits a call, once there is room for it. If it returns an error, the call was never submitted.
+// start submits a call, once there is room for it. If it returns an error, the call was never submitted. It needs the lock.
 func (c *Client) start(ctx context.Context, call *caller.Call) error {
 	if err := ctx.Err(); err != nil {
 		return &Error{Detail: "nothing was sent", cause: err}
 	}
 	call.Timeout = c.timeLeft(ctx)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if request, ok := call.Request.(*wire.AppendRequest); ok && (c.waiting > 0 || !c.caller.HasRoom(request)) {
+	if request, ok := call.Request.(*wire.AppendRequest); ok && (c.line.Len() > 0 || !c.caller.HasRoom(request)) {
 		if err := c.awaitRoom(ctx, call, request); err != nil {
 			return err
 		}

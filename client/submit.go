@@ -26,13 +26,13 @@ import (
 func (c *Client) Submit(ctx context.Context, batch Batch, done func(Receipt, error)) {
 	s := newSubmission(&batch)
 	s.client, s.done, s.call.Tag = c, done, s
+	// The lock is let go only while this append has a place in the line. So no later one is sent before it has been
+	// submitted, or its failure noted.
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.unreported++
 	c.caller.Chain(&s.call)
-	c.mu.Unlock()
 	if err := c.start(ctx, &s.call); err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
 		s.unsent = err
 		c.caller.Abandon(&s.call)
 		s.finish(&s.call)
@@ -159,40 +159,45 @@ func (c *Client) dispatch() {
 	c.mu.Unlock()
 }
 
+// place is an append's place in the line for room.
+type place struct {
+	request *wire.AppendRequest
+	roomy   chan struct{} // Tells it that it is first, and fits.
+}
+
 // awaitRoom returns when the append fits, having taken the wait out of its timeout. Appends take turns, so that small
 // ones cannot starve a large one. It is called with the lock held, and lets go of it while it waits.
 func (c *Client) awaitRoom(ctx context.Context, call *caller.Call, request *wire.AppendRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, call.Timeout)
 	defer cancel()
-	c.waiting++
-	defer func() { c.waiting-- }()
-	full := func() error {
-		return &Error{Detail: "the client's buffer stayed full", reason: ErrUnavailable, cause: ctx.Err()}
-	}
+	roomy := make(chan struct{}, 1)
+	mine := c.line.PushBack(&place{request, roomy})
 
 	c.mu.Unlock()
 	select {
-	case c.turn <- struct{}{}:
-		defer func() { <-c.turn }()
-		c.mu.Lock()
+	case <-roomy:
 	case <-ctx.Done():
-		c.mu.Lock()
-		return full()
 	}
-	if !c.caller.HasRoom(request) {
-		roomy := make(chan struct{})
-		c.blocked, c.roomy = request, roomy
-		c.mu.Unlock()
-		select {
-		case <-roomy:
-		case <-ctx.Done():
-		}
-		c.mu.Lock()
-		c.blocked = nil
-	}
+	c.mu.Lock()
+
+	c.line.Remove(mine)
 	if ctx.Err() != nil {
-		return full()
+		c.offerRoom()
+		return &Error{Detail: "the client's buffer stayed full", reason: ErrUnavailable, cause: ctx.Err()}
 	}
 	call.Timeout = c.timeLeft(ctx)
 	return nil
+}
+
+// offerRoom wakes the first append in the line, if it fits. No other can take that room first. It needs the lock.
+func (c *Client) offerRoom() {
+	if c.line.Len() == 0 {
+		return
+	}
+	if first := c.line.Front().Value.(*place); c.caller.HasRoom(first.request) {
+		select {
+		case first.roomy <- struct{}{}:
+		default: // It has been told already.
+		}
+	}
 }
