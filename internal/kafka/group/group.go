@@ -70,6 +70,8 @@ type member struct {
 	requestBytes int    // The size of its JoinGroup.
 	heardAt      time.Duration
 	unheard      bool // It was loaded from the log, and has not spoken to this coordinator.
+	restored     bool // It was loaded from the log, and has not had its assignment from this coordinator.
+	scrutiny     scrutiny
 	// The request that the member is waiting on, if any. It cannot send heartbeats meanwhile.
 	joining, syncing *Call
 }

@@ -97,8 +97,10 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 // readmit puts a joiner in the place of the member that it was.
 func (g *group) readmit(known, joiner *member) {
 	// A member that only missed its answer gets it again. The one that assigns rejoins when it wants to assign anew.
-	repeated := known.id == joiner.id && slices.EqualFunc(known.strategies, joiner.strategies, sameOffer) &&
-		(g.phase == assigning || g.phase == stable && known != g.members[0])
+	unchanged := known.id == joiner.id && slices.EqualFunc(known.strategies, joiner.strategies, sameOffer)
+	repeated := unchanged && (g.phase == assigning || g.phase == stable && known != g.members[0])
+	// But some clients also rejoin whenever their coordinator moves. Its SyncGroup will tell which this is.
+	moved := unchanged && g.phase == stable && known.restored && g.isConsumer(known)
 	restarted := known.id != joiner.id && g.phase == stable && g.wantSameTopics(known, joiner)
 	if known.id == joiner.id {
 		g.release(known, protocol.RebalanceInProgress)
@@ -109,7 +111,12 @@ func (g *group) readmit(known, joiner *member) {
 	switch *known = *joiner; {
 	case repeated:
 		g.answerJoin(known)
+	case moved:
+		known.restored = true
+		known.scrutiny = anyChange
+		g.answerJoin(known)
 	case restarted:
+		known.scrutiny = newPartitions
 		g.succeed(known)
 	default:
 		g.rebalance()
@@ -231,9 +238,15 @@ func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
 		return
 	}
 	g.release(m, protocol.RebalanceInProgress)
-	if m.syncing = &call; g.phase == stable {
+	m.syncing = &call
+	switch {
+	case g.phase == stable && g.callsForRebalance(m, request.GroupAssignment):
+		g.rebalance()
+	case g.phase == stable:
+		m.restored = false
+		m.scrutiny = nothing
 		g.answerSync(m, protocol.None)
-	} else if m == g.members[0] && !g.saving {
+	case m == g.members[0] && !g.saving:
 		g.assign(request.GroupAssignment)
 	}
 }
@@ -241,12 +254,9 @@ func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
 // assign tells the members their assignments once the log has them. Every offset that the last generation was allowed
 // to commit is then in the log too, so a partition's new owner starts where the old one stopped.
 func (g *group) assign(assignments []kmsg.SyncGroupRequestGroupAssignment) {
-	byMember := make(map[string][]byte, len(assignments))
-	for _, given := range assignments {
-		byMember[given.MemberID] = given.MemberAssignment
-	}
+	given := byMember(assignments)
 	for _, m := range g.members {
-		m.assignment = bytes.Clone(byMember[m.id]) // Or it would keep the whole request.
+		m.assignment = bytes.Clone(given[m.id]) // Or it would keep the whole request.
 	}
 	g.saving = true
 	generation := g.generation

@@ -82,6 +82,8 @@ func (g *group) restore(saved wire.Group) {
 		g.phase = stable
 		m.heardAt = g.coordinator.now - g.logged.silences[m.id]
 		m.unheard = true
+		m.restored = true
+		m.scrutiny = newPartitions // It may have restarted, and been answered by the last coordinator.
 	}
 	g.dismiss(protocol.UnknownMemberID, func(m *member) bool { return g.logged.silences[m.id] == departed })
 }
