@@ -12,7 +12,7 @@ type exitCode int
 const (
 	exitFailed  exitCode = 1
 	exitUsage   exitCode = 2
-	exitRefused exitCode = 3 // Nothing was put in the log, and nothing will be.
+	exitRefused exitCode = 3 // Nothing was put in the log, and nothing will be. For serve, see classifyHalt.
 	exitUnknown exitCode = 4 // It may or may not have been.
 )
 

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"tideline/internal/config"
 	"tideline/internal/host"
 	"tideline/internal/host/watchdog"
+	"tideline/internal/replica"
 )
 
 func newServeCommand() *cobra.Command {
@@ -14,14 +17,24 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one replica",
 		Long: "Run one replica until Ctrl-C or SIGTERM. A leader hands over before it stops.\n\n" +
 			"An empty or missing directory never founds a cluster: the replica waits to be rebuilt by the others.\n" +
-			"To make a new cluster, see 'tideline found'.",
+			"To make a new cluster, see 'tideline found'.\n\n" +
+			"It exits with 3 if another machine may have taken its place. A supervisor must not restart it then.",
 		Example: "  tideline serve --config /etc/tideline.toml",
 	}, func(command *cobra.Command, settings config.Config) error {
 		log, flush := startLog(command.ErrOrStderr())
 		defer flush()
 		tuneRuntime(log)
-		return host.Serve(command.Context(), settings, log)
+		return classifyHalt(host.Serve(command.Context(), settings, log))
 	})
+}
+
+// classifyHalt gives a code of its own to the halts that a supervisor must not answer with a restart. The next run would be
+// rebuilt, and displace the machine that has replaced this one. A run that seems to have been reverted may be such a one too.
+func classifyHalt(halt error) error {
+	if errors.Is(halt, replica.ErrReplaced) || errors.Is(halt, replica.ErrReverted) {
+		return exitError{exitRefused, halt}
+	}
+	return halt
 }
 
 func newWatchdogCommand() *cobra.Command {
