@@ -110,6 +110,7 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	config := d.config
 	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
 	config.Software = login.software
+	config.Contests = d.contestsOf(user.Name)
 	config.MaySeeTopic = c.session.MaySeeTopic
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd

@@ -15,6 +15,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ type door struct {
 	began       time.Time
 	groups      *groups
 	spareIDs    *spareIDs
+	contests    sync.Map     // Of *contests, by user's name, so that no user can crowd out another's.
 	connections atomic.Int64 // How many there have been.
 	open        atomic.Int64
 	turns       atomic.Int64 // How many clients have been referred to a node.

@@ -29,6 +29,7 @@ type forgetful struct {
 	version int16
 
 	doorTime time.Duration
+	contests broker.Contests // For the connections that connect opens. It may be nil.
 	// losesResults tells the door "unknown", too late for it to try again.
 	losesResults bool
 	// afterReadBack happens once, before a batch that the door has compared is decided.
@@ -42,7 +43,7 @@ type forgetful struct {
 // connect opens a new connection for a client of this name.
 func (f *forgetful) connect(software string) {
 	f.Members[0].Connect()
-	f.door = broker.New(broker.Config{Node: 1, Software: software})
+	f.door = broker.New(broker.Config{Node: 1, Software: software, Contests: f.contests})
 	f.door.Flush(f.doorTime) // Its greeting.
 }
 

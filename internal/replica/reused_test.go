@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/kafka/broker"
 	"tideline/internal/kafka/protocol"
 	"tideline/internal/knownbug"
 	"tideline/internal/wire"
@@ -77,6 +79,118 @@ func TestTheNumberOfASendThatNeverComesBackIsReusedInTheEnd(t *testing.T) {
 	f.abandon("a")
 	f.expect(protocol.None, 0, dated(3, "c")...)
 	f.expect(protocol.None, 1, dated(4, "d")...)
+}
+
+// The documented socketFactory closes a connection that has been idle for a second.
+func TestTheWaitForANumberGoesOnAcrossConnections(t *testing.T) {
+	t.Parallel()
+	f := newContested(t)
+	for range 2 {
+		f.reconnectAfter(1500 * time.Millisecond)
+		f.expect(protocol.InvalidRecord, 0, dated(2, "b")...)
+		f.expect(protocol.InvalidRecord, 0, dated(3, "c")...)
+	}
+	f.reconnectAfter(1500 * time.Millisecond)
+	f.expect(protocol.InvalidRecord, 0, dated(4, "d")...)
+	f.expect(protocol.None, 0, dated(5, "e")...)
+
+	// The answer is lost. "e" holds the number now, and has a wait of its own.
+	f.reconnectAfter(100 * time.Millisecond)
+	f.expect(protocol.InvalidRecord, 0, dated(6, "f")...)
+	f.expect(protocol.InvalidRecord, 0, dated(7, "g")...)
+	f.expect(protocol.None, 0, dated(8, "e")...)
+	f.expect(protocol.None, 1, dated(9, "h")...)
+}
+
+// The retry of "a" could not come while its producer was cut off.
+func TestBrokenConnectionsDoNotUseUpTheWaitForANumber(t *testing.T) {
+	t.Parallel()
+	f := newContested(t)
+	for _, pause := range []time.Duration{0, time.Hour, time.Millisecond, time.Millisecond, 900 * time.Millisecond} {
+		f.reconnectAfter(pause)
+		f.expect(protocol.InvalidRecord, 0, dated(2, "b")...)
+		f.expect(protocol.InvalidRecord, 0, dated(3, "c")...)
+	}
+	f.expect(protocol.None, 0, dated(4, "a")...)
+	f.expect(protocol.None, 1, dated(5, "d")...)
+}
+
+func TestAKafkaJSProducerThatConnectsForEachSendGoesOn(t *testing.T) {
+	t.Parallel()
+	f := newContested(t)
+	for _, date := range []int64{2, 3, 4, 4} { // The last is a copy.
+		f.reconnectAfter(1500 * time.Millisecond)
+		f.expect(protocol.InvalidRecord, 0, dated(date, fmt.Sprint(date))...)
+	}
+	f.reconnectAfter(1500 * time.Millisecond)
+	f.expect(protocol.None, 0, dated(5, "b")...)
+	f.reconnectAfter(1500 * time.Millisecond)
+	f.expect(protocol.None, 0, dated(6, "b")...) // A retry.
+	f.expect(protocol.None, 1, dated(7, "c")...)
+}
+
+// The waits for the two numbers begin at different times, and a send succeeds only if both are free at once.
+func TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{300 * time.Millisecond, time.Minute} {
+		for _, sendsPerConnection := range []int{1, 3} {
+			f := newContested(t)
+			_, err := f.Write(&wire.TopicRequest{Name: "u", Partitions: 1})
+			check(t, err)
+			for send := 0; ; send++ {
+				if send == 10*sendsPerConnection {
+					t.Fatalf("with pauses of %v every send fails, on ten connections with %d each", pause, sendsPerConnection)
+				}
+				if send%sendsPerConnection == 0 {
+					f.reconnectAfter(pause)
+				}
+				if f.sendToBoth(dated(2+int64(send), fmt.Sprint(send))...) {
+					break
+				}
+			}
+		}
+	}
+}
+
+// sendToBoth reports whether number 0 succeeded in "t" and in "u".
+func (f *forgetful) sendToBoth(records ...wire.Record) bool {
+	f.request(f.topicOf("t", 0, records...), f.topicOf("u", 0, records...))
+	f.serve(f.door.Flush(f.doorTime).ToReplica)
+	topics := f.door.Flush(f.doorTime).ToClient[0].Body.(*kmsg.ProduceResponse).Topics
+	return topics[0].Partitions[0].ErrorCode == 0 && topics[1].Partitions[0].ErrorCode == 0
+}
+
+// The answer that "a" had failed for good was lost with its connection.
+func TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber(t *testing.T) {
+	t.Parallel()
+	f := newContested(t)
+	f.reconnectAfter(0)
+	f.sendBeside("not a name", 1, dated(2, "a")...)
+	f.reconnectAfter(time.Hour)
+	f.expect(protocol.InvalidRecord, 1, dated(3, "b")...)
+	f.expect(protocol.InvalidRecord, 1, dated(4, "c")...)
+}
+
+// newContested has "a" saved under number 0, at a door whose connections share their waits.
+func newContested(t *testing.T) *forgetful {
+	f := newForgetful(t, 7)
+	f.contests = waits{}
+	f.expect(protocol.None, 0, dated(1, "a")...)
+	return f
+}
+
+func (f *forgetful) reconnectAfter(pause time.Duration) {
+	f.doorTime += pause
+	f.connect("")
+}
+
+type waits map[broker.Number]broker.Wait
+
+func (w waits) Remember(number broker.Number, wait broker.Wait) { w[number] = wait }
+func (w waits) Forget(number broker.Number)                     { delete(w, number) }
+func (w waits) Recall(number broker.Number) (broker.Wait, bool) {
+	wait, found := w[number]
+	return wait, found
 }
 
 func TestALateRetryOfAnOverlappedSendIsNotSavedTwice(t *testing.T) {

@@ -114,6 +114,24 @@ func TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers(t *testing.T) {
 	}
 }
 
+// A send is saved in one partition and fails for good in the other. Then no connection lasts for the 2 s that its number is kept.
+func TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort(t *testing.T) {
+	c := startLossyWith(t, local.Options{Replicas: 1}, 2)
+	localtest.Must(t, c.kafkaJS(advisedPartitioner, `
+		const messages = [{ partition: 0, value: 'a' }, { partition: 1, value: 'x'.repeat(2 << 20) }]
+		await producer.send({ topic: 't', messages }).then(() => process.exit(2), () => {})
+		for (let burst = 0; burst < 5; burst++) {
+			await producer.disconnect()
+			await new Promise(done => setTimeout(done, 1000))
+			await producer.connect()
+			for (const value of 'bc') await send({ partition: 0, value }).then(() => process.exit(), () => {})
+		}
+		throw new Error('every send failed')`))
+	if saved := c.values(); !slices.Equal(saved, []string{"a", "c"}) {
+		t.Errorf("the log has %v", saved)
+	}
+}
+
 func (c *lossy) sendOverlapping() []string {
 	c.loseNextSuccess(func() {})
 	localtest.Must(c.t, c.kafkaJS(advisedPartitioner, `await Promise.allSettled([...'abcd'].map(value => send({ value })))`))

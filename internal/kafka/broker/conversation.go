@@ -53,6 +53,8 @@ type Config struct {
 	SpareID func() (id int64, found bool)
 	// Progress may be nil. Every search then begins afresh.
 	Progress Progress
+	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
+	Contests Contests
 	// Software is what the client called itself before its login, if there was one.
 	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
@@ -121,9 +123,9 @@ type exchange struct {
 	awaited   int
 	deadline  time.Duration
 
-	awaitsLull    bool        // Its response is held back. See backlog.
-	expandedBytes int         // Of its batches that were compared with receipts.
-	saved         []sentBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
+	awaitsLull    bool         // Its response is held back. See backlog.
+	expandedBytes int          // Of its batches that were compared with receipts.
+	saved         []savedBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
 }
 
 // question is a message to the replica that awaits its reply.
@@ -137,6 +139,7 @@ func New(config Config) *Conversation {
 	config.TopicPartitions = max(1, config.TopicPartitions)
 	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
+	c.reuse.shared = config.Contests
 	c.recognize(config.Software)
 	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
 	return c

@@ -50,8 +50,8 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		s.mark, s.idempotent = batch.Producer()
 		s.checksum = batch.Digest()
 		s.persistence = c.streaks.persistence(s)
-		s.persistence.ReusesNumbers = s.persistence.ReusesNumbers && c.reuse.allows(s.sentBatch)
 		s.persistence.KeepsTimes = x.Body.GetVersion() > lastKafkaJSProduce || c.library == librdkafka
+		s.persistence.ReusesNumbers = s.persistence.ReusesNumbers && c.reuse.allows(s.sentBatch) || c.reuse.wasFreed(s)
 		s.persistence.OpensAlone = c.library == franzGo
 		s.persistence.Rebatches = !c.library.keepsBatches()
 		s.persistence.HeardOpening = c.openings.wasSaved(s.sentBatch)
@@ -126,8 +126,9 @@ func (c *Conversation) conclude(s *submission, result *wire.Result) {
 	c.streaks.note(code, s)
 	if s.idempotent && s.mark.Epoch == 0 { // The log lets no later epoch reuse a number.
 		c.reuse.note(code, s.sentBatch)
+		c.reuse.share(code, s)
 		if code == protocol.None && !s.persistence.KeepsTimes {
-			s.exchange.saved = append(s.exchange.saved, s.sentBatch)
+			s.exchange.saved = append(s.exchange.saved, savedBatch{s.sentBatch, s.batch.MaxTime(), s.persistence.ReusesNumbers})
 		}
 	}
 	if s.persistence.OpensAlone && s.idempotent {

@@ -1,0 +1,28 @@
+# H62: a kafkajs producer with short connections failed for ever after one partly saved send
+
+2027-01-06
+
+**How it showed.** An independent tester of [W51](W51-a-number-reused-before-its-retry.md)'s fix used the documented settings, one send at a time, with no fault. One send was saved in one partition, and was too large for another.
+The producer went on in bursts of five, with 1.5 s of rest, and all 70 later sends failed. Before W51's fix one did. A producer that sent singly at that pace failed for ever in e42393b too.
+
+**Cause.** The documented `socketFactory` closes a connection that is idle for 1 s. The 2 s wait for a number belonged to one connection, so each burst began it anew.
+So did the evidence that a client reuses numbers, which takes two batches.
+
+**Fix.** A node keeps each user's waits for all its connections (`kafka/contests.go`), and `kafka/broker/reuse.go` decides by them.
+
+- A break between connections counts for 1 s at most. So one outage cannot use up the time that a retry has to come.
+- Once the wait is over, a batch dated later than the last that failed may reuse the number, even as the first on its connection.
+- If a batch that reused a number is told of a failure in another partition, the number stays free. Without that, two partitions took turns to fail every send.
+
+To compare the batch's date with the saved one's would need no memory. But any outage of 2 s would then bring W51's double back.
+
+**Tests.** In virtual time: `TestTheWaitForANumberGoesOnAcrossConnections`, `TestAKafkaJSProducerThatConnectsForEachSendGoesOn` and `TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer`.
+`TestBrokenConnectionsDoNotUseUpTheWaitForANumber` and `TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber` guard W51's fix.
+With the real client: `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort`.
+
+**Cost.** The tester's producer fails 11 sends, where e42393b failed one. The one that sends singly fails three. A node that restarts, or that the client moves to, waits afresh.
+A node keeps at most 8,192 waits for each user, and takes that user's lock twice for each idempotent batch that may be from kafkajs. No format or protocol changes.
+
+Sends that overlap are doubled in a few more cases than with the wait on one connection, all of which take a second fault: two breaks of 1 s before the retry gets through, a lost answer to a send that had itself reused the number,
+or a return to a node at which the wait had ended, when another has reused the number since.
+They are part of W51 in the known issues.
