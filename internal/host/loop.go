@@ -112,6 +112,7 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	l.data = l.inbox.data.Take(l.data)
 	l.step(l.urgent)
 	l.step(l.data)
+	l.replica.NoteUnsent(l.mesh.EvictedBytes(l.replica.Log().CacheStart()))
 	effects := l.replica.Flush(l.now())
 	unflushed = l.carryOut(effects)
 	if effects.Halt != nil {

@@ -485,12 +485,18 @@ func TestDisksAreCuredThoughTheStateGrowsAfterTheyFill(t *testing.T) {
 // keptForAFollower is the most frames that a leader keeps, and the size of its state. A full follower stays in touch and
 // takes nothing, so it needs every frame from there on.
 func keptForAFollower(t *testing.T, quota int64) (most, stateBytes int) {
+	return cachedBeside(t, quota, 0)
+}
+
+// cachedBeside is keptForAFollower while the leader's links hold so many bytes of frames that have left its cache.
+func cachedBeside(t *testing.T, quota int64, unsent int) (most, stateBytes int) {
 	c := newCrampedWith(t, func(config *replica.Config) { config.Quotas.TotalBytes = quota })
 	for i := range 300 {
 		c.try(lockstep.Append("", 0, fmt.Sprintf("%0200d", i), nil))
 	}
 	check(t, c.Wait(30*time.Second))
 	leader := c.Members[c.leader().Node-1]
+	leader.NoteUnsent(unsent)
 	c.fill(int(c.leader().Node) % 3)
 	for range 200 {
 		c.append(crampedSegment / 8)

@@ -213,7 +213,10 @@ func (r *Replica) Flush(now Now) *Effects {
 	return &r.effects
 }
 
-// Log lets the simulator see which frames the replica has committed. The caller must not change it.
+// NoteUnsent says how many bytes of frames the driver still holds for slow peers, although they have left the log's cache.
+func (r *Replica) NoteUnsent(bytes int) { r.upkeep.UnsentBytes = bytes }
+
+// Log lets a driver see which frames the replica has committed, and which it has cached. The caller must not change it.
 func (r *Replica) Log() *raft.Log { return r.node.Log() }
 
 // wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.

@@ -71,7 +71,9 @@ type Parts struct {
 type Upkeep struct {
 	config Config
 	Parts
-	now time.Duration
+	// UnsentBytes is the size of the frames that have left the cache, and that links to slow peers still hold.
+	UnsentBytes int
+	now         time.Duration
 
 	checkpoints checkpoints
 	sending     *sending
@@ -207,9 +209,11 @@ func (u *Upkeep) evict() {
 	}
 	log, stateBytes := u.Node.Log(), int(u.Store.Manifest().Checkpoint.Length)
 	log.Evict(min(needed, u.aging.old), u.config.CacheBytes)
-	log.Evict(needed, CacheStretch*u.config.CacheBytes)
+	// What the links hold takes the place of the stretch, but never of the usual cache, which healthy followers depend on.
+	stretched := max(CacheStretch*u.config.CacheBytes-u.UnsentBytes, u.config.CacheBytes)
+	log.Evict(needed, stretched)
 	// A large state is slow to send, so only a node that needs them keeps more.
-	log.Evict(u.settled(), CacheStretch*u.config.CacheBytes+u.keptForSnapshot(stateBytes))
+	log.Evict(u.settled(), stretched+u.keptForSnapshot(stateBytes))
 }
 
 // keptForSnapshot is how far the log may grow while a state of this size is sent, without leaving its receiver behind again.

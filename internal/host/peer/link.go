@@ -37,6 +37,7 @@ type link struct {
 	node     wire.NodeID
 	lane     wire.Lane
 	waiting  *queue.Queue[*wire.Envelope]
+	unsent   unsent // Kept only for the data lane.
 	bell     queue.Bell
 	alsoWake queue.Bell // A link to dial once this one has a sound connection.
 
@@ -87,7 +88,8 @@ func (l *link) run(ctx context.Context) {
 		}
 		connection, err := l.dial(ctx)
 		if err != nil {
-			l.waiting.Take(nil) // By the time that a dial succeeds these would be stale.
+			stale := l.waiting.Take(nil) // As they would be by the time that a dial succeeds.
+			l.unsent.finished.Add(uint64(len(stale)))
 			l.dialFailed(err)
 			l.failures++
 		} else {
@@ -262,6 +264,7 @@ func (l *link) trySend() bool {
 
 func (l *link) writeWaiting(destination io.Writer) error {
 	l.batch = l.waiting.Take(l.batch)
+	defer l.unsent.finished.Add(uint64(len(l.batch)))
 	defer clear(l.batch)
 	if len(l.batch) == 0 {
 		return nil

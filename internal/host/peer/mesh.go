@@ -49,6 +49,9 @@ type Mesh struct {
 	ctx   context.Context
 	links map[wire.NodeID]*[wire.LaneCount]*link // Only Enqueue uses it.
 
+	unsent  []*unsent // Of each data lane.
+	evicted evictedFrames
+
 	leader  atomic.Uint64 // These two are as Follow was last told.
 	removed atomic.Pointer[[]wire.NodeID]
 
@@ -62,6 +65,7 @@ func NewMesh(ctx context.Context, options Options) *Mesh {
 		Options:   options,
 		ctx:       ctx,
 		links:     map[wire.NodeID]*[wire.LaneCount]*link{},
+		evicted:   evictedFrames{holders: map[frameID]int{}},
 		addresses: map[wire.NodeID]string{},
 	}
 }
@@ -120,7 +124,11 @@ func (m *Mesh) Enqueue(envelopes ...*wire.Envelope) Unflushed {
 			m.links[envelope.To] = lanes
 		}
 		link := lanes[envelope.Lane()]
-		link.waiting.Offer(envelope.EstimateSize(), envelope)
+		if link.lane == wire.DataLane {
+			link.offerCounted(envelope)
+		} else {
+			link.waiting.Offer(envelope.EstimateSize(), envelope)
+		}
 		if !slices.Contains(unflushed, link) {
 			unflushed = append(unflushed, link)
 		}
@@ -161,6 +169,7 @@ func (m *Mesh) connect(node wire.NodeID) *[wire.LaneCount]*link {
 		waiting := queue.New[*wire.Envelope](limits[lane], nil)
 		lanes[lane] = &link{mesh: m, node: node, lane: lane, bell: queue.NewBell(), waiting: waiting}
 	}
+	m.unsent = append(m.unsent, &lanes[wire.DataLane].unsent)
 	// A replica that has just been elected should not have to dial before it can send its first frame.
 	lanes[wire.ControlLane].alsoWake = lanes[wire.DataLane].bell
 	for _, link := range lanes {
