@@ -18,3 +18,5 @@ From there on it reads each back from the archive first, and has a gap until the
 While the archive is down it stores that difference, and its disk may fill. The search takes a few round trips, and a fetch's patience once if a member is down. None of this was timed.
 
 **Not covered.** A member that does not answer counts as down, so what it alone has is not read back. Nor is that which only a replica has that `member remove` takes out: the others read it back when they dropped it.
+
+**Review.** An independent tester found two outages in this fix, which are fixed: [H66](H66-an-interrupted-rebuild-never-ended.md) and [H67](H67-damage-that-no-peer-could-mend.md).

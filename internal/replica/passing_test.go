@@ -92,3 +92,42 @@ func TestANewReplicaThatKeepsLessBecomesWholeWhileTheArchiveIsDown(t *testing.T)
 		t.Errorf("the archive is back, and the new replica still keeps from %d", first)
 	}
 }
+
+func TestARebuildThatIsInterruptedEndsWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 0)
+	shared.Before = func(disk.Operation) error { return errors.New("unreachable") }
+	c.disks[2], c.Transit = disk.New(12), 50*time.Millisecond
+	c.retain(2, false, 2)
+	c.restart(0, 1, 2)
+	check(t, c.Until(func() bool {
+		missing := c.Members[2].Status().MissingBytes
+		return missing > 0 && missing < 30*tinySegment
+	}))
+	c.restart(0, 1, 2)
+	check(t, c.Wait(time.Minute))
+	if missing := c.Members[2].Status().MissingBytes; missing > 0 {
+		t.Errorf("%d bytes are still missing", missing)
+	}
+}
+
+func TestANewReplicaPassesOverDamageThatNoPeerCanMend(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 2)
+	shared.FlipBit(objectOf(20), 2*wire.BlockBytes+50, 0)
+	c.disks[1] = disk.New(11)
+	c.retain(0, false, 1)
+	c.restart(0, 1, 2)
+	check(t, c.Wait(30*time.Second))
+	if c.Members[1].Status().MissingBytes == 0 {
+		t.Fatal("the replica that keeps everything has found the damaged part")
+	}
+	c.disks[2] = disk.New(12)
+	c.restart(0, 1, 2)
+	check(t, c.Wait(time.Minute))
+	if status := c.Members[2].Status(); status.MissingBytes > 0 || status.FirstLocal < 35 {
+		t.Errorf("the new replica keeps from %d, and misses %d bytes", status.FirstLocal, status.MissingBytes)
+	}
+}

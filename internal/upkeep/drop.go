@@ -39,7 +39,6 @@ type pendingDrop struct {
 	since       time.Duration
 	busy        bool
 	failed      bool // The last check did.
-	inherited   bool // It is read back for a peer that has it. See passing.go.
 	retryAt     time.Duration
 	passedUntil time.Duration
 }
@@ -204,7 +203,6 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
 	case u.furthestKnown().ArchiveID == 0:
 	case inherits:
-		p.inherited = true
 		u.check(p, u.notGivenUp(p.segment))
 	case len(u.held(p.segment)) == 0 || u.mayHoldMore(p.segment):
 	case u.mustHashFirst(p.segment):

@@ -11,7 +11,7 @@ import (
 // A search gives a silent peer searchPatience retries. Once it has found the oldest segment, it rests for searchPause.
 const searchPatience, searchPause = 4, 4
 
-// passing is for the segments that a replica never had, and does not want. To pass over one and call itself whole lets the
+// passing is for the segments that a replica lacks, and does not want. To pass over one and call itself whole lets the
 // operator retire the replicas that do have it, and those may never have read it back. So the replica reads it back
 // itself, unless no peer has it any more: whoever dropped it has done that, and nobody could mend it now.
 //
@@ -39,14 +39,15 @@ func (p *passing) isHeldElsewhere(segment wire.Segment) bool {
 	return p.heldBefore != 0 && segment >= max(p.heldBefore-1, p.unheldBefore)
 }
 
-// searchPeers goes on for as long as the oldest segment, which must lie before wanted, may need reading back for their sake.
+// searchPeers goes on for as long as this replica lacks any of the segments before wanted, and a peer may have that.
 func (u *Upkeep) searchPeers(wanted wire.Segment) {
-	p, oldest := &u.passing, u.Store.Manifest().First
+	p := &u.passing
+	oldest := u.firstMissing(max(u.Store.Manifest().First, p.unheldBefore), wanted)
 	if oldest >= wanted || u.config.Node.IsRelay() {
 		p.search = nil
 		return
 	}
-	if p.search == nil && u.now >= p.searchAt && u.mayInherit(oldest) {
+	if p.search == nil && u.now >= p.searchAt {
 		p.search, p.unheldBefore = &search{before: wanted}, oldest
 		u.askFor(oldest, u.otherMembers())
 	}
@@ -62,14 +63,22 @@ func (u *Upkeep) searchPeers(wanted wire.Segment) {
 	}
 }
 
-// mayInherit reports whether a peer may have a segment of which this replica has nothing, or only the part that it has
-// fetched since its check failed.
-func (u *Upkeep) mayInherit(segment wire.Segment) bool {
-	if segment < u.passing.unheldBefore || !u.missing().Overlaps(store.WholeSegment(segment)) {
-		return false
+// firstMissing is the first segment from one on of which anything is missing, or else the limit.
+func (u *Upkeep) firstMissing(from, limit wire.Segment) wire.Segment {
+	for _, gap := range u.missing() {
+		if gap.To > from.Start() {
+			return min(max(gap.From.Segment(), from), limit)
+		}
 	}
-	p := u.pendingDrop(segment)
-	return len(u.held(segment)) == 0 || p != nil && p.inherited
+	return limit
+}
+
+// mayInherit reports whether a peer may have a part of a segment that is missing here. One that has the segments around
+// it may lack that part too, which shows when the fill has looked everywhere.
+func (u *Upkeep) mayInherit(segment wire.Segment) bool {
+	isUnfound := func(w *filler) bool { return w.unfoundTo != 0 && w.rest.From.Segment() == segment }
+	return segment >= u.passing.unheldBefore && u.missing().Overlaps(store.WholeSegment(segment)) &&
+		!slices.ContainsFunc(u.filling.fillers, isUnfound)
 }
 
 func (u *Upkeep) otherMembers() (ids []wire.NodeID) {
