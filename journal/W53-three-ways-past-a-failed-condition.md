@@ -11,10 +11,13 @@
 **Cause.** `AppendBatch` joined no chain. Nor did the user's own numbers, and a try that was already sent was never stopped. Both relied on the gap that A leaves, and a twin fills that gap.
 
 **Fix** (`caller/chain.go`). All three are chained. A blocking append can be stopped, but stops no other, since nothing can count on it before it returns.
-Under a named ID, an append that depends on another is not sent until all before it are answered. A number that is too old to check, or a retired ID, stops none of the user's later numbers:
-nothing new can be saved under those, and only the log knows whether an earlier process saved them.
+Under a named ID, an append that depends on another is not sent until all before it are answered. Under a retired ID the user's later numbers are still sent:
+nothing can be saved under it, and only the log knows whether an earlier process used them.
 
 **Tests.** `TestARefusedConditionStopsABlockingAppendBehindIt` and the script `caller/testdata/twin.txt` fail without the fix. Each of the tester's cases now shows in 0 runs of 10.
 
 **Cost.** Under `Config.ClientID`, conditional appends to one stream go one for each round trip, and other appends queue behind them. Not measured. Issued IDs, the default, keep their pipeline.
 An append with the user's own number that is behind a failed one now gets that one's error, and not `ErrSequenceGap`.
+
+**Review.** The fix first let a number that was too old to check stop nothing. An independent tester used that to save a dependent append, 80 numbers later, in 5 runs of 5.
+It now stops them too, and the script requires that. So a program that sends old conditional appends again in a pipeline has those behind an `ErrUnchecked` refused, and must send them once more.

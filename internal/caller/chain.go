@@ -122,9 +122,8 @@ func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
 	if outcome.Verdict == Succeeded {
 		return
 	}
-	// The user's number is far behind the ID's last, or the ID is retired. Nothing new can be saved under the next number
-	// either, and only the log can say whether an earlier process saved that append.
-	if c.appends.numbering == byUser && (outcome.Result.Code == wire.Unchecked || outcome.Result.Code == wire.ClientRetired) {
+	// The log saves nothing more under a retired ID, and only it can say whether an earlier process used a later number.
+	if c.appends.numbering == byUser && outcome.Result.Code == wire.ClientRetired {
 		return
 	}
 	link.failure = new(*outcome.Result)
