@@ -20,9 +20,17 @@ To compare the batch's date with the saved one's would need no memory. But any o
 `TestBrokenConnectionsDoNotUseUpTheWaitForANumber` and `TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber` guard W51's fix.
 With the real client: `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort`.
 
+W51's script was run four times with this fix and without, side by side, on an overloaded machine. Producers with one or two sends at a time had no doubles. Those with eight had 4 with it and 5 without.
+In the slowest run both of those failed to finish, with it and without.
+
 **Cost.** The tester's producer fails 11 sends, where e42393b failed one. The one that sends singly fails three. A node that restarts, or that the client moves to, waits afresh.
 A node keeps at most 8,192 waits for each user, and takes that user's lock twice for each idempotent batch that may be from kafkajs. No format or protocol changes.
 
 Sends that overlap are doubled in a few more cases than with the wait on one connection, all of which take a second fault: two breaks of 1 s before the retry gets through, a lost answer to a send that had itself reused the number,
 or a return to a node at which the wait had ended, when another has reused the number since.
 They are part of W51 in the known issues.
+
+## A producer that could not start
+
+The same tester saw `TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows` fail once in 12 under load, during an election, apparently in `connect()`. kafkajs gives up there if a connection breaks, as it does when a node dies or has no leader.
+The example and the tests now [try again](../test/kafka/clients/node/connect.js). `TestClientKafkaJSExampleStartsThoughAConnectionBreaks` breaks one at each of the two requests. The tester's own failure was not reproduced.

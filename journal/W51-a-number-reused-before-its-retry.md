@@ -26,7 +26,8 @@ With five it failed once in 24 runs, as the first case below would, so that form
 | eight at a time: the longest pause | 0.2 s, and once in 6 9.7 s | 2.0 s, and once in 18 to the end |
 | one at a time: doubled or failed | 0 | 0 |
 
-An independent tester of this fix ran it on an overloaded machine. Twelve producers with two sends each had no doubles, where they had 26. Twenty with eight had 20, where they had 102, and two of those had stopped.
+An independent tester of this fix ran it on an overloaded machine. Twelve producers with two sends each had no doubles, where they had 26. Twenty with eight had 20, where they had 102.
+But those twenty failed 8,209 sends, where they had failed 276, and two had no success in the last 13 s, where none had stopped.
 It also found that [no short connection outlived the wait](H62-a-wait-that-no-connection-outlived.md).
 
 **Cost.** Those failures and pauses. A producer that sends one at a time fails for 2 s, where it failed one send, if it runs out of retries on a saved send or changes connections after a failed one.

@@ -942,3 +942,12 @@ As strict, by an independent review's reading of 85e3124 (H54). No limit, worklo
 | change | why it is as strict |
 | --- | --- |
 | `TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten` sends the copy as the present door does, and loses its mark ([W31](W31-a-leader-without-the-tombstone.md)) | It also covers dropped tombstones, and demands that late events are saved. Its old body, whose request is that of a door of e42393b, is kept unchanged as `TestALateCopyIsNotSavedThroughADoorOfTheLastRelease`. |
+
+An independent tester judged that test, and `TestAFollowerThatRetainsMoreCountsForWhenItLeads` above, to be as strict as before.
+
+## The tests of kafkajs's lost answers
+
+| change | verdict |
+| --- | --- |
+| `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses one replica. Its form with five is `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`, which may fail ([W51](W51-a-number-reused-before-its-retry.md)) | By an independent tester, the first passed 12 times in 12, and failed all 12 without the fix. The second doubled a record in 5 of 12. Neither checked that acknowledged sends were saved. Both do now. |
+| They connect as the example does, with a retry ([H62](H62-a-wait-that-no-connection-outlived.md#a-producer-that-could-not-start)) | Only the start is retried, before anything is sent. No check or limit changed. Nobody but its author has checked this. |

@@ -63,6 +63,20 @@ func TestClientRetriesStayInTheirPartitions(t *testing.T) {
 	}
 }
 
+// A node with no leader resets a connection that asks for metadata, and kafkajs's own connect() then gives up.
+func TestClientKafkaJSExampleStartsThoughAConnectionBreaks(t *testing.T) {
+	for _, key := range []kmsg.Key{kmsg.Metadata, kmsg.InitProducerID} {
+		t.Run(key.Name(), func(t *testing.T) {
+			c := startLossyWith(t, local.Options{Replicas: 1}, 1)
+			c.lostRequest.Store(&key)
+			localtest.Must(t, example("node", "clients/node/example.js").produce(c.ctx, c.brokers, "lossy", "t", strings.NewReader("a\n")))
+			if saved := c.values(); !slices.Equal(saved, []string{"a"}) || c.lostRequest.Load() != nil {
+				t.Errorf("the log has %v, or no connection broke", saved)
+			}
+		})
+	}
+}
+
 func TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows(t *testing.T) {
 	if saved := startLossy(t, 1).sendWhileGrowing(advisedPartitioner); len(saved) != 1 {
 		t.Errorf("one record was sent, and the log has %v", saved)
@@ -123,7 +137,7 @@ func TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort(t *test
 		for (let burst = 0; burst < 5; burst++) {
 			await producer.disconnect()
 			await new Promise(done => setTimeout(done, 1000))
-			await producer.connect()
+			await connect(producer)
 			for (const value of 'bc') await send({ partition: 0, value }).then(() => process.exit(), () => {})
 		}
 		throw new Error('every send failed')`))
@@ -132,10 +146,18 @@ func TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort(t *test
 	}
 }
 
+// sendOverlapping returns what was saved, which must include all that was acknowledged.
 func (c *lossy) sendOverlapping() []string {
 	c.loseNextSuccess(func() {})
-	localtest.Must(c.t, c.kafkaJS(advisedPartitioner, `await Promise.allSettled([...'abcd'].map(value => send({ value })))`))
-	return c.values()
+	output := localtest.Get(c.kafkaJSOutput(advisedPartitioner,
+		`await Promise.allSettled([...'abcd'].map(value => send({ value }).then(() => console.log('acknowledged', value))))`))(c.t)
+	saved := c.values()
+	for line := range strings.Lines(output) {
+		if value, found := strings.CutPrefix(strings.TrimSpace(line), "acknowledged "); found && !slices.Contains(saved, value) {
+			c.t.Errorf("%q was acknowledged, and the log has %v", value, saved)
+		}
+	}
+	return saved
 }
 
 func hasDouble(sorted []string) bool { return len(slices.Compact(slices.Clone(sorted))) < len(sorted) }
@@ -147,14 +169,19 @@ const (
 
 // kafkaJS runs statements that call send with a message for the topic "t".
 func (c *lossy) kafkaJS(partitioner, statements string) error {
+	_, err := c.kafkaJSOutput(partitioner, statements)
+	return err
+}
+
+func (c *lossy) kafkaJSOutput(partitioner, statements string) (string, error) {
 	script := fmt.Sprintf(`
 		const retry = { initialRetryTime: 300, maxRetryTime: 500, retries: Number.MAX_SAFE_INTEGER }
 		const producer = new (require('kafkajs').Kafka)({ brokers: process.argv.slice(1), retry })
 			.producer({ idempotent: true, maxInFlightRequests: 1, retry, createPartitioner: %s })
 		const send = message => producer.send({ topic: 't', messages: [message] })
-		producer.connect().then(async () => { %s }).then(() => process.exit())`, partitioner, statements)
-	_, err := execute(c.ctx, nil, append([]string{"node", "-e", script}, c.brokers...)...)
-	return err
+		const connect = require('./clients/node/connect')
+		connect(producer).then(async () => { %s }).then(() => process.exit())`, partitioner, statements)
+	return execute(c.ctx, nil, append([]string{"node", "-e", script}, c.brokers...)...)
 }
 
 // sendWhileGrowing sends one record with a key, and adds partitions before its retry. It returns what was saved.
@@ -186,6 +213,8 @@ type lossy struct {
 	*cluster
 	beforeLoss atomic.Pointer[func()] // Not nil while a success is to be lost.
 	retried    atomic.Bool            // A success has been let through since.
+
+	lostRequest atomic.Pointer[kmsg.Key] // If not nil, the next request of this kind breaks its connection.
 }
 
 func startLossy(t *testing.T, partitions int32) *lossy {
@@ -238,7 +267,11 @@ func (c *lossy) forward(client *net.TCPConn, address string) {
 	go func() {
 		defer node.Close()
 		for request := readFrame(client); request != nil; request = readFrame(client) {
-			if kmsg.Key(binary.BigEndian.Uint16(request[4:])) == kmsg.Produce {
+			key := kmsg.Key(binary.BigEndian.Uint16(request[4:]))
+			if lost := c.lostRequest.Load(); lost != nil && *lost == key && c.lostRequest.CompareAndSwap(lost, nil) {
+				return
+			}
+			if key == kmsg.Produce {
 				produceVersions.Store(string(request[8:12]), int16(binary.BigEndian.Uint16(request[6:])))
 			}
 			node.Write(request)

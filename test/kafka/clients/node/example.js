@@ -1,6 +1,7 @@
 // "produce BROKERS TOPIC CLIENT" sends each line of its input. "consume BROKERS TOPIC GROUP COUNT" prints records.
 const net = require('net')
 const { Kafka, CompressionTypes, logLevel } = require('kafkajs')
+const connect = require('./connect')
 const keepPartitions = require('./partitioner')
 
 // kafkajs leaves a broker only when it cannot connect to it, and a frozen one still accepts connections. So a broker that
@@ -27,7 +28,7 @@ async function produce(brokers, topic, clientId) {
   })
   // Tideline's metadata never names a deposed leader. A leader that it does name was only slow, and deserves another try.
   producer.on(producer.events.REQUEST, ({ payload }) => { if (payload.apiName === 'Metadata') shunnedUntil = {} })
-  await producer.connect()
+  await connect(producer)
   let rest = ''
   for await (const text of process.stdin) {
     const lines = (rest + text).split('\n')
