@@ -14,6 +14,9 @@ archives of e42393b are restored too, which was checked with that release's proc
 
 Uploading a state as of the segment's end would not do. After a deletion no replica has one or can compute one, and it would not help the archives that exist.
 
+A forced restart cannot join such a state to a survivor that lags behind the archive. It reported the later segments as of no use, or only as `UNUSED` if
+they were few. It now reports `DAMAGE` whenever a restore keeps more, and says to use that (`TestAForcedRestartSaysSoIfARestoreKeepsMore`).
+
 **Tests.** `TestARestoreKeepsTheSegmentsThatOnlyAStateAheadOfThemCanReach`, `TestASurvivorWithSomeOfTheTailIsNotFoundedOver`,
 `TestAStateThatIsAheadIsTakenOnTheArchivesWord`.
 

@@ -7,6 +7,8 @@ and reported nothing amiss. Found by an independent tester of the operator's too
 
 **Fix.** It reads one state in each other folder. If that history carries on from the given cluster, and is no rehearsal's, it reports `DAMAGE` with the ID to give instead.
 
-**Tests.** `TestARestoreNamesTheClusterThatCarriedOnFromThisOne`, `TestARehearsalDoesNotCarryOnFromTheClusterThatItCopied`.
+A forced restart from an old disk of A had the same fault, and has the same check.
+
+**Tests.** `TestAForcedRestartNamesTheClustersThatCarriedOnFromThisOne`, `TestARestoreNamesTheClusterThatCarriedOnFromThisOne`, `TestARehearsalDoesNotCarryOnFromTheClusterThatItCopied`.
 
 **Cost.** One more state is read for each other cluster in the archive. To go back to an ancestor on purpose takes `--despite-damage`.

@@ -10,4 +10,11 @@ is the forebear's. A forebear's signatures then count only if the replay goes on
 
 **Tests.** `TestARestoreFindsTheForebearsWithoutAState`, `TestATracedForebearsTrueArchiveDoesNotPassByItself`.
 
-**Cost.** Such a restore reads up to one more segment of each cluster in the archive, for each step back. Nothing scrubs the archive's states, so after a deletion or a give-up one of them is still needed.
+**Cost.** Such a restore reads up to one more segment of each cluster in the archive, for each step back.
+
+## What is left
+
+After a deletion or a give-up a restore still needs one whole state from later on. If it has none, it names the damaged ones and the segments that cannot be kept
+(`TestARestoreNamesTheDamagedStateThatItNeeds`). The restore cannot do better: the streams' offsets and index, the topics and the clients' numbers come from frames that are gone.
+Only the live cluster could, by scrubbing the states and uploading a new one. It does not, so one damaged object is enough until the next state goes up, usually 16 segments later.
+`TestARestoreAfterADeletionSurvivesDamagedStates` is expected to fail.

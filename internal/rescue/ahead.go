@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tideline/internal/state"
 	"tideline/internal/store"
@@ -39,6 +40,42 @@ func (s *shelf) salvageAhead(cluster wire.ClusterID, reached wire.Mark) (*Salvag
 		}
 	}
 	return nil, nil
+}
+
+// compareWithRestore is for a survivor that lags behind the archive. The state that is ahead cannot be joined to its log, and
+// segments that no replay reaches may be too few for findHoles to take them for damage.
+func (s *shelf) compareWithRestore(forced *Salvage) error {
+	if len(forced.OutOfReach) == 0 {
+		return nil
+	}
+	trial := *s // What that attempt rules out must not count for the forced restart.
+	ahead, err := trial.salvageAhead(forced.Cluster, wire.Mark{})
+	if err != nil {
+		return err
+	}
+	if ahead == nil {
+		trial.nameDamagedStates(forced)
+	} else if kept, _ := ahead.Kept(); kept > forced.State.Entries() {
+		forced.damaged("the survivors lag behind the archive, whose segments after a deletion or a give-up cannot be joined to "+
+			"their log. Add a better survivor with --with, or use `tideline restore`, which keeps the entries before index %d", kept)
+	}
+	return nil
+}
+
+// nameDamagedStates says why segments are left out, if a state that may have reached them could not be read.
+func (s *shelf) nameDamagedStates(salvage *Salvage) {
+	_, kept := salvage.Kept()
+	isLater := func(name string) bool {
+		return isStateOf(name, salvage.Cluster) && name >= store.StateName(salvage.Cluster, kept.Segment())
+	}
+	if len(salvage.OutOfReach) > 0 && slices.ContainsFunc(s.damagedStates, isLater) {
+		salvage.damaged("%s", s.describeDamagedStates(salvage.OutOfReach[0]))
+	}
+}
+
+func (s *shelf) describeDamagedStates(from wire.Segment) string {
+	return fmt.Sprintf("these states are damaged: %s. No replay reaches the archive's segments %d to %d, so without a later state "+
+		"their entries cannot be kept. Put one back from a backup", strings.Join(s.damagedStates, ", "), from, s.end()-1)
 }
 
 var errNotCutOff = errors.New("nothing was deleted or given up beyond the replay's end")

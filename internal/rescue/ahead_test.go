@@ -2,11 +2,14 @@ package rescue
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
@@ -153,5 +156,75 @@ func TestAStateThatIsAheadIsTakenOnTheArchivesWord(t *testing.T) {
 	name, _, _ := strings.Cut(salvage.Unsigned[0], ":")
 	if _, err := state.Decode(s.archive.Stored(name, 0, math.MaxInt)); err != nil {
 		t.Errorf("the state is not among the unsigned objects: %q", salvage.Unsigned)
+	}
+}
+
+// L63. One replica is down while the others write on and are given an archive, and only its disk survives.
+func TestAForcedRestartSaysSoIfARestoreKeepsMore(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T) (*site, wire.Index){"deletion": afterADeletion, "give-up": afterAGiveUp} {
+		for _, lag := range []int{0, 24} {
+			s, _ := prepare(t)
+			s.start(0, 1, 2, 3, 4)
+			must(t, s.Wait(10*time.Second)) // The others fill in.
+			s.die()
+			lagging := s.disks[0]
+			s.disks[0] = disk.New(9)
+			s.start(1, 2, 3, 4)
+			s.append(lag)
+			s.die()
+			frames := s.framesOf(1)
+			s.archiveUpTo(frames[len(frames)-1].End().Segment() - 1)
+			s.disks[0] = lagging
+			restored, _ := s.fromArchive().Kept()
+			forced := s.fromSurvivor(0)
+			isShort := forced.State.Entries() < restored
+			if isShort != strings.Contains(strings.Join(forced.Damage, " "), "tideline restore") || isShort != (lag > 0) {
+				t.Errorf("after a %s, with a lag of %d, %d entries are kept, and a restore keeps %d: %q",
+					name, lag, forced.State.Entries(), restored, forced.Damage)
+			}
+		}
+	}
+}
+
+// withDamagedStates gives a log that no replay can pass an archive, and damages every state there.
+func withDamagedStates(t *testing.T, prepare func(*testing.T) (*site, wire.Index)) (s *site, archived wire.Index, states []string) {
+	s, _ = prepare(t)
+	archived = s.archiveUpTo(math.MaxUint32)
+	s.die(0, 1, 2, 3, 4)
+	for _, name := range s.archive.Names() {
+		if isStateOf(name, s.id) {
+			s.archive.FlipBit(name, 50, 0)
+			states = append(states, name)
+		}
+	}
+	return s, archived, states
+}
+
+// L66.
+func TestARestoreNamesTheDamagedStateThatItNeeds(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T) (*site, wire.Index){"deletion": afterADeletion, "give-up": afterAGiveUp} {
+		s, _, states := withDamagedStates(t, prepare)
+		salvage, err := FromArchive(s.archive, s.id)
+		said := fmt.Sprint(err)
+		if err == nil {
+			said = strings.Join(salvage.Damage, " ")
+		}
+		if !strings.Contains(said, states[len(states)-1]) || !strings.Contains(said, "cannot be kept") {
+			t.Errorf("after a %s, with %v damaged, a restore says: %s", name, states, said)
+		}
+	}
+}
+
+func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
+	bug := knownbug.Expect(t, "L66")
+	s, archived, _ := withDamagedStates(t, afterADeletion)
+	salvage, err := FromArchive(s.archive, s.id)
+	if errors.Is(err, ErrNothingArchived) {
+		bug.Errorf("none of the entries before index %d is kept", archived)
+		return
+	}
+	must(t, err)
+	if kept, _ := salvage.Kept(); kept != archived {
+		t.Errorf("%d of %d entries are kept", kept, archived)
 	}
 }

@@ -38,6 +38,8 @@ type shelf struct {
 	// recordedCopies has, by a state's name, the copy to read in its place, since the log records the hash of that one.
 	recordedCopies map[string]string
 	suspects       []suspect
+	// damagedStates is those that were asked for, and could not be decoded.
+	damagedStates []string
 }
 
 // suspect is a state that is not the one which the log records, in a log whose replicas could upload different true ones.
@@ -64,6 +66,7 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	if err := s.findHoles(salvage); err != nil {
 		return nil, err
 	}
+	s.nameDamagedStates(salvage)
 	s.findUnplaced(salvage)
 	return salvage, s.findSuccessors(salvage)
 }
@@ -82,9 +85,13 @@ func (s *shelf) salvageAll(cluster wire.ClusterID) (*Salvage, error) {
 			return ahead, err
 		}
 	}
-	if _, hasSegments := s.firstSegmentOf(cluster); replayErr != nil && hasSegments && s.lineageFrom.name == "" {
-		return nil, fmt.Errorf("%w. The ID is right, but no replay reaches its segments, and each %s object in its folder is "+
-			"damaged or absent: put one back from a backup", replayErr, store.StateSuffix)
+	first, hasSegments := s.firstSegmentOf(cluster)
+	if replayErr != nil && hasSegments && len(s.damagedStates) > 0 {
+		return nil, fmt.Errorf("%w. The ID is right, but %s", replayErr, s.describeDamagedStates(first))
+	}
+	if replayErr != nil && hasSegments && s.lineageFrom.name == "" {
+		return nil, fmt.Errorf("%w. The ID is right, but no replay reaches its segments %d to %d, and its folder has no %s "+
+			"object: put one back from a backup", replayErr, first, s.end()-1, store.StateSuffix)
 	}
 	return replayed, replayErr
 }
@@ -159,6 +166,9 @@ func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 		} else if !errors.Is(err, wire.ErrMalformed) {
 			return nil, wire.Hash{}, err
 		}
+	}
+	if !slices.Contains(s.damagedStates, name) {
+		s.damagedStates = append(s.damagedStates, name)
 	}
 	return nil, wire.Hash{}, nil
 }

@@ -57,3 +57,22 @@ func TestAClusterThatArchivedNothingCanBeNamedAsAForebear(t *testing.T) {
 		t.Errorf("the new cluster stops the replicas of %v", got)
 	}
 }
+
+// L64. A disk of the first cluster turns up after the second has died too.
+func TestAForcedRestartNamesTheClustersThatCarriedOnFromThisOne(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.die(1, 2, 3, 4)
+	old, young := s.wreck(s.id, 0), wire.ClusterID(77)
+	s.disks[0] = disk.New(9)
+	s.carryOn(s.fromArchive())
+	s.append(20)
+	must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: young, Node: 1}), []byte("anchor")))
+	salvage, err := FromSurvivors(old)
+	must(t, err)
+	if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], s.id.String()) {
+		t.Errorf("a forced restart of the first cluster reports %q", salvage.Damage)
+	}
+	if !slices.Equal(salvage.Unplaced, []wire.ClusterID{young}) {
+		t.Errorf("the clusters with only anchors are given as %v", salvage.Unplaced)
+	}
+}
