@@ -20,8 +20,8 @@ To compare the batch's date with the saved one's would need no memory. But any o
 `TestBrokenConnectionsDoNotUseUpTheWaitForANumber` and `TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber` guard W51's fix.
 With the real client: `TestClientKafkaJSGoesOnAfterAFailedSendThoughItsConnectionsAreShort`.
 
-W51's script was run four times with this fix and without, side by side, on an overloaded machine. Producers with one or two sends at a time had no doubles. Those with eight had 4 with it and 5 without.
-In the slowest run both of those failed to finish, with it and without.
+W51's script was run five times with this fix and without, side by side, on an overloaded machine. Producers with one or two sends at a time had no doubles. Those with eight had 6 with it and 5 without.
+Of those ten, two stopped or failed to finish with it, and four without.
 
 **Cost.** The tester's producer fails 11 sends, where e42393b failed one. The one that sends singly fails three. A node that restarts, or that the client moves to, waits afresh.
 A node keeps at most 8,192 waits for each user, and takes that user's lock twice for each idempotent batch that may be from kafkajs. No format or protocol changes.
