@@ -304,3 +304,31 @@ func TestForcedRestartGivesUpWholeEntriesOnlyIntoAFile(t *testing.T) {
 	c.appendLines(3, 4).done()
 	c.hasLines(4)
 }
+
+// L65. The second cluster is taken for dead before it has archived anything, so the third is restored from the first's log.
+func TestASecondRestoreStopsAClusterThatArchivedNothing(t *testing.T) {
+	c := startCluster(t, retainLittle)
+	c.appendLines(1, 30).done()
+	until(t, c.leader(), "has archived a segment", func(s *wire.Status) bool { return s.Archived > 0 })
+	c.Kill()
+	nodes := c.Nodes()
+	for _, node := range nodes {
+		must(t, node.Wipe())
+	}
+	taker := nodes[0]
+	first := taker.Config.Cluster
+	c.refound(c.salvage(taker, "restore"), nodes...)
+	c.leader()
+
+	taker.Kill()
+	must(t, taker.Wipe())
+	taker.Config.Cluster = first
+	taker.Config.Members = slices.DeleteFunc(slices.Clone(taker.Config.Members), func(m config.Member) bool { return m.ID != taker.ID() })
+	must(t, taker.Config.Save(taker.ConfigPath))
+	c.refound(c.salvage(taker, "restore"), taker)
+	for _, node := range nodes[1:] {
+		if err := node.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), replica.ErrSuperseded.Error()) {
+			t.Fatalf("%v should stop and say why, but: %v", node, err)
+		}
+	}
+}

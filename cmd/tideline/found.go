@@ -26,7 +26,7 @@ func newFoundCommand() *cobra.Command {
 	}, func(command *cobra.Command, settings config.Config) (err error) {
 		switch {
 		case seed != "":
-			err = host.Plant(settings, seed, trustUnchecked)
+			err = host.Plant(settings, seed, trustUnchecked, command.ErrOrStderr())
 		case config.IsSeeded(settings.Cluster):
 			err = usageErrorf("cluster %v starts from a seed: give it with --seed", settings.Cluster)
 		default:

@@ -274,7 +274,7 @@ and on each of them:
 `, seed.Cluster, certify, path)
 }
 
-// describeUnplaced leaves it to the operator, since a cluster that merely shares the archive must not be stopped.
+// describeUnplaced leaves those with no note to the operator, since a cluster that merely shares the archive must not be stopped.
 func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.Seed, settings config.Config) {
 	var quoted []string
 	for _, cluster := range unplaced {
@@ -287,7 +287,7 @@ func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.See
 	}
 	fmt.Fprintf(out, `
 The archive also knows of clusters that began from a seed and have archived no segment. If they carried on from %v,
-the new cluster must stop their replicas too, and only its config can tell it so. In step 1, put this next to the key cluster:
+the new cluster must stop their replicas too. Step 2 finds only those that left a note of that there. In step 1, put this next to the key cluster:
 
   forebears = [%s]
 

@@ -74,6 +74,9 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
 	replicaConfig.RationShortLog = !settings.ID.IsGateway()
 	replicaConfig.Relays = machine.relays.read(log)
+	if replicaConfig.Forebears, err = allForebears(settings); err != nil {
+		return err
+	}
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {
 		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())

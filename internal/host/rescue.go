@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -116,7 +117,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 }
 
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.
-func Plant(settings config.Config, path string, trustUnchecked bool) error {
+func Plant(settings config.Config, path string, trustUnchecked bool, warnings io.Writer) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -138,6 +139,15 @@ func Plant(settings config.Config, path string, trustUnchecked bool) error {
 		return err
 	}
 	seed.RefuseUnchecked = !trustUnchecked
+	// An archive that does not answer must not hold up a rescue.
+	young, archiveErr := seed.YoungForebears()
+	for _, dead := range young {
+		// Anyone who can write to the archive can leave a note there, so only the operator can put one in a certificate.
+		if err := security.CheckForebear(settings, dead); err != nil && settings.Cluster == seed.Cluster {
+			return fmt.Errorf("%w. The archive's %s/%v-after-* says that it carried on from this log: if that is false, remove it",
+				err, store.AnchorsFolder, dead)
+		}
+	}
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
 	if err != nil {
 		return err
@@ -149,6 +159,16 @@ func Plant(settings config.Config, path string, trustUnchecked bool) error {
 	// The seed may be where nothing can be written, and that must not hold up a rescue.
 	if os.WriteFile(used, nil, 0o600) == nil {
 		disk.SyncPath(filepath.Dir(used))
+	}
+	if err := saveForebears(settings, young); err != nil {
+		return err
+	}
+	if archiveErr == nil {
+		archiveErr = seed.NoteDescent()
+	}
+	if archiveErr != nil {
+		fmt.Fprintf(warnings, "The archive could not be used: %v. So if the command that made the seed printed a line with "+
+			"forebears, be sure to add it to the config.\n", archiveErr)
 	}
 	return reserveCheckpoint(directory, settings)
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
 	"tideline/internal/store"
@@ -74,5 +75,41 @@ func TestAForcedRestartNamesTheClustersThatCarriedOnFromThisOne(t *testing.T) {
 	}
 	if !slices.Equal(salvage.Unplaced, []wire.ClusterID{young}) {
 		t.Errorf("the clusters with only anchors are given as %v", salvage.Unplaced)
+	}
+}
+
+// L65.
+func TestAFounderLearnsOfYoungForebearsAndOfNoOtherCluster(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	first := s.id
+	s.die(0, 1, 2, 3, 4)
+	const young, younger, grown, stranger, unrelated, rehearsal = 71, 70, 72, 73, 74, wire.RehearsalPrefix
+	for _, founded := range [][2]wire.ClusterID{{young, first}, {younger, young}, {grown, first}, {stranger, unrelated}, {rehearsal, first}} {
+		must(t, (&Seed{Cluster: founded[0], Dead: founded[1], Archive: s.archive}).NoteDescent())
+	}
+	must(t, s.archive.Put(store.StateName(grown, 9), []byte("state")))
+	for cluster, want := range map[wire.ClusterID][]wire.ClusterID{80: {young, younger}, rehearsal + 1: nil} {
+		seed := s.fromArchive().Seed(cluster, members)
+		seed.Archive = s.archive
+		must(t, seed.NoteDescent()) // As another founder has.
+		if got, err := seed.YoungForebears(); err != nil || !slices.Equal(got, want) {
+			t.Errorf("cluster %v is to stop the replicas of %v: %v", cluster, got, err)
+		}
+	}
+}
+
+// The second cluster leaves only anchors, as one does that e42393b founded.
+func TestAYoungForebearThatLeftNoNoteIsFound(t *testing.T) {
+	bug := knownbug.Expect(t, "L65")
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.die(0, 1, 2, 3, 4)
+	second := s.fromArchive().Seed(77, members)
+	must(t, s.plant(second, 0))
+	must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: second.Cluster, Node: 1}), []byte("anchor")))
+	third := s.fromArchive().Seed(78, members)
+	third.Archive = s.archive
+	young, err := third.YoungForebears()
+	if must(t, err); !slices.Contains(young, second.Cluster) {
+		bug.Errorf("the third cluster does not stop the replicas of the second")
 	}
 }

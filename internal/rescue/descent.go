@@ -1,0 +1,58 @@
+package rescue
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline/internal/state"
+	"tideline/internal/store"
+	"tideline/internal/wire"
+)
+
+// A cluster that is lost before it has archived a segment leaves no frame in the next one's log, which must stop its replicas all
+// the same. Its anchors do not say whether it carried on from that log or only shares the archive. So its founders leave a note.
+
+// descentName is that of the note. It is filed as an anchor is, where every release expects objects that are no part of a log.
+func descentName(cluster, dead wire.ClusterID) string {
+	return fmt.Sprintf("%s/%v-after-%v", store.AnchorsFolder, cluster, dead)
+}
+
+// NoteDescent records in the archive which cluster the seed's carries on from. A rehearsal takes no cluster's place.
+func (s *Seed) NoteDescent() error {
+	if s.Archive == nil || s.Cluster.IsRehearsal() {
+		return nil
+	}
+	return s.Archive.Put(descentName(s.Cluster, s.Dead), []byte("Only the name counts.\n"))
+}
+
+// YoungForebears is the other clusters that were founded to carry on from the seed's history, and have archived no state.
+func (s *Seed) YoungForebears() (young []wire.ClusterID, err error) {
+	if s.Archive == nil || s.Cluster.IsRehearsal() {
+		return nil, nil
+	}
+	first, err := state.Decode(s.state)
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.Archive.List(store.AnchorsFolder + "/")
+	if err != nil {
+		return nil, err
+	}
+	dead := append(first.History.Forebears(s.Cluster), s.Dead)
+	for next := 0; next < len(dead); next++ { // It grows, since one young cluster can carry on from another.
+		for _, name := range names {
+			other, _ := store.ParseAnchorName(name)
+			if name != descentName(other, dead[next]) || other == s.Cluster || slices.Contains(dead, other) {
+				continue
+			}
+			own, err := s.Archive.List(other.String() + "/")
+			if err != nil {
+				return nil, err
+			}
+			if theirs := (shelf{names: own}); !theirs.hasStateOf(other) {
+				dead, young = append(dead, other), append(young, other)
+			}
+		}
+	}
+	return young, nil
+}
