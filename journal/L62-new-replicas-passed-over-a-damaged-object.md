@@ -17,6 +17,7 @@ From there on it reads each back from the archive first, and has a gap until the
 **Cost.** No format or protocol changes. A new replica that keeps less than a peer reads the difference from the archive once before it is whole, which is the whole log if a peer has `retain_mb = 0`.
 While the archive is down it stores that difference, and its disk may fill. The search takes a few round trips, and a fetch's patience once if a member is down. None of this was timed.
 
-**Not covered.** A member that does not answer counts as down, so what it alone has is not read back. Nor is that which only a replica has that `member remove` takes out: the others read it back when they dropped it.
+**Not covered.** A member that has not answered since the search began counts as down, so what it alone has is not read back. Nor is that which only a replica has that `member remove` takes out: the others read it back when they dropped it.
 
 **Review.** An independent tester found two outages in this fix, which are fixed: [H66](H66-an-interrupted-rebuild-never-ended.md) and [H67](H67-damage-that-no-peer-could-mend.md).
+A second found a loss in the cure for the latter, which is fixed too: [L67](L67-silent-peers-counted-as-lacking.md).

@@ -131,3 +131,27 @@ func TestANewReplicaPassesOverDamageThatNoPeerCanMend(t *testing.T) {
 		t.Errorf("the new replica keeps from %d, and misses %d bytes", status.FirstLocal, status.MissingBytes)
 	}
 }
+
+func TestANewReplicaPassesOverNoDamageWhileItsPeersAreSilent(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 0)
+	good, isRead := bytes.Clone(shared.Stored(objectOf(20), 0, math.MaxInt)), false
+	shared.FlipBit(objectOf(20), 2*wire.BlockBytes+50, 0)
+	shared.After = func(operation disk.Operation) { isRead = isRead || operation.Name == objectOf(20) }
+	c.disks[2] = disk.New(12)
+	c.retain(2, false, 2)
+	c.restart(0, 1, 2)
+	check(t, c.Until(func() bool { return isRead }))
+	all := c.Members
+	c.Members = all[2:]
+	check(t, c.Wait(time.Minute))
+	if first := c.firstLocal()[0]; first > 20 {
+		t.Errorf("the new replica keeps from %d, though segment 20 is damaged in the archive and its peers have it", first)
+	}
+	c.Members = all
+	check(t, c.Wait(time.Minute))
+	if c.firstLocal()[2] < 35 || !bytes.Equal(shared.Stored(objectOf(20), 0, math.MaxInt), good) {
+		t.Errorf("the peers are back, and the replicas keep from %v, or the object is still damaged", c.firstLocal())
+	}
+}

@@ -44,7 +44,7 @@ func (u *Upkeep) searchPeers(wanted wire.Segment) {
 	p := &u.passing
 	oldest := u.firstMissing(max(u.Store.Manifest().First, p.unheldBefore), wanted)
 	if oldest >= wanted || u.config.Node.IsRelay() {
-		p.search = nil
+		p.search, p.heldBefore = nil, 0
 		return
 	}
 	if p.search == nil && u.now >= p.searchAt {
@@ -54,8 +54,8 @@ func (u *Upkeep) searchPeers(wanted wire.Segment) {
 	s := p.search
 	switch {
 	case s == nil:
-	case len(s.awaited) == 0 || len(s.lacking) > 0 && u.now-s.since >= searchPatience*u.config.Retry:
-		// A silent peer counts as down. Its copies stay where they are, and it is not asked again.
+	case len(s.awaited) == 0 || len(s.lacking) > 0 && u.now-s.since >= searchPatience*u.config.Retry && !p.isHeldElsewhere(s.segment):
+		// A silent peer counts as down, and is not asked again, unless it may be the one that had this segment before.
 		p.unheldBefore = s.segment + 1
 		u.narrowSearch(s.lacking)
 	case u.now >= s.remindAt:
@@ -74,9 +74,12 @@ func (u *Upkeep) firstMissing(from, limit wire.Segment) wire.Segment {
 }
 
 // mayInherit reports whether a peer may have a part of a segment that is missing here. One that has the segments around
-// it may lack that part too, which shows when the fill has looked everywhere.
+// it may lack that part too, which shows when the fill has looked everywhere. A member that has not answered may be the holder.
 func (u *Upkeep) mayInherit(segment wire.Segment) bool {
-	isUnfound := func(w *filler) bool { return w.unfoundTo != 0 && w.rest.From.Segment() == segment }
+	isUnfound := func(w *filler) bool {
+		mayHold := func(id wire.NodeID) bool { return !slices.Contains(w.lackedBy, id) }
+		return w.unfoundTo != 0 && w.rest.From.Segment() == segment && !slices.ContainsFunc(u.otherMembers(), mayHold)
+	}
 	return segment >= u.passing.unheldBefore && u.missing().Overlaps(store.WholeSegment(segment)) &&
 		!slices.ContainsFunc(u.filling.fillers, isUnfound)
 }
