@@ -187,7 +187,7 @@ func TestAForcedRestartSaysSoIfARestoreKeepsMore(t *testing.T) {
 }
 
 // withDamagedStates gives a log that no replay can pass an archive, and damages every state there.
-func withDamagedStates(t *testing.T, prepare func(*testing.T) (*site, wire.Index)) (s *site, archived wire.Index, states []string) {
+func withDamagedStates(t *testing.T, prepare func(*testing.T) (*site, wire.Index), copiesToo bool) (s *site, archived wire.Index, states []string) {
 	s, _ = prepare(t)
 	archived = s.archiveUpTo(math.MaxUint32)
 	s.die(0, 1, 2, 3, 4)
@@ -195,15 +195,29 @@ func withDamagedStates(t *testing.T, prepare func(*testing.T) (*site, wire.Index
 		if isStateOf(name, s.id) {
 			s.archive.FlipBit(name, 50, 0)
 			states = append(states, name)
+		} else if copiesToo && strings.Contains(name, store.StateSuffix) {
+			s.archive.FlipBit(name, 50, 0)
 		}
 	}
 	return s, archived, states
 }
 
 // L66.
+func TestAStateThatNoReplayReachesHasASecondCopy(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T) (*site, wire.Index){"deletion": afterADeletion, "give-up": afterAGiveUp} {
+		s, archived, _ := withDamagedStates(t, prepare, false)
+		salvage, err := FromArchive(s.archive, s.id)
+		if err != nil {
+			t.Errorf("after a %s: %v", name, err)
+		} else if kept, _ := salvage.Kept(); kept != archived {
+			t.Errorf("after a %s, %d of %d entries are kept: %q", name, kept, archived, salvage.Damage)
+		}
+	}
+}
+
 func TestARestoreNamesTheDamagedStateThatItNeeds(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T) (*site, wire.Index){"deletion": afterADeletion, "give-up": afterAGiveUp} {
-		s, _, states := withDamagedStates(t, prepare)
+		s, _, states := withDamagedStates(t, prepare, true)
 		salvage, err := FromArchive(s.archive, s.id)
 		said := fmt.Sprint(err)
 		if err == nil {
@@ -217,7 +231,7 @@ func TestARestoreNamesTheDamagedStateThatItNeeds(t *testing.T) {
 
 func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
 	bug := knownbug.Expect(t, "L66")
-	s, archived, _ := withDamagedStates(t, afterADeletion)
+	s, archived, _ := withDamagedStates(t, afterADeletion, true)
 	salvage, err := FromArchive(s.archive, s.id)
 	if errors.Is(err, ErrNothingArchived) {
 		bug.Errorf("none of the entries before index %d is kept", archived)

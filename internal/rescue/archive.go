@@ -150,10 +150,30 @@ func (s *shelf) clusters() (folders []string) {
 	return slices.Compact(folders)
 }
 
-// readState returns a state and the hash of its object, or nil if it is damaged.
+// readState returns a state and the hash of its object, or nil if it and its copies are damaged.
 func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
+	if found, hash, err := s.readStateFrom(cmp.Or(s.recordedCopies[name], name), name); found != nil || err != nil {
+		return found, hash, err
+	}
+	for _, object := range s.names {
+		if !strings.HasPrefix(object, name+"-") || s.recordedCopies[name] != "" {
+			continue
+		}
+		found, hash, err := s.readStateFrom(object, name)
+		if err != nil || found != nil && object == store.StateCopyName(name, hash) {
+			return found, hash, err
+		}
+	}
+	if !slices.Contains(s.damagedStates, name) {
+		s.damagedStates = append(s.damagedStates, name)
+	}
+	return nil, wire.Hash{}, nil
+}
+
+// readStateFrom reads one object that should hold the state of this name.
+func (s *shelf) readStateFrom(object, name string) (*state.State, wire.Hash, error) {
 	for range tries {
-		data, err := s.archive.Get(cmp.Or(s.recordedCopies[name], name), 0, math.MaxInt)
+		data, err := s.archive.Get(object, 0, math.MaxInt)
 		if err != nil {
 			return nil, wire.Hash{}, err
 		}
@@ -166,9 +186,6 @@ func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 		} else if !errors.Is(err, wire.ErrMalformed) {
 			return nil, wire.Hash{}, err
 		}
-	}
-	if !slices.Contains(s.damagedStates, name) {
-		s.damagedStates = append(s.damagedStates, name)
 	}
 	return nil, wire.Hash{}, nil
 }

@@ -28,7 +28,7 @@ func StateName(cluster wire.ClusterID, segment wire.Segment) string {
 
 // StateCopyName is the name of a state's second copy, which no other bytes can replace.
 //
-// Only an upgraded log has these. Its replicas came from different checkpoints of older versions, so their states at one frame
+// A state that no replay can reach has one against damage. In an upgraded log all have. Its replicas came from different checkpoints of older versions, so their states at one frame
 // can all be true and yet differ. If two upload theirs, the log may record the hash of the one that is overwritten.
 func StateCopyName(stateName string, hash wire.Hash) string {
 	return fmt.Sprintf("%s-%x", stateName, hash[:8])
@@ -81,9 +81,11 @@ type Upload struct {
 	// Cached may give the frames that end the segment, to spare reading them from the disk.
 	Cached []wire.Frame
 	// State, if not nil, is an encoded state to upload as well. Its log ends at StateEnd.
-	State      []byte
-	StateEnd   wire.Position
-	ChunkBytes int
+	State    []byte
+	StateEnd wire.Position
+	// StateIsNeeded says that no replay can reach the state, which therefore goes up twice.
+	StateIsNeeded bool
+	ChunkBytes    int
 }
 
 // Run makes sure that the archive holds the segment and its hashes, by reading them back, and returns what the log should
@@ -150,7 +152,7 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 			return record, nil, err
 		}
 		objects = append(objects, signatures...)
-		if u.History.MayBeUpgraded() {
+		if u.History.MayBeUpgraded() || u.StateIsNeeded {
 			objects = append(objects, object{StateCopyName(name, record.StateHash), Parts{u.State}})
 		}
 		objects = append(objects, object{name, Parts{u.State}})

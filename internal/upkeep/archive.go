@@ -209,6 +209,7 @@ func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
 	var snapshot *state.Snapshot
 	if u.stateGoesWith(segment) {
 		snapshot = u.State.Freeze()
+		upload.StateIsNeeded = upload.LeavesOut() || segment > 0 && segment == u.State.Deleted
 	}
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchivedSegment, error) {
 		if snapshot != nil {
