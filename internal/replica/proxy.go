@@ -102,6 +102,10 @@ func (r *Replica) sendBundles() {
 				r.answer(w, wire.Result{Code: wire.NotLeader})
 				continue
 			}
+			if r.waitedTooLongAsLeader(w) {
+				r.answer(w, wire.Result{Code: wire.NotLeader})
+				continue
+			}
 			filled = true
 			p.NoteQueued(r.now, r.now-w.arrivedAt)
 			p.Add(r.now, w.ticket, wire.BundledWrite{Connection: uint64(w.origin.connection), Request: w.request}, w.size)
@@ -111,6 +115,13 @@ func (r *Replica) sendBundles() {
 			r.sendBundle(p.Seal(r.now))
 		}
 	}
+}
+
+// waitedTooLongAsLeader reports whether a write is left from this node's time as leader, and is older than a proxy's queue
+// allows. A leader's queue has no such limit, and refuseStuckWrites may not have looked since. To forward the write would add
+// the proxy's whole timeout to its wait, and the two together must stay within five seconds.
+func (r *Replica) waitedTooLongAsLeader(w write) bool {
+	return w.arrivedAt < r.writes.ledUntil && r.now-w.arrivedAt > r.overloadWait()
 }
 
 // sendBundle copies a large bundle to every other node. For a small one the extra packets would cost more than they save.

@@ -405,6 +405,7 @@ func (r *Replica) abandonRounds() {
 	if r.writes.placing != nil {
 		r.answer(r.writes.placing.write, wire.Result{Code: wire.NotLeader})
 	}
+	r.writes.ledUntil = r.now
 	r.writes.placing = nil
 	r.writes.wideEnd = 0
 	r.writes.answered = nil

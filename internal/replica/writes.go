@@ -35,6 +35,7 @@ type writes struct {
 	spent     []*wire.AppendRequest
 	sources   []compact.Source // Scratch space.
 	decidedAt time.Duration    // When a write was last decided.
+	ledUntil  time.Duration    // When its last term of leading ended.
 
 	expireAt  time.Duration
 	choresAt  time.Duration
@@ -265,7 +266,7 @@ func (r *Replica) refuseStuckWrites() {
 // to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
 func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) {
 	electionWait := r.config.Timing.ElectionTimeout
-	overloadWait := electionWait + 1500*time.Millisecond
+	overloadWait := r.overloadWait()
 	leads := r.node.Role() == wire.Leader
 	switch {
 	case leads && r.now-r.writes.decidedAt < overloadWait:
@@ -280,6 +281,10 @@ func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) 
 		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not taking this node's writes as fast as they come"}
 	}
 	return electionWait, wire.Result{Code: wire.NotLeader}
+}
+
+func (r *Replica) overloadWait() time.Duration {
+	return r.config.Timing.ElectionTimeout + 1500*time.Millisecond
 }
 
 // latency is how long this node's writes have lately taken. Clients compare nodes by it.
