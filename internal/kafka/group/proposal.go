@@ -57,6 +57,39 @@ func (g *group) callsForRebalance(m *member, proposal []kmsg.SyncGroupRequestGro
 	return !before.covers(after)
 }
 
+// owesAJoin reports whether a member of a stable group was told to give up a partition that nobody has been given.
+// A cooperative rebalance deals that out in a second generation, which begins only when this member joins again.
+func (g *group) owesAJoin(m *member) bool {
+	owned, listed := m.ownedAtJoin(g.strategy)
+	if g.kind != "consumer" || !listed {
+		return false
+	}
+	held := newDeal()
+	for i, each := range g.members {
+		if !held.add(i, each.assignment) {
+			return false
+		}
+	}
+	return !held.covers(owned)
+}
+
+// ownedAtJoin is the partitions that a consumer still had when it joined, if it listed any. They follow its topics and
+// its user data, from version 1 of a subscription on.
+func (m *member) ownedAtJoin(strategy string) (owned *deal, listed bool) {
+	metadata, _ := m.subscription(strategy)
+	reader := kbin.Reader{Src: metadata}
+	version, topics := reader.Int16(), reader.ArrayLen()
+	if version < 1 || topics > wire.MaxCatalogTopics {
+		return nil, false
+	}
+	for range topics {
+		reader.UnsafeString()
+	}
+	reader.NullableBytes()
+	owned = newDeal()
+	return owned, owned.addShares(0, &reader) && len(owned.shares) > 0
+}
+
 func byMember(assignments []kmsg.SyncGroupRequestGroupAssignment) map[string][]byte {
 	given := make(map[string][]byte, len(assignments))
 	for _, each := range assignments {
@@ -87,6 +120,15 @@ func (d *deal) add(owner int, assignment []byte) bool {
 	}
 	reader := kbin.Reader{Src: assignment}
 	reader.Int16() // The version.
+	if !d.addShares(owner, &reader) {
+		return false
+	}
+	d.userData = append(d.userData, reader.Src)
+	return true
+}
+
+// addShares reads a list of topics with their partitions, and reports whether it could.
+func (d *deal) addShares(owner int, reader *kbin.Reader) bool {
 	for topics := reader.ArrayLen(); topics > 0 && reader.Ok(); topics-- {
 		topic, count := reader.String(), max(reader.ArrayLen(), 0)
 		if d.listed += 1 + int(count); d.listed > maxListed || len(d.shares) > wire.MaxCatalogTopics {
@@ -96,7 +138,6 @@ func (d *deal) add(owner int, assignment []byte) bool {
 			d.shares[topic] = append(d.shares[topic], share(reader.Uint32())<<32|share(owner))
 		}
 	}
-	d.userData = append(d.userData, reader.Src)
 	return reader.Ok()
 }
 

@@ -119,3 +119,39 @@ func TestAnyOtherJoinOfTheMemberThatAssignsBeginsARebalance(t *testing.T) {
 		t.Error("a member that is no consumer could not ask for a rebalance")
 	}
 }
+
+// The member that restarts holds partition 2, and the other holds 0 and 1. Nobody holds 3.
+func TestARestartEndsACooperativeRebalanceThatWasHalfDone(t *testing.T) {
+	owning := func(version int16, partitions ...int32) []byte {
+		owned := []kmsg.ConsumerMemberMetadataOwnedPartition{{Topic: "t", Partitions: partitions}}
+		return (&kmsg.ConsumerMemberMetadata{Version: version, Topics: []string{"t"}, UserData: []byte("u"), OwnedPartitions: owned}).AppendTo(nil)
+	}
+	for _, test := range []struct {
+		name         string
+		subscription []byte
+		want         protocol.Code
+	}{
+		{"it was giving one up", owning(1, 2, 3), protocol.RebalanceInProgress},
+		{"it was giving one up, in a later version", owning(3, 3), protocol.RebalanceInProgress},
+		{"it kept what it had", owning(1, 2), protocol.None},
+		{"it had nothing", owning(1), protocol.None},
+		{"what it gave up has an owner", owning(1, 1, 2), protocol.None},
+		{"its version lists none", owning(0), protocol.None},
+		{"its list is cut short", bytes.TrimSuffix(owning(1, 2, 3), []byte{3}), protocol.None},
+	} {
+		offer := []kmsg.JoinGroupRequestProtocol{{Name: "range", Metadata: test.subscription}}
+		saved := roster{generation: 1, kind: "consumer", strategy: "range", members: []*member{
+			{id: "assigner", sessionTimeout: defaultSession, strategies: offerOfTopic(), assignment: dealt(0, 1)},
+			{id: "static", instance: "pod", sessionTimeout: defaultSession, strategies: offer, assignment: dealt(2)},
+		}}
+		s := &succession{roster: wire.Marshal(nil, &saved)}
+		// An election makes the coordinator forget a rebalance that it has only begun. The member then joins again.
+		for range 2 {
+			s.changeLeader()
+			s.rejoinFirst("")
+			if code := s.heartbeat("assigner"); code != test.want {
+				t.Errorf("%s: the other member got code %d, and should get %d", test.name, code, test.want)
+			}
+		}
+	}
+}

@@ -101,7 +101,8 @@ func (g *group) readmit(known, joiner *member) {
 	repeated := unchanged && (g.phase == assigning || g.phase == stable && known != g.members[0])
 	// But some clients also rejoin whenever their coordinator moves. Its SyncGroup will tell which this is.
 	moved := unchanged && g.phase == stable && known.restored && g.isConsumer(known)
-	restarted := known.id != joiner.id && g.phase == stable && g.wantSameTopics(known, joiner)
+	// A restart makes a member forget a join that it owed, so this one stands for it.
+	restarted := known.id != joiner.id && g.phase == stable && g.wantSameTopics(known, joiner) && !g.owesAJoin(known)
 	if known.id == joiner.id {
 		g.release(known, protocol.RebalanceInProgress)
 	} else {
