@@ -1,6 +1,6 @@
 # H61: the unit restarted a replaced machine, which displaced its successor
 
-2027-01-06. Fixed.
+2027-01-06. Fixed, but for a reboot.
 
 **How it showed.** An independent review saw that `deploy/tideline@.service` restarts a machine that [is told to stay stopped](W49-a-replaced-machine-was-told-to-start-again.md).
 It was staged on real processes, with a loop that restarts as the unit does. Replica 3 was frozen and rebuilt beside it. Then the old one woke, and the address led to it for a few seconds.
@@ -18,3 +18,4 @@ But the replica moves to a machine that was given up, and the two can go on disp
 **Cost.** A replica that really was reverted stays down until an operator starts it. Those two halts exit with 3, where they exited with 1.
 
 **What is left.** A reboot starts an enabled unit, and the program cannot tell that from an operator who has chosen to keep the old machine. The runbook says to disable it.
+`TestAReplacedMachineThatRebootsDoesNotDisplaceItsSuccessor` shows it in virtual time, and is expected to fail. A cure needs the disk to record why it stopped, and a way for an operator to overrule that. It has not been tried.

@@ -9,7 +9,8 @@ joins again. The restarted member had forgotten that it owed that join, and the 
 **Fix** (`owesAJoin`, in `internal/kafka/group/proposal.go`). The subscription of the member's earlier run lists what it owned when it joined. If nobody holds one of those partitions,
 its restart begins the rebalance that it owed. Subscriptions are logged with the roster, so a new coordinator decides the same. Any other restart still causes none (P50).
 
-**Test.** `TestARestartEndsACooperativeRebalanceThatWasHalfDone` fails without the fix. The simulator has no static members, so it does not reach this.
+**Test.** `TestARestartEndsACooperativeRebalanceThatWasHalfDone` fails without the fix. In the tester's script every partition now has an owner: in four runs of this case, and in its two controls.
+The simulator has no static members, so it does not reach this.
 
 **Cost.** The group's assignments are decoded once at the restart of a member that had listed partitions. No format or protocol changes.
 A subscription or an assignment that is not in the consumers' format begins no rebalance, as before.
