@@ -11,3 +11,5 @@
 **Test.** `TestAnHTTPReadByTimeStartsWithinAnAppend` is the testers' case, and fails without the fix.
 
 **Cost.** None in speed. A subscription from a time that no entry has reached now sends nothing until one does.
+
+**Review.** An independent tester's 27 reads by time were right. A subscription that is cut off before its first entry resumes by its index, as any does, and so can still get the earlier entries of that append.

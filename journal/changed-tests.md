@@ -951,3 +951,16 @@ An independent tester judged that test, and `TestAFollowerThatRetainsMoreCountsF
 | --- | --- |
 | `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses one replica. Its form with five is `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`, which may fail ([W51](W51-a-number-reused-before-its-retry.md)) | By an independent tester, the first passed 12 times in 12, and failed all 12 without the fix. The second doubled a record in 5 of 12. Neither checked that acknowledged sends were saved. Both do now. |
 | They connect as the example does, with a retry ([H62](H62-a-wait-that-no-connection-outlived.md#a-producer-that-could-not-start)) | Only the start is retried, before anything is sent. No check or limit changed. Nobody but its author has checked this. |
+
+## The report of a rescue
+
+| change | verdict |
+| --- | --- |
+| `salvage` in test/disaster_test.go takes the count of kept entries from `KEPT`, since W57's fix gives another index in `LOST` | An independent tester found that no real-process test then checked `LOST`. As it asked, the helper now requires that to be the kept count less the uncertain tail. |
+
+## Stamps with a digest
+
+| change | verdict |
+| --- | --- |
+| The checker in `sim/memory.go` identifies an envelope by its whole stamp (W47) | As strict, by an independent tester. With the check of stamps disabled, the old and the new each fail 20 of 800 seeds. |
+| `caller/testdata/renumbering.txt` requires the retirement of a spent ID (W54) | Stricter, by the same tester, who also read the changes for S12 and found them as strict. |

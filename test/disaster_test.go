@@ -63,6 +63,13 @@ func (c cluster) salvage(node *local.Node, command ...string) (s salvaged) {
 	c.t.Log(said)
 	found := regexp.MustCompile(`(?s)the first (\d+) entries.*cluster = "(\w+)"`).FindStringSubmatch(said)
 	fmt.Sscan(found[1], &s.kept)
+	uncertain := 0
+	if tail := regexp.MustCompile(`The last (\d+) of them may never`).FindStringSubmatch(said); tail != nil {
+		fmt.Sscan(tail[1], &uncertain)
+	}
+	if lost := fmt.Sprintf("every entry from index %d on", s.kept-uncertain); !strings.Contains(said, lost) {
+		c.t.Errorf("the report does not give %q as lost", lost)
+	}
 	must(c.t, s.cluster.UnmarshalText([]byte(found[2])))
 	return s
 }
