@@ -109,7 +109,6 @@ func revertedGateway(c *cluster) {
 		calls.Wait()
 		c.kill(g)
 	}
-	c.sleep(5, 5) // Until the replicas no longer list it.
 	if reverts == 0 {
 		panic(unstaged("no snapshot lasted"))
 	}

@@ -212,6 +212,13 @@ func (j *judge) finalLog() {
 			}
 		}
 	}
+	for _, ask := range j.Asks { // An answer about the end reveals all that is before it.
+		if list := j.byStream[ask.Name]; ask.Kind == "stream-end" && ask.Value > 0 && ask.Value <= int64(len(list)) {
+			j.revealed = append(j.revealed, mark{ask.End, list[ask.Value-1] + 1})
+		} else if ask.Kind == "end" && ask.Value <= int64(len(j.log)) {
+			j.revealed = append(j.revealed, mark{ask.End, int(ask.Value)})
+		}
+	}
 	j.confirmed.sorted()
 	j.revealed.sorted()
 }
@@ -296,7 +303,7 @@ func isLatest(a *Append, repeat bool) bool {
 }
 
 func (j *judge) receipt(a *Append, c *Call, repeat bool, tries int) {
-	at, promise := j.place[a.ID], map[string]string{"": "P1", "numbered": "P15/N6", "unnumbered": "P15"}[a.Twin]
+	at, promise := j.place[a.ID], map[string]string{"": "P1", "numbered": "P15", "unnumbered": "P15"}[a.Twin]
 	if a.Forbid != "" || !j.hold(promise, at >= 0, "%v was confirmed, and is not in the log: %v", a, c) {
 		return
 	}

@@ -41,12 +41,26 @@ func seeds(c *cluster) {
 	founds(1, "without the archive", present, "5.seed")
 	founds(0, "without the archive, on trust", present, "5.seed", "--trust-unchecked")
 
+	// The log has the hash of a segment that the archive lacks. That vouches for a whole copy, and for no part of one.
+	c.plan.archive = true
 	must(os.Remove(segments[1]))
-	c.id, c.plan.archive = dead, true
+	founds(0, "beside a missing segment", present, "5.seed")
+	undo := images(n)
+	c.fault("damage", n)
+	own := filepath.Join(n.data(), filepath.Base(segments[1]))
+	content, err := os.ReadFile(own)
+	must(err)
+	content[64] ^= 1 // In its first frame. Other bytes may be padding, or the stamp before a frame.
+	must(os.WriteFile(own, content, 0))
+	sh("sync -f %s", n.disk.mount)
+	founds(1, "beside a missing segment, of which it has only a part", present, "5.seed")
+	undo()
+
+	c.id = dead
 	c.configure(n, c.plan.settings)
 	restore := []string{"restore", "--config", n.config(), "--seed", "restored.seed"}
 	out, code := c.command(time.Minute, "", restore...)
-	_, err := os.Stat("restored.seed")
+	_, err = os.Stat("restored.seed")
 	c.probe("P108", code == 1 && err != nil && strings.Contains(out, "DAMAGE"), "beside a hole, restore exited with %d: %s", code, out)
 	out = c.mustCommand(append(restore, "--despite-damage")...)
 	c.probe("P108", strings.Contains(out, "UNUSED"), "restore does not list the segments behind a hole: %s", out)
