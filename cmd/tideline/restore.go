@@ -213,6 +213,9 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	if len(salvage.OutOfReach) > 0 {
 		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since an earlier one is missing. They were committed, and go beyond what is kept.\n",
 			salvage.OutOfReach)
+		if salvage.Tail != nil {
+			fmt.Fprintln(out, "         The seed gives them up. Move them out of the archive and keep them, or the new cluster will archive nothing.")
+		}
 	}
 	for _, name := range salvage.OtherCopies {
 		fmt.Fprintf(out, "UNUSED   is %s. The log records other bytes for it, as when two replicas of an earlier\n"+

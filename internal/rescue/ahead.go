@@ -98,6 +98,10 @@ func (s *shelf) attemptAhead(cluster wire.ClusterID, name string, reached wire.M
 		return nil, err // If the archive has all of its log, the replay has had its chance with it.
 	}
 	end := max(log.Archived, log.Deleted) + wire.Segment(len(r.unrecorded))
+	// A segment that an earlier attempt rejected ends the log, or every attempt would reject it again.
+	for ; end > s.limit && len(r.unrecorded) > 0; end-- {
+		delete(r.unrecorded, end-1)
+	}
 	keepsMore := end > log.Deleted && end.Start() > reached.End && isCutOff(log, reached.End, end.Start())
 	if !keepsMore || !log.History.Passes(reached, log.Mark.End) {
 		return nil, nil

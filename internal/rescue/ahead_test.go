@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/hashtree"
 	"tideline/internal/knownbug"
 	"tideline/internal/replica"
 	"tideline/internal/sim/disk"
@@ -240,5 +241,26 @@ func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
 	must(t, err)
 	if kept, _ := salvage.Kept(); kept != archived {
 		t.Errorf("%d of %d entries are kept", kept, archived)
+	}
+}
+
+// H70.
+func TestARestoreFromAStateThatIsAheadEndsAtADamagedBlockList(t *testing.T) {
+	s, _ := afterADeletion(t)
+	frames := s.framesOf(0)
+	end := frames[len(frames)-1].End().Segment() - 2
+	s.archiveUpTo(end)
+	list := store.HashesName(wire.History{{Cluster: s.id}}, hashtree.Above(end-1, 0))
+	s.archive.FlipBit(list, 10, 0)
+	calls := 0
+	s.archive.Before = func(disk.Operation) error {
+		if calls++; calls > 10_000 {
+			t.Fatal("the restore goes round in circles")
+		}
+		return nil
+	}
+	salvage := s.fromArchive()
+	if _, kept := salvage.Kept(); kept != (end-1).Start() || !strings.Contains(strings.Join(salvage.Damage, " "), list) {
+		t.Errorf("with %s damaged, the log is kept to %v: %q", list, kept, salvage.Damage)
 	}
 }
