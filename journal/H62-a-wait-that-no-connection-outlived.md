@@ -30,6 +30,17 @@ Sends that overlap are doubled in a few more cases than with the wait on one con
 or a return to a node at which the wait had ended, when another has reused the number since.
 They are part of W51 in the known issues.
 
+## Sends that span many partitions
+
+This is open. An independent tester of this fix sent every 1.5 s with the example's settings, so each send had a new connection. One send had a record that was too large.
+With 5 records over 24 partitions, 101 of 120 sends failed, and with 3 over 8 about 80. Both were still failing after 180 s. It was as bad before this fix. With 300 ms between sends, all recovered within 3.3 s.
+
+Each failed send is saved in its other partitions, whose numbers kafkajs takes back too. The next connection must wait for each of those, which fails more sends, and those spoil more partitions.
+`TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn` shows it in virtual time, and is expected to fail. On one connection the same sends recover.
+
+No fix has been tried. To free those numbers for every connection would double a record whose failure was never heard (`TestASendThatMayNotHaveHeardOfItsFailureKeepsItsNumber`).
+The example could keep an idle connection open instead. It would then have to tell a whole answer from part of one, to notice a node that freezes between the two.
+
 ## A producer that could not start
 
 The same tester saw `TestClientKafkaJSKeepsAKeysPartitionWhileTheTopicGrows` fail once in 12 under load, during an election, apparently in `connect()`. kafkajs gives up there if a connection breaks, as it does when a node dies or has no leader.

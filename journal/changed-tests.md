@@ -950,7 +950,16 @@ An independent tester judged that test, and `TestAFollowerThatRetainsMoreCountsF
 | change | verdict |
 | --- | --- |
 | `TestClientKafkaJSDoublesNoRecordOfOverlappingSends` uses one replica. Its form with five is `TestClientKafkaJSDoublesNoRecordOfSendsToTwoBrokers`, which may fail ([W51](W51-a-number-reused-before-its-retry.md)) | By an independent tester, the first passed 12 times in 12, and failed all 12 without the fix. The second doubled a record in 5 of 12. Neither checked that acknowledged sends were saved. Both do now. |
-| They connect as the example does, with a retry ([H62](H62-a-wait-that-no-connection-outlived.md#a-producer-that-could-not-start)) | Only the start is retried, before anything is sent. No check or limit changed. Nobody but its author has checked this. |
+| They connect as the example does, with a retry ([H62](H62-a-wait-that-no-connection-outlived.md#a-producer-that-could-not-start)) | Only the start is retried, before anything is sent. No check or limit changed. |
+
+An independent review checked both changes (1cf3298), and found the new tests as strict.
+
+- The old start was wrong. It demanded that `connect()` outlive a broken connection, which kafkajs does not do. Without the retry, `TestClientKafkaJSExampleStartsThoughAConnectionBreaks` fails with a reset connection.
+  That this caused the one failure that was seen remains a guess.
+- The retry hides no failed send. An error that is not retriable still fails the test, and so does a start that never succeeds. A needless reset during the start would now go unnoticed by these tests.
+- The check of acknowledged sends only adds to the old one, and can fail: with one saved record hidden from it, both tests failed 3 times in 3. It does not demand that any send succeeds, and nor did the old one.
+- The eight kafkajs tests of `lost_answers_linux_test.go` passed 24 times each, eight at once. In the review's first attempt all had failed within seconds, and their output was not kept.
+  That points to the build of the server, which they share, but it is not explained. It did not recur, even in a fresh checkout.
 
 ## The report of a rescue
 

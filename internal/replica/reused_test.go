@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,6 +152,54 @@ func TestTwoPartitionsDoNotTakeTurnsToFailAKafkaJSProducer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each failed send is saved in its other partitions, and so leaves their numbers to be waited for on the next connection.
+func TestAKafkaJSProducerThatSpreadsItsSendsOverShortConnectionsGoesOn(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "H62")
+	if failed := failuresAfterAPartlySavedSend(t, func(f *forgetful) { f.doorTime += 1500 * time.Millisecond }); failed > 0 {
+		t.Errorf("on one connection, %d of the last 20 sends failed", failed)
+	}
+	if failed := failuresAfterAPartlySavedSend(t, func(f *forgetful) { f.reconnectAfter(1500 * time.Millisecond) }); failed > 0 {
+		bug.Errorf("after three minutes, %d of the last 20 sends failed", failed)
+	}
+}
+
+// failuresAfterAPartlySavedSend makes 120 sends, each to 5 of 24 topics, and counts the failures among the last 20.
+// The fourth also names a topic that cannot exist. Like kafkajs, it takes back all the numbers of a send that fails.
+func failuresAfterAPartlySavedSend(t *testing.T, rest func(*forgetful)) (failed int) {
+	f := newForgetful(t, 7)
+	f.contests = waits{}
+	var next [24]int
+	for topic := range next {
+		_, err := f.Write(&wire.TopicRequest{Name: fmt.Sprint("t", topic), Partitions: 1})
+		check(t, err)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for send := range 120 {
+		rest(f)
+		records := dated(1+int64(send), fmt.Sprint(send))
+		chosen := random.Perm(len(next))[:5]
+		var topics []kmsg.ProduceRequestTopic
+		for _, topic := range chosen {
+			topics = append(topics, f.topicOf(fmt.Sprint("t", topic), next[topic], records...))
+		}
+		if send == 3 {
+			topics = append(topics, f.topicOf("not a name", 0, records...))
+		}
+		f.request(topics...)
+		f.serve(f.door.Flush(f.doorTime).ToReplica)
+		answers := f.door.Flush(f.doorTime).ToClient[0].Body.(*kmsg.ProduceResponse).Topics
+		if !slices.ContainsFunc(answers, func(answer kmsg.ProduceResponseTopic) bool { return answer.Partitions[0].ErrorCode != 0 }) {
+			for _, topic := range chosen {
+				next[topic]++
+			}
+		} else if send >= 100 {
+			failed++
+		}
+	}
+	return failed
 }
 
 // sendToBoth reports whether number 0 succeeded in "t" and in "u".
