@@ -1,6 +1,6 @@
 # H28: a read waits while every replica fills a gap
 
-2027-01-05. **Open.**
+2027-01-05. Found by the simulator, and fixed on 2027-01-06.
 
 **How it showed.** `tideline sim --kafka --seed 201526`, at `6a10efb`. After all was healed, the group made no progress in one partition for 34 s.
 
@@ -11,6 +11,10 @@ A later trace showed why it takes so long. Each replica truly lacks only a littl
 gaps into one of megabytes. It confirms that from its own disk, oldest first, with two syncs for each frame: 11,266 of the 11,774 steps after the heal. A real replica tells 64 ranges apart, and takes many frames in a step.
 The plan passes with 64 ranges, and also with chunks of 16 KiB, but either makes it another run.
 
-**No fix was tried.** A replica could first fill the segment that a reader was refused for. That would change the order of every repair that a reader meets, and let readers delay the filling that a lost disk needs before it counts, for a delay that only tiny limits have shown.
+**Fix** (`hireForReader` in `upkeep/fill.go`). Once a segment has been refused to a reader for eight retries, one more filler takes it out of turn. The usual fillers keep their places, so readers cannot stop
+the filling that a lost disk needs before it counts. The wait spares short fills any change of order.
 
-**Test.** `TestAGroupReadsOnWhileEveryReplicaFillsAGap`, which is expected to fail. Its plan fails 5 of 40 seeds, and the test replays one of those.
+**Tests.** `TestAGroupReadsOnWhileEveryReplicaFillsAGap` was expected to fail, and now must pass. Seed 10 of the same plan, which `TestSeedsThatOnceShowedAnOutagePass` replays, had begun to fail again after a change to the client, and passes too.
+Of that plan's seeds 1 to 60, nine fail without the fix and none with it.
+
+**Cost.** That filler shares the disk and the allowance of bytes with the others. A read that every replica refuses still waits for those eight retries, and for its segment.

@@ -165,10 +165,10 @@ func TestALogWithATinyWindowKeepsUpThoughItsFramesNeedRepairs(t *testing.T) {
 	replaysMiss(t, knownbug.Sometimes(t, "H47"), failure.Steady, "small-frames-that-need-repair")
 }
 
-// Every replica is filling a gap, a frame at a time, and none can yet serve the group's next read.
+// Every replica is filling a gap, a frame at a time, and none would reach the group's next read for half a minute.
 func TestAGroupReadsOnWhileEveryReplicaFillsAGap(t *testing.T) {
 	t.Parallel()
-	replaysMiss(t, knownbug.Sometimes(t, "H28"), failure.Converges, "gaps-on-every-replica")
+	mustPass(t, sweep.Options{First: 1, Last: 1, Plan: loadPlan(t, "gaps-on-every-replica").WithSeed, Workers: 1})
 }
 
 // The window once held the throughput under the least that counted as load, so the leader was blamed for the writers' queue.

@@ -25,6 +25,8 @@ const (
 	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
 	// gap, so while the tail comes late, filling slows to this.
 	strainedChunksPerSecond = 25
+	// A segment that has been refused to a reader for readerPatience retries is filled out of turn.
+	readerPatience = 8
 )
 
 type filling struct {
@@ -35,6 +37,13 @@ type filling struct {
 	hadGap      bool
 	serving     int
 	patience    fetchPatience
+	refusal     *refusal
+}
+
+// refusal is a read that met a gap. Its client tries other replicas, but each of them may be filling in too.
+type refusal struct {
+	segment wire.Segment
+	at      time.Duration
 }
 
 // filler works through one missing range of one segment. It stays with a source for as long as that yields frames, and
@@ -46,6 +55,8 @@ type filler struct {
 	asked    bool     // A peer has been asked.
 	stuck    bool     // Every source has failed since it last made progress.
 	failures int      // How many times they all have.
+	// isForReader says that it was hired out of turn.
+	isForReader bool
 	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
 	unfoundTo wire.Position
 	// searchedArchive says that the archive was searched for that.
@@ -107,6 +118,7 @@ func (u *Upkeep) fill() {
 		return
 	}
 	u.hireFillers()
+	u.hireForReader()
 	for _, w := range f.fillers {
 		if w.asked && u.now >= w.resumeAt {
 			f.patience.gaveUp(w.sources[0], w.rest.From)
@@ -134,13 +146,13 @@ func (u *Upkeep) pace() {
 func (u *Upkeep) hireFillers() {
 	f, vacancies := &u.filling, fillers
 	for _, w := range f.fillers {
-		if !w.stuck {
+		if !w.stuck && !w.isForReader {
 			vacancies--
 		}
 	}
 	vacancies = min(vacancies, maxFillers-len(f.fillers))
 	for _, gap := range u.missing() {
-		for gap.To = min(gap.To, u.settled(), u.Store.Saved().Floor.End); gap.From < gap.To && vacancies > 0; {
+		for gap.To = min(gap.To, u.fillable()); gap.From < gap.To && vacancies > 0; {
 			if u.isGivenUp(gap.From) {
 				gap.From = u.State.GivenUp.Skip(gap.From)
 				continue
@@ -158,6 +170,36 @@ func (u *Upkeep) hireFillers() {
 		}
 	}
 }
+
+// noteRefusal keeps the oldest refusal that still stands.
+func (u *Upkeep) noteRefusal(segment wire.Segment) {
+	if f := &u.filling; f.refusal == nil || !u.missing().Overlaps(store.WholeSegment(f.refusal.segment)) {
+		f.refusal = &refusal{segment, u.now}
+	}
+}
+
+// hireForReader adds one filler to the usual ones, so that no reader can hold up the filling that the replica needs.
+func (u *Upkeep) hireForReader() {
+	f := &u.filling
+	if f.refusal == nil || u.now-f.refusal.at < readerPatience*u.config.Retry {
+		return
+	}
+	segment := f.refusal.segment
+	f.refusal = nil
+	isTaken := func(w *filler) bool { return w.rest.From.Segment() == segment || w.isForReader && !w.stuck }
+	if len(f.fillers) >= maxFillers || slices.ContainsFunc(f.fillers, isTaken) || u.nextWorthFilling(segment) > segment {
+		return
+	}
+	for _, gap := range u.missing() {
+		part := store.Range{From: max(gap.From, segment.Start()), To: min(gap.To, (segment + 1).Start(), u.fillable())}
+		if part.From < part.To && !u.isGivenUp(part.From) {
+			f.fillers = append(f.fillers, &filler{rest: part, isForReader: true})
+			return
+		}
+	}
+}
+
+func (u *Upkeep) fillable() wire.Position { return min(u.settled(), u.Store.Saved().Floor.End) }
 
 // sourcesFor lists where to look for a segment, sparing the leader if anything else will do.
 func (u *Upkeep) sourcesFor(segment wire.Segment) []source {

@@ -251,6 +251,8 @@ func (u *Upkeep) Review(reader *store.Reader) {
 		whole := store.WholeSegment(segment)
 		if !reader.Missing.Overlaps(whole) && !u.missing().Overlaps(whole) {
 			u.reportDamage(segment.Start())
+		} else {
+			u.noteRefusal(segment)
 		}
 	}
 	for _, segment := range reader.ArchiveDamaged {
