@@ -40,8 +40,8 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&b.Addrs, "addr", nil, "a running cluster, as host:port,host:port; the entries stay in it")
 	b.credentials.addFlags(command)
-	// Shows what security costs; no figure is recorded. Off, so that a run measures the log alone. Use it to size a secured
-	// cluster. No journal entry covers it.
+	// Shows what security costs: about a fifth more processor time at like rates, on the former write path. Off, so that a
+	// run measures the log alone. Use it to size a secured cluster. See journal/measurements-before-proxies.md.
 	flags.BoolVar(&b.TLS, "tls", false, "start the replicas with security: TLS everywhere, and a login for each client")
 	// Relays take readers off the replicas. None by default, since here they share the one machine. Use it to try a workload
 	// with relays. The gain was not measured for the flag. See journal/relays.md.

@@ -54,6 +54,8 @@ func newDevCommand() *cobra.Command {
 	// Gives the live page something to show. Off, since the samples stay in the log. Use it for a first look. No gain to
 	// measure. No journal entry covers it.
 	flags.BoolVar(&withDemo, "demo", false, "append sample freight traffic")
+	// Saves opening the log files. Off, since it fills the terminal. Use it to watch an election. No gain to measure. No
+	// journal entry covers it.
 	flags.BoolVarP(&verbose, "verbose", "v", false, "show the replicas' output here too")
 	return command
 }

@@ -101,9 +101,9 @@ func newAddHostCommand() *cobra.Command {
 	// A relay adds capacity for reads, and no work for a commit. Off, since it adds no safety. Use it when readers fill the
 	// followers' links. The flag has no figure of its own. See journal/relays.md.
 	command.Flags().BoolVar(&relay, "relay", false, "make it a relay, which serves readers and has no vote")
-	// A gateway takes writes without receiving the log. On VMs, append p99 was 70 to 80 ms with three relays and five
-	// gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when writes fill the relays' links. See
-	// journal/gateways.md.
+	// A gateway takes writes without receiving the log. In one trial on VMs, at 115,000 appends a second, p99 was 70 to 80
+	// ms with three relays and five gateways, and 120 to 145 with eight relays. Off, since it keeps no copy. Use it when
+	// writes fill the relays' links. See journal/gateways.md.
 	command.Flags().BoolVar(&gateway, "gateway", false, "make it a gateway, which takes writes and keeps no log")
 	command.MarkFlagsMutuallyExclusive("relay", "gateway")
 	s.addFlags(command)

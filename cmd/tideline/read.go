@@ -62,6 +62,8 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")
+	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
+	// No journal entry covers it.
 	flags.BoolVar(&asJSON, "json", false, "print each entry as a JSON object")
 	return command
 }

@@ -28,8 +28,9 @@ const (
 // thousands, so a collection delays every client at once, which real clients never suffer, and a virtual machine can
 // take milliseconds to supply fresh memory. So the heap is touched beforehand, with room for the whole run.
 func (r *run) setMemoryAside(ctx context.Context) {
-	// Either variable saves that memory. They are unset because collections then show in the waits. Set one on a machine that
-	// is short of memory. The gain was not measured. See journal/load-generator.md.
+	// Either variable saves that memory, by an amount that was not measured. They are unset because collections then show in
+	// the waits: against a server that answers at once, append p99 was 5.1 to 12.8 ms without this step, and 3.0 with it.
+	// Set one on a machine that is short of memory. See journal/cheap-clients.md.
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

@@ -40,9 +40,9 @@ type Config struct {
 	// site fetches the log once. The gain was not measured. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
-	// StrictRecovery waits where a rolled-back machine could lose acknowledged entries: 938 in the last audit without it
-	// (README, L13). It is off because that wait breaks promise 5. Turn it on, on every replica, if machines may be restored
-	// whole and a loss is worse than an outage. See journal/L13-unwitnessed-rollback.md.
+	// StrictRecovery waits where a rolled-back machine could lose acknowledged entries: without it the audit of 5eae501 lost
+	// 5,379 (docs/audit.md). It is off because that wait breaks promise 5. Turn it on, on every replica, if machines may be
+	// restored whole and a loss is worse than an outage. See journal/L13-unwitnessed-rollback.md.
 	StrictRecovery bool `toml:"strict_recovery"`
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
 	ProofKeyGeneration uint32 `toml:"proof_key_generation,omitempty"`
@@ -68,8 +68,9 @@ type Config struct {
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
 
 	// Insecure allows a replica without Security to listen beyond loopback.
-	// That saves making certificates; the gain in speed was not measured. It is off because whoever reaches a port can then
-	// ruin the log. Turn it on only in a closed network for tests. No journal entry covers it.
+	// That saves making certificates, and the cost of TLS: about a fifth more processor time, on the former write path. It
+	// is off because whoever reaches a port can then ruin the log. Turn it on only in a closed network for tests. No journal
+	// entry is about the key; journal/measurements-before-proxies.md has the figure.
 	Insecure bool `toml:"insecure,omitempty"`
 	// HTTPHosts are more names by which HTTP clients may call a replica without Security.
 	// There are none by default, since each is a name that DNS rebinding could use. List a load balancer's. There is no gain

@@ -50,7 +50,8 @@ func checkArchiveUnused(settings config.Config) error {
 	return store.CheckArchiveUnused(shared, settings.Cluster)
 }
 
-// Rescue is the options of a restore or a forced restart.
+// Rescue is the options of a restore or a forced restart. Beside their flags, cmd/tideline/restore.go says what each gains, why it
+// is off, when to turn it on, and where the journal has it.
 type Rescue struct {
 	ReadArchive    bool // Check every archived segment.
 	DespiteDamage  bool

@@ -56,6 +56,8 @@ func main() {
 	// Keeps the evidence. Off, since it takes disk space. Use it to look into a round that held. No gain to measure. No
 	// journal entry covers it.
 	flag.BoolVar(&options.keep, "keep", false, "keep the logs of sound rounds too")
+	// Shows what happened at each step. Off, since it buries the verdicts. Use it to look into a failure. No gain to
+	// measure. No journal entry covers it.
 	flag.BoolVar(&options.verbose, "v", false, "print each fault")
 	// Shows that the check can see a lost write. Off, since no log survives such disks. Use it after a change to the check.
 	// No gain to measure. No journal entry is about it: see docs/audit.md.

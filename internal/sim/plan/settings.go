@@ -17,7 +17,9 @@ type Settings struct {
 	Seed     uint64
 	Replicas int
 	// Relays start with the cluster. The second and the third each prefer the one before as their source.
-	Relays  int
+	Relays int
+	// Gateway tests writes through a node that keeps no log. It is off, as in a new cluster. Turn it on in a plan about the
+	// way that writes take. The gain was not measured. See journal/gateways.md.
 	Gateway bool // There is also one, numbered 9001.
 	// Replica is every replica's configuration, but for its identity.
 	Replica replica.Config
@@ -32,8 +34,9 @@ type Settings struct {
 	KafkaClients int
 
 	// ByReference spares the network from encoding frames and entries.
-	// It is off because that leaves the codecs untested. Turn it on at production's sizes. Its gain was not measured apart.
-	// See journal/true-scale.md.
+	// With it, and with one replica read back in place of five, a plan took 12 s of processor time for 32. Its gain was not
+	// measured apart. It is off because it leaves the codecs untested. Turn it on at production's sizes. See
+	// journal/true-scale.md.
 	ByReference bool
 	// Rehearse has replicas recovered, now and then, from copies of their disks as a power loss might leave them.
 	// That finds a missing sync without a crash. It is off in a written plan since it takes time, and most drawn plans have
@@ -53,8 +56,8 @@ type Settings struct {
 	WholeCopies bool
 	// ByOutcome judges what replicas commit and hold and what clients are told, and not how replicas conduct themselves. The
 	// rules of conduct assume one machine for each replica, with a memory that only a restart clears.
-	// It is off since it checks less. Turn it on for twins and reverts. The gain was not measured. See
-	// journal/fifth-recovery-review.md.
+	// It is off since it checks less. Turn it on for twins and reverts. The gain was not measured. No journal entry is about
+	// the setting; journal/fifth-recovery-review.md has the sweeps that use it.
 	ByOutcome bool
 	// Uneven gives each machine sizes of its own for segments, frames and retention.
 	// It is off so that a plan's sizes are the ones that it names. Turn it on to test mixed settings. The gain was not
