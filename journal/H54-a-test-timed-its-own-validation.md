@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `TestHTTPKeepsThePromisesWhileLeadersAreKilled` failed under the race detector on a crowded machine, at `4da1907`. Appends resumed after 6.0 s, though a leader was elected within 0.1 s.
+**How it showed.** The project's own tests found it. `TestHTTPKeepsThePromisesWhileLeadersAreKilled` failed under the race detector on a crowded machine, at `4da1907`. Appends resumed after 6.0 s, though a leader was elected within 0.1 s.
 
 **Cause.** The test was wrong. Its client checks each accepted request against the OpenAPI description before the writer goes on, and the library checks base64 with a regular expression.
 One entry in 500 has 200 KB. With the race detector and six clusters on 16 cores, checking such a request took 0.4 to 1.2 s, after the answer had arrived. The rest of the slow calls took about 0.1 to 0.2 s.

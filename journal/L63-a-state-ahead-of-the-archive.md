@@ -22,3 +22,13 @@ they were few. It now reports `DAMAGE` whenever a restore keeps more, and says t
 
 **Cost.** No format changes. Such a restore needs `--despite-damage`. If the missing part had entries, their indexes stay taken, and consumers must be moved past them.
 A named ID whose remembered appends all lie there is retired. The new cluster uploads a state with each segment of that part.
+
+## What is left
+
+None of these has a test.
+
+- If the archive has whole segments beyond a hole, the seed gives those up too. The new cluster then archives nothing until they are moved ([L36](L36-an-upload-replaced-what-was-given-up.md)). The restore and the logs say so, and `status` does not.
+- The new cluster files empty segments for that part in the dead cluster's folder. A later restore with the dead cluster's ID lists them as `UNUSED`, and says that they were committed.
+- `force-restart` can report as `DAMAGE` a frame that the cluster had already given up. It then needs `--despite-damage`, though nothing more is lost by that frame.
+
+An independent tester of this fix found the first two. The third has not been traced.

@@ -2,7 +2,7 @@
 
 2027-01-06
 
-**How it showed.** By reading. [security.md](../docs/security.md#what-this-does-not-do) listed it as a limit, and it had no test.
+**How it showed.** It was found by reading the documents, and not by a run. [security.md](../docs/security.md#what-this-does-not-do) listed it as a limit, and it had no test.
 
 **Cause.** Retention deletes the oldest segments of the one log, whoever wrote them, and no quota bounds what a user appends while the disks have room.
 So any user who may append decides how long every other's entries last.
