@@ -1,6 +1,6 @@
 # L62: replacing the replicas retired the last good copies of a segment
 
-2027-01-06. Fixed. `e42393b` has it.
+2027-01-06. Fixed, but for what is left. `e42393b` has it.
 
 **How it showed.** An independent tester of the operator's tools found it on real processes. Three replicas held a whole log of 400 MB, and four bytes of one archived segment rotted.
 Each was then replaced, by the runbook, with a machine that had `retain_mb = 4`. `status` showed nothing missing throughout. Half of 40,000 acknowledged entries could no longer be read, in 3 runs of 3.
@@ -17,7 +17,15 @@ From there on it reads each back from the archive first, and has a gap until the
 **Cost.** No format or protocol changes. A new replica that keeps less than a peer reads the difference from the archive once before it is whole, which is the whole log if a peer has `retain_mb = 0`.
 While the archive is down it stores that difference, and its disk may fill. The search takes a few round trips, and a fetch's patience once if a member is down. None of this was timed.
 
-**Not covered.** A member that has not answered since the search began counts as down, so what it alone has is not read back. Nor is that which only a replica has that `member remove` takes out: the others read it back when they dropped it.
+**Review.** An independent tester found two outages in this fix: [H66](H66-an-interrupted-rebuild-never-ended.md), which is fixed, and [H67](H67-damage-that-no-peer-could-mend.md), which is open. Two more testers found losses in an attempt at the latter:
+[L67](L67-silent-peers-counted-as-lacking.md) and [L68](L68-one-lost-frame-excused-a-segment.md), which are fixed.
 
-**Review.** An independent tester found two outages in this fix, which are fixed: [H66](H66-an-interrupted-rebuild-never-ended.md) and [H67](H67-damage-that-no-peer-could-mend.md).
-A second found a loss in the cure for the latter, which is fixed too: [L67](L67-silent-peers-counted-as-lacking.md).
+## What is left
+
+Each of these needs a rotten object too.
+
+- A member that has not answered since the search began counts as down, so what it alone has is not read back. `TestANewReplicaReadsBackWhatOnlyASilentMemberHas` is expected to fail.
+  To count it as a holder would have every replacement of a dead machine read the whole archive, and stop for good at any old damage there. That was not tried.
+- A holder whose first frame of a segment is damaged seems to have dropped that segment, and all before it, if the search happens to ask for it. `TestASearchOfPeersIsNotMisledByADamagedFirstFrame` is expected to fail.
+  A message in which a peer names its oldest segment would cure that. There was no time to try it.
+- `member remove` reads nothing back that only the removed replica has. The others did so when they dropped it, which is all that the runbook promises.

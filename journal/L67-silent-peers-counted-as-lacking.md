@@ -7,8 +7,8 @@ The new replica passed that segment over, and the holder was then retired. That 
 
 **Cause.** H67's fix took a fill that had failed five times for proof that no peer had the part. The fill asks only the peers that are in touch.
 
-**Fix** (`upkeep/passing.go`). Every other member must have answered that it looked for that very frame and has none. Nor does a later search give up on a silent peer for a segment that some peer was seen to have.
+**Fix** (`upkeep/passing.go`). A later search does not give up on a silent peer for a segment that some peer was seen to have. H67's fix was first made to wait for every member's answer, and was then [undone](L68-one-lost-frame-excused-a-segment.md).
 
-**Test.** `TestANewReplicaPassesOverNoDamageWhileItsPeersAreSilent` fails without the fix. The tester's case now reads all 20,000, and those of L62, H66 and H67 still pass.
+**Test.** `TestANewReplicaPassesOverNoDamageWhileItsPeersAreSilent` fails without the fix. The tester's case now reads all 20,000, and those of L62 and H66 still pass.
 
-**Cost.** In H67's case a rebuild now waits while any member is down, since that one may have the only copy. Start it, remove it, or give the range up.
+**Cost.** A replica that has seen a holder, and then hears nothing from some member, reads back the rest even if the holder has since dropped it.

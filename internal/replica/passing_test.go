@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"tideline/internal/knownbug"
 	"tideline/internal/sim/disk"
+	"tideline/internal/store"
 	"tideline/internal/wire"
 )
 
@@ -114,6 +116,7 @@ func TestARebuildThatIsInterruptedEndsWhileTheArchiveIsDown(t *testing.T) {
 
 func TestANewReplicaPassesOverDamageThatNoPeerCanMend(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Expect(t, "H67")
 	shared := disk.NewArchive(1)
 	c := keepingFrom(t, shared, 2)
 	shared.FlipBit(objectOf(20), 2*wire.BlockBytes+50, 0)
@@ -128,7 +131,7 @@ func TestANewReplicaPassesOverDamageThatNoPeerCanMend(t *testing.T) {
 	c.restart(0, 1, 2)
 	check(t, c.Wait(time.Minute))
 	if status := c.Members[2].Status(); status.MissingBytes > 0 || status.FirstLocal < 35 {
-		t.Errorf("the new replica keeps from %d, and misses %d bytes", status.FirstLocal, status.MissingBytes)
+		bug.Errorf("the new replica keeps from %d, and misses %d bytes", status.FirstLocal, status.MissingBytes)
 	}
 }
 
@@ -153,5 +156,56 @@ func TestANewReplicaPassesOverNoDamageWhileItsPeersAreSilent(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	if c.firstLocal()[2] < 35 || !bytes.Equal(shared.Stored(objectOf(20), 0, math.MaxInt), good) {
 		t.Errorf("the peers are back, and the replicas keep from %v, or the object is still damaged", c.firstLocal())
+	}
+}
+
+// harmedTwice is a trio whose archive has lost a segment, and whose disks have each lost its first frame. The third is then
+// emptied, and keeps little. It reports whether that one has called itself whole, so that the others could be retired.
+func harmedTwice(t *testing.T, segment wire.Segment) (isWhole bool) {
+	shared := disk.NewArchive(1)
+	c := keepingFrom(t, shared, 0)
+	shared.Remove(objectOf(segment))
+	for _, directory := range c.disks {
+		directory.FlipBit(store.SegmentName(segment), 50, 0)
+	}
+	c.disks[2] = disk.New(12)
+	c.retain(2, false, 2)
+	c.restart(0, 1, 2)
+	check(t, c.Wait(time.Minute))
+	return c.Members[2].Status().MissingBytes == 0
+}
+
+func TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas(t *testing.T) {
+	t.Parallel()
+	if harmedTwice(t, 20) {
+		t.Error("the new replica is whole, though only its peers have the later frames of segment 20")
+	}
+}
+
+// The search asks for the oldest segment first, and only for its first frame.
+func TestASearchOfPeersIsNotMisledByADamagedFirstFrame(t *testing.T) {
+	t.Parallel()
+	if bug := knownbug.Expect(t, "L62"); harmedTwice(t, 0) {
+		bug.Errorf("the new replica is whole, though only its peers have the later frames of segment 0")
+	}
+}
+
+func TestANewReplicaReadsBackWhatOnlyASilentMemberHas(t *testing.T) {
+	t.Parallel()
+	bug, shared := knownbug.Expect(t, "L62"), disk.NewArchive(1)
+	c := newTrio(t, shared)
+	c.retain(2, false, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(40)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	good := bytes.Clone(shared.Stored(objectOf(20), 0, math.MaxInt))
+	shared.FlipBit(objectOf(20), 2*wire.BlockBytes+50, 0)
+	c.disks[2] = disk.New(12)
+	c.restart(0, 1, 2)
+	check(t, c.Until(func() bool { return c.Members[2].Status().MissingBytes > 0 }))
+	c.Members = c.Members[1:]
+	check(t, c.Wait(time.Minute))
+	if c.Members[1].Status().MissingBytes == 0 && !bytes.Equal(shared.Stored(objectOf(20), 0, math.MaxInt), good) {
+		bug.Errorf("the new replica is whole, though the only sound copy of segment 20 is on a member that is down")
 	}
 }

@@ -61,8 +61,6 @@ type filler struct {
 	unfoundTo wire.Position
 	// searchedArchive says that the archive was searched for that.
 	searchedArchive bool
-	// lackedBy is the peers that have looked for the next frame, and have none.
-	lackedBy []wire.NodeID
 
 	askedAt  time.Duration
 	resumeAt time.Duration
@@ -278,9 +276,6 @@ func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
 		u.filling.allowance -= int64(frames[i].SlotBytes())
 	}
 	if len(frames) == 0 {
-		if fetched.Searched && fetched.Doubted == (wire.Tip{}) && !slices.Contains(w.lackedBy, from) {
-			w.lackedBy = append(w.lackedBy, from)
-		}
 		w.doubt.hear(from, fetched)
 		u.nextSource(w)
 		return
@@ -330,7 +325,7 @@ func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devi
 			u.Board.Trace(origin)
 			u.Store.NoteFilled(store.Range{From: w.rest.From, To: reached})
 			w.rest.From, w.stuck = reached, false
-			w.failures, w.unfoundTo, w.lackedBy = 0, 0, nil
+			w.failures, w.unfoundTo = 0, 0
 			w.doubt.turnTo(wire.Tip{})
 			if from == lastResort {
 				w.sources = nil // A peer may have the next frame.

@@ -48,8 +48,9 @@ func (u *Upkeep) searchPeers(wanted wire.Segment) {
 		return
 	}
 	if p.search == nil && u.now >= p.searchAt {
-		p.search, p.unheldBefore = &search{before: wanted}, oldest
-		u.askFor(oldest, u.otherMembers())
+		// Not from this replica's oldest gap. It may be stuck there on a frame that the peers lack too, though they have the rest.
+		p.search, p.unheldBefore = &search{before: wanted}, max(p.unheldBefore, min(u.State.Deleted, oldest))
+		u.askFor(p.unheldBefore, u.otherMembers())
 	}
 	s := p.search
 	switch {
@@ -73,15 +74,10 @@ func (u *Upkeep) firstMissing(from, limit wire.Segment) wire.Segment {
 	return limit
 }
 
-// mayInherit reports whether a peer may have a part of a segment that is missing here. One that has the segments around
-// it may lack that part too, which shows when the fill has looked everywhere. A member that has not answered may be the holder.
+// mayInherit reports whether a peer may have a part of a segment that is missing here. That nobody has the next frame is no
+// reason to pass the segment over, since a peer may have the last copy of a later one. The operator must decide.
 func (u *Upkeep) mayInherit(segment wire.Segment) bool {
-	isUnfound := func(w *filler) bool {
-		mayHold := func(id wire.NodeID) bool { return !slices.Contains(w.lackedBy, id) }
-		return w.unfoundTo != 0 && w.rest.From.Segment() == segment && !slices.ContainsFunc(u.otherMembers(), mayHold)
-	}
-	return segment >= u.passing.unheldBefore && u.missing().Overlaps(store.WholeSegment(segment)) &&
-		!slices.ContainsFunc(u.filling.fillers, isUnfound)
+	return segment >= u.passing.unheldBefore && u.missing().Overlaps(store.WholeSegment(segment))
 }
 
 func (u *Upkeep) otherMembers() (ids []wire.NodeID) {
