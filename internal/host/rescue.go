@@ -165,7 +165,7 @@ func Plant(settings config.Config, path string, trustUnchecked bool, warnings io
 		return err
 	}
 	if archiveErr == nil {
-		archiveErr = seed.NoteDescent()
+		archiveErr = seed.NoteDescent(young...)
 	}
 	if archiveErr != nil {
 		fmt.Fprintf(warnings, "The archive could not be used: %v. So if the command that made the seed printed a line with "+

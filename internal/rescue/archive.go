@@ -68,7 +68,8 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	}
 	s.nameDamagedStates(salvage)
 	s.findUnplaced(salvage)
-	return salvage, s.findSuccessors(salvage)
+	s.findSuccessors(salvage)
+	return salvage, nil
 }
 
 // salvageAll turns to a state that is ahead of the archive, if a replay leaves segments out.

@@ -10,7 +10,9 @@ import (
 
 // findSuccessors looks in the other clusters' folders for a log that carries on from the salvage's. The operator may have given
 // the ID of a cluster that was restored long ago, and would leave out all that has been archived since.
-func (s *shelf) findSuccessors(salvage *Salvage) error {
+//
+// A folder that cannot be read may be an unrelated cluster's, so the operator must have a way past it.
+func (s *shelf) findSuccessors(salvage *Salvage) {
 	for _, folder := range s.clusters() {
 		var other wire.ClusterID
 		if other.UnmarshalText([]byte(folder)) != nil || other == salvage.Cluster || other.IsRehearsal() {
@@ -26,14 +28,15 @@ func (s *shelf) findSuccessors(salvage *Salvage) error {
 			err = theirs.traceLineage(other)
 		}
 		if err != nil && !errors.As(err, &unknown) {
-			return err
+			salvage.damaged("could not tell whether cluster %v carries on from this one: %v. If it does, what it has archived "+
+				"is left out", other, err)
+			continue
 		}
 		if forebears := theirs.lineage.Forebears(other); slices.Contains(forebears, salvage.Cluster) {
 			salvage.damaged("cluster %v carries on from %v, and what it has archived is left out. Unless you mean to give that up, "+
 				"restore with cluster = %q in the config", other, forebears, other)
 		}
 	}
-	return nil
 }
 
 // findUnplaced lists the clusters that have run with this archive, and that neither it nor the salvage's history says more of.

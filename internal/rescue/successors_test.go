@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"io/fs"
 	"slices"
 	"strings"
 	"testing"
@@ -91,11 +92,78 @@ func TestAFounderLearnsOfYoungForebearsAndOfNoOtherCluster(t *testing.T) {
 	for cluster, want := range map[wire.ClusterID][]wire.ClusterID{80: {young, younger}, rehearsal + 1: nil} {
 		seed := s.fromArchive().Seed(cluster, members)
 		seed.Archive = s.archive
-		must(t, seed.NoteDescent()) // As another founder has.
-		if got, err := seed.YoungForebears(); err != nil || !slices.Equal(got, want) {
-			t.Errorf("cluster %v is to stop the replicas of %v: %v", cluster, got, err)
+		for founder := range 3 {
+			got, err := seed.YoungForebears()
+			if err != nil || !slices.Equal(got, want) {
+				t.Errorf("founder %d of cluster %v is to stop the replicas of %v: %v", founder, cluster, got, err)
+			}
+			must(t, seed.NoteDescent(got...))
 		}
 	}
+}
+
+// H72. One machine is down while its cluster is founded, given up and replaced. Then it is founded from the stale seed.
+func TestALateFounderDoesNotTakeALaterClusterForItsForebear(t *testing.T) {
+	for _, leftNote := range []bool{true, false} {
+		s := newSite(t, disk.NewArchive(1), 20)
+		s.die(0, 1, 2, 3, 4)
+		abandoned, live := s.fromArchive().Seed(77, members), s.fromArchive().Seed(78, members)
+		found := func(seed *Seed) []wire.ClusterID {
+			seed.Archive = s.archive
+			young, err := seed.YoungForebears()
+			must(t, err)
+			must(t, seed.NoteDescent(young...))
+			return young
+		}
+		if leftNote {
+			found(abandoned)
+		} else {
+			must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: abandoned.Cluster, Node: 1}), []byte("anchor")))
+		}
+		found(live)
+		for range 2 {
+			if young := found(abandoned); young != nil {
+				t.Errorf("note left: %t. The abandoned cluster is to stop the replicas of %v", leftNote, young)
+			}
+		}
+		if young := found(live); leftNote && !slices.Equal(young, []wire.ClusterID{abandoned.Cluster}) {
+			t.Errorf("a late founder of the live cluster is to stop the replicas of %v", young)
+		}
+	}
+}
+
+// forbiddenObject is an archive that lists one object and refuses to read it.
+type forbiddenObject struct {
+	store.Archive
+	name string
+}
+
+func (a forbiddenObject) Get(name string, offset int64, length int) ([]byte, error) {
+	if name == a.name {
+		return nil, fs.ErrPermission
+	}
+	return a.Archive.Get(name, offset, length)
+}
+
+// H71.
+func TestAnUnreadableStateOfAnotherClusterIsOnlyDamage(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.die(1, 2, 3, 4)
+	const other wire.ClusterID = 77
+	archive := forbiddenObject{s.archive, store.StateName(other, 2)}
+	must(t, archive.Put(archive.name, []byte("state")))
+	check := func(salvage *Salvage, err error) {
+		t.Helper()
+		if err != nil {
+			t.Errorf("the rescue is refused: %v", err)
+		} else if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], other.String()) {
+			t.Errorf("the rescue reports %q", salvage.Damage)
+		}
+	}
+	check(FromArchive(archive, s.id))
+	wreck := s.wreck(s.id, 0)
+	wreck.Archive = archive
+	check(FromSurvivors(wreck))
 }
 
 // The second cluster leaves only anchors, as one does that e42393b founded.

@@ -71,7 +71,8 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 			"another survivor may have more: add that with --with, or compare what `tideline restore` keeps")
 	}
 	if shelf != nil {
-		err = errors.Join(shelf.findHoles(best), shelf.compareWithRestore(best), shelf.findSuccessors(best))
+		err = errors.Join(shelf.findHoles(best), shelf.compareWithRestore(best))
+		shelf.findSuccessors(best)
 		shelf.findUnplaced(best)
 	}
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
