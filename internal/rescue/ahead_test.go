@@ -264,3 +264,17 @@ func TestARestoreFromAStateThatIsAheadEndsAtADamagedBlockList(t *testing.T) {
 		t.Errorf("with %s damaged, the log is kept to %v: %q", list, kept, salvage.Damage)
 	}
 }
+
+func TestAStateThatCannotBeReadIsTakenFromItsCopy(t *testing.T) {
+	s, archived, states := withDamagedStates(t, afterADeletion, false)
+	for _, name := range states {
+		s.archive.Spoil(name, 50)
+	}
+	salvage, err := FromArchive(s.archive, s.id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kept, _ := salvage.Kept(); kept != archived {
+		t.Errorf("%d of %d entries are kept: %q", kept, archived, salvage.Damage)
+	}
+}

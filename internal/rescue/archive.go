@@ -175,7 +175,9 @@ func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 func (s *shelf) readStateFrom(object, name string) (*state.State, wire.Hash, error) {
 	for range tries {
 		data, err := s.archive.Get(object, 0, math.MaxInt)
-		if err != nil {
+		if errors.Is(err, store.ErrUnreadable) {
+			continue // A bad sector is damage, and so is a flipped bit on a file system with checksums.
+		} else if err != nil {
 			return nil, wire.Hash{}, err
 		}
 		found, err := state.Decode(data)
