@@ -12,3 +12,8 @@ It now runs three founders in turn, and expects the same list of each.
 
 **Cost.** A later founder reads one small object. If the first left no note and has an anchor in the archive, the later ones learn of no young forebear, and need the config's line as it does.
 The order is that in which the archive learnt of the clusters, and not that of their seeds: a cluster of which it has no trace yet counts as the later.
+
+## A bare mount point
+
+The same tester saw `found --seed` leave its note in an empty mount point, without a warning. If the log has archived segments, an empty archive now counts as one that does not answer
+(`TestAFounderDoesNotTakeABareMountPointForTheArchive`). A wrong archive that is not empty still passes, since a seed does not carry the archive's identity.

@@ -147,6 +147,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 			return err
 		}
 		describeNextSteps(command.OutOrStdout(), *path, seed, salvage.State.History, settings)
+		describeGivenUpSegments(command.OutOrStdout(), salvage, seed)
 		describeUnplaced(command.OutOrStdout(), salvage.Unplaced, seed, settings)
 		return nil
 	})
@@ -211,11 +212,8 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintf(out, "JOINED   are the log before %v and the log after it, on your word alone.\n", salvage.JoinedUnchecked)
 	}
 	if len(salvage.OutOfReach) > 0 {
-		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since an earlier one is missing. They were committed, and go beyond what is kept.\n",
+		fmt.Fprintf(out, "UNUSED   are the archive's segments %v, since one is missing or damaged. They were committed, and go beyond what is kept.\n",
 			salvage.OutOfReach)
-		if salvage.Tail != nil {
-			fmt.Fprintln(out, "         The seed gives them up. Move them out of the archive and keep them, or the new cluster will archive nothing.")
-		}
 	}
 	for _, name := range salvage.OtherCopies {
 		fmt.Fprintf(out, "UNUSED   is %s. The log records other bytes for it, as when two replicas of an earlier\n"+
@@ -235,6 +233,20 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 	if salvage.Stranded > 0 {
 		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)
 	}
+}
+
+// describeGivenUpSegments is only for a seed that has been written. Until then the old cluster may live on, and need them.
+func describeGivenUpSegments(out io.Writer, salvage *rescue.Salvage, seed *rescue.Seed) {
+	if salvage.Tail == nil || len(salvage.OutOfReach) == 0 {
+		return
+	}
+	if seed.Cluster.IsRehearsal() {
+		fmt.Fprintf(out, "\nLeave segments %v in the archive. The live cluster needs them, though this rehearsal gives them up.\n",
+			salvage.OutOfReach)
+		return
+	}
+	fmt.Fprintf(out, "\nThe seed gives up segments %v. Move them out of the archive and keep them, or the new cluster will archive nothing.\n",
+		salvage.OutOfReach)
 }
 
 func describeSignatures(out io.Writer, salvage *rescue.Salvage, settings config.Config) {

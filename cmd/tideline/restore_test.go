@@ -22,3 +22,16 @@ func TestTheHistoriesPartWhereTheUncommittedTailBegins(t *testing.T) {
 		}
 	}
 }
+
+// H74.
+func TestOnlyARealSeedHasSegmentsMovedOutOfTheArchive(t *testing.T) {
+	salvage := &rescue.Salvage{State: state.New(wire.Membership{}), Tail: new(rescue.Tail), OutOfReach: []wire.Segment{24, 25}}
+	for cluster, want := range map[wire.ClusterID]bool{77: true, wire.RehearsalPrefix | 1: false} {
+		var report strings.Builder
+		describeLoss(&report, salvage, host.Rescue{})
+		describeGivenUpSegments(&report, salvage, &rescue.Seed{Cluster: cluster})
+		if strings.Contains(report.String(), "Move them out") != want {
+			t.Errorf("the report for cluster %v says:\n%s", cluster, report.String())
+		}
+	}
+}

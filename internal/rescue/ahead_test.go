@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -262,6 +263,9 @@ func TestARestoreFromAStateThatIsAheadEndsAtADamagedBlockList(t *testing.T) {
 	salvage := s.fromArchive()
 	if _, kept := salvage.Kept(); kept != (end-1).Start() || !strings.Contains(strings.Join(salvage.Damage, " "), list) {
 		t.Errorf("with %s damaged, the log is kept to %v: %q", list, kept, salvage.Damage)
+	}
+	if !slices.Contains(salvage.OutOfReach, end-1) {
+		t.Errorf("segment %d is given up, and only %v are listed", end-1, salvage.OutOfReach)
 	}
 }
 

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -57,6 +58,14 @@ func (s *Seed) YoungForebears() (young []wire.ClusterID, err error) {
 	names, err := s.Archive.List(store.AnchorsFolder + "/")
 	if err != nil {
 		return nil, err
+	}
+	if len(names) == 0 && first.Archived > 0 {
+		// A note left in a bare mount point would never be seen.
+		if all, err := s.Archive.List(""); err != nil {
+			return nil, err
+		} else if len(all) == 0 {
+			return nil, errors.New("it is empty, and may not be mounted")
+		}
 	}
 	isLate := slices.ContainsFunc(names, func(name string) bool { // An anchor shows that as well as a note does.
 		cluster, _ := store.ParseAnchorName(name)

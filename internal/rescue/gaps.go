@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tideline/internal/hashtree"
@@ -421,8 +422,12 @@ func (s *shelf) findHoles(salvage *Salvage) error {
 		}
 	}
 	_, kept := salvage.Kept()
-	for segment, end := kept.Segment(), s.end(); segment < end; segment++ {
-		if s.hasSegment(segment) {
+	listed := *s
+	if salvage.Tail != nil {
+		listed.limit = math.MaxUint32 // Rejected segments are in the way of the new cluster's uploads too.
+	}
+	for segment, end := kept.Segment(), listed.end(); segment < end; segment++ {
+		if listed.hasSegment(segment) {
 			salvage.OutOfReach = append(salvage.OutOfReach, segment)
 		}
 	}

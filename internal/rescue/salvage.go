@@ -36,7 +36,7 @@ type Salvage struct {
 	PutBackUnchecked []wire.Segment
 	// JoinedUnchecked, if not 0, is the last place at which sources were joined that could not be shown to be one log.
 	JoinedUnchecked wire.Position
-	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since an earlier one is absent.
+	// OutOfReach is the archived segments that go beyond the log, and cannot be joined to it since one is absent or rejected.
 	OutOfReach []wire.Segment
 	// Tail is nil unless the state is ahead of the archive.
 	Tail *Tail
