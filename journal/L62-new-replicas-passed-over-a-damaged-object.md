@@ -26,6 +26,6 @@ Each of these needs a rotten object too.
 
 - A member that has not answered since the search began counts as down, so what it alone has is not read back. `TestANewReplicaReadsBackWhatOnlyASilentMemberHas` is expected to fail.
   To count it as a holder would have every replacement of a dead machine read the whole archive, and stop for good at any old damage there. That was not tried.
-- A holder whose first frame of a segment is damaged seems to have dropped that segment, and all before it, if the search happens to ask for it. `TestASearchOfPeersIsNotMisledByADamagedFirstFrame` is expected to fail.
-  A message in which a peer names its oldest segment would cure that. There was no time to try it.
+- A holder whose first frame of a segment is damaged seems to have dropped that segment, and all before it, if the search happens to ask for it, and that holder runs `e42393b` or earlier.
+  Later ones [answer from their manifests](L69-damage-passed-for-a-drop.md). No test shows this case.
 - `member remove` reads nothing back that only the removed replica has. The others did so when they dropped it, which is all that the runbook promises.

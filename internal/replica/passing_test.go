@@ -185,8 +185,8 @@ func TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas(t *testing.T) {
 // The search asks for the oldest segment first, and only for its first frame.
 func TestASearchOfPeersIsNotMisledByADamagedFirstFrame(t *testing.T) {
 	t.Parallel()
-	if bug := knownbug.Expect(t, "L62"); harmedTwice(t, 0) {
-		bug.Errorf("the new replica is whole, though only its peers have the later frames of segment 0")
+	if harmedTwice(t, 0) {
+		t.Error("the new replica is whole, though only its peers have the later frames of segment 0")
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // A search gives a silent peer searchPatience retries. Once it has found the oldest segment, it rests for searchPause.
 const searchPatience, searchPause = 4, 4
 
+// searchBytes tells the Fetch of a search from that of a filler, which asks for whole chunks.
+const searchBytes = 1
+
 // passing is for the segments that a replica lacks, and does not want. To pass over one and call itself whole lets the
 // operator retire the replicas that do have it, and those may never have read it back. So the replica reads it back
 // itself, unless no peer has it any more: whoever dropped it has done that, and nobody could mend it now.
@@ -115,8 +118,26 @@ func (u *Upkeep) remindPeers() {
 	s := u.passing.search
 	s.remindAt = u.now + u.config.Retry/2
 	for _, id := range s.awaited {
-		u.Node.Send(id, &wire.Fetch{From: s.from, To: (s.from.Segment() + 1).Start(), MaxBytes: 1})
+		u.Node.Send(id, &wire.Fetch{From: s.from, To: (s.from.Segment() + 1).Start(), MaxBytes: searchBytes})
 	}
+}
+
+// answerSearch says yes for a segment that this replica keeps, or if it has anything older, whether or not it can read the
+// frame that is asked for. Else damage or a gap there would pass for a drop of all before it. The yes is a doubt with no term.
+func (u *Upkeep) answerSearch(to wire.NodeID, fetch *wire.Fetch) (answered bool) {
+	first, segment := u.Store.Manifest().First, fetch.From.Segment()
+	if fetch.MaxBytes != searchBytes || segment < first || fetch.From >= u.settled() {
+		return false
+	}
+	older := store.Ranges{{From: first.Start(), To: (segment + 1).Start()}}
+	for _, gap := range u.lacking() {
+		older = older.Without(gap)
+	}
+	if segment < u.droppable() && len(older) == 0 {
+		return false
+	}
+	u.Node.Send(to, &wire.Fetched{From: fetch.From, Doubted: wire.Tip{Mark: wire.Mark{End: fetch.To}}})
+	return true
 }
 
 func (u *Upkeep) receiveHolding(from wire.NodeID, fetched *wire.Fetched) {

@@ -117,7 +117,9 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.SnapshotAck:
 		u.receiveChunkAck(envelope.From, body)
 	case *wire.Fetch:
-		u.serveFetch(envelope.From, body)
+		if !u.answerSearch(envelope.From, body) {
+			u.serveFetch(envelope.From, body)
+		}
 	case *wire.Fetched:
 		u.receiveHolding(envelope.From, body)
 		u.receiveFetched(envelope.From, body)
