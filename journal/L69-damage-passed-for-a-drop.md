@@ -7,7 +7,8 @@ The holder was retired, and only 5,205 of 20,000 entries could be read, in 2 run
 
 **Cause.** [L62's search](L62-new-replicas-passed-over-a-damaged-object.md) asked for one frame, and a peer gave the same answer whether it had dropped that or could not read it.
 
-**Fix** (`answerSearch` in `upkeep/passing.go`). A replica answers that question from its manifest: yes if it keeps the segment, or has anything older. It reads nothing for it.
+**Fix** (`answerSearch` in `upkeep/passing.go`). A replica that cannot give that frame answers from its manifest: yes if it keeps the segment, or has anything older.
+The first form of this gave no frame even if it could, which the simulator rejected as a fetch turned away.
 
 **Test.** `TestASearchOfPeersIsNotMisledByADamagedFirstFrame` fails without the fix. The tester's case now reads all 20,000. Nobody else has tried to break this fix.
 

@@ -354,6 +354,7 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 		return answer, err
 	}, func(answer *wire.Fetched, err error) {
 		u.filling.serving--
+		u.answerSearch(fetch, answer)
 		u.Node.Send(to, answer)
 		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
 		// scrub finds real damage soon enough.

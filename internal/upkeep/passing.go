@@ -122,22 +122,20 @@ func (u *Upkeep) remindPeers() {
 	}
 }
 
-// answerSearch says yes for a segment that this replica keeps, or if it has anything older, whether or not it can read the
-// frame that is asked for. Else damage or a gap there would pass for a drop of all before it. The yes is a doubt with no term.
-func (u *Upkeep) answerSearch(to wire.NodeID, fetch *wire.Fetch) (answered bool) {
+// answerSearch adds a yes to an empty answer, if this replica keeps that segment or has anything older. Else damage or a gap
+// there would pass for a drop of all before it. The yes is a doubt with no term.
+func (u *Upkeep) answerSearch(fetch *wire.Fetch, answer *wire.Fetched) {
 	first, segment := u.Store.Manifest().First, fetch.From.Segment()
-	if fetch.MaxBytes != searchBytes || segment < first || fetch.From >= u.settled() {
-		return false
+	if fetch.MaxBytes != searchBytes || len(answer.Frames) > 0 || segment < first {
+		return
 	}
 	older := store.Ranges{{From: first.Start(), To: (segment + 1).Start()}}
 	for _, gap := range u.lacking() {
 		older = older.Without(gap)
 	}
-	if segment < u.droppable() && len(older) == 0 {
-		return false
+	if segment >= u.droppable() || len(older) > 0 {
+		answer.Doubted = wire.Tip{Mark: wire.Mark{End: fetch.To}}
 	}
-	u.Node.Send(to, &wire.Fetched{From: fetch.From, Doubted: wire.Tip{Mark: wire.Mark{End: fetch.To}}})
-	return true
 }
 
 func (u *Upkeep) receiveHolding(from wire.NodeID, fetched *wire.Fetched) {

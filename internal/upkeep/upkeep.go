@@ -117,9 +117,7 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.SnapshotAck:
 		u.receiveChunkAck(envelope.From, body)
 	case *wire.Fetch:
-		if !u.answerSearch(envelope.From, body) {
-			u.serveFetch(envelope.From, body)
-		}
+		u.serveFetch(envelope.From, body)
 	case *wire.Fetched:
 		u.receiveHolding(envelope.From, body)
 		u.receiveFetched(envelope.From, body)
