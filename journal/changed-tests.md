@@ -973,3 +973,18 @@ An independent review checked both changes (1cf3298), and found the new tests as
 | --- | --- |
 | The checker in `sim/memory.go` identifies an envelope by its whole stamp (W47) | As strict, by an independent tester. With the check of stamps disabled, the old and the new each fail 20 of 800 seeds. |
 | `caller/testdata/renumbering.txt` requires the retirement of a spent ID (W54) | Stricter, by the same tester, who also read the changes for S12 and found them as strict. |
+
+## The fixes of H72, H74 and L68
+
+An independent review read these changes at 777ed57, beside the code that they test. It did not take the fixes out.
+
+| change | verdict |
+| --- | --- |
+| `TestAFounderLearnsOfYoungForebearsAndOfNoOtherCluster` runs three founders in turn, and no longer plants a note that lists nobody (c908e24) | Fair, and as strict. A note now carries a list, and no founder that saw these forebears would leave it empty. The clusters and the exact lists are the same. The test now also covers the first founder, and the later ones still find a note of their own cluster. One thing is no longer demanded, on purpose: that a later founder counts a cluster which the first did not note. That was [H72](H72-a-late-founder-stops-a-later-cluster.md). The test hands the list to `NoteDescent` itself, so it would not notice if `host.Plant` did not. |
+| `TestARestoreFromAStateThatIsAheadEndsAtADamagedBlockList` wants the rejected segment to be listed (c16e968) | Stricter. One check is added, and the fault, the bound on calls and the old checks are unchanged. It does not demand that nothing else is listed. |
+| `TestANewReplicaPassesOverDamageThatNoPeerCanMend` is expected to fail (71bc82a) | **Looser, and openly so.** The test was not wrong, and the system is not fixed: H67's fix lost entries ([L68](L68-one-lost-frame-excused-a-segment.md)) and was undone, so `make test` now passes with [that outage](H67-damage-that-no-peer-could-mend.md). The story, the waits and the condition are unchanged. Only the last check goes through the mark, which fails the test if the bug does not show, and the README lists H67 again. The mark covers both halves of that check, so it would also excuse a replica that is whole but keeps too much. |
+
+## The audit's committer, `seeds` and the stale offset
+
+An independent tester ran the three changes of 2c24e42 to test/promises: the committer of offsets that asks for its coordinator, the case of a missing segment in `seeds`, and the lie about Kafka's latest offset.
+It found the old ones wrong, and the new ones at least as strict. That is its report, and the review above did not repeat those trials. [The audit](../docs/audit.md#a-review-of-those-corrections) describes the changes.
