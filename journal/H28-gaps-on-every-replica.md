@@ -18,3 +18,5 @@ the filling that a lost disk needs before it counts. The wait spares short fills
 Of that plan's seeds 1 to 60, nine fail without the fix and none with it.
 
 **Cost.** That filler shares the disk and the allowance of bytes with the others. A read that every replica refuses still waits for those eight retries, and for its segment.
+
+**Review.** An independent tester ran it on real processes. One of three readers was served out of turn within 8 s, where none was before, and the copy was identical after a kill during the fill.

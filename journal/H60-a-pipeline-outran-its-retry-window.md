@@ -13,3 +13,5 @@ they left the queue, and 1,023 more went with its retry. The log remembers 1,024
 **Test.** `TestAPipelineDoesNotOutrunWhatTheLogRemembers` fails without the fix for an issued ID, a named one, and the user's own numbers. The tester's case then saved 2.5 million appends and stranded no client, in one run.
 
 **Cost.** After such an answer, new appends wait until the retry is answered. Go programs must be built again to get the fix.
+
+**Review.** An independent tester saved 1.16 million entries under 31 faults, with no such error, hang or misordering.

@@ -11,3 +11,6 @@ Any voter that was then emptied stayed lost, though it did not want that segment
 A sound cure needs a peer to say which parts of a segment it has, which no message does yet. So the replica waits, and `status` says what it cannot find. To remove the learner ends the wait.
 
 **Test.** `TestANewReplicaPassesOverDamageThatNoPeerCanMend` is expected to fail.
+
+**Without a learner.** Another independent tester found that two replicas which catch up together can take each other for the holder, if an object that both missed has rotted. Both then wait, and drop nothing more,
+though their settings equal the others'. Only the object from a backup is known to end that. The test does not show this form.

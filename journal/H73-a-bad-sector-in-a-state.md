@@ -8,6 +8,6 @@
 
 **Fix** (`readStateFrom` in `rescue/archive.go`). It is damage here too, so the copy or another state is used.
 
-**Test.** `TestAStateThatCannotBeReadIsTakenFromItsCopy` fails without the fix. Nobody else has tried to break it.
+**Test.** `TestAStateThatCannotBeReadIsTakenFromItsCopy` fails without the fix. Another tester found that it caused [L71](L71-an-unreadable-successor-was-left-out.md).
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 
 **Fix** (`upkeep/passing.go`). H67's fix is undone, so the replica waits. A search begins at the oldest segment that a peer may have, wherever the replica has got to.
 
-**Test.** `TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas` fails with either cause. In both of the tester's cases the old disk now stays, and those of L62, H66 and L67 still pass. Nobody else has tried to break this fix.
+**Test.** `TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas` fails with either cause. In both of the tester's cases the old disk now stays, and those of L62, H66 and L67 still pass. Another tester then found [L70](L70-a-search-took-a-fillers-answer.md).
 
 **Cost.** H67 is open again.

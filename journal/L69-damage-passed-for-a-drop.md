@@ -10,6 +10,6 @@ The holder was retired, and only 5,205 of 20,000 entries could be read, in 2 run
 **Fix** (`answerSearch` in `upkeep/passing.go`). A replica that cannot give that frame answers from its manifest: yes if it keeps the segment, or has anything older.
 The first form of this gave no frame even if it could, which the simulator rejected as a fetch turned away.
 
-**Test.** `TestASearchOfPeersIsNotMisledByADamagedFirstFrame` fails without the fix. The tester's case now reads all 20,000. Nobody else has tried to break this fix.
+**Test.** `TestASearchOfPeersIsNotMisledByADamagedFirstFrame` fails without the fix. The tester's case now reads all 20,000. Another tester saw 11 ordinary rebuilds, catch-ups and replacements end beside `e42393b`, and found [L70](L70-a-search-took-a-fillers-answer.md) and a second form of [H67](H67-damage-that-no-peer-could-mend.md).
 
 **Cost.** The yes is a `Fetched` with a doubted frame that has no term. No message changes its form, and earlier releases never ask. They still answer in the old way, so upgrade before you replace.

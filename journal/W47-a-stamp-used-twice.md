@@ -27,3 +27,5 @@ So do all six cases of `TestAStampShowsARevertThoughItsTimeIsUsedAgain`. The see
 **Cost.** Five bytes for each stamp in an envelope between members. The envelopes of one round no longer share a stamp, so a few more are echoed. Up to 512 KB more memory.
 Each envelope is encoded once more for its digest, except for frames, whose CRCs stand for them, and bundles, which are summed in place. No benchmark has been run.
 The new sizes change the course of the simulator's seeds that throttle a link, which are about 7%.
+
+**Review.** An independent tester found no sound replica stopped in three runs with faults, one of them beside `e42393b`.

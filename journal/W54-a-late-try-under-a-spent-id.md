@@ -12,3 +12,5 @@ so A ended as unknown. The client's next append was saved. The first try then ar
 **Test.** The script `caller/testdata/renumbering.txt` now requires the retirement in two of its stories, and fails without the fix. The tester's case now shows in 0 runs of 3.
 
 **Cost.** One more commit before appends go on, and only after such a doubt.
+
+**Review.** An independent tester could not repeat it, against this release or `e42393b`.

@@ -161,7 +161,7 @@ func TestANewReplicaPassesOverNoDamageWhileItsPeersAreSilent(t *testing.T) {
 
 // harmedTwice is a trio whose archive has lost a segment, and whose disks have each lost its first frame. The third is then
 // emptied, and keeps little. It reports whether that one has called itself whole, so that the others could be retired.
-func harmedTwice(t *testing.T, segment wire.Segment) (isWhole bool) {
+func harmedTwice(t *testing.T, segment wire.Segment, transit time.Duration) (isWhole bool) {
 	shared := disk.NewArchive(1)
 	c := keepingFrom(t, shared, 0)
 	shared.Remove(objectOf(segment))
@@ -170,6 +170,7 @@ func harmedTwice(t *testing.T, segment wire.Segment) (isWhole bool) {
 	}
 	c.disks[2] = disk.New(12)
 	c.retain(2, false, 2)
+	c.Transit = transit
 	c.restart(0, 1, 2)
 	check(t, c.Wait(time.Minute))
 	return c.Members[2].Status().MissingBytes == 0
@@ -177,7 +178,7 @@ func harmedTwice(t *testing.T, segment wire.Segment) (isWhole bool) {
 
 func TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas(t *testing.T) {
 	t.Parallel()
-	if harmedTwice(t, 20) {
+	if harmedTwice(t, 20, 0) {
 		t.Error("the new replica is whole, though only its peers have the later frames of segment 20")
 	}
 }
@@ -185,7 +186,7 @@ func TestANewReplicaPassesOverNoSegmentForOneFrameThatNobodyHas(t *testing.T) {
 // The search asks for the oldest segment first, and only for its first frame.
 func TestASearchOfPeersIsNotMisledByADamagedFirstFrame(t *testing.T) {
 	t.Parallel()
-	if harmedTwice(t, 0) {
+	if harmedTwice(t, 0, 0) {
 		t.Error("the new replica is whole, though only its peers have the later frames of segment 0")
 	}
 }
@@ -207,5 +208,24 @@ func TestANewReplicaReadsBackWhatOnlyASilentMemberHas(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	if c.Members[1].Status().MissingBytes == 0 && !bytes.Equal(shared.Stored(objectOf(20), 0, math.MaxInt), good) {
 		bug.Errorf("the new replica is whole, though the only sound copy of segment 20 is on a member that is down")
+	}
+}
+
+// The stuck filler and each search ask for the same frame, and over a slow link their questions overlap.
+func TestASearchOfPeersTakesNoFillersAnswerForItsOwn(t *testing.T) {
+	t.Parallel()
+	shared := disk.NewArchive(1)
+	c := newTrio(t, shared)
+	c.retain(2, false, 1, 2)
+	c.restart(0, 1, 2)
+	c.grow(40)
+	check(t, c.Wait(time.Minute)) // For checkpoints.
+	shared.Remove(objectOf(0))
+	c.disks[0].FlipBit(store.SegmentName(0), 50, 0)
+	c.disks[2], c.Transit = disk.New(12), 60*time.Millisecond
+	c.restart(0, 1, 2)
+	check(t, c.Wait(2*time.Minute))
+	if status := c.Members[2].Status(); status.FirstLocal > 0 || status.MissingBytes == 0 {
+		t.Errorf("the new replica keeps from %d, though only a peer has the later frames of segment 0", status.FirstLocal)
 	}
 }

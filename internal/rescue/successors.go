@@ -27,6 +27,9 @@ func (s *shelf) findSuccessors(salvage *Salvage) {
 		if err == nil {
 			err = theirs.traceLineage(other)
 		}
+		if err == nil && len(theirs.damagedStates) > 0 && theirs.lineageFrom.name == "" && theirs.tracedFrom == 0 {
+			err = errors.New("its states are damaged, and its first segment does not say")
+		}
 		if err != nil && !errors.As(err, &unknown) {
 			salvage.damaged("could not tell whether cluster %v carries on from this one: %v. If it does, what it has archived "+
 				"is left out", other, err)

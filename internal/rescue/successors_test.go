@@ -192,3 +192,22 @@ func TestAFounderDoesNotTakeABareMountPointForTheArchive(t *testing.T) {
 		t.Error("the founder is not warned")
 	}
 }
+
+func TestASuccessorWhoseObjectsCannotBeReadIsNotLeftOutInSilence(t *testing.T) {
+	s := newSite(t, disk.NewArchive(1), 20)
+	s.die(0, 1, 2, 3, 4)
+	ancestor := s.id
+	s.carryOn(s.fromArchive())
+	s.append(3 * entriesPerSegment)
+	s.die(0, 1, 2, 3, 4)
+	for _, name := range s.archive.Names() {
+		if strings.HasPrefix(name, s.id.String()+"/") {
+			s.archive.Spoil(name, 0)
+		}
+	}
+	salvage, err := FromArchive(s.archive, ancestor)
+	must(t, err)
+	if !strings.Contains(strings.Join(salvage.Damage, " "), s.id.String()) {
+		t.Errorf("the restore reports %q, and nothing of cluster %v", salvage.Damage, s.id)
+	}
+}

@@ -258,10 +258,15 @@ func (u *Upkeep) step(w *filler) {
 	}
 }
 
-func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
-	at := slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
+// fillerAwaiting is the index of the filler whose Fetch this may answer, or -1.
+func (u *Upkeep) fillerAwaiting(from wire.NodeID, fetched *wire.Fetched) int {
+	return slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
 		return w.asked && w.sources[0] == from && w.rest.From == fetched.From
 	})
+}
+
+func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
+	at := u.fillerAwaiting(from, fetched)
 	if at < 0 {
 		u.filling.patience.answeredLate(from, fetched)
 		return

@@ -147,7 +147,7 @@ func (u *Upkeep) receiveHolding(from wire.NodeID, fetched *wire.Fetched) {
 	case len(fetched.Frames) > 0 || fetched.Doubted != wire.Tip{}:
 		s.before, p.heldBefore = s.segment, s.segment+1
 		u.narrowSearch(slices.Concat(s.awaited, s.lacking))
-	case fetched.Searched:
+	case fetched.Searched && u.fillerAwaiting(from, fetched) < 0: // A filler is told no even by a peer that keeps the segment.
 		s.awaited = slices.DeleteFunc(s.awaited, func(id wire.NodeID) bool { return id == from })
 		s.lacking = append(s.lacking, from)
 	}
