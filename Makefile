@@ -20,7 +20,7 @@ NEW_SEEDS ?= $(shell ($(REVISION)) | cksum | { read -r sum _; echo $$((sum * 64 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/tideline ./cmd/tideline
 
-# The tests of open bugs are expected to fail, and what they saw is printed last. See internal/knownbug.
+# The tests of open bugs are expected to fail, and what they saw is printed last. See internal/check/knownbug.
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
 test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients browser
 	@sort -u "$$KNOWN_BUGS_SEEN"
@@ -59,11 +59,12 @@ lint:
 PACKAGES = go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./...
 PURE = $(shell $(PACKAGES) | grep -v ' .*/localtest' | cut -d ' ' -f 1)
 REAL = $(shell $(PACKAGES) | grep ' .*/localtest' | cut -d ' ' -f 1)
-IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% caller feed kafka/broker raft replica rescue store) tideline/test/cost
+IN_VIRTUAL_TIME = $(addprefix tideline/internal/,sim sim/% tools/perf tools/perf/%) tideline/test/cost \
+	$(addprefix tideline/internal/core/,caller feed kafka/broker raft replica storage/rescue storage/store)
 
 packages-virtual = $(filter $(IN_VIRTUAL_TIME),$(PURE))
 packages-timed = $(filter-out $(IN_VIRTUAL_TIME),$(PURE))
-packages-bench = tideline/internal/bench
+packages-bench = tideline/internal/tools/bench
 packages-real = $(filter-out $(packages-bench),$(REAL))
 flags-real = -p 1
 
@@ -71,13 +72,13 @@ UNIT = unit-timed unit-virtual unit-bench unit-real
 RACE = race-timed race-virtual race-bench race-real
 .PHONY: $(UNIT) $(RACE)
 
-# This includes the tests on real processes in test/, and the repository's own rules in internal/lint.
+# This includes the tests on real processes in test/, and the repository's own rules in internal/check/lint.
 unit: $(UNIT)
 $(UNIT): unit-%:
 	go test -timeout 30m $(flags-$*) $(packages-$*)
 
 # Neither these nor their tests start a goroutine, so the race detector would only make them ten times as slow. `unit` runs them.
-ONE_GOROUTINE = tideline/internal/sim/explore tideline/internal/rescue
+ONE_GOROUTINE = tideline/internal/sim/explore tideline/internal/core/storage/rescue
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
 # for each large buffer, and the page faults that follow took a third of a VM's working time.

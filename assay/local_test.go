@@ -10,8 +10,8 @@ import (
 	"tideline/assay/check"
 	"tideline/assay/history"
 	"tideline/assay/record"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // mishap is done to the leader and the replicas after it, and undone later.

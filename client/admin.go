@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // LastSequence is the last sequence number saved under a client ID, or 0 if there is none. It is linearizable, but an

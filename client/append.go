@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 )
 
 // Record is an entry that has yet to be saved. A nil key or value is kept distinct from an empty one.

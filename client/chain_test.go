@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/knownbug"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func conditional(stream string, offset uint64) client.Batch {

@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 )
 
 // DefaultTimeout limits a call whose context has no deadline.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func readAll(t *testing.T, log *client.Client, query client.Query) (entries []client.Entry) {

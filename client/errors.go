@@ -5,8 +5,8 @@ import (
 	"errors"
 	"strings"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // Every call that fails is exactly one of these, by errors.Is.

@@ -7,10 +7,10 @@ import (
 	"net"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/transport/poll"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/poll"
+	"tideline/internal/net/socket"
 )
 
 // signOfLifeBytes is how much of an unfinished message shows that its connection is slow rather than dead.

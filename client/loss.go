@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // Loss is a part of the log of which no copy can be found.

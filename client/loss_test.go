@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // seeking is three replicas. The third keeps its whole log, and the others drop what is archived.

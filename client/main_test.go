@@ -10,8 +10,8 @@ import (
 	"go.uber.org/goleak"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // TestMain starts the cluster that the examples use, and afterwards checks that no client left a goroutine behind.

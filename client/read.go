@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // Entry is a saved record. Its bytes are the reader's to keep, but they share memory with the entries that arrived

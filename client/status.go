@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // statusPatience is how long Status waits for each replica.

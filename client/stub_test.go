@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 )
 
 // stub is a lone leader at the other end of a pipe, for the tests that need to control time or to leave the cost of a

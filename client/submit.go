@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 )
 
 // Submit starts an append, and later calls done with its outcome, exactly once. It blocks only while the client's

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // Visit is the cheapest way to read. It calls visit with the entries as they arrive, some at a time, until visit

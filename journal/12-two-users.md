@@ -5,7 +5,7 @@
 **How it showed.** By reading. One user's quota was over half of a door's connections, of the node's open files, of the HTTP door's requests and of the
 memory for reads, and half of the memory for HTTP bodies. So two users could leave nothing for a third.
 
-**Fix.** One rule for all five, in internal/fair, much as for lasting state. Once a pool is crowded, a user may hold only a multiple of what is still free.
+**Fix.** One rule for all five, in internal/core/base/fair, much as for lasting state. Once a pool is crowded, a user may hold only a multiple of what is still free.
 Each greedy user in turn gets three fifths of the connections that are left, and forty even users still fill 98% of a door.
 
 **Tests.** `TestTwoUsersCannotTakeAllConnections`, `TestTwoUsersCannotTakeAllOfTheDoor` and `TestTwoUsersCannotTakeAllOfTheMemoryForReads`.

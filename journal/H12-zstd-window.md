@@ -10,7 +10,7 @@ MiB.
 **Fix.** A declared window of up to 128 MiB is lowered, in a copy, to the limit on output. Nothing within that limit can refer
 further back. The batch is stored as it came.
 
-**Test.** `TestWhatStockProducersSendIsTaken` in internal/wire.
+**Test.** `TestWhatStockProducersSendIsTaken` in internal/core/wire.
 
 **Cost.** One copy of such a batch when it is expanded.
 

@@ -10,7 +10,7 @@ led, until it was restarted.
 **Fix.** The coordinator has an internal session, which no user is charged for. If it ends all the same, waiting calls are refused
 and a new coordinator loads the groups.
 
-**Test.** `TestTheCoordinatorStartsAgainWhenItsSessionEnds` in internal/kafka.
+**Test.** `TestTheCoordinatorStartsAgainWhenItsSessionEnds` in internal/server/api/kafka.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ when it changed.
 **Fix.** Both uses are verified. While the last try failed, it is repeated every second.
 
 **Test.** `TestACertificateThatCannotDialPeersIsNotTakenIn` and `TestACertificateThatComesEarlyIsTakenInOnceItIsValid` in
-internal/security.
+internal/server/security.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ replica, however useless the one that it had.
 tried every address and found no leader, nor a majority that could elect one. Before that it might be the rehearsal of a restore. The user still sees "wrong cluster".
 A read with an end times out if its replica has no leader and sends nothing, though it has credit. The error names that replica.
 
-**Test.** `waiting_in_vain.txt` in internal/caller/testdata. Without the fixes its first and third stories never end.
+**Test.** `waiting_in_vain.txt` in internal/core/caller/testdata. Without the fixes its first and third stories never end.
 
 **Cost.** A plain read no longer outlasts an outage that is longer than its timeout, which is what its documents say. `Hello` has a new refusal.
 

@@ -10,7 +10,7 @@ control socket.
 
 **Fix.** A replica waits up to 3 s for that port.
 
-**Test.** `TestListenWaitsForTheWatchdogOfAKilledReplica` in internal/host/watchdog.
+**Test.** `TestListenWaitsForTheWatchdogOfAKilledReplica` in internal/server/watchdog.
 
 **Cost.** A Kafka port that another program really has is reported 3 s later.
 

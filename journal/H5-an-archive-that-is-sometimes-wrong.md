@@ -10,7 +10,7 @@ that rebuilds an index asked again.
 
 **Fix.** Every read asks up to three times. Each answer is checked as before.
 
-**Test.** `TestAReadAsksAgainWhenTheArchiveGivesWrongBytes` in internal/store, and the scenario `archive-that-is-sometimes-wrong`, which fails on
+**Test.** `TestAReadAsksAgainWhenTheArchiveGivesWrongBytes` in internal/core/storage/store, and the scenario `archive-that-is-sometimes-wrong`, which fails on
 33 seeds of 40 without the fix, and on none with it.
 
 **Cost.** Two more requests before true damage is reported.

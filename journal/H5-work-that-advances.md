@@ -11,9 +11,9 @@ both, so the node also looked silent. The client moved, and its retry shared the
 **Fix.** The client learns that a message is *trickling*: from its own socket for replies, and from a new message, `Arriving`, for requests.
 Its socket cannot tell it the latter, since buffers hide megabytes. The slow link may be one node's, and then to wait would break promise 5.
 So the client leaves the first such node as promptly as before, and hangs up so as to free the link. If the next trickles too, it counts bytes as
-progress for as long as they come (internal/caller/trickle.go). The same 50 readers now take 26 s, where the link needs 16, and the writers 5 s.
+progress for as long as they come (internal/core/caller/trickle.go). The same 50 readers now take 26 s, where the link needs 16, and the writers 5 s.
 
-**Tests.** `trickle.txt` in internal/caller/testdata, and `TestALargeEntryCrossesASlowLink`, in which neither call ends without the fix.
+**Tests.** `trickle.txt` in internal/core/caller/testdata, and `TestALargeEntryCrossesASlowLink`, in which neither call ends without the fix.
 
 **Cost.** A new message in protocol 6. On a slow link the first try is still wasted, and a node that dies in the middle of a trickle is left up to 1.5 s later.
 A large request had 30 s to arrive, since others may be waiting for its memory. At the native door that now holds only while over half of that

@@ -6,7 +6,7 @@ until something else caused a rebalance, and no error said so. Found by an indep
 **Cause.** A restart with the same topics causes no rebalance. The member dealt out all the partitions in its SyncGroup, and the coordinator, whose group was stable,
 threw that away. The member had seen the growth already, so it never asked again.
 
-**Fix.** The coordinator reads that proposal (`internal/kafka/group/proposal.go`), and begins a rebalance if it has a partition that no member holds. So does a new coordinator,
+**Fix.** The coordinator reads that proposal (`internal/core/kafka/group/proposal.go`), and begins a rebalance if it has a partition that no member holds. So does a new coordinator,
 if an election came between the join and the SyncGroup. Another way of dealing the same partitions still causes none.
 
 **Test.** `TestARestartedMemberBeginsARebalanceOnlyForNewPartitions`. The simulator's consumers have a format of their own for assignments, so it does not reach this.

@@ -5,7 +5,7 @@ Found by an independent tester of the promises.
 
 **Cause.** Only the log's cache was bounded. The link to a slow peer holds about a window of frames, 16 MiB, until they are written. Those stayed in memory after the cache had dropped them.
 
-**Fix.** The mesh counts the frames that its links hold and the cache does not, each once (`internal/host/peer/unsent.go`). The host tells the replica at each turn, and the cache
+**Fix.** The mesh counts the frames that its links hold and the cache does not, each once (`internal/server/peer/unsent.go`). The host tells the replica at each turn, and the cache
 stretches by that much less. The simulator has no such links and reports nothing, so its runs are as they were.
 
 **Test.** `TestEvictedFramesAreCountedOnceUntilTheirLinksLetGo` and `TestFramesThatWaitForSlowPeersCountTowardsTheBound`. The line of the host that joins them is checked only on real processes, by the case above.

@@ -8,7 +8,7 @@ Any other node refuses what has waited 1.8 s, so that the wait and the proxy's t
 The node learnt of its successor 13 ms after it stepped down, before its next look, and forwarded its whole queue. Each write then began the proxy's timeout afresh.
 
 **Fix.** A write that is left from the node's time as leader, and has waited longer than a proxy's queue allows, is refused with "not leader" instead of being forwarded
-(`waitedTooLongAsLeader` in `internal/replica/proxy.go`). Nothing has been done with it, so that answer is true. The checker is unchanged.
+(`waitedTooLongAsLeader` in `internal/core/replica/proxy.go`). Nothing has been done with it, so that answer is true. The checker is unchanged.
 
 **Test.** `TestAFormerLeaderDoesNotAddAProxysTimeoutToALongWait`. Without the fix, 292 of its writes are unanswered after 5 s. The seed passes too.
 

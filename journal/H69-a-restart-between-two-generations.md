@@ -6,7 +6,7 @@ Nobody had those partitions 45 s later, and no error said so. Found by an indepe
 **Cause.** A cooperative rebalance takes two generations. The first takes partitions away, and is stable with those unassigned. The second begins when a member that gave some up
 joins again. The restarted member had forgotten that it owed that join, and the coordinator took its new one for an ordinary restart. H63's check reads only the member that assigns.
 
-**Fix** (`owesAJoin`, in `internal/kafka/group/proposal.go`). The subscription of the member's earlier run lists what it owned when it joined. If nobody holds one of those partitions,
+**Fix** (`owesAJoin`, in `internal/core/kafka/group/proposal.go`). The subscription of the member's earlier run lists what it owned when it joined. If nobody holds one of those partitions,
 its restart begins the rebalance that it owed. Subscriptions are logged with the roster, so a new coordinator decides the same. Any other restart still causes none (P50).
 
 **Test.** `TestARestartEndsACooperativeRebalanceThatWasHalfDone` fails without the fix. In the tester's script every partition now has an owner: in four runs of this case, and in its two controls.

@@ -9,7 +9,7 @@ its append three times through a follower whose links flapped, which answered "u
 
 **Fix.** A client leaves a node that has lost its write, is saving none and says that its link loses packets, for any that is saving.
 
-**Test.** The script `lossy_node` in internal/caller. The seed passes, but it is an overload that leaves little of the 3 s to
+**Test.** The script `lossy_node` in internal/core/caller. The seed passes, but it is an overload that leaves little of the 3 s to
 spare, so it is not kept as a scenario. That was tried again later: the shrunken plan passed under its own seed and failed under two of ten others, both with the
 fix and without it. Nine hand-written plans, with slow disks and a flapping follower, could not tell the two apart either.
 

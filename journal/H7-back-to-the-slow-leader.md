@@ -7,7 +7,7 @@ and the last appends are saved up to 1.1 s after that. The state of each client 
 
 **Fix.** For a second after a change of leader, a client whose node has found the new one does not move to the old one, if a ping of that takes 50 ms longer (`caller/deposed.go`).
 
-**Test.** The script `deposed_leader` in internal/caller, which fails without the fix.
+**Test.** The script `deposed_leader` in internal/core/caller, which fails without the fix.
 
 **Cost.** None was seen. The simulator's seeds 1 to 40 run as they did.
 

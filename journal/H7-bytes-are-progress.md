@@ -16,7 +16,7 @@ when it is receiving one. The bound stays the one in the sum for promise 5, unle
 Then the leader is one of the three that the promise is about, and an election could only start the transfer again.
 
 **Test.** The scenarios `large-append-on-slow-links` and `bare-majority-on-slow-links`, and
-`TestALongMessageIsReportedWhileItArrives` in internal/host/peer.
+`TestALongMessageIsReportedWhileItArrives` in internal/server/peer.
 
 **Cost.** One flag in a heartbeat, in protocol 6. A throttled leader that is given appends of over 1 MiB is replaced up to 2.2 s
 later. An append that needs over 2.8 s to reach a majority still deposes a leader that has four followers.

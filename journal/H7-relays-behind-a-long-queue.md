@@ -11,7 +11,7 @@ ignored that upstream's results and began its measurements afresh. So it never l
 **Fix.** A proxy allows for the time that the latest decided write spent at the leader, whichever route the result came by.
 That time is forgotten after 2.4 s, or with a new leader. The longest timeout is the same as before.
 
-**Test.** `TestTheLeadersQueueIsAllowedForByEveryRoute` in internal/proxy. The seed is kept as the scenario
+**Test.** `TestTheLeadersQueueIsAllowedForByEveryRoute` in internal/core/write/proxy. The seed is kept as the scenario
 `relays-behind-a-long-queue`, which shows the wait in the front line (below), and not this cause.
 
 **What is left.** With a third more writers and syncs of 9 ms, that plan missed promise 5 in 2 of 600 seeds before, and in 1 after.

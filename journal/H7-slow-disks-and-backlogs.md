@@ -12,7 +12,7 @@
 
 Any time that a commit took was first counted, and not only the disks'. That enlarged the windows on full links, and halved what was saved there.
 
-**Tests.** `TestANewAppendDoesNotWaitLongBehindItsClientsBacklog` (all of 20 seeds pass), `TestSlowDisksAreWaitedForWithinFiveSeconds`, and `overload.txt` in internal/caller.
+**Tests.** `TestANewAppendDoesNotWaitLongBehindItsClientsBacklog` (all of 20 seeds pass), `TestSlowDisksAreWaitedForWithinFiveSeconds`, and `overload.txt` in internal/core/caller.
 
 **Cost.** A field of a result, in protocol 7. While disks are that slow, a client may have up to 1.3 MB in flight from the first answer, and a lost write is given up later.
 

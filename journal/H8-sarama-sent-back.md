@@ -13,7 +13,7 @@ needs a repeat on one connection, which sarama seldom makes. So the number of vi
 is served where it asks. It can still draw the silent door for each of its two requests for metadata, and no more. Staged 55 times
 after that, the longest pause was 3.7 s. franz-go, staged as often, never paused for over 1.6 s.
 
-**Test.** `TestAClientThatAsksAtRandomIsNeverSentBackToANodeThatItCannotReach` in internal/kafka/broker. `TestSarama` is
+**Test.** `TestAClientThatAsksAtRandomIsNeverSentBackToANodeThatItCannotReach` in internal/core/kafka/broker. `TestSarama` is
 unchanged.
 
 **Cost.** sarama may move to another node at each refresh, as franz-go does.

@@ -12,7 +12,7 @@ uploaded it again, and then all dropped it.
   object now says that its name is in doubt, and any replica that finds it puts the object again.
 - The disk's scrub, once overtaken by retention, read only what was about to be dropped. It now moves to a random segment.
 
-**Tests.** `TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies`, internal/host/archive/doubt_test.go, and the scenario
+**Tests.** `TestDamageInTheArchiveIsMendedBeforeTheReplicasDropTheirCopies`, internal/server/archive/doubt_test.go, and the scenario
 `bad-sector-in-the-archive`. The simulator draws "spoil a byte in the archive".
 
 **Cost.** The cluster reads each segment from the archive once more, and each replica makes two small requests for it. Replicas with a

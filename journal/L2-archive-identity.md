@@ -13,7 +13,7 @@ success. All five dropped those segments, and 19 of 32 sampled entries could not
   it uploaded again if it is not there (`upkeep/drop.go`, and [L14](L14-archive-damage.md)).
 - A log from before markers makes one only in a place that has one of its last eight archived segments. A restored cluster adopts anew.
 
-**Tests.** internal/replica/archive_test.go, and the scenario `unmounted-archive`. The simulator draws "unmount the archive of WHO".
+**Tests.** internal/core/replica/archive_test.go, and the scenario `unmounted-archive`. The simulator draws "unmount the archive of WHO".
 
 **Cost.** A replica that cannot reach the archive drops nothing, even what was archived before, so its disk fills. Four or five small requests more
 for each upload. A new command and a field in state format 3. Segments that an earlier release already misplaced are not found again:

@@ -11,7 +11,7 @@ directory held no log, and wrote an empty manifest over the real one. After that
 but whose fields do not parse is now refused, so that the same slip cannot cost a directory again.
 
 **Test.** `TestAManifestOfVersion2IsReadAndWrittenAsALaterVersion` and `TestAWholeManifestWithUnknownFieldsIsRefusedAndNotTakenForNone` in
-internal/store. Both failed before. The case was run again with a real a6f969f: it exits, and no byte of the directories changes.
+internal/core/storage/store. Both failed before. The case was run again with a real a6f969f: it exits, and no byte of the directories changes.
 
 **Cost.** A new version of the format. There is [no way back](../docs/formats.md#directories-of-a6f969f) from an upgrade.
 

@@ -8,7 +8,7 @@ lasted for as long as the archive had a backlog. Found by an independent tester 
 only if the archive had all of the log up to it.
 
 **Fix.** If a deletion or a give-up keeps a replay from segments that the archive has, the restore starts from the newest state although that is ahead
-(`internal/rescue/ahead.go`). It checks the segments as before, and the seed gives up the log between the last of them and the state. Named client IDs are wound
+(`internal/core/storage/rescue/ahead.go`). It checks the segments as before, and the seed gives up the log between the last of them and the state. Named client IDs are wound
 back, so that no retry is told that an entry there is saved. `found` refuses a survivor that has some of that part. Only the reader changed, so the
 archives of e42393b are restored too, which was checked with that release's processes.
 

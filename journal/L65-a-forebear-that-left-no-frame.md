@@ -8,7 +8,7 @@ taken for dead came back, reached C, and went on acknowledging appends. Found by
 **Fix.** The config's new key `forebears` names such clusters. `restore` finds the candidates by their anchors in the archive, and prints the line to add.
 An anchor does not say which log its cluster carried on from, and one that only shares the archive must not be stopped. So that alone protected only an operator who added the line.
 
-Now `found --seed` leaves a note in the archive that names the dead cluster (`internal/rescue/descent.go`). It also reads the notes, and keeps in the data directory each other
+Now `found --seed` leaves a note in the archive that names the dead cluster (`internal/core/storage/rescue/descent.go`). It also reads the notes, and keeps in the data directory each other
 cluster that carried on from the same history and has archived no state. The replica stops those as it does any forebear. A note is not signed, so it is no part of the log's history and makes
 nobody's signatures count. With security, `found` refuses until the operator has put that cluster in `security.forebears`.
 

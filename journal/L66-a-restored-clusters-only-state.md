@@ -5,7 +5,7 @@ of the cluster. Found by an independent tester of the operator's tools.
 
 **Cause.** Only a state said under which clusters the earlier segments are filed.
 
-**Fix.** Without one, the restore traces that back (`internal/rescue/lineage.go`). The cluster's first segment gives the mark of the frame before it, and the folder whose segment ends in that frame
+**Fix.** Without one, the restore traces that back (`internal/core/storage/rescue/lineage.go`). The cluster's first segment gives the mark of the frame before it, and the folder whose segment ends in that frame
 is the forebear's. A forebear's signatures then count only if the replay goes on into the cluster's own segments. If the trace fails, the error says that a state is needed.
 
 **Tests.** `TestARestoreFindsTheForebearsWithoutAState`, `TestATracedForebearsTrueArchiveDoesNotPassByItself`.

@@ -13,8 +13,8 @@ for ever. Once most are not, it never waits. It closes a stranger from the addre
 turns the newcomer away. Members' addresses, and those that have logged in before, have eight places kept. At start the gates are
 fitted to the limit on files, less a reserve. The disk waits for a descriptor instead of failing.
 
-**Test.** `TestAFloodOfStrangersKeepsNobodyWaitingAndTakesNoHonestPlace` in internal/transport/gate,
-`TestRunningOutOfDescriptorsOnlyDelaysTheDisk` in internal/host/disk, and `TestStrangersCannotUseUpAReplicasFiles` in
+**Test.** `TestAFloodOfStrangersKeepsNobodyWaitingAndTakesNoHonestPlace` in internal/net/gate,
+`TestRunningOutOfDescriptorsOnlyDelaysTheDisk` in internal/server/disk, and `TestStrangersCannotUseUpAReplicasFiles` in
 test/security.
 
 **Cost.** A node with a low limit on files takes fewer clients, and says so. Below 1,024 it refuses to start. During a flood,

@@ -14,7 +14,7 @@ unknown version of snappy's framing. Only the varint was seen to stop a consumer
 are known to take. Batches that a log already holds are read as before.
 
 **Test.** `TestABuildersHeaderReplacesThoseOfItsName`, `TestABatchThatStockConsumersCannotReadIsRefused` and
-`TestWhatStockProducersSendIsTaken` in internal/wire.
+`TestWhatStockProducersSendIsTaken` in internal/core/wire.
 
 **Cost.** A Go client can no longer save a header whose name is not UTF-8. Each header's name is validated when a batch is
 scanned.

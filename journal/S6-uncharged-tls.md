@@ -12,7 +12,7 @@ No door sees either, so no quota counted them.
 **Fix.** The gate closes an admitted connection whose TLS holds over 256 bytes of a handshake message, or has changed its keys over 16
 times and once a minute. crypto/tls offers no way to ask, so the gate reads three of its unexported fields by reflection.
 
-**Test.** `TestAUserCannotMakeTLSHoldAHandshakeMessage` and `TestAUserMayAskForNewKeysOnlyNowAndThen` in internal/transport/gate.
+**Test.** `TestAUserCannotMakeTLSHoldAHandshakeMessage` and `TestAUserMayAskForNewKeysOnlyNowAndThen` in internal/net/gate.
 
 **Cost.** A look at those fields in each read and write. If a release of Go renames them the check does nothing, and both tests fail.
 

@@ -10,7 +10,7 @@ and text has no closing bracket.
 
 **Fix.** `text` is refused below HTTP/1.1. JSON is still served, since a part of it does not parse.
 
-**Test.** `TestTextIsRefusedWhereAPartWouldLookLikeTheWhole` in internal/web.
+**Test.** `TestTextIsRefusedWhereAPartWouldLookLikeTheWhole` in internal/server/api/web.
 
 **Cost.** A proxy that speaks 1.0 must be set to 1.1 before `text` works through it.
 

@@ -9,7 +9,7 @@
 **Fix.** After decoding, `repeatedField` walks the body and refuses an object that has one name twice, compared as the decoder
 compares them.
 
-**Test.** `TestABodyThatCanBeReadInTwoWaysIsRefused` in internal/web.
+**Test.** `TestABodyThatCanBeReadInTwoWaysIsRefused` in internal/server/api/web.
 
 **Cost.** One more pass over each JSON body.
 

@@ -13,7 +13,7 @@ for a session.
 joins again, and only an earlier one is fenced. The number follows the clock, because the test showed that a second coordinator in
 one term handed out the same IDs again. The cap is gone.
 
-**Test.** `TestAStaticMemberIsFencedOnlyByALaterOne` and `TestARebalanceWaitsAsLongAsALiveMemberAskedFor` in internal/kafka/group.
+**Test.** `TestAStaticMemberIsFencedOnlyByALaterOne` and `TestARebalanceWaitsAsLongAsALiveMemberAskedFor` in internal/core/kafka/group.
 
 **Cost.** Member IDs are a few bytes longer. A live member can hold up its own group for as long as it asked, as in Kafka.
 

@@ -21,9 +21,9 @@ the difference between the log's running sums at the two ends of its range. The 
 compared only within one machine's history, so merged histories need no common clock.
 
 Since that is an argument and not a search, porcupine checks it: the two agree on 3,000 random histories, two thirds
-of them with a chance of lies (`go test ./internal/audit -run Porcupine`).
+of them with a chance of lies (`go test ./internal/check/audit -run Porcupine`).
 
-**Cost.** `go test ./internal/audit -run - -bench Entry -benchtime 150000000x` gave 227 ns for making a 24-byte entry
+**Cost.** `go test ./internal/check/audit -run - -bench Entry -benchtime 150000000x` gave 227 ns for making a 24-byte entry
 twice, delivering it and checking it, with no allocation for each entry, on a 32-core VM that had other work.
 
 **What it gives up.** A digest says that a reader saw something else, not which entry. Gaps and repeats are pinned down

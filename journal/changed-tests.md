@@ -197,7 +197,7 @@ An independent review agrees with these reasons: each old expectation was a succ
 
 ## Uploads need the archive's marker (L2)
 
-`TestAReadFindsASegmentThatWasDroppedAfterItBegan` and `TestAFrameThatChangedInMemoryIsNotArchived` in internal/store now give their
+`TestAReadFindsASegmentThatWasDroppedAfterItBegan` and `TestAFrameThatChangedInMemoryIsNotArchived` in internal/core/storage/store now give their
 archive a marker first. The second requires that the marker is all that the archive has, where it required that it had nothing.
 The planted bug `delete-too-much` now edits `DeletableBefore`'s caller, which is where deletion is decided, and `no-scrub` follows a renamed call.
 An independent review finds all four as strict. Without a marker the second test would fail its upload for the wrong reason, and so show nothing.
@@ -267,7 +267,7 @@ That review made three changes of its own. The watchdog's tests of holding a con
 
 ## The race detector and two packages of one goroutine
 
-`make race` leaves out `internal/sim/explore` and `internal/rescue`, which took 12 and 6 minutes under it. Neither they nor their tests have a `go`
+`make race` leaves out `internal/sim/explore` and `internal/core/storage/rescue`, which took 12 and 6 minutes under it. Neither they nor their tests have a `go`
 statement, and `make unit` still runs all of their tests unchanged. The explorer has about three times as many states as it had at 8a85178.
 
 ## Parts of `make test` side by side
@@ -278,7 +278,7 @@ the flags, the seeds and the race detector's two exceptions are the same. What c
 | part | now runs | why that is as strict |
 | --- | --- | --- |
 | the long packages in virtual time, the sweep and the planted bugs | together, on 24 cores | Load cannot change their results. Their only real limits are for endless loops: 10 minutes for a seed, and 40 s of processor time for a planted bug's. |
-| `internal/bench`, plain and then under the race detector | meanwhile, on 8 cores that nothing else uses | It runs one small cluster at a time, and asks for no speed. It shares the disk, and has fewer cores than before. |
+| `internal/tools/bench`, plain and then under the race detector | meanwhile, on 8 cores that nothing else uses | It runs one small cluster at a time, and asks for no speed. It shares the disk, and has fewer cores than before. |
 | the other packages without replicas | first, and alone | Some have real timeouts. They used to run beside the simulator's tests. |
 | the other packages with replicas | last, alone and one at a time | As before. |
 
@@ -338,7 +338,7 @@ are sound by reading, and their seeds were not replayed.
 
 ## The third sync
 
-[L6](L6-backup-copied-over-the-files.md) adds a sync to each flush. The bounds in internal/sim/perf are speed figures, and were derived again. No fault, workload or seed changed.
+[L6](L6-backup-copied-over-the-files.md) adds a sync to each flush. The bounds in internal/tools/perf are speed figures, and were derived again. No fault, workload or seed changed.
 
 | test | before | after | the figure now |
 | --- | --- | --- | --- |
@@ -485,7 +485,7 @@ It was caught in 322 seeds, by the check that is meant for it ("two segments in 
 
 | change | an independent review's verdict |
 | --- | --- |
-| The bounds in internal/sim/perf | Fair. Each moves by the syncs that were added, and the lower bounds rose too. |
+| The bounds in internal/tools/perf | Fair. Each moves by the syncs that were added, and the lower bounds rose too. |
 | `TestInspectTellsDamageFromWhatIsOrdinary` | Fair. A real torn tail cannot have a name that is ahead of its manifest. |
 | `upload-not-read-back`, unmasked | Stricter. |
 

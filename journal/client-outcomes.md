@@ -43,7 +43,7 @@ That needs another writer under the same ID to get a whole window of remembered 
 
 ## How it is checked
 
-`internal/caller/testdata` tells each case as a story. `TestOutcomesAreTrue` runs 1,500 seeds against a log in which
+`internal/core/caller/testdata` tells each case as a story. `TestOutcomesAreTrue` runs 1,500 seeds against a log in which
 lost tries land at any later time. Six deliberate mistakes were each caught by seed 42 at the latest, among them
 renumbering an append in doubt (saved twice, seed 1), reusing its number (a false success, seed 7) and forgetting that
 a broken connection is doubt (refused but saved, seed 0).

@@ -27,7 +27,7 @@ send it all again. Going round a silent leader hid the gaps here, but tripled th
 
 ## What we chose
 
-- **A window in bytes** (internal/caller/window.go). It starts at 8 KiB on each new route, doubles while it holds
+- **A window in bytes** (internal/core/caller/window.go). It starts at 8 KiB on each new route, doubles while it holds
   something back and answers are prompt, and halves while they take 200 ms longer than the quickest. It keeps what it has
   earned while idle, so a client pays for the start once. It goes by delay because TCP hides loss from it.
 - **An append that has used up its time in the backlog is refused.** Otherwise a backlog as long as the timeout sends
@@ -48,7 +48,7 @@ On real VMs the audit's round then passed, with a longest gap of 3.8 s (first-au
 
 ## What can find it again
 
-The scripts `window.txt` and `after_an_outage.txt` in internal/caller/testdata pin each rule. The simulator's clients
+The scripts `window.txt` and `after_an_outage.txt` in internal/core/caller/testdata pin each rule. The simulator's clients
 start from windows as small as 256 bytes, so it checks that the window is safe and never sticks. It cannot find the
 starvation itself, which takes a queue that many connections share and overflow, TCP's back-off, and megabytes of backlog
 in each of a hundred clients.

@@ -135,12 +135,12 @@ unconfirmed election.
 - All 13 challenges in round 1 came while the leader's links were cut, lossy or slow. Round 2 had none.
 
 Not repeated: rounds 3 and 4, so no machine was replaced by an empty one, and the build without syncs. Finding 4 still has
-no rule. **Later changes were in no round,** among them three to `internal/raft` that were only read: 458ccc5, 49952e5
+no rule. **Later changes were in no round,** among them three to `internal/core/raft` that were only read: 458ccc5, 49952e5
 and 179d563.
 
 ## A review of new code, and of tests that were changed after they failed
 
-**The poller** (`internal/transport/poll` and its users) is out of the simulator's sight. Reading it showed no lost wake-up,
+**The poller** (`internal/net/poll` and its users) is out of the simulator's sight. Reading it showed no lost wake-up,
 lost byte or leak. Nor did a one-off run of 960 connections under the race detector, most with TLS, whose reads were lent
 and taken back at random, and a fifth of which were closed midway. But the poller could be held up:
 
@@ -149,7 +149,7 @@ and taken back at random, and a fifth of which were closed midway. But the polle
 - It still waits when the replica's inbox is full, and replies wait with it. That costs time and cannot deadlock. Open.
 - A session is charged after its turn, so it can overshoot its share of memory by 256 KiB. Open.
 
-**Leadership** (`internal/raft`) was read for safety, and no fault was found. Loyalty and turns decide only when a replica
+**Leadership** (`internal/core/raft`) was read for safety, and no fault was found. Loyalty and turns decide only when a replica
 stands or grants a trial. One thing is broader than the README's exception suggests: after a stall of 1.2 s, an election
 that three proven replicas have won may count restarted ones too, and is then recorded as unconfirmed.
 

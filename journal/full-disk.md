@@ -37,4 +37,4 @@ Five replicas on 1.2 GB ext4 volumes, filled, then restarted one at a time. One 
 | after filling | 640 | resumed; 34 MB free (the review saw two replicas stay full) | resumed; 34 to 292 MB free |
 | from the start | 128 | resumed; 7 segments dropped, 65 MB free | resumed; 13 dropped, 856 MB free |
 
-That needs root, so `make test` has the same cases on the simulated disk (`internal/store/full_test.go`).
+That needs root, so `make test` has the same cases on the simulated disk (`internal/core/storage/store/full_test.go`).

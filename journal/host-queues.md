@@ -26,7 +26,7 @@ three queues (control and finished jobs, peers' data, clients), and one turn tak
 - *Decode in place in a shared buffer.* It saves a copy, but one small message that is kept pins the whole buffer, and
   the counts above would be wrong.
 
-**Measured** with `go test -bench . -benchmem -cpu 8 -benchtime 2000000x ./internal/host/native`, once, on a 32-core VM
+**Measured** with `go test -bench . -benchmem -cpu 8 -benchtime 2000000x ./internal/server/api/native`, once, on a 32-core VM
 that others were using lightly. The callers share those 8 cores, and a stand-in answers at once.
 
 | shape | appends of 1 KiB a second |

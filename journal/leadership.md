@@ -35,7 +35,7 @@ found by ranking runs by their longest wait, which every sweep now does, under p
 
 ## The design
 
-**Service** (`internal/raft/loyalty.go`). A heartbeat gives facts: where the log ends, what is committed, which round is
+**Service** (`internal/core/raft/loyalty.go`). A heartbeat gives facts: where the log ends, what is committed, which round is
 confirmed, and whether the leader is open for writes. A leader has *served as of* a heartbeat if it was open then, and
 has since committed all it had then and had that round confirmed. No write or read needs more of it, so there is no list
 of faults to detect. It is *failing* while that moment is over 450 ms ago. It is also failing while its link is poor, if

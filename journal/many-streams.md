@@ -5,7 +5,7 @@
 `shipments.toml` spreads 100,000 appends a second over 500,000 streams. Its p99 was 122 ms, and the aim is 1.25 times that
 of the same load on 500 streams.
 
-    go test ./internal/state -run '^$' -bench Append -benchtime 2000000x
+    go test ./internal/core/state -run '^$' -bench Append -benchtime 2000000x
 
 ## What the profile said
 

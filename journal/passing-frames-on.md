@@ -20,7 +20,7 @@ So neither the leader's link nor any one connection can carry all the frames at 
 
 ## The designs
 
-All are in `internal/raft/spread.go`. Each was forced by its thresholds, and they were run in turn, three times, at `eb69781`.
+All are in `internal/core/raft/spread.go`. Each was forced by its thresholds, and they were run in turn, three times, at `eb69781`.
 The first is also how every commit before `e96d005` works, and is what `spare_leader = false` gives.
 
 | flood.toml | entries a second | the leader sends, MB/s | snapshots |

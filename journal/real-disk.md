@@ -5,7 +5,7 @@
 **Problem.** Every append waits for a write and a sync, and the store's seam promises that after a sync a read shows
 nothing that is only in a cache.
 
-**Options, measured** with `go test -bench . -benchtime 1000x -count 3 ./internal/host/disk` on ext4 on a 32-core VM that
+**Options, measured** with `go test -bench . -benchtime 1000x -count 3 ./internal/server/disk` on ext4 on a 32-core VM that
 others were using lightly. Both write into room reserved with `fallocate`, and then call `fdatasync`.
 
 | write and sync | direct | through the page cache |

@@ -4,7 +4,7 @@
 
 An independent review read the argument in [recovery-protocol.md](recovery-protocol.md) for steps that the code does not
 take. It found two, and each lost a committed frame under strict recovery. Both are now scripts in
-`internal/raft/testdata`, which failed before their fixes.
+`internal/core/raft/testdata`, which failed before their fixes.
 
 ## An admission reached back in time
 
@@ -29,6 +29,6 @@ agrees to any log: it cannot stand, so a refusal could block the voters for ever
 
 ## What did not find them
 
-`go test ./internal/raft -schedules 20000` passes with the fixes, but its default 300 schedules also pass without the
+`go test ./internal/core/raft -schedules 20000` passes with the fixes, but its default 300 schedules also pass without the
 first. Of 24 deliberate breakages of raft, store, state and index, the first tests caught 17. Six more got a test each.
 The one left is a recovery that does not raise the manifest's `Cut`, for which we found no schedule that does harm.

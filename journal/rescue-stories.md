@@ -4,7 +4,7 @@
 
 Nearly every review of `force-restart`, `restore` and `found --seed` found another loss. The simulator's disasters never revert a machine with its memory, nor destroy every copy, so they could not.
 
-`TestStories`, in `internal/rescue`, draws a story from a seed: a cluster's life in lockstep, its death, and its rescue, up to three times over. A life has stopped replicas, leaders that are cut off,
+`TestStories`, in `internal/core/storage/rescue`, draws a story from a seed: a cluster's life in lockstep, its death, and its rescue, up to three times over. A life has stopped replicas, leaders that are cut off,
 replacements, retention, an archive that lags, and frames without entries. A third of the stories revert a minority with its memory, by telling the story twice, and another third also a majority, which forks the log.
 Each death has nine fates: which disks survive and are given, what is damaged on them and in the archive, and where a command is cut short. After the last, the new cluster runs and gives up what it cannot find, or dies young.
 
@@ -18,8 +18,8 @@ The oracle learns each frame as it is written, and finds what a device holds by 
 It found [L32](L32-a-spare-frame-was-given-up.md), [L33](L33-a-hole-beneath-the-survivors-tail.md), [L34](L34-no-checkpoint-after-an-earlier-rescue.md),
 [L35](L35-forks-that-a-rescue-missed.md), [L36](L36-an-upload-replaced-what-was-given-up.md) and [W21](W21-two-logs-joined-into-one.md).
 
-    go test ./internal/rescue -run TestStories -stories 1..500
-    go test ./internal/rescue -run TestStories -stories 7..7 -stories.trace
+    go test ./internal/core/storage/rescue -run TestStories -stories 1..500
+    go test ./internal/core/storage/rescue -run TestStories -stories 7..7 -stories.trace
 
 **Its limits.** The last 990 fresh stories had one failure, 9503, and there the oracle was wrong. The segment that was put back had the very bytes that the archive had lost, as its hash had shown.
 The log that was kept ended before it, with `DAMAGE`. Such an upload is now allowed.

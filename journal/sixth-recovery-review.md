@@ -2,7 +2,7 @@
 
 2027-01-05
 
-An independent review read `internal/raft`, the store's recovery, the anchor and `give-up`, and all their changes from ae7ce19 to e42393b. It left reverts with memory aside.
+An independent review read `internal/core/raft`, the store's recovery, the anchor and `give-up`, and all their changes from ae7ce19 to e42393b. It left reverts with memory aside.
 
 **Found, and fixed.** Both are older than those changes.
 

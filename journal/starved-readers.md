@@ -2,7 +2,7 @@
 
 2027-01-04
 
-    go test ./internal/feed -run 'Crowd|LiveReaders' -v -shrink 1
+    go test ./internal/core/feed -run 'Crowd|LiveReaders' -v -shrink 1
 
 ## The problem
 

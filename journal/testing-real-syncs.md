@@ -18,7 +18,7 @@ Only the last was built.
 | A FUSE file system | It needs `/dev/fuse` and the right to mount, which containers usually lack. |
 | `dm-log-writes` or a loop device | Root. And ext4 saves more than POSIX promises, so a missing directory sync would often pass. |
 | `strace`, and a model of the files from its output | Another program to install, and every way of writing would have to be modelled. |
-| **`ptrace` from the test itself** (`internal/powerloss`) | |
+| **`ptrace` from the test itself** (`internal/check/powerloss`) | |
 
 No write needs modelling. When the child enters `fsync` or `fdatasync`, the parent reads the real file or directory, and
 keeps that if the call succeeds. Nothing else counts, so direct writes are covered for free. The parent can also change a

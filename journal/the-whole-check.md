@@ -34,8 +34,8 @@ least of six counts, but that this was the cause has not been shown.
 **Later,** the check had grown to 31 minutes, and a few long packages left most cores idle. The parts that have no real time to keep now run
 [side by side](changed-tests.md#parts-of-make-test-side-by-side). The tests that have 5 seconds to keep still get the machine to themselves.
 
-**Later still** it took 32 minutes, of which `internal/replica` under the race detector took 17, on one core. No test's workload, limit, seed or count was changed:
+**Later still** it took 32 minutes, of which `internal/core/replica` under the race detector took 17, on one core. No test's workload, limit, seed or count was changed:
 
-- The tests of `internal/replica`, and the rest of those of `internal/sim/perf`, run in parallel. Each builds a cluster of its own in virtual time, and none reads a real clock or measures the process.
+- The tests of `internal/core/replica`, and the rest of those of `internal/tools/perf`, run in parallel. Each builds a cluster of its own in virtual time, and none reads a real clock or measures the process.
 - The linters, the check of `deploy/`, and the compiling of the tests on real processes run beside the sweep, and so do the planted bugs. So does `test/cost`, which counts work and times nothing.
 - When the benchmark's tests end, the other jobs get their eight cores.

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/notice"
-	"tideline/internal/replica"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 )
 
 // No peer within reach has seen the disk go beyond the image, and the clients have gone.

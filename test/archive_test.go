@@ -18,13 +18,13 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/notice"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func retainLittle(settings *config.Config) { settings.SegmentMB, settings.RetainMB = 1, 2 }

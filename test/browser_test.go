@@ -22,8 +22,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/demo"
-	"tideline/internal/local"
+	"tideline/internal/tools/demo"
+	"tideline/internal/tools/local"
 )
 
 var picture = flag.String("picture", "", "let the plots fill, and save a picture of the page to this file")

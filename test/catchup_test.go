@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/local"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
 )
 
 // alone starts a replica and acts on it before any other can say a word to it.

@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/notice"
-	"tideline/internal/replica"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
 )
 
 func strictly(strict bool) func(*config.Config) {

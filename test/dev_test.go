@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // workshop is a directory and a range of ports in which to run dev as a user would.

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/host"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/notice"
-	"tideline/internal/replica"
-	"tideline/internal/rescue"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/host"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 const risk = "--may-lose-acknowledged-appends"

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/config"
-	"tideline/internal/local"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
 )
 
 // Two leaders in a row are taken away, which leaves a bare majority. Then both come back.

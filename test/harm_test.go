@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/host"
-	"tideline/internal/local"
-	"tideline/internal/notice"
-	"tideline/internal/rescue"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/host"
+	"tideline/internal/tools/local"
 )
 
 func kill(nodes ...*local.Node) {

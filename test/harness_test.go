@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // cluster is five running replicas, with methods that fail the test instead of returning errors.

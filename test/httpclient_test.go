@@ -18,8 +18,8 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/gorillamux"
 
-	"tideline/internal/local"
-	"tideline/internal/transport/socket"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local"
 )
 
 // api is a client of the HTTP door that holds every answer to the description which the door serves.

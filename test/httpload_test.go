@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/local"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
 )
 
 // httpEntry is an entry as the door writes it, and with some fields left out, as it takes it.

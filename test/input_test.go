@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 var hello = wire.Encode(nil, &wire.Hello{Version: wire.ProtocolVersion})

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/config"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
 )
 
 func TestALostFrameCanBeGivenUp(t *testing.T) {

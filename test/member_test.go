@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // join starts a new replica, and has the member command bring it in with these first arguments.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestMetricsFollowTheConventionsAndTheDocuments(t *testing.T) {

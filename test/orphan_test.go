@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // The relay knows no replica that is still a member, so one of those must call on it.

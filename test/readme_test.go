@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // shellPrelude stands in for the two tools that need the source tree. The program is already built, and a real

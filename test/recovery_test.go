@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/local"
+	"tideline/internal/tools/local"
 )
 
 func TestFollowerIsRebuiltUnderLoad(t *testing.T) {

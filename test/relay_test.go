@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // addRelays starts relays and waits until they answer readers.

@@ -11,16 +11,16 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/host/disk"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/notice"
-	"tideline/internal/replica"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
 	"tideline/internal/sim/lockstep"
-	"tideline/internal/state"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // lone is a cluster of one replica, which may be run as a process or in lockstep.

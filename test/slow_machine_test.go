@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/host/fault"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/fault"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // The benchmark's slow-machine faults must reach a replica's clients. A status request involves no peer, so only that

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 )
 
 // editKeepingCRCs changes a value in an archived segment. Adding the CRC-32C polynomial to any bytes leaves every CRC

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // appendNumbers appends 1000 entries that are the same in any cluster, but for the one at the odd index.

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 )
 
 // Taking such a directory for a damaged one would empty it, and a downgrade of three replicas would end the cluster.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
 )
 
 // Nobody within reach knows of the last entries but the load's own clients.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 func newAppendCommand() *cobra.Command {

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // interrupt runs an append whose input comes in two parts, and does something once the first line is saved.

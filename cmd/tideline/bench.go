@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/bench"
-	"tideline/internal/bench/workload"
+	"tideline/internal/tools/bench"
+	"tideline/internal/tools/bench/workload"
 )
 
 type benchCommand struct {

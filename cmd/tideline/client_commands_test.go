@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // shell runs the commands that talk to a cluster, as a user's script would.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
 )
 
 // credentials are the flags for a cluster that has security. No flag takes the password itself, since anyone on the

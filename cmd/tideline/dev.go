@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/demo"
-	"tideline/internal/local"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/demo"
+	"tideline/internal/tools/local"
 )
 
 // devRetainMB keeps a forgotten cluster from holding five copies of a long log.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/config"
-	"tideline/internal/security"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
 )
 
 // A replica's ports lie as they do under the dev command.

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/host"
-	"tideline/internal/rescue"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/host"
 )
 
 func newInspectCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/config"
+	"tideline/internal/server/config"
 )
 
 func newMemberCommand() *cobra.Command {

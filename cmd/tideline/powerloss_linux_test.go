@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tideline/internal/powerloss"
+	"tideline/internal/check/powerloss"
 )
 
 // The operator goes on to found a new cluster over the only other copy of the entries that were set aside.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/config"
-	"tideline/internal/host"
-	"tideline/internal/host/disk"
-	"tideline/internal/rescue"
-	"tideline/internal/wire"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+	"tideline/internal/server/host"
 )
 
 const seedHelp = `

@@ -4,10 +4,10 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/host"
-	"tideline/internal/rescue"
-	"tideline/internal/state"
-	"tideline/internal/wire"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/host"
 )
 
 // W57. A deposed leader's last five entries are kept, and its successor may have acknowledged others at their indexes.

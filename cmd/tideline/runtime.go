@@ -8,7 +8,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"tideline/internal/host/heap"
+	"tideline/internal/server/heap"
 )
 
 // tuneRuntime suits Go's runtime to a replica, unless the operator has set its usual variables.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/config"
-	"tideline/internal/host"
-	"tideline/internal/host/watchdog"
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/server/config"
+	"tideline/internal/server/host"
+	"tideline/internal/server/watchdog"
 )
 
 func newServeCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
 )
 
 func TestTheUnitRestartsNoMachineThatMayHaveBeenReplaced(t *testing.T) {

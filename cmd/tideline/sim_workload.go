@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/bench/workload"
-	"tideline/internal/sim/perf"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/bench/workload"
+	"tideline/internal/tools/perf"
 )
 
 // workloadFlags are those of `tideline sim --workload`.

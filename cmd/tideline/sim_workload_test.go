@@ -7,7 +7,7 @@ import (
 	"io"
 	"testing"
 
-	"tideline/internal/bench/report"
+	"tideline/internal/tools/bench/report"
 )
 
 func simulate(t *testing.T, arguments ...string) (output []byte, err error) {

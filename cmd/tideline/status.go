@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/access"
-	"tideline/internal/security"
+	"tideline/internal/core/access"
+	"tideline/internal/server/security"
 )
 
 // userCommand edits a file of users. It never talks to a cluster.

@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tideline/client"
-	"tideline/internal/verify"
-	"tideline/internal/web"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/api/web"
+	"tideline/internal/tools/verify"
 )
 
 // hashPatience bounds one stretch of entries, which may be 64 GB in an archive.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 func newVersionCommand() *cobra.Command {

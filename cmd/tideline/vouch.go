@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tideline/internal/config"
-	"tideline/internal/host"
+	"tideline/internal/server/config"
+	"tideline/internal/server/host"
 )
 
 func newVouchCommand() *cobra.Command {

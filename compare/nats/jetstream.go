@@ -10,9 +10,9 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"tideline/internal/audit"
-	"tideline/internal/bench"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/bench"
 )
 
 // jetStream is one stream with five replicas, as a bench.Peer. An entry's offset is its sequence number less one.

@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"time"
 
-	"tideline/internal/bench"
-	"tideline/internal/bench/workload"
+	"tideline/internal/tools/bench"
+	"tideline/internal/tools/bench/workload"
 )
 
 var (

@@ -12,8 +12,8 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"tideline/internal/audit"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
 )
 
 // retryEvery is far shorter than the usual timeout, so that a pause is the servers' own and not the client's.

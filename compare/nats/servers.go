@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"tideline/internal/bench/workload"
-	"tideline/internal/local"
+	"tideline/internal/tools/bench/workload"
+	"tideline/internal/tools/local"
 )
 
 const replicas = 5

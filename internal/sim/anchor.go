@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. A Proven replica's must be

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // answerWithin is how long a node that does not lead may hold a write. A leader can hold one for as long as its disks

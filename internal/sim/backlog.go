@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
+	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
-	"tideline/internal/store"
 )
 
 // The simulator does not count memory. But a flush takes all that is waiting for the disk, so its size shows whether

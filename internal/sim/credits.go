@@ -3,9 +3,9 @@ package sim
 import (
 	"maps"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/wire"
 )
 
 // credits is how many more bytes each of a replica's open reads has asked for. Sending more, or sending to a read that

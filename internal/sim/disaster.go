@@ -7,13 +7,13 @@ import (
 	"math"
 	"slices"
 
-	"tideline/internal/rescue"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/lockstep"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 const successor = cluster + 1

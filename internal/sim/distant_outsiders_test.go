@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/audit"
-	"tideline/internal/knownbug"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // savedWithin is how long a healthy replica may take to save what it has heard of commits. It brings its manifest up to date

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/knownbug"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/scenario"
 	"tideline/internal/sim/sweep"

@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
-	"tideline/internal/notice"
-	"tideline/internal/replica"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // In a run that is judged by its outcome, a fork is excused in two cases. The first has the terms of the ordinary sweep:

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/notice"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/wire"
 )
 
 // patience is how long an expectation waits.

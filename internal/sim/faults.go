@@ -3,12 +3,12 @@ package sim
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/wire"
 )
 
 // inject begins a fault. Each family reports whether the step was one of its own, and made sense.

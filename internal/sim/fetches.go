@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // checkFetches sees that a replica at least looks on its disk for what a peer asks. One that wrongly turns fetches away

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
@@ -13,8 +15,6 @@ import (
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // harms is what has been done to the contents of one disk.

@@ -1,9 +1,9 @@
 package sim
 
 import (
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // damageIndex flips a bit in each of the latest index blocks that a disk holds.

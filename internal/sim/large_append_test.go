@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/knownbug"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"

@@ -3,8 +3,8 @@ package sim_test
 import (
 	"testing"
 
-	"tideline/internal/audit"
-	"tideline/internal/knownbug"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
 	"tideline/internal/sim/failure"
 )
 

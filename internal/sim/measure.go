@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // The expectations in this file show that a scenario's situation really arose. Each looks at the clients, the disks or

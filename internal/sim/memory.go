@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // aftermath is what one run has done since a snapshot that could give away a revert to it.

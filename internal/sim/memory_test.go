@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 func TestOnlyAnAnswerThatCountsForAStaleReadExcusesOne(t *testing.T) {

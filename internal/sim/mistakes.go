@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // twinPlace is further along than any plan's replicas go.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/audit"
-	"tideline/internal/knownbug"
-	"tideline/internal/notice"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"

@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"tideline/internal/caller"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/wire"
 )
 
 // changes are the changes of membership that have been asked for and not refused. One whose outcome is unknown may

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"time"
 
-	"tideline/internal/notice"
-	"tideline/internal/replica"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // A run with twins or reverted machines is judged by its outcome: all replicas commit the same frames and end with them on their

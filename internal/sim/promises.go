@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"slices"
 
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // promises are what a replica has told the others, and so what its disk must keep.

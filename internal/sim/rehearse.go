@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
-	"tideline/internal/state"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // A real power loss seldom lands in the instant that would show a missing sync, and it ends that process's story.

@@ -3,11 +3,11 @@ package sim
 import (
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 func firstRelays(count int) place.Set { return (1<<count - 1) << place.FirstRelay }

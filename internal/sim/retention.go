@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
-	"tideline/internal/wire"
 )
 
 // A cluster that stops archiving or dropping segments breaks no promise until its disks are full, days later.

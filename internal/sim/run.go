@@ -6,9 +6,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/audit/opinion"
-	"tideline/internal/notice"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/audit/opinion"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/kafka"
 	"tideline/internal/sim/plan"

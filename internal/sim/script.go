@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // turns is a multiple of every small count, so that a seed's remainder by it picks fairly from any of them.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/wire"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/replica"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/replica"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"

@@ -3,11 +3,11 @@ package sim
 import (
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/notice"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // longestSteadyPause is how long an append may take once appends have resumed. It leaves time to replace one outsider that

@@ -3,11 +3,11 @@ package sim
 import (
 	"slices"
 
-	"tideline/internal/notice"
-	"tideline/internal/replica"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // logEnds is what the checker needs to see that strict recovery stops for a good reason.

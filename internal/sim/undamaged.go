@@ -3,7 +3,7 @@ package sim
 import (
 	"bytes"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // overwritten is what a block read as before the plan damaged it, and after.

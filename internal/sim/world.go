@@ -3,8 +3,11 @@ package sim
 import (
 	"time"
 
-	"tideline/internal/notice"
-	"tideline/internal/replica"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/conduct"
 	"tideline/internal/sim/disk"
@@ -18,9 +21,6 @@ import (
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/store"
-	"tideline/internal/timing"
-	"tideline/internal/wire"
 )
 
 const cluster wire.ClusterID = 0x51a

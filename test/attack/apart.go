@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
 )
 
 // The first bystander shares this process, so it also waits for the attacker's goroutines and collector. A second has a

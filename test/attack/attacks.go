@@ -13,10 +13,10 @@ import (
 	"github.com/pierrec/lz4/v4"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/compression"
-	"tideline/internal/local"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/compression"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local"
 )
 
 var attacks = map[string]func(*target){

@@ -15,8 +15,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
 )
 
 // fillState makes new streams and client IDs until her quota refuses them, and goes on trying.

@@ -27,10 +27,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local"
 )
 
 // memoryCap ends a run, so that an attack that works does not take the machine down.

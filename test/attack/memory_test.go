@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"testing"
 
-	"tideline/internal/knownbug"
-	"tideline/internal/local/localtest"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/tools/local/localtest"
 )
 
 // attackAllAtOnce returns the line of the report that a pattern matches, and the number in its group.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	// Go caches a test's result until something that it imports or reads has changed, and cannot see into the program.
-	_ "tideline/internal/kafka"
-	_ "tideline/internal/web"
+	_ "tideline/internal/server/api/kafka"
+	_ "tideline/internal/server/api/web"
 )
 
 func TestNoRequestCostsFarMoreThanItsBytes(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/broker"
-	"tideline/internal/kafka/group"
-	"tideline/internal/kafka/protocol"
-	"tideline/internal/replica"
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/group"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/replica"
 )
 
 func kafkaInput(requests ...kmsg.Request) (input []byte) {

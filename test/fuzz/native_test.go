@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"tideline/internal/access"
-	"tideline/internal/caller"
-	"tideline/internal/replica"
-	"tideline/internal/wire"
+	"tideline/internal/core/access"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 )
 
 func nativeInput(messages ...wire.Message) (input []byte) {

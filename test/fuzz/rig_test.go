@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // rig is a cluster of one replica, on a simulated disk, that leads.

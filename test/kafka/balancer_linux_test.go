@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 var isolating = silencing{(*local.Node).Isolate, (*local.Node).Heal}

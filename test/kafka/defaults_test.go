@@ -11,10 +11,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // defaultProducer is a client library with its own timeouts. Only idempotence is turned on.

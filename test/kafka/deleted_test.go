@@ -12,8 +12,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 const longAgo = 1_700_000_000_000

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local/localtest"
 )
 
 // installed is a path in the folder that clients/install fills.

@@ -13,9 +13,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestAGroupSharesItsPartitionsAndOutlivesItsCoordinator(t *testing.T) {

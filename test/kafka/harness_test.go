@@ -15,9 +15,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // cluster is five running replicas and a native client, with methods that fail the test instead of returning errors.

@@ -22,11 +22,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
-	"tideline/internal/config"
-	"tideline/internal/knownbug"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // manyPartitions is so many that no run of retries goes round them all, and comes back to the first by luck.

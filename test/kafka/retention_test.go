@@ -6,8 +6,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestTopicsReportTheRetentionThatTheyGet(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
-	"tideline/internal/knownbug"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func (l line) produce(batch wire.Batch) kmsg.ProduceResponseTopicPartition {

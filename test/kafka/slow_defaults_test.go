@@ -8,11 +8,11 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"tideline/assay/record"
-	"tideline/internal/audit"
-	"tideline/internal/knownbug"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // resumesAfter reports whether a new producer, whose metadata is therefore fresh, goes on in time once its broker has failed.

@@ -9,8 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/kafka/protocol"
-	"tideline/internal/local/localtest"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestAFollowerThatHasStoppedCopyingSendsItsReadersAway(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/kafka/broker"
-	"tideline/internal/local/localtest"
-	"tideline/internal/wire"
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 func requireError(t *testing.T, got, want error) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/audit"
-	"tideline/internal/local/localtest"
+	"tideline/internal/check/audit"
+	"tideline/internal/tools/local/localtest"
 )
 
 // kafkaClient is a client library, set up as docs/kafka.md advises.

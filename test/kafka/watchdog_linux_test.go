@@ -14,9 +14,9 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/audit"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
+	"tideline/internal/check/audit"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestDefaultFranzGoLeavesAFrozenReplica(t *testing.T) {

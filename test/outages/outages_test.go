@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/knownbug"
-	"tideline/internal/local/localtest"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/tools/local/localtest"
 )
 
 var broken = regexp.MustCompile(`(?m)^  BROKEN (P\d+)`)

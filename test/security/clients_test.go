@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local/localtest"
 )
 
 // SASL is where Kafka's clients differ most from the standard, so each logs in here by every mechanism.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
-	"tideline/internal/security/securitytest"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
+	"tideline/internal/server/security/securitytest"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // cluster is three running replicas that have security. Alice may read and append to "a.", and use groups "a.". Bob

@@ -18,10 +18,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local/localtest"
 )
 
 // Bob's message is large, so it needs the memory that alice's would have kept for 30 seconds, and then again.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local/localtest"
 )
 
 func (c *cluster) browser(trust *tls.Config) *http.Client {

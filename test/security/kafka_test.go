@@ -20,9 +20,9 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
-	"tideline/internal/local/localtest"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local/localtest"
 )
 
 func mechanisms(user, password string) []sasl.Mechanism {

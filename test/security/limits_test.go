@@ -11,10 +11,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 // visit is what a user sends to a door, and a phrase that is in the answer only if the door let the user in.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/local/localtest"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/tools/local/localtest"
 )
 
 // line is a bare connection, for messages that the client would not send.

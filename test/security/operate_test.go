@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestChangesToUsersReachOpenConnections(t *testing.T) {

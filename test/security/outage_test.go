@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"testing"
 
-	"tideline/internal/config"
-	"tideline/internal/local"
-	"tideline/internal/local/localtest"
-	"tideline/internal/security"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
 )
 
 // restartBy runs a replica through a shell, which first does the setup. The channel closes when the replica exits.

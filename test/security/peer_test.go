@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
-	"tideline/internal/replica"
-	"tideline/internal/security"
-	"tideline/internal/transport/socket"
-	"tideline/internal/wire"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
+	"tideline/internal/tools/local/localtest"
 )
 
 // Each caller claims to be replica 2 and then sends what no replica would. Only one that has been let in is told so.

@@ -8,8 +8,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 func TestEveryDoorRefusesAUserWhoIsOverAQuota(t *testing.T) {

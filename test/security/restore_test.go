@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"tideline/client"
-	"tideline/internal/config"
-	"tideline/internal/local/localtest"
-	"tideline/internal/store"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local/localtest"
 )
 
 // Without its signatures the archive is as an earlier release wrote it, and as a forger would.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 
-	"tideline/internal/local/localtest"
+	"tideline/internal/tools/local/localtest"
 )
 
 // The clients know only the frozen replica's address, so all that they get comes through its watchdog.

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // Stream is one component's random numbers.

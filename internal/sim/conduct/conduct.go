@@ -9,9 +9,9 @@ package conduct
 import (
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Monitor watches one cluster.

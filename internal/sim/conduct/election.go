@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // ballot is a vote that was granted in an election, or from a Lost replica, an abstention.

@@ -3,9 +3,9 @@ package conduct
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Moment orders requests and the answers to leaders, however close in time they are.

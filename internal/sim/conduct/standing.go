@@ -3,10 +3,10 @@ package conduct
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 func (r *run) checkAddressed(reply *wire.Envelope) {

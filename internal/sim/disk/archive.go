@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"tideline/internal/store"
+	"tideline/internal/core/storage/store"
 )
 
 // Archive is a simulated object store. It implements store.Archive.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/blob"
-	"tideline/internal/wire"
 )
 
 const (

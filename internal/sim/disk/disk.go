@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tideline/internal/assert"
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/blob"
-	"tideline/internal/store"
 )
 
 // Disk is a simulated directory. It implements store.Disk.

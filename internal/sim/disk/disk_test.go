@@ -5,9 +5,9 @@ import (
 	"errors"
 	"testing"
 
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 var (

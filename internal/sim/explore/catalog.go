@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // letter is one distinct envelope.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // summary is what the checks need to know of a group, so that they seldom look at its states.

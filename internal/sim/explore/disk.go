@@ -3,8 +3,8 @@ package explore
 import (
 	"slices"
 
-	"tideline/internal/raft"
-	"tideline/internal/wire"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/wire"
 )
 
 // disk is a raft.Storage whose writes finish only when the search says so.

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"slices"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // mostOfAKind is far more than any search could finish, and keeps terms and counts within their few bits.

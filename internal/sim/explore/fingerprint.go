@@ -5,9 +5,9 @@ import (
 	"reflect"
 	"slices"
 
-	"tideline/internal/notice"
-	"tideline/internal/raft"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/wire"
 )
 
 // irrelevant names the fields that only decide what a leader sends when, or that feed what the search leaves out.

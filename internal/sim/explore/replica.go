@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"tideline/internal/notice"
-	"tideline/internal/raft"
-	"tideline/internal/timing"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/wire"
 )
 
 const (

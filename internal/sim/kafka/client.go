@@ -5,14 +5,14 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/broker"
-	"tideline/internal/kafka/group"
-	"tideline/internal/kafka/protocol"
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/group"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
-	"tideline/internal/wire"
 )
 
 // client is what producers and consumers have in common: connections, and an idea of who leads.

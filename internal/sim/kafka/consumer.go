@@ -6,10 +6,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/protocol"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 const session = 1500 * time.Millisecond

@@ -9,10 +9,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/protocol"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/wire"
 )
 
 // judge holds what the clients were told up against the ledger. No client acts on what it knows.

@@ -13,13 +13,13 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/kafka/group"
+	"tideline/internal/core/kafka/group"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/wire"
 )
 
 const (

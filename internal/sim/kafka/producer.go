@@ -7,11 +7,11 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/broker"
-	"tideline/internal/kafka/protocol"
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
-	"tideline/internal/wire"
 )
 
 const maxInFlight = 5

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strconv"
 
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/state"
-	"tideline/internal/wire"
 )
 
 // clients is what the committed log says of client IDs.

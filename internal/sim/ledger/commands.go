@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // implied is what the committed frames add up to.

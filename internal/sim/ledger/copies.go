@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"strings"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 const segmentSuffix = ".segment"

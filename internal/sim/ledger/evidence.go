@@ -3,9 +3,9 @@ package ledger
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // knowledge is what each replica has heard of commits, and what part it has taken in elections. It decides whether a quorum

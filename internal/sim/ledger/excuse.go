@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // excuses tracks the one case that no protocol can win: a rollback of which nobody within reach knows anything. The loss

@@ -13,13 +13,13 @@ import (
 	"sort"
 	"time"
 
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
-	"tideline/internal/state"
-	"tideline/internal/wire"
 )
 
 // Rules are what the cluster was founded with.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"testing"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 const segment = "0000000000.segment"

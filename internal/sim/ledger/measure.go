@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Count is how many entries are committed.

@@ -3,10 +3,10 @@ package ledger
 import (
 	"fmt"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // In a run that is judged by its outcome, two frames may have one mark, and two disks may be one replica's. The ledger is then

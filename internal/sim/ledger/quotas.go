@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/wire"
 )
 
 // holdings is what the committed log has given to the users who have quotas.

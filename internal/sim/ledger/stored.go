@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sort"
 
-	"tideline/internal/audit"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/blob"
 	"tideline/internal/sim/failure"
-	"tideline/internal/wire"
 )
 
 // stored is a frame's bytes. The blob has them all, and is the very one that the disks hold.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sort"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Sides are the voters before and after a replacement that is under way. Otherwise both are all of them.

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"tideline/internal/notice"
-	"tideline/internal/replica"
-	"tideline/internal/store"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // A follower refuses a frame that is too large, and so would every later leader's followers. So the leader must end a

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 func TestARelayCannotMarkDataAsDamaged(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/knownbug"
-	"tideline/internal/replica"
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // withoutReminders makes an envelope what e42393b would have sent.

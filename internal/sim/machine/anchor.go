@@ -3,9 +3,9 @@ package machine
 import (
 	"cmp"
 
-	"tideline/internal/store"
-	"tideline/internal/timing"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 )
 
 // anchorFile is where a machine keeps its replica's anchor, apart from the disk.

@@ -3,7 +3,7 @@ package machine
 import (
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
 	"tideline/internal/sim/timeline"
 )
 

@@ -3,9 +3,9 @@ package machine
 import (
 	"time"
 
+	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
 )
 
 // diskTrouble is what is wrong with a disk's behaviour, as opposed to its contents.

@@ -9,17 +9,17 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/health"
-	"tideline/internal/raft"
-	"tideline/internal/replica"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/raft/health"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // Site is what all machines share.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // process is one run of a replica, from recovery to its end.

@@ -1,8 +1,8 @@
 package machine
 
 import (
-	"tideline/internal/replica"
-	"tideline/internal/wire"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 )
 
 // Session is a connection from inside the replica's own process, as a door has. It ends only when the process does.

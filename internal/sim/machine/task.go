@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
-	"tideline/internal/store"
 )
 
 // task is a job, or recovery, in progress.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"tideline/internal/assert"
+	"tideline/internal/core/base/assert"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/mutants/bugs"
 )

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // retransmit is what a lost packet costs a connection.

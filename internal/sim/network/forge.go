@@ -3,8 +3,8 @@ package network
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/wire"
 )
 
 // forge returns an envelope that a hostile or broken node might send in place of this one. Its checksums are good, so

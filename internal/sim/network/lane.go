@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/health"
-	"tideline/internal/replica"
+	"tideline/internal/core/raft/health"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/health"
+	"tideline/internal/core/raft/health"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // Host is a machine, as the network sees it.

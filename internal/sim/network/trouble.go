@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/trace"
-	"tideline/internal/wire"
 )
 
 // Trouble is something wrong with the links from some places to others. Its zero fields do no harm.

@@ -3,8 +3,8 @@ package network
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // twin is a second machine that answers at another's address. Both can call anyone.

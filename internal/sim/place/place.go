@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // Place is one end of a link: a replica's machine, numbered as the replica is, a zone of clients, or a relay's machine.

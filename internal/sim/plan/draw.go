@@ -3,12 +3,12 @@ package plan
 import (
 	"time"
 
-	"tideline/internal/replica"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/store"
-	"tideline/internal/wire"
 )
 
 // Draw is the plan of a seed: a few rounds of faults, each ending in a test of promise 5, and then convergence.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/wire"
 )
 
 // drawing is a plan being drawn.

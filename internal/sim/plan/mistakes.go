@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim/chance"
 )
 

@@ -3,7 +3,7 @@ package plan
 import (
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim/chance"
 )
 

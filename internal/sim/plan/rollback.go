@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/wire"
 )
 
 // rollBackUnwitnessed opens a run with the rollback that no sighting gives away, and then lets some evidence of the lost

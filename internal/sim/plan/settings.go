@@ -3,12 +3,12 @@ package plan
 import (
 	"time"
 
-	"tideline/internal/caller"
-	"tideline/internal/replica"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/sim/machine"
 	"tideline/internal/sim/traffic"
-	"tideline/internal/state"
-	"tideline/internal/store"
 )
 
 // Settings are what stays the same throughout a run.

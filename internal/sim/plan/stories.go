@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/wire"
 )
 
 // The episodes in this file take several steps, because chance alone would seldom line their faults up.

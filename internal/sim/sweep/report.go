@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
 	"tideline/internal/sim/failure"
 )
 

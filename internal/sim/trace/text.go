@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"strings"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 // Printer returns an observer that writes one line for each event.

@@ -5,11 +5,11 @@ package trace
 import (
 	"time"
 
-	"tideline/internal/notice"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/disk"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Kind is a kind of event.

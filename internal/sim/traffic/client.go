@@ -5,13 +5,13 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/access"
-	"tideline/internal/caller"
+	"tideline/internal/core/access"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
-	"tideline/internal/wire"
 )
 
 // client drives a caller, as package client does with real sockets.

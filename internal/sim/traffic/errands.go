@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/caller"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // Probe appends, and goes on with fresh appends until one is saved or wanted returns false. Its client lives as long

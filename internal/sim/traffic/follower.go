@@ -1,10 +1,10 @@
 package traffic
 
 import (
-	"tideline/internal/caller"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // longReadWindowBytes is the least credit of those that read the whole log. It lets a follower keep up with the

@@ -3,8 +3,8 @@ package traffic
 import (
 	"strconv"
 
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // Hoarder is the one simulated user who has a name, and the only one who has a quota.

@@ -1,8 +1,8 @@
 package traffic
 
 import (
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/place"
-	"tideline/internal/wire"
 )
 
 // ShowProofs connects to a replica, shows it some proofs as a witness would, and hangs up.

@@ -3,11 +3,11 @@ package traffic
 import (
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/caller"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
-	"tideline/internal/wire"
 )
 
 // Load is a steady stream of plain appends, on top of the writers' odd ones.

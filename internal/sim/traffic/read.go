@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/caller"
-	"tideline/internal/wire"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 )
 
 // read is one read in progress. The audit judges what it is given. What is judged here is where it starts and why it

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/caller"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
-	"tideline/internal/wire"
 )
 
 // reader makes reads of every kind, a few at a time.

@@ -6,13 +6,13 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/audit"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/network"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/timeline"
-	"tideline/internal/wire"
 )
 
 // Mix is how much traffic there is. The sizes and times are typical ones, around which each client draws its own.

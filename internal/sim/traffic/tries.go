@@ -3,8 +3,8 @@ package traffic
 import (
 	"slices"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/wire"
 )
 
 // tries watches one client's appends on the wire. An append that takes a second number while a try under the first may

@@ -1,9 +1,9 @@
 package traffic
 
 import (
-	"tideline/internal/caller"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
-	"tideline/internal/wire"
 )
 
 // repeatAsTwin sends a saved number again, as a second process with the same client ID would. Its entries have new

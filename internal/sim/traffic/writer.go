@@ -5,12 +5,12 @@ import (
 	"strconv"
 	"time"
 
-	"tideline/internal/audit"
-	"tideline/internal/caller"
+	"tideline/internal/check/audit"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/machine"
-	"tideline/internal/wire"
 )
 
 // identity is how a writer comes by its client ID and its numbers.

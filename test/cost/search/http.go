@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"tideline/internal/monitor"
-	"tideline/internal/web"
+	"tideline/internal/server/api/web"
+	"tideline/internal/server/monitor"
 )
 
 type httpDoor struct{}

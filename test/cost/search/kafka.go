@@ -6,10 +6,10 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/kafka/broker"
-	"tideline/internal/kafka/group"
-	"tideline/internal/kafka/protocol"
-	"tideline/internal/transport/session"
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/group"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/server/session"
 )
 
 // groupMembers is how many members crowdedGroup is given, for the requests that go to the coordinator.

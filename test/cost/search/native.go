@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"tideline/internal/wire"
+	"tideline/internal/core/wire"
 )
 
 type nativeDoor struct{}

@@ -4,14 +4,14 @@ import (
 	"log"
 	"time"
 
-	"tideline/internal/compression"
-	"tideline/internal/replica"
-	"tideline/internal/security"
+	"tideline/internal/core/base/compression"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/queue"
+	"tideline/internal/server/security"
+	"tideline/internal/server/session"
 	"tideline/internal/sim/disk"
-	"tideline/internal/store"
-	"tideline/internal/transport/queue"
-	"tideline/internal/transport/session"
-	"tideline/internal/wire"
 )
 
 // What the rig holds before a case begins.

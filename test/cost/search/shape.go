@@ -12,8 +12,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"tideline/internal/compression"
-	"tideline/internal/wire"
+	"tideline/internal/core/base/compression"
+	"tideline/internal/core/wire"
 )
 
 // shape is a case.

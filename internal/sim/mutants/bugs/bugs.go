@@ -6,7 +6,7 @@
 //	what = "The leader counts its own copy before its fsync."
 //	source = "etcd#14370"
 //	[[bug.edit]]
-//	in = "raft"
+//	in = "core/raft"
 //	old = "self, l.storage.Durable(),"
 //	new = "self, l.log.Last().End,"
 //
@@ -48,7 +48,7 @@ type Edit struct {
 }
 
 // NoAssertions turns off the assertions that production code keeps.
-var NoAssertions = Edit{In: "assert", Old: "if !holds {", New: "if false {"}
+var NoAssertions = Edit{In: "core/base/assert", Old: "if !holds {", New: "if false {"}
 
 //go:embed *.toml
 var files embed.FS

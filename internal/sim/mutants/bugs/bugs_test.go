@@ -34,7 +34,7 @@ func TestEveryBugStillApplies(t *testing.T) {
 
 func TestAnEditMustMatchOnce(t *testing.T) {
 	for _, old := range []string{"no such text", "func"} {
-		if _, err := Apply(root, []Edit{{In: "assert", Old: old}}); err == nil {
+		if _, err := Apply(root, []Edit{{In: "core/base/assert", Old: old}}); err == nil {
 			t.Errorf("an edit of %q was accepted", old)
 		}
 	}

@@ -1,0 +1,133 @@
+package access
+
+import (
+	"fmt"
+
+	"tideline/internal/core/wire"
+)
+
+// Judge returns the refusal of a request that the user may not make, or nil. A kind of message that is not listed
+// here is refused, so a new one is closed to everyone until it is given a rule.
+func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
+	var id wire.RequestID
+	var lacking string
+	switch request := message.(type) {
+	case *wire.Hello, *wire.Ping, *wire.Credit, *wire.Cancel, *wire.StatusRequest:
+	case wire.Write:
+		id, lacking = request.Routing().ID, r.lacksToWrite(user, request)
+	case *wire.ReadRequest:
+		id, lacking = request.ID, r.lacksToRead(request.Streams)
+		if back := request.ReadBack; back != nil && r.Append.Cover(back.Stream) {
+			lacking = ""
+		}
+	case *wire.EndRequest:
+		id, lacking = request.ID, r.lacksToSee(request.Streams...)
+	case *wire.CatalogRequest:
+		if request.Group != "" && !r.Groups.Cover(request.Group) {
+			id, lacking = request.ID, fmt.Sprintf("use group %q", request.Group)
+		}
+	default:
+		lacking = "send that message"
+	}
+	if lacking == "" {
+		return nil
+	}
+	return &wire.Result{ID: id, Code: wire.Denied, Detail: fmt.Sprintf("user %q has no right to %s", user, lacking)}
+}
+
+func (r *Rights) lacksToRead(streams []string) string {
+	if len(streams) == 0 && !r.Read.CoverEverything() {
+		return "read everything: name the streams to read"
+	}
+	for _, stream := range streams {
+		if !r.Read.Cover(stream) {
+			return fmt.Sprintf("read stream %.255q", stream)
+		}
+	}
+	return ""
+}
+
+func (r *Rights) lacksToSee(streams ...string) string {
+	for _, stream := range streams {
+		if !r.sees(stream) {
+			return fmt.Sprintf("know where stream %.255q ends", stream)
+		}
+	}
+	return ""
+}
+
+func (r *Rights) lacksToWrite(user string, write wire.Write) string {
+	switch request := write.(type) {
+	case *wire.AppendRequest:
+		return r.lacksToAppend(user, request)
+	case *wire.ClientRequest:
+		if len(r.Append) == 0 {
+			return "append to any stream"
+		}
+		return lacksToUse(user, request.Client)
+	case *wire.TopicRequest:
+		// An append makes a stream, so it is no more to make the topic that shows it.
+		plain := request.Action == wire.CreateTopic && request.Partitions == 1 && r.Append.Cover(request.Name)
+		if !plain && !r.Admin.Cover(request.Name) {
+			return fmt.Sprintf("administer topic %.255q", request.Name)
+		}
+	case *wire.HandoverRequest, *wire.MemberRequest, *wire.GiveUpRequest:
+		if !r.Admin.CoverEverything() {
+			return "administer the cluster"
+		}
+	default:
+		return "send that message" // Such as a change to a group, which is for the coordinator alone to decide.
+	}
+	return ""
+}
+
+func (r *Rights) lacksToAppend(user string, request *wire.AppendRequest) string {
+	for _, part := range request.Batches {
+		if !r.Append.Cover(part.Stream) {
+			return fmt.Sprintf("append to stream %.255q", part.Stream)
+		}
+	}
+	for _, condition := range request.Conditions {
+		if lacking := r.lacksToSee(condition.Stream); lacking != "" {
+			return lacking
+		}
+	}
+	return lacksToUse(user, request.Client)
+}
+
+func lacksToUse(user, client string) string {
+	if _, owner := wire.SplitOwner(client); wire.IsIssued(client) && owner != user {
+		return fmt.Sprintf("use client ID %.255q, which was not issued to that user", client)
+	}
+	return ""
+}
+
+// Own returns a request that has passed Judge, marked as the user's and with its IDs made the user's own. It copies a
+// request whose client ID it changes, so that a door which sends one twice still names the same ID. Without security the
+// user is "", which only erases any owner that the client claimed.
+func Own(user string, message wire.Message) wire.Message {
+	switch request := message.(type) {
+	case *wire.Hello:
+		request.SetUser(user)
+	case *wire.AppendRequest:
+		request.Owner = user
+		if user != "" && isNamed(request.Client) {
+			owned := *request
+			owned.Client = wire.WithOwner(request.Client, user)
+			return &owned
+		}
+	case *wire.ClientRequest:
+		owned := *request
+		owned.Owner = user
+		if isNamed(request.Client) {
+			owned.Client = wire.WithOwner(request.Client, user)
+		}
+		return &owned
+	case *wire.TopicRequest:
+		request.Owner = user
+	}
+	return message
+}
+
+// isNamed reports whether a client ID is one that its user chose.
+func isNamed(client string) bool { return client != "" && !wire.IsIssued(client) }

@@ -1,0 +1,159 @@
+package caller
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// chainLink is a conditional append's place among those that its user submitted without waiting for their outcomes.
+//
+// Such an append counts on the offsets that those ahead of it will leave. When one of them is refused the rest move up a
+// number, and a rival's entries may by then have made their conditions true. So the client refuses them itself.
+type chainLink struct {
+	order   uint64   // Of submission.
+	streams []string // Those that it requires or writes.
+	follows bool     // It has a condition on a stream of one that had not ended when it was submitted.
+	alone   bool     // Its user waits for it, so no later append counts on it.
+	ended   bool
+	failure *wire.Result // Its own. Nil unless it has ended without success.
+	stopper *wire.Result // The failure of one that it depends on.
+}
+
+// chain is all that a stream's appends need to know of each other. The last link would not do: it may only write the
+// stream, or end before those ahead of it, and so never learn of their failure.
+type chain struct {
+	waiting []*chainLink // With a condition on the stream, and not stopped through it. In order.
+	failed  []*chainLink // Whose failure the user has yet to be told.
+	open    int          // How many that require or write the stream have not ended.
+}
+
+// Chain makes a conditional append depend on the chained ones that share a stream with its conditions, and whose outcomes
+// the user has yet to be told. A driver calls it as soon as the user submits the append, before any wait for room.
+func (c *Caller) Chain(call *Call) { c.addLink(call, false) }
+
+// ChainLast is Chain for an append whose user waits for the outcome. Its own failure stops no other.
+func (c *Caller) ChainLast(call *Call) { c.addLink(call, true) }
+
+func (c *Caller) addLink(call *Call, alone bool) {
+	request := call.Request.(*wire.AppendRequest)
+	if len(request.Conditions) == 0 {
+		return
+	}
+	c.appends.chained++
+	link := &chainLink{order: c.appends.chained, alone: alone}
+	for _, condition := range request.Conditions {
+		chain := c.chainOf(condition.Stream)
+		link.follows = link.follows || chain.open > 0
+		if len(chain.failed) > 0 {
+			link.stopper = chain.failed[0].failure
+		} else {
+			chain.waiting = append(chain.waiting, link)
+		}
+		link.streams = append(link.streams, condition.Stream)
+	}
+	for _, part := range request.Batches {
+		link.streams = append(link.streams, part.Stream)
+	}
+	if !alone {
+		for _, stream := range link.streams {
+			c.chainOf(stream).open++
+		}
+	}
+	call.link = link
+}
+
+func (c *Caller) chainOf(stream string) *chain {
+	a := &c.appends
+	if a.chains == nil {
+		a.chains = make(map[string]*chain)
+	}
+	if a.chains[stream] == nil {
+		a.chains[stream] = new(chain)
+	}
+	return a.chains[stream]
+}
+
+// Abandon says that an append which was given to Chain will never be submitted.
+func (c *Caller) Abandon(call *Call) {
+	if call.link != nil {
+		c.noteOutcome(call.link, &Outcome{Verdict: Refused, Result: &wire.Result{Code: wire.Busy}})
+	}
+}
+
+// IsChained reports whether the call needs Unchain.
+func (call *Call) IsChained() bool { return call.link != nil }
+
+// Unchain says that the user is about to be told the outcome.
+func (c *Caller) Unchain(call *Call) {
+	if call.link == nil {
+		return
+	}
+	call.link.ended = true // One that its user waited for may never have been submitted.
+	for _, stream := range call.link.streams {
+		chain := c.appends.chains[stream]
+		if chain == nil {
+			continue
+		}
+		// Users are told in the order of the outcomes, so this is the first, and the swap moves nothing.
+		if at := slices.Index(chain.failed, call.link); at >= 0 {
+			chain.failed[at] = chain.failed[0]
+			chain.failed = chain.failed[1:]
+		}
+		for len(chain.waiting) > 0 && chain.waiting[0].ended {
+			chain.waiting = chain.waiting[1:]
+		}
+		if len(chain.waiting) == 0 && len(chain.failed) == 0 && chain.open == 0 {
+			delete(c.appends.chains, stream)
+		}
+	}
+}
+
+// noteOutcome passes a failure on to the later appends that have a condition on any of this one's streams.
+func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
+	link.ended = true
+	if link.alone {
+		return
+	}
+	for _, stream := range link.streams {
+		c.chainOf(stream).open--
+	}
+	if outcome.Verdict == Succeeded {
+		return
+	}
+	// The log saves nothing more under a retired ID, and only it can say whether an earlier process used a later number.
+	if c.appends.numbering == byUser && outcome.Result.Code == wire.ClientRetired {
+		return
+	}
+	link.failure = new(*outcome.Result)
+	for _, stream := range link.streams {
+		chain := c.chainOf(stream)
+		chain.failed = append(chain.failed, link)
+		for last := len(chain.waiting) - 1; last >= 0 && chain.waiting[last].order > link.order; last-- {
+			chain.waiting[last].stopper = link.failure
+			chain.waiting = chain.waiting[:last]
+		}
+	}
+}
+
+// awaitsThoseAhead holds an append back under a named ID. Another process may have that name too, and may save something
+// else under the number before this one's. No gap would then stop it.
+func (c *Caller) awaitsThoseAhead(call *Call) bool {
+	return c.config.ClientID != "" && call.link != nil && call.link.follows && c.appends.inFlight > 0
+}
+
+// stopBehindFailure refuses an append that is due to be sent if one that it depends on has failed, and reports whether it
+// did. A try that is already on its way needs no stopping: its ID is an issued one, and its number follows one that is not saved.
+func (c *Caller) stopBehindFailure(call *Call) bool {
+	if call.link == nil || call.link.ended || call.write.inDoubt {
+		return false
+	}
+	if call.link.stopper != nil {
+		result := *call.link.stopper
+		result.Detail = fmt.Sprintf("a conditional append before it was not saved (%v)", result.Code)
+		c.abort(call, Stopped, &result)
+		return true
+	}
+	return false
+}

@@ -1,0 +1,92 @@
+package caller
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+// The scripts and the simulator submit an append at once. A real driver may first wait for room, or report late.
+func TestAConditionalAppendDependsOnWhatItsUserHasNotBeenTold(t *testing.T) {
+	c := new(Caller)
+	chained := func(stream string) *Call {
+		call := &Call{Request: &wire.AppendRequest{Conditions: []wire.Condition{{Stream: stream}}}}
+		c.Chain(call)
+		return call
+	}
+	first := chained("s")
+	c.fail(first, Answered, &wire.Result{Code: wire.ConditionFailed})
+	second, elsewhere := chained("s"), chained("t")
+	if !c.stopBehindFailure(second) || second.Outcome.Verdict != Refused || second.Outcome.Result.Code != wire.ConditionFailed {
+		t.Errorf("the append behind a refused one got %+v", second.Outcome)
+	}
+	c.Unchain(first)
+	third := chained("s")
+	if !c.stopBehindFailure(third) || c.stopBehindFailure(elsewhere) {
+		t.Error("a failure must pass down its own stream's chain, and no other")
+	}
+	c.Unchain(second)
+	c.Unchain(third)
+	if c.stopBehindFailure(chained("s")) {
+		t.Error("an append is stopped by failures that its user already knew of")
+	}
+}
+
+// The model is Submit's own words, tried on random mixes of streams and on outcomes that come in any order.
+func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
+	type entry struct {
+		call             *Call
+		requires, writes string   // A letter for each stream.
+		untold           []*entry // Those ahead whose callbacks had not begun when it was submitted.
+		told             bool
+	}
+	for seed := range uint64(2000) {
+		c, random := new(Caller), rand.New(rand.NewPCG(seed, 0))
+		stream := func() string { return string(rune('a' + random.IntN(4))) }
+		var all []*entry
+		submit := func() {
+			e, request := new(entry), new(wire.AppendRequest)
+			for i := range 1 + random.IntN(2) {
+				request.Conditions = append(request.Conditions, wire.Condition{Stream: stream()})
+				request.Batches = append(request.Batches, wire.StreamBatch{Stream: stream()})
+				e.requires, e.writes = e.requires+request.Conditions[i].Stream, e.writes+request.Batches[i].Stream
+			}
+			e.call = &Call{Request: request}
+			e.untold = slices.DeleteFunc(slices.Clone(all), func(ahead *entry) bool { return ahead.told })
+			c.Chain(e.call)
+			all = append(all, e)
+		}
+		advance := func(e *entry) {
+			wanted := slices.ContainsFunc(e.untold, func(ahead *entry) bool {
+				return ahead.call.Outcome.Verdict == Refused && strings.ContainsAny(ahead.requires+ahead.writes, e.requires)
+			})
+			switch {
+			case e.told:
+			case e.call.ended():
+				c.Unchain(e.call)
+				e.told = true
+			case c.stopBehindFailure(e.call) != wanted:
+				t.Fatalf("seed %d: append %d should be stopped: %v", seed, slices.Index(all, e), wanted)
+			case random.IntN(3) == 0:
+				c.fail(e.call, Answered, &wire.Result{Code: wire.ConditionFailed})
+			default:
+				c.end(e.call, Outcome{Verdict: Succeeded, Result: new(wire.Result)})
+			}
+		}
+		for range 12 {
+			submit()
+			for range random.IntN(4) {
+				advance(all[random.IntN(len(all))])
+			}
+		}
+		for _, e := range slices.Concat(all, all) {
+			advance(e)
+		}
+		if len(c.appends.chains) > 0 {
+			t.Fatalf("seed %d: %d streams are still remembered", seed, len(c.appends.chains))
+		}
+	}
+}

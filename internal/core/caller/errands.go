@@ -1,0 +1,54 @@
+package caller
+
+import (
+	"cmp"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// sendErrands sends the writes that are not appends. They need no numbers, because doing one twice does no harm.
+func (c *Caller) sendErrands() {
+	for _, call := range c.errands {
+		if !call.write.inFlight && !call.ended() {
+			c.sendTry(call, c.copyErrand(call))
+		}
+	}
+}
+
+// operating reports whether a change of members or a handover is waiting. With security no relay may pass those on.
+func (c *Caller) operating() bool {
+	for _, call := range c.errands {
+		if _, aboutClientID := call.Request.(*wire.ClientRequest); !aboutClientID && !call.ended() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Caller) copyErrand(call *Call) wire.Write {
+	switch request := call.Request.(type) {
+	case *wire.ClientRequest:
+		return new(*request)
+	case *wire.HandoverRequest:
+		// Every try names the term of the first, so that a retry does not move leadership a second time.
+		call.write.firstTerm = cmp.Or(call.write.firstTerm, c.route.peer.view.Term)
+		return &wire.HandoverRequest{To: request.To, Term: call.write.firstTerm}
+	case *wire.GiveUpRequest:
+		return new(*request)
+	case *wire.MemberRequest:
+		return new(*request)
+	}
+	panic(assert.Failure("every kind of write can be copied"))
+}
+
+func (c *Caller) errandAnswered(call *Call, result *wire.Result) {
+	switch {
+	case call == c.appends.opening:
+		c.opened(result)
+	case result.Code.Saved():
+		c.end(call, Outcome{Verdict: Succeeded, Result: result})
+	default:
+		c.fail(call, Answered, result)
+	}
+}

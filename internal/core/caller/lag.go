@@ -1,0 +1,192 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// This file takes a reader off a node that is slow, whatever the reason: its link, its processor, its disk or its source.
+//
+// Every Entries and Pong carries the leader's clock as the node sees it. A node's lag is the client's own time less that
+// reading. It includes an unknown difference between two clocks, but that is the same for every node, so lags can be compared.
+//
+// A reader whose lag rises well above what is usual for it pings another node, its rival. It moves if the rival is much less
+// late twice running. When the whole cluster is slow no rival wins, and the reader backs off and gets used to the lag.
+
+// maxRivals is how many nodes a reader tries in turn. Two may be slow at once.
+const maxRivals = 3
+
+// lagWatch is the state of that comparison.
+type lagWatch struct {
+	term wire.Term
+	// The least lag of any node, in the present period and the one before. Never stands for none.
+	least, formerLeast time.Duration
+	periodEndsAt       time.Duration
+	// usualExcess is by how much the source's lag usually exceeds the least. A busy cluster's is larger, and more variable.
+	usualExcess time.Duration
+
+	suspect, rival *peer         // Nil between comparisons.
+	roundAt        time.Duration // When the next round begins, or the present one did. Only later readings count.
+	wins           int           // Rounds that this rival has won.
+	losses         int           // Rivals that have lost since the lag was last normal.
+	restUntil      time.Duration
+	routineAt      time.Duration // When to compare anyway, in case the source has been slow from the first.
+}
+
+func (w *lagWatch) floor() time.Duration { return min(w.least, w.formerLeast) }
+
+// isUnusual reports whether a lag is worth the connection that a comparison costs.
+func (w *lagWatch) isUnusual(lag time.Duration) bool {
+	tolerated := min(max(6*w.usualExcess, leastLagGain), urgentLagGain)
+	return lag-w.floor() > tolerated
+}
+
+// learnUsual takes in a lag that stands for some time. The usual lag rises slowly, which leaves time to try every rival.
+func (w *lagWatch) learnUsual(lag, span time.Duration) {
+	change := min(lag-w.floor(), urgentLagGain) - w.usualExcess
+	memory := usualLagRisesIn
+	if change < 0 {
+		memory = usualLagFallsIn
+	}
+	w.usualExcess += change * min(span, pingWhenQuiet) / memory
+}
+
+// noteClock takes in a node's reading of the leader's clock.
+func (c *Caller) noteClock(p *peer, clock int64) {
+	if clock == 0 {
+		p.lagAt = longAgo
+		return
+	}
+	w := &c.lag
+	span := c.now - p.lagAt
+	p.lag = c.now - time.Duration(clock)*time.Millisecond
+	if p.node.IsRelay() {
+		p.lag -= relayAllowance
+	}
+	p.lagAt = c.now
+	if p.view != nil && p.view.Term > w.term { // Another leader has another clock.
+		w.term = p.view.Term
+		w.least, w.formerLeast = Never, Never
+	}
+	if c.now >= w.periodEndsAt {
+		w.least, w.formerLeast = Never, w.least
+		w.periodEndsAt = c.now + lagPeriod
+	}
+	w.least = min(w.least, p.lag)
+	if p == c.source.peer {
+		w.learnUsual(p.lag, span)
+	}
+}
+
+// isLaterThanSource reports whether a node is known to be a worse source than the present one.
+func (c *Caller) isLaterThanSource(p *peer) bool {
+	own := c.source.peer.lag
+	if c.source.peer.lagAt == longAgo {
+		own = c.lag.floor()
+	}
+	return p.lagAt != longAgo && p.lag-leastLagGain/2 > own
+}
+
+// watchLag moves the comparison on.
+func (c *Caller) watchLag() {
+	w := &c.lag
+	if slices.ContainsFunc(c.queries, isStriped) {
+		w.suspect, w.rival = nil, nil
+		return // Its lag is mostly of its own making, and striping.go finds the slow nodes.
+	}
+	if w.suspect != c.source.peer {
+		w.suspect, w.rival = nil, nil
+	}
+	if w.suspect == nil {
+		c.suspectSource()
+	}
+	if w.suspect == nil || !c.due(w.roundAt) {
+		return
+	}
+	answered := true
+	for _, p := range []*peer{w.suspect, w.rival} {
+		if p.lagAt < w.roundAt {
+			answered = false
+			c.visit(p)
+		}
+	}
+	if answered {
+		c.judgeRound()
+	} else if c.due(w.roundAt + longestRound) {
+		c.rivalLost()
+	}
+}
+
+// suspectSource begins a comparison if one is called for.
+func (c *Caller) suspectSource() {
+	w, suspect := &c.lag, c.source.peer
+	if suspect == nil || suspect.lagAt == longAgo || c.now < w.restUntil {
+		return
+	}
+	if w.routineAt == 0 {
+		w.routineAt = c.now + c.jittered(routineEvery)
+	}
+	if !w.isUnusual(suspect.lag) && c.now < w.routineAt {
+		w.losses = 0
+		return
+	}
+	w.routineAt = 0
+	w.rival = c.spareSource(w.losses)
+	if w.rival == nil {
+		c.rivalLost()
+		return
+	}
+	w.suspect = suspect
+	w.wins = 0
+	// The wait lets a hiccup pass, and spreads the dials of all who felt it.
+	w.roundAt = c.now + c.jittered(roundEvery/2)
+}
+
+func (c *Caller) judgeRound() {
+	w := &c.lag
+	gain, excess := w.suspect.lag-w.rival.lag, w.suspect.lag-w.floor()
+	if c.rank(w.rival) != following || gain < max(leastLagGain, excess*2/3) {
+		c.rivalLost()
+		return
+	}
+	w.wins++
+	// For a small gain only some leave in each round, since the rest may then be served in time.
+	convinced := w.wins >= 2 && time.Duration(c.random.Int64N(int64(sureLagGain))) < gain
+	if !convinced && gain < urgentLagGain {
+		w.roundAt = c.now + roundEvery
+		c.due(w.roundAt)
+		return
+	}
+	w.suspect.slowUntil = c.now + c.jittered(avoidSlowFor)
+	c.source.peer = w.rival
+	w.suspect, w.rival = nil, nil
+	w.restUntil = max(w.restUntil, c.now+roundEvery)
+}
+
+func (c *Caller) rivalLost() {
+	w := &c.lag
+	w.suspect, w.rival = nil, nil
+	w.restUntil = c.now + c.jittered(min(roundEvery<<min(w.losses, 8), longestLagBackoff))
+	w.losses++
+}
+
+// spareSource returns a node that might be read from and is not: the first in this client's order, after skipping some.
+func (c *Caller) spareSource(skip int) *peer {
+	var spare []*peer
+	for _, p := range c.peers {
+		if p != c.source.peer && c.mayBecomeSource(p) {
+			spare = append(spare, p)
+		}
+	}
+	if len(spare) == 0 {
+		return nil
+	}
+	return spare[skip%min(len(spare), maxRivals)]
+}
+
+// jittered is between once and twice a span.
+func (c *Caller) jittered(span time.Duration) time.Duration {
+	return span + time.Duration(c.random.Int64N(int64(span)))
+}

@@ -1,0 +1,102 @@
+package caller
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// learnRelays takes a Welcome's word for which relays there are. Each takes a random place in the order, so that when
+// one is added, its share of the readers find it before their present source.
+func (c *Caller) learnRelays(welcome *wire.Welcome) {
+	if c.source.heeded = welcome; len(welcome.Members) == 0 {
+		return // An empty directory knows of nobody.
+	}
+	c.peers = slices.DeleteFunc(c.peers, func(old *peer) bool {
+		return old.node.IsRelay() && old.link == 0 && !c.isSeed(old) &&
+			!slices.ContainsFunc(welcome.Relays, func(relay wire.Member) bool { return relay.Addr == old.addr })
+	})
+	replicas, gateways := len(welcome.Members), 0
+	for _, relay := range welcome.Relays {
+		if relay.ID.IsGateway() {
+			gateways++
+		}
+	}
+	c.source.sparing = wire.SparesReplicas(replicas, len(welcome.Relays))
+	c.source.onlyGateways = wire.SparesReplicas(replicas, gateways)
+	c.source.sparingReads = wire.RelaysTakeAllReaders(replicas, len(welcome.Relays)-gateways)
+	c.addRelays(welcome)
+}
+
+func (c *Caller) addRelays(welcome *wire.Welcome) {
+	for _, relay := range welcome.Relays {
+		c.learn(relay.ID, relay.Addr)
+	}
+}
+
+func (c *Caller) isSeed(p *peer) bool { return slices.Contains(c.config.Seeds, p.addr) }
+
+// searchRelays dials the relay that was asked longest ago, once writes have been stuck for a while. A relay may be all that
+// this client can reach. It has its own pace, so that many relays do not slow the search for a replica.
+func (c *Caller) searchRelays() {
+	if !c.due(c.route.progressAt + quickFor) {
+		return
+	}
+	var oldest *peer
+	var relays time.Duration
+	for _, p := range c.peers {
+		if !p.node.IsRelay() {
+			continue
+		}
+		relays++
+		if p.link == 0 && c.due(p.restsUntil()) && (oldest == nil || p.askedAt < oldest.askedAt) {
+			oldest = p
+		}
+	}
+	if oldest == nil {
+		return
+	}
+	step := min(dialGap, hangUpAfter/relays)
+	if c.due(c.relaysSearchedAt + step) {
+		c.relaysSearchedAt = c.now
+		c.visit(oldest)
+		c.due(c.now + step)
+	}
+}
+
+// aside reports whether a peer is left out of the search for a replica, which would be slow if it called on dozens of relays.
+func (c *Caller) aside(p *peer) bool { return p.node.IsRelay() && p.link == 0 && !c.isSeed(p) }
+
+// spared reports whether others are there to take the writes in a peer's place: enough gateways, or else enough relays.
+func (c *Caller) spared(p *peer) bool {
+	if c.source.onlyGateways {
+		return !p.node.IsGateway()
+	}
+	return c.source.sparing && !p.node.IsRelay()
+}
+
+// sparedReads is the same for reads, which a gateway never takes.
+func (c *Caller) sparedReads(p *peer) bool {
+	return p.node.IsGateway() || c.source.sparingReads && !p.node.IsRelay()
+}
+
+// heedSource keeps the list of relays up to date. Only the source's list is, since only the source is pinged.
+func (c *Caller) heedSource() {
+	if s := &c.source; s.peer != nil && s.peer.welcome != nil && s.peer.welcome != s.heeded {
+		c.learnRelays(s.peer.welcome)
+	}
+}
+
+// hopesForRelay keeps a reader off the replicas for a moment. Otherwise a relay's hiccup would send them its whole load.
+func (c *Caller) hopesForRelay() bool {
+	mayServe := func(p *peer) bool { return p.node.IsRelay() && !p.node.IsGateway() && p.failure == "" }
+	return slices.ContainsFunc(c.peers, mayServe) && !c.due(c.source.since+quickFor)
+}
+
+// leaveIfCrowded passes over a relay that has more than its share of readers, and asks this one to go.
+func (c *Caller) leaveIfCrowded(p *peer, pong *wire.Pong) {
+	if p == c.source.peer && p.node.IsRelay() && pong.Crowded {
+		c.passOver(p)
+	}
+}

@@ -1,0 +1,142 @@
+package caller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// heavyReader follows the whole of a log that grows by 100 entries of 1 KB each millisecond.
+type heavyReader struct {
+	*world
+	call    *Call
+	backlog wire.Index // The entries that the log had at the start.
+	// delay is how long a node's messages take, and bytesPerTick what its connection carries each millisecond.
+	delay        map[wire.NodeID]time.Duration
+	bytesPerTick int
+
+	reads    []*pretendRead
+	inFlight []pretendMessage
+	served   map[wire.NodeID]int
+}
+
+const entryBytes, entriesPerTick = 1000, 100
+
+type pretendRead struct {
+	link    Link
+	request wire.ReadRequest
+	credit  int
+	started bool
+}
+
+type pretendMessage struct {
+	link    Link
+	entries *wire.Entries
+	dueAt   time.Duration
+}
+
+var zeros = make([]byte, 1<<20)
+
+func newHeavyReader(delay time.Duration, bytesPerSecond int, backlog wire.Index) *heavyReader {
+	r := &heavyReader{
+		world: newWorld(Config{Seeds: []string{addrOf(1)}}, 1), backlog: backlog, bytesPerTick: bytesPerSecond / 1000,
+		delay: map[wire.NodeID]time.Duration{}, served: map[wire.NodeID]int{},
+	}
+	for node := range r.replicas {
+		r.delay[node] = delay
+	}
+	r.sent = r.serve
+	r.delivered = func(delivery Delivery) { r.caller.Consumed(delivery.Call, len(delivery.Entries.Data)) }
+	r.done = func(*Call) {}
+	r.call = &Call{Request: &wire.ReadRequest{Until: wire.Forever}}
+	r.caller.Submit(0, r.call)
+	return r
+}
+
+func (r *heavyReader) end() wire.Index {
+	return r.backlog + wire.Index(r.now/time.Millisecond)*entriesPerTick
+}
+
+func (r *heavyReader) serve(send Send) {
+	switch message := send.Message.(type) {
+	case *wire.ReadRequest:
+		r.reads = append(r.reads, &pretendRead{link: send.Link, request: *message, credit: int(message.Credit)})
+	case *wire.Credit:
+		for _, read := range r.reads {
+			if read.request.ID == message.ID {
+				read.credit += int(message.Bytes)
+			}
+		}
+	case *wire.Cancel:
+		r.reads = slices.DeleteFunc(r.reads, func(read *pretendRead) bool { return read.request.ID == message.ID })
+	}
+}
+
+// run returns the greatest lag in that time.
+func (r *heavyReader) run(span time.Duration) (worstLag time.Duration) {
+	for range span / time.Millisecond {
+		r.now += time.Millisecond
+		r.sendEntries()
+		r.inFlight = slices.DeleteFunc(r.inFlight, func(message pretendMessage) bool {
+			if message.dueAt <= r.now {
+				r.caller.Received(r.now, message.link, message.entries)
+			}
+			return message.dueAt <= r.now
+		})
+		r.settle()
+		worstLag = max(worstLag, time.Duration(r.end()-r.call.query.next)*time.Millisecond/entriesPerTick)
+	}
+	return worstLag
+}
+
+func (r *heavyReader) sendEntries() {
+	used := map[Link]int{}
+	for _, read := range r.reads {
+		from, node := wire.Index(read.request.From), r.links[read.link]
+		room := wire.Index(max(min(read.credit+entryBytes-1, r.bytesPerTick-used[read.link]), 0) / entryBytes)
+		next := max(from, min(from+room, r.end(), read.request.Until))
+		waitsForOthers := from < r.end() && next == from
+		if next == from && read.started || waitsForOthers {
+			continue
+		}
+		data := zeros[:(next-from)*entryBytes]
+		entries := &wire.Entries{ID: read.request.ID, From: from, Next: next, Until: read.request.Until, Data: data}
+		r.inFlight = append(r.inFlight, pretendMessage{read.link, entries, r.now + r.delay[node]})
+		read.started = true
+		read.request.From = uint64(next)
+		read.credit -= len(data)
+		used[read.link] += len(data)
+		r.served[node] += len(data)
+	}
+	r.reads = slices.DeleteFunc(r.reads, func(read *pretendRead) bool { return wire.Index(read.request.From) == read.request.Until })
+}
+
+// A ping's best time says nothing of the queues on a busy network, or of the time to read an archive.
+func TestAHeavyReadGainsOnTheLogThoughEveryReplyIsSlow(t *testing.T) {
+	for _, delay := range []time.Duration{time.Millisecond, 60 * time.Millisecond, 200 * time.Millisecond} {
+		r := newHeavyReader(delay, 50e6, 100_000)
+		r.run(6 * time.Second)
+		if lag := r.run(time.Second); lag > delay+50*time.Millisecond {
+			t.Errorf("with replies after %v, it is %v behind", delay, lag)
+		}
+	}
+}
+
+func TestAHeavyReadIsSharedByTheFollowersAndLeavesOutASlowOne(t *testing.T) {
+	for slow := wire.NodeID(2); slow <= 5; slow++ {
+		r := newHeavyReader(time.Millisecond, 200e6, 0)
+		r.run(2 * time.Second)
+		if r.served[1] > 0 || r.served[slow] < 30e6 {
+			t.Fatalf("replica 1 leads, and the bytes came from %v", r.served)
+		}
+		r.delay[slow] = time.Second
+		if lag := r.run(time.Second); lag > 2*shortestStripeTimeout {
+			t.Errorf("when replica %d slowed, it fell %v behind", slow, lag)
+		}
+		if lag := r.run(time.Second); lag > 5*time.Millisecond {
+			t.Errorf("a second later, it is %v behind", lag)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package feed
+
+import (
+	"time"
+
+	"tideline/internal/core/raft"
+	"tideline/internal/core/wire"
+)
+
+// barrierWork is about what it costs to start a request that has waited at a barrier.
+const barrierWork = 8
+
+// barrier holds a request back until this replica has every append that was acknowledged before it arrived.
+type barrier struct {
+	reader   *Reader
+	ticket   raft.ReadTicket
+	deadline time.Duration
+	then     func(refusal *wire.Result)
+}
+
+// whenCurrent calls then with nil once the request may be answered, or else with a refusal.
+func (f *Feed) whenCurrent(reader *Reader, linearizable bool, then func(refusal *wire.Result)) {
+	switch {
+	case f.node.Standing() != wire.Proven:
+		then(&wire.Result{Code: wire.Unavailable, Detail: "this replica has not caught up since it started"})
+	case !linearizable:
+		then(nil)
+	default:
+		if refusal := f.reserve(reader, barrierBytes); refusal != nil {
+			then(refusal)
+			return
+		}
+		f.barriers = append(f.barriers, barrier{reader, f.node.BeginRead(), f.now + f.config.Patience, then})
+	}
+}
+
+// barrierDue reports whether the oldest barrier has been confirmed or has timed out.
+func (f *Feed) barrierDue() bool {
+	return len(f.barriers) > 0 && (f.barriers[0].ticket <= f.node.ReadsReady() || f.barriers[0].deadline <= f.now)
+}
+
+func (f *Feed) passBarriers() {
+	for work := 0; work < turnWork && f.barrierDue(); work += barrierWork {
+		b := f.barriers[0]
+		f.barriers[0] = barrier{}
+		f.barriers = f.barriers[1:]
+		f.free(b.reader, barrierBytes)
+		if b.ticket <= f.node.ReadsReady() {
+			b.then(nil)
+		} else {
+			b.then(&wire.Result{Code: wire.Unavailable, Detail: "this replica cannot confirm with a majority that it is current"})
+		}
+	}
+}

@@ -1,0 +1,319 @@
+// Package feed decides what each reader is sent, and when.
+//
+// A read is only a cursor and some credit, so a stalled reader holds no entries in memory. A commit just marks the
+// reads that it concerns. When a read's turn comes, one piece of code pulls its next entries through the stream index:
+// from the cache if they are there, and otherwise in a job, from the disk or the archive. A reader at the live tail and
+// one replaying last year differ in nothing else, though a crowd that needs the disk shares its reads, as a convoy.
+// Entries from the cache are not copied here but lent, as [wire.Entries.Lend] describes, so a frame's memory must never
+// be used again.
+//
+// The feed runs on the replica's thread, so no request may cost it much at a time. Memory is reserved before a request is
+// accepted (memory.go), and each Advance does a bounded amount of work, counted in state lookups.
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// One Advance sends only so many messages to each class of read, and about one chunk, so that readers cannot hold up
+	// the log. If the feed has few turns it does up to maxTurnScale times as much in each, or its readers would fall out of
+	// the cache just when the disk is busiest.
+	turnMessages, maxTurnScale = 16, 16
+	// maxBulkChunks bounds what backlogged reads are lent in a turn, since a session needs a turn or two to say that it is clogged.
+	maxBulkChunks = 4
+	// turnWork is how much one Advance does for each of barriers, reads and queries. The unit is one lookup in the state
+	// or one step through an index, which takes about a tenth of a microsecond.
+	turnWork = 2048
+	// A message is large, and its own cost is slight beside that of its bytes, if a chunk holds no more than this many.
+	largeMessagesPerChunk = 16
+	// Reads that are keeping up take turns. This many fit in the longest pause, and that bounds the rate of messages until
+	// there are more, while a few readers hardly wait at all.
+	turnsPerPause, leastTurns = 256, 16
+)
+
+// Config is the feed's sizes and times.
+type Config struct {
+	SegmentBytes, ChunkBytes int
+	// ConvoyReads is how many reads must be waiting for a stretch of the log before it is read whole.
+	ConvoyReads int
+	// Pause is the longest rest between messages to a read that is keeping up. It trades a little delay for far fewer
+	// messages when the log and the readers are busy, and costs nothing when they are not.
+	Pause time.Duration
+	// Patience is how long a linearizable read waits for a leader, and the least that any waits for the archive.
+	Patience time.Duration
+}
+
+// Archives is where the feed gets readers of the disk and the archive, and reports what they met.
+type Archives interface {
+	NewReader() *store.Reader
+	Review(*store.Reader)
+	// IsFilling reports whether some of the log is missing here, and is on its way.
+	IsFilling() bool
+}
+
+// Feed serves all of one replica's readers.
+type Feed struct {
+	config   Config
+	node     *raft.Node
+	state    *state.State
+	archives Archives
+	jobs     *store.Jobs
+	board    *notice.Board
+	now      time.Duration
+
+	readers    int
+	heldBytes  int // By all connections' requests.
+	heldByUser map[string]int
+	barriers   []barrier
+	queries    queryQueues
+
+	// waitlists has, for each stream, the head of a list of the subscriptions that wait for it to grow.
+	waitlists map[string]*subscription
+	newest    *read // The head of a list of all reads that have begun.
+
+	// These have credit, and may have something to send. Each class has its own budget, so that a read which is keeping up
+	// never waits behind bulk, and one that needs many messages does not wait behind thousands of small ones for each.
+	live, backlogged           []*read
+	liveOrder, backloggedOrder fairOrder
+	advancedAt                 time.Duration
+	// These are between messages, in the order that their pauses end. Those whose messages are large rest only briefly.
+	resting, napping []*read
+
+	workspace workspace
+	clock     logClock
+
+	disk, archive lane
+	convoy        convoy
+	vigil         vigil
+	rebuilding    rebuilding
+}
+
+// New makes a feed.
+func New(config Config, node *raft.Node, state *state.State, archives Archives, jobs *store.Jobs, board *notice.Board) *Feed {
+	return &Feed{
+		config: config, node: node, state: state, archives: archives, jobs: jobs, board: board,
+		heldByUser: make(map[string]int),
+		waitlists:  make(map[string]*subscription),
+		workspace:  workspace{blocks: new(index.BlockCache)},
+	}
+}
+
+// SetTime tells the feed the time.
+func (f *Feed) SetTime(now time.Duration) { f.now = now }
+
+// Leapt notes that any stream may have grown, because the state was replaced.
+func (f *Feed) Leapt() {
+	for r := f.newest; r != nil; r = r.older {
+		f.activateAll(r)
+	}
+	f.queries.building = nil // The new state may keep its rows in other slots.
+}
+
+// Advance sends what is due. The state must have applied everything that is committed.
+func (f *Feed) Advance() {
+	f.passBarriers()
+	f.answerQueries()
+	for ; len(f.resting) > 0 && f.resting[0].restUntil <= f.now; f.resting = f.resting[1:] {
+		f.release(f.resting[0])
+	}
+	for ; len(f.napping) > 0 && f.napping[0].restUntil <= f.now; f.napping = f.napping[1:] {
+		f.release(f.napping[0])
+	}
+	f.serveQueue(&f.live, maxTurnScale)
+	f.serveQueue(&f.backlogged, maxBulkChunks)
+	f.advancedAt = f.now
+	f.workspace.contents.trim(f.node.Log().CacheStart())
+	f.workspace.blocks.DropBefore(f.node.Log().CacheStart())
+	f.serveCold()
+}
+
+// WakeAt is when Advance next has work to do, if that is before the limit.
+func (f *Feed) WakeAt(limit time.Duration) time.Duration {
+	if len(f.live) > 0 || len(f.backlogged) > 0 || f.queries.waiting() || f.barrierDue() {
+		return f.now
+	}
+	if len(f.napping) > 0 {
+		limit = min(limit, f.napping[0].restUntil)
+	}
+	if len(f.resting) > 0 {
+		return min(limit, f.resting[0].restUntil+f.config.Pause/32) // A little late, so that one waking serves many.
+	}
+	return limit
+}
+
+// release takes a read that is in no queue, or has just left one, and queues it if it can send.
+func (f *Feed) release(r *read) {
+	r.queued = len(r.active) > 0 && r.credit > 0 && !r.closed && !r.reader.clogged
+	switch {
+	case r.queued && r.backlogged:
+		f.backlogged = f.backloggedOrder.insert(f.backlogged, r)
+	case r.queued:
+		f.live = f.liveOrder.insert(f.live, r)
+	}
+}
+
+// keepsTurn reports whether a read that has just left a queue is still to be served.
+func (f *Feed) keepsTurn(r *read) bool {
+	if r.reader.clogged {
+		r.queued = false
+	}
+	return !r.closed && !r.reader.clogged
+}
+
+// turnScale is how many ordinary turns' worth a queue gets now. However long it has been since the last turn, it aims to
+// serve the whole queue in a quarter of a Pause, and to give even a short queue leastRoundTurns in that time.
+func (f *Feed) turnScale(queued int) int {
+	const leastRoundTurns = 16
+	roundTurns := time.Duration(max(queued/turnMessages, leastRoundTurns))
+	roundTime := max(f.config.Pause/4, 1)
+	elapsed := min(f.now-f.advancedAt, time.Second)
+	return int(min(1+roundTurns*elapsed/roundTime, maxTurnScale))
+}
+
+// serveQueue serves reads from memory until this turn's budget is spent.
+func (f *Feed) serveQueue(queue *[]*read, maxChunks int) {
+	scale := f.turnScale(len(*queue))
+	maxBytes := min(scale, maxChunks) * f.config.ChunkBytes
+	var bytes, messages, work int
+	for len(*queue) > 0 && bytes < maxBytes && messages < scale*turnMessages && work < scale*turnWork {
+		r := (*queue)[0]
+		*queue = (*queue)[1:]
+		work++
+		if !f.keepsTurn(r) {
+			continue
+		}
+		work += len(r.active)
+		sent, searched := f.serveFromMemory(r)
+		work += searched
+		bytes += sent
+		if sent > 0 {
+			messages++
+		}
+	}
+}
+
+func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
+	pull := f.plan(r, 1)
+	pull.workspace = f.workspace
+	recent := cache{log: f.node.Log()}
+	source := index.Source(&recent)
+	if s := f.convoy.stretchFor(r); s != nil {
+		s.confine(pull)
+		source = s
+	}
+	entries, err := pull.run(source)
+	f.workspace = pull.workspace
+	work = pull.work + recent.work
+	if errors.Is(err, errNotCached) {
+		f.waitForDisk(r)
+		return 0, work
+	}
+	f.keepTrail(r.reader, &r.trail, nil)
+	f.deliver(r, entries, err)
+	return entries.Size(), work
+}
+
+// plan prepares a read's next pull. Streams that have nothing new for it are left out, and wait to grow.
+func (f *Feed) plan(r *read, chunks int) *pull {
+	p := f.newPull(r.cursor, int(min(r.credit, int64(chunks*f.config.ChunkBytes))))
+	p.leastCost = p.budget / (chunks * maxChunkBatches)
+	stillActive := r.active[:0]
+	for _, s := range r.active {
+		tree := f.state.Stream(s.stream)
+		if r.origin == wire.FromIndex && tree.End.Index <= wire.Index(r.from) {
+			f.park(s)
+			continue
+		}
+		stillActive = append(stillActive, s)
+		if s.stream != "" || r.wholeLog {
+			p.include(s.stream, tree)
+		}
+	}
+	r.active = stillActive
+	r.plannedEnd = p.end
+	return p
+}
+
+func (f *Feed) newPull(at cursor, budget int) *pull {
+	return &pull{cursor: at, end: f.state.Entries(), floor: f.state.Deleted.Start(), budget: budget}
+}
+
+func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
+	if err != nil {
+		code := wire.Unavailable
+		if errors.Is(err, errGone) {
+			code = wire.Gone
+		} else if r.mayBeEarly {
+			code = wire.Busy
+		}
+		f.fail(r, &wire.Result{Code: code, Detail: err.Error()})
+		return
+	}
+	caughtUp := entries.Next >= r.plannedEnd
+	r.backlogged = !caughtUp
+	f.send(r, entries)
+	switch {
+	case entries.Done():
+		f.close(r)
+	case caughtUp && entries.Size() >= f.config.ChunkBytes/largeMessagesPerChunk:
+		// To wait longer would save next to nothing, and the burst that built up would take time to send.
+		r.restUntil = f.now + f.config.Pause/8
+		f.napping = append(f.napping, r)
+	case caughtUp && entries.Size() > 0:
+		f.rest(r)
+	default:
+		f.release(r)
+	}
+}
+
+// send moves a read on, and tells its reader if there is anything to tell.
+func (f *Feed) send(r *read, entries wire.Entries) {
+	entries.ID = r.id
+	entries.Clock = f.Clock()
+	if entries.Size() > 0 || !r.started || entries.Done() {
+		if r.started {
+			entries.From = r.told
+		}
+		r.started = true
+		r.told = entries.Next
+		r.credit -= int64(entries.Size())
+		f.noteUsage(r, &entries)
+		r.reader.send(&entries)
+	}
+	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
+}
+
+func (f *Feed) rest(r *read) {
+	turn := f.config.Pause / turnsPerPause
+	if r.restUntil = f.now + leastTurns*turn; len(f.resting) > 0 {
+		r.restUntil = min(max(r.restUntil, f.resting[len(f.resting)-1].restUntil+turn), f.now+f.config.Pause)
+	}
+	f.resting = append(f.resting, r)
+}
+
+func (f *Feed) fail(r *read, result *wire.Result) {
+	if !r.closed {
+		result.ID = r.id
+		r.reader.send(result)
+		f.close(r)
+	}
+}
+
+// close takes time in proportion to the read's own streams. A queue that holds the read drops it when its turn comes.
+func (f *Feed) close(r *read) {
+	r.closed = true
+	r.reader.remove(r)
+	f.recount(r.reader)
+	f.unsubscribe(r)
+	f.keepTrail(r.reader, &r.trail, nil)
+	f.free(r.reader, r.bytes)
+}

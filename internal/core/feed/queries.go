@@ -1,0 +1,138 @@
+package feed
+
+import "tideline/internal/core/wire"
+
+const (
+	// A query that takes more than shortQueryWork is put with the long ones.
+	shortQueryWork = 256
+	// replyWork is about what any reply costs, however small.
+	replyWork = 16
+)
+
+// query is a request that has one reply: an EndRequest or a CatalogRequest.
+type query struct {
+	bytes int // The memory that is reserved for it.
+	start func() builder
+}
+
+// builder adds the next item to a reply, and says how much work that was. It returns the reply once it is whole.
+type builder func() (work int, reply wire.Message)
+
+// queryQueues is the connections that have a query to answer. They take turns, a query each.
+//
+// A long query is built over many turns of the replica, so that appends go on meanwhile. Only one is built at a time,
+// which bounds the memory of unfinished replies. Short queries have a queue of their own, and never wait for a long one.
+type queryQueues struct {
+	short, long []*Reader
+	building    builder // For the first of long, once it has been started.
+}
+
+func (q *queryQueues) waiting() bool { return len(q.short) > 0 || len(q.long) > 0 }
+
+// End answers an EndRequest.
+func (f *Feed) End(reader *Reader, request *wire.EndRequest) {
+	if err := checkStreams(request.Streams); err != nil {
+		reader.refuse(request.ID, &wire.Result{Code: wire.Invalid, Detail: err.Error()})
+		return
+	}
+	build := func() (int, wire.Message) { // In one step, since its figures are from one instant.
+		end := &wire.End{ID: request.ID, Index: f.state.Entries()}
+		for _, stream := range request.Streams {
+			end.Offsets = append(end.Offsets, f.state.Stream(stream).End.Offset)
+		}
+		return len(request.Streams), end
+	}
+	f.admitQuery(reader, request.ID, request.Linearizable, Footprint(request), func(q *query) {
+		q.start = func() builder { return build }
+	})
+}
+
+// admitQuery reserves a query's memory, and queues it once it may be answered. Just before that it calls prepare.
+func (f *Feed) admitQuery(reader *Reader, id wire.RequestID, linearizable bool, bytes int, prepare func(*query)) {
+	if refusal := f.reserve(reader, bytes); refusal != nil {
+		reader.refuse(id, refusal)
+		return
+	}
+	f.whenCurrent(reader, linearizable, func(refusal *wire.Result) {
+		switch {
+		case reader.closed:
+			f.free(reader, bytes)
+		case refusal != nil:
+			f.free(reader, bytes)
+			reader.refuse(id, refusal)
+		default:
+			q := &query{bytes: bytes}
+			prepare(q)
+			reader.queries = append(reader.queries, q)
+			f.scheduleQueries(reader)
+		}
+	})
+}
+
+func (f *Feed) scheduleQueries(reader *Reader) {
+	if len(reader.queries) > 0 && !reader.scheduled && !reader.clogged {
+		reader.scheduled = true
+		f.queries.short = append(f.queries.short, reader)
+	}
+}
+
+func (f *Feed) answerQueries() {
+	f.answerShortQueries()
+	f.continueLongQuery()
+}
+
+func (f *Feed) answerShortQueries() {
+	queues := &f.queries
+	for spent := 0; spent < turnWork && len(queues.short) > 0; spent += replyWork {
+		reader := queues.short[0]
+		queues.short = queues.short[1:]
+		if reader.closed || reader.clogged {
+			reader.scheduled = false
+			continue
+		}
+		work, reply := build(reader.queries[0].start(), shortQueryWork)
+		spent += work
+		if reply != nil {
+			f.finishQuery(reader, reply)
+		} else {
+			queues.long = append(queues.long, reader)
+		}
+	}
+}
+
+func (f *Feed) continueLongQuery() {
+	queues := &f.queries
+	for len(queues.long) > 0 && queues.long[0].closed {
+		queues.long, queues.building = queues.long[1:], nil
+	}
+	if len(queues.long) == 0 {
+		return
+	}
+	reader := queues.long[0]
+	if queues.building == nil {
+		queues.building = reader.queries[0].start()
+	}
+	if _, reply := build(queues.building, turnWork); reply != nil {
+		queues.long, queues.building = queues.long[1:], nil
+		f.finishQuery(reader, reply)
+	}
+}
+
+// build runs a builder until it has a reply or has used the budget.
+func build(next builder, budget int) (spent int, reply wire.Message) {
+	for reply == nil && spent < budget {
+		var work int
+		work, reply = next()
+		spent += max(work, 1)
+	}
+	return spent, reply
+}
+
+func (f *Feed) finishQuery(reader *Reader, reply wire.Message) {
+	f.free(reader, reader.queries[0].bytes)
+	reader.queries[0] = nil
+	reader.queries = reader.queries[1:]
+	reader.send(reply)
+	reader.scheduled = false
+	f.scheduleQueries(reader)
+}

@@ -1,0 +1,141 @@
+package feed
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// maxRebuilds run at once, and each job takes rebuildSteps.
+	maxRebuilds, rebuildSteps = 4, 8
+	// maxStandInPieces bounds the stand-ins at about 30 MB. Beyond it they are all forgotten, and made again when needed.
+	maxStandInPieces = 1 << 19
+	// standInLife is when they are forgotten anyway, since objects that they lack may have been put back.
+	standInLife = time.Hour
+	// holeLife is the least time between two rebuilds for reads that have met a hole, which may have been mended.
+	holeLife = 30 * time.Second
+)
+
+// rebuilding makes stand-ins for the index blocks that the archive has lost. A read waits for one only briefly, but the
+// work goes on without it, so its retry gets further.
+type rebuilding struct {
+	standIns map[wire.Position]index.StandIn // Never changed in place, so jobs can share it.
+	pieces   int
+	expireAt time.Duration
+	triedAt  map[wire.Position]time.Duration // When each stand-in's last rebuild ended.
+	running  []wire.Position
+	waiting  []waitingRead // Oldest first.
+}
+
+type waitingRead struct {
+	*read
+	lost  *index.LostBlock
+	since time.Duration
+}
+
+// worksAround reports whether a read that has met a loss in the archive will be tried again in another way.
+func (f *Feed) worksAround(r *read, err error) bool {
+	var lost *index.LostBlock
+	var hole *index.Hole
+	b := &f.rebuilding
+	switch {
+	case errors.As(err, &hole):
+		f.lookAgain(hole.Block)
+	case errors.As(err, &lost):
+		if !slices.Contains(b.running, lost.Block.At) {
+			if len(b.running) == maxRebuilds {
+				return false
+			}
+			b.running = append(b.running, lost.Block.At)
+			f.stepRebuild(lost.Block.At, index.NewRebuild(*lost, f.state.Deleted.Start()))
+		}
+		b.waiting = append(b.waiting, waitingRead{r, lost, f.now})
+		return true
+	case errors.Is(err, index.ErrLost) && !r.bySegment:
+		r.bySegment = true
+		f.waitForArchive(r)
+		return true
+	}
+	return false
+}
+
+// lookAgain makes a stand-in anew, if it is old. The old one serves meanwhile, so no read waits.
+func (f *Feed) lookAgain(lost *index.LostBlock) {
+	b, at := &f.rebuilding, lost.Block.At
+	// One at a time, which leaves room for the rebuilds that reads wait for.
+	if triedAt, exists := b.triedAt[at]; exists && f.now-triedAt >= holeLife && len(b.running) == 0 {
+		b.running = append(b.running, at)
+		f.stepRebuild(at, index.NewRebuild(*lost, f.state.Deleted.Start()))
+	}
+}
+
+func (f *Feed) stepRebuild(at wire.Position, rebuild *index.Rebuild) {
+	b, needed, chunkBytes := &f.rebuilding, true, f.config.ChunkBytes
+	f.startRead(true, func(reader *store.Reader) (err error) {
+		log := store.Scanner{Reader: reader, ChunkBytes: aheadChunks * chunkBytes}
+		needed = rebuild.IsNeeded(log)
+		for steps := 0; needed && err == nil && steps < rebuildSteps; steps++ {
+			if _, done := rebuild.Result(); !done {
+				err = rebuild.Step(log)
+			}
+		}
+		return err
+	}, func(err error) {
+		standIn, done := rebuild.Result()
+		if needed && err == nil && !done {
+			f.stepRebuild(at, rebuild)
+			return
+		}
+		// One that mends nothing may be worse than the old one, if the archive was failing while it was made.
+		if old, exists := b.standIns[at]; done && (!exists || standIn.Mends(old)) {
+			f.keepStandIn(at, standIn)
+		}
+		if _, exists := b.standIns[at]; exists {
+			b.triedAt[at] = f.now
+		}
+		b.running = slices.DeleteFunc(b.running, func(other wire.Position) bool { return other == at })
+		waiting := b.waiting
+		b.waiting = nil
+		for _, w := range waiting {
+			switch {
+			case w.closed:
+			case w.lost.Block.At != at:
+				b.waiting = append(b.waiting, w)
+			case err != nil:
+				f.deliver(w.read, wire.Entries{}, err)
+			default:
+				f.waitForArchive(w.read)
+			}
+		}
+	})
+}
+
+func (f *Feed) keepStandIn(at wire.Position, standIn index.StandIn) {
+	b := &f.rebuilding
+	standIns := map[wire.Position]index.StandIn{}
+	if b.pieces += 1 + len(standIn); b.pieces > maxStandInPieces || b.standIns == nil {
+		b.pieces, b.expireAt, b.triedAt = 1+len(standIn), f.now+standInLife, map[wire.Position]time.Duration{}
+	} else {
+		maps.Copy(standIns, b.standIns)
+	}
+	standIns[at] = standIn
+	b.standIns = standIns
+}
+
+func (f *Feed) watchRebuilds() {
+	b := &f.rebuilding
+	if f.now >= b.expireAt {
+		b.standIns, b.triedAt = nil, nil
+	}
+	for ; len(b.waiting) > 0 && f.now-b.waiting[0].since > f.config.Patience; b.waiting = b.waiting[1:] {
+		if w := b.waiting[0]; !w.closed {
+			f.fail(w.read, &wire.Result{Code: wire.Unavailable, Detail: w.lost.Error() + "; it is being rebuilt, so try again"})
+		}
+	}
+}

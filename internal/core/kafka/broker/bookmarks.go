@@ -1,0 +1,172 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// commit refuses the offsets of partitions that the user cannot see, and gives the rest to the coordinator.
+func (c *Conversation) commit(x *exchange, request *kmsg.OffsetCommitRequest) {
+	names := mapped(request.Topics, func(topic kmsg.OffsetCommitRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		barred, refused := c.barred(request.Group), make([][]kmsg.OffsetCommitResponseTopicPartition, len(names))
+		passed, response := *request, x.response.(*kmsg.OffsetCommitResponse)
+		passed.Topics = make([]kmsg.OffsetCommitRequestTopic, len(names))
+		for i, topic := range request.Topics {
+			passed.Topics[i].Topic = topic.Topic
+			for _, part := range topic.Partitions {
+				code := absent(&catalog.Topics[i])
+				if barred {
+					code = protocol.GroupAuthorizationFailed
+				} else if catalog.Topics[i].Has(int(part.Partition)) {
+					passed.Topics[i].Partitions = append(passed.Topics[i].Partitions, part)
+					continue
+				}
+				refused[i] = append(refused[i], kmsg.OffsetCommitResponseTopicPartition{Partition: part.Partition, ErrorCode: code})
+			}
+			response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: refused[i]})
+		}
+		if barred {
+			return
+		}
+		x.Body, x.amend = &passed, func() {
+			topics := x.response.(*kmsg.OffsetCommitResponse).Topics
+			for i := range topics {
+				topics[i].Partitions = append(topics[i].Partitions, refused[i]...)
+			}
+		}
+		c.coordinate(x)
+	})
+}
+
+// deleteBookmarks refuses the topics that the user has no right to, and gives the rest to the coordinator.
+func (c *Conversation) deleteBookmarks(x *exchange, request *kmsg.OffsetDeleteRequest) {
+	names := mapped(request.Topics, func(topic kmsg.OffsetDeleteRequestTopic) string { return topic.Topic })
+	c.consult(x, &wire.CatalogRequest{Topics: names}, func(catalog *wire.Catalog) {
+		passed := *request
+		passed.Topics = nil
+		var refused []kmsg.OffsetDeleteResponseTopic
+		refuse := func(part kmsg.OffsetDeleteRequestTopicPartition) kmsg.OffsetDeleteResponseTopicPartition {
+			return kmsg.OffsetDeleteResponseTopicPartition{Partition: part.Partition, ErrorCode: protocol.TopicAuthorizationFailed}
+		}
+		for i, topic := range request.Topics {
+			if catalog.Topics[i].Denied {
+				refused = append(refused, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: mapped(topic.Partitions, refuse)})
+			} else {
+				passed.Topics = append(passed.Topics, topic)
+			}
+		}
+		x.Body = &passed
+		x.amend = func() {
+			response := x.response.(*kmsg.OffsetDeleteResponse)
+			response.Topics = append(response.Topics, refused...)
+		}
+		c.coordinate(x)
+	})
+}
+
+// bookmarks reads groups' committed offsets. They are in the log, so it needs no coordinator.
+func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) {
+	response := x.response.(*kmsg.OffsetFetchResponse)
+	if request.Version < 8 {
+		c.groupBookmarks(x, &wire.CatalogRequest{Linearizable: true, Group: request.Group}, request.Topics,
+			func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
+				response.ErrorCode, response.Topics = code, topics
+			})
+		return
+	}
+	c.consult(x, current(nil), func(*wire.Catalog) { // One confirmation does for all the groups.
+		given := make(map[string]bool) // Or a small request could ask for one large group without end.
+		for _, group := range request.Groups {
+			if !given[group.Group] {
+				given[group.Group] = true
+				c.groupBookmarks(x, &wire.CatalogRequest{Group: group.Group}, unbatched(group.Topics),
+					func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
+						response.Groups = append(response.Groups,
+							kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: code, Topics: mapped(topics, batched)})
+					})
+			}
+		}
+	})
+}
+
+// unbatched keeps nil, which asks for every topic.
+func unbatched(topics []kmsg.OffsetFetchRequestGroupTopic) []kmsg.OffsetFetchRequestTopic {
+	if topics == nil {
+		return nil
+	}
+	return mapped(topics, func(topic kmsg.OffsetFetchRequestGroupTopic) kmsg.OffsetFetchRequestTopic {
+		return kmsg.OffsetFetchRequestTopic{Topic: topic.Topic, Partitions: topic.Partitions}
+	})
+}
+
+func batched(topic kmsg.OffsetFetchResponseTopic) kmsg.OffsetFetchResponseGroupTopic {
+	answer := kmsg.OffsetFetchResponseGroupTopic{Topic: topic.Topic}
+	for _, part := range topic.Partitions {
+		answer.Partitions = append(answer.Partitions, kmsg.OffsetFetchResponseGroupTopicPartition(part))
+	}
+	return answer
+}
+
+// groupBookmarks puts a refusal in each partition too, since the oldest version has no code for the whole response.
+func (c *Conversation) groupBookmarks(
+	x *exchange, request *wire.CatalogRequest, asked []kmsg.OffsetFetchRequestTopic,
+	then func(protocol.Code, []kmsg.OffsetFetchResponseTopic),
+) {
+	if c.barred(request.Group) {
+		then(protocol.GroupAuthorizationFailed, chooseBookmarks(nil, asked, protocol.GroupAuthorizationFailed))
+		return
+	}
+	c.consult(x, request, func(catalog *wire.Catalog) {
+		var saved []wire.Bookmark
+		for _, group := range catalog.Groups {
+			saved = group.Bookmarks
+		}
+		topics := chooseBookmarks(saved, asked, protocol.None)
+		for _, topic := range topics {
+			if c.hidden(topic.Topic) { // The session took its bookmarks out, and it must not seem to have none.
+				for i := range topic.Partitions {
+					topic.Partitions[i].ErrorCode = protocol.TopicAuthorizationFailed
+				}
+			}
+		}
+		then(protocol.None, topics)
+	})
+}
+
+func chooseBookmarks(
+	saved []wire.Bookmark, asked []kmsg.OffsetFetchRequestTopic, code protocol.Code,
+) (topics []kmsg.OffsetFetchResponseTopic) {
+	add := func(bookmark wire.Bookmark) {
+		if last := len(topics) - 1; last < 0 || topics[last].Topic != bookmark.Topic {
+			topics = append(topics, kmsg.OffsetFetchResponseTopic{Topic: bookmark.Topic})
+		}
+		topic := &topics[len(topics)-1]
+		topic.Partitions = append(topic.Partitions, kmsg.OffsetFetchResponseTopicPartition{
+			Partition: int32(bookmark.Partition), Offset: bookmark.Offset,
+			LeaderEpoch: int32(bookmark.Epoch), Metadata: &bookmark.Note, ErrorCode: code,
+		})
+	}
+	if asked == nil {
+		for _, bookmark := range saved {
+			add(bookmark)
+		}
+	}
+	given := make([]bool, len(saved)) // Or a small request could ask for one long note without end.
+	for _, topic := range asked {
+		for _, number := range topic.Partitions {
+			bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: -1, Epoch: -1}
+			if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); !found {
+				add(bookmark)
+			} else if !given[at] {
+				given[at] = true
+				add(saved[at])
+			}
+		}
+	}
+	return topics
+}

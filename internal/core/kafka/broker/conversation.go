@@ -1,0 +1,407 @@
+// Package broker plays a Kafka broker to one connection, and a native client to the replica. It is pure: requests,
+// the replica's replies and the time go in, and [Effects] come out.
+//
+// Responses must leave in the order of their requests. Kafka gets that by working on one request at a time, which
+// limits a producer to one batch for each commit. Here a produce begins as soon as it arrives, and only its response
+// waits. So does a request for latest offsets that has only its like before it. Any other begins when it is the oldest.
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// maxExchanges bounds how far a connection is read ahead.
+	maxExchanges = 256
+	// manyPartitions is more than a request may name and still count as small.
+	manyPartitions = 32
+	// patience bounds the wait for a replica that does not answer, as when its disk hangs.
+	patience = 30 * time.Second
+	// Never is the WakeAt of a conversation that waits for no time.
+	Never = time.Duration(1<<63 - 1)
+)
+
+// ErrUnavailable is in the reason for a hang-up that is no fault of the client's, and that it should simply retry.
+var ErrUnavailable = errors.New("this node cannot answer now")
+
+// Config is what is decided about one conversation.
+type Config struct {
+	Node wire.NodeID
+	// CreateTopics creates a topic when a client first asks about it, if the client allows that.
+	CreateTopics bool
+	// TopicPartitions is how many partitions a topic gets unless a client names a number. Zero means one.
+	TopicPartitions int
+	// DeleteBeyondBytes is how much of the newest log is kept if the rest is deleted. It is 0 if nothing is ever lost.
+	DeleteBeyondBytes int64
+	// MayBeProxied says that a proxy may turn a reset of the connection into an orderly close. See excuse.
+	// The host sets it for a replica with `bind` and no security. Elsewhere it is off, since to hang up moves the client
+	// sooner. The gain was not measured. See journal/kafka-default-clients.md.
+	MayBeProxied bool
+	// Spread is any number. Conversations with different ones send their consumers to different followers.
+	Spread int
+	// NextTurn counts from 0, for all of a door's conversations together. It spreads clients over the nodes.
+	NextTurn func() int
+	// SpareID takes a producer ID that the log issued earlier and nobody has had, if the door has one. It may be nil.
+	SpareID func() (id int64, found bool)
+	// Progress may be nil. Every search then begins afresh.
+	Progress Progress
+	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
+	Contests Contests
+	// Software is what the client called itself before its login, if there was one.
+	Software string
+	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
+	Crowded bool
+	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
+	MayUseGroup func(name string) bool
+	// MaySeeTopic says whether the user may know of a topic. Nil allows all.
+	MaySeeTopic func(name string) bool
+	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead. Nil is never.
+	ShortOfMemory func() bool
+}
+
+// Conversation is the state of one connection. Only one thread may call it at a time.
+type Conversation struct {
+	config Config
+	now    time.Duration
+
+	exchanges   []*exchange // In the order of their requests.
+	unbegun     int
+	lastID      wire.RequestID
+	questions   map[wire.RequestID]question
+	fetcher     fetcher
+	batches     int // How many have been produced.
+	resubmitted int // How many times one has been sent again.
+	gaps        gaps
+	streaks     streaks
+	reuse       reuse
+	openings    openings
+	receipts    receipts
+	sightings   sightings
+	comparisons []*comparison // The first is under way.
+	backlog     backlog
+	library     library
+	producerIDs producerIDs
+	steering    steering
+
+	exchangeBytes int // The sum of the exchanges' bytes.
+
+	welcome *wire.Welcome // The replica's latest.
+	served  bool          // Some request other than ApiVersions has been answered.
+
+	effects Effects
+}
+
+// Effects is what a conversation wants done. The slices are valid until its next call.
+type Effects struct {
+	ToReplica []wire.Message
+	ToClient  []protocol.Response
+	// ToCoordinator, if not nil, must be answered by a call of FromCoordinator.
+	ToCoordinator *protocol.Request
+	// HangUp, if not nil, is why to close the connection once ToClient is sent. Every client then tries again,
+	// knowing that it does not know what became of its requests.
+	HangUp error
+	// WakeAt is when to call Flush again if nothing else happens first.
+	WakeAt time.Duration
+}
+
+// exchange is a request and its response, which is complete once the exchange has begun and awaits nothing.
+type exchange struct {
+	protocol.Request
+	response  kmsg.Response // Nil if the client wants none.
+	amend     func()        // If not nil, completes the coordinator's response.
+	bytes     int           // About how much memory the request and the response hold.
+	arrivedAt time.Duration
+	begun     bool
+	awaited   int
+	deadline  time.Duration
+
+	awaitsLull    bool         // Its response is held back. See backlog.
+	expandedBytes int          // Of its batches that were compared with receipts.
+	saved         []savedBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
+}
+
+// question is a message to the replica that awaits its reply.
+type question struct {
+	exchange *exchange
+	then     func(wire.Message)
+}
+
+// New begins a conversation.
+func New(config Config) *Conversation {
+	config.TopicPartitions = max(1, config.TopicPartitions)
+	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
+	c.fetcher = newFetcher(c)
+	c.reuse.shared = config.Contests
+	c.recognize(config.Software)
+	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
+	return c
+}
+
+// Full reports that the connection should not be read for now. So a produce that is read begins at once.
+func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || c.unbegun > 0 }
+
+// Held is about how much memory the conversation holds. A response counts until Flush has returned it.
+func (c *Conversation) Held() int {
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes() + c.receipts.bytes + c.sightings.bytes
+}
+
+func (c *Conversation) grow(x *exchange, bytes int) {
+	x.bytes += bytes
+	c.exchangeBytes += bytes
+}
+
+// Laborious reports whether a request, however small, may take far longer to serve than to read: it has batches
+// expanded or encoded anew, or makes each fetch a walk over many partitions.
+func Laborious(request protocol.Request) bool {
+	switch request := request.Body.(type) {
+	case *kmsg.ProduceRequest:
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.ProduceRequestTopic) bool {
+			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ProduceRequestTopicPartition) bool {
+				return wire.Batch(part.Records).Compressed() || hasRaisedEpoch(part.Records)
+			})
+		})
+	case *kmsg.FetchRequest:
+		partitions := 0
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.FetchRequestTopic) bool {
+			partitions += len(topic.Partitions)
+			return topic.Topic == wire.WholeLogTopic || partitions > manyPartitions
+		})
+	case *kmsg.ListOffsetsRequest:
+		return slices.ContainsFunc(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) bool {
+			return slices.ContainsFunc(topic.Partitions, func(part kmsg.ListOffsetsRequestTopicPartition) bool {
+				return part.Timestamp != latest
+			})
+		})
+	}
+	return false
+}
+
+// hasRaisedEpoch reports whether a batch's producer has, so that others may be read back and expanded. See comparison.
+func hasRaisedEpoch(batch wire.Batch) bool {
+	if len(batch) < wire.BatchHeaderBytes {
+		return false
+	}
+	mark, idempotent := batch.Producer()
+	return idempotent && mark.Epoch > 0
+}
+
+// FromClient takes in a request.
+func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
+	c.now, c.backlog.lastArrival = now, now
+	x := &exchange{Request: request, arrivedAt: now}
+	c.exchanges = append(c.exchanges, x)
+	c.grow(x, request.Bytes)
+	c.unbegun++
+	c.beginEarly()
+}
+
+// beginEarly lets no request overtake an earlier one's beginning.
+func (c *Conversation) beginEarly() {
+	for c.unbegun > 0 {
+		at := len(c.exchanges) - c.unbegun
+		x := c.exchanges[at]
+		if _, isProduce := x.Body.(*kmsg.ProduceRequest); !isProduce && !(at > 0 && asksEnds(x) && asksEnds(c.exchanges[at-1])) {
+			return
+		}
+		c.begin(x)
+	}
+}
+
+// begin is the one place that every request passes before it has any effect.
+func (c *Conversation) begin(x *exchange) {
+	c.unbegun--
+	x.begun, x.deadline, x.response = true, c.now+patience, x.Body.ResponseKind()
+	switch request := x.Body.(type) {
+	case *kmsg.ProduceRequest:
+		c.produce(x, request)
+	case *kmsg.FetchRequest:
+		c.fetcher.begin(x, request)
+	case *kmsg.ApiVersionsRequest:
+		x.response = protocol.Versions(request)
+		c.recognize(request.ClientSoftwareName)
+	case *kmsg.MetadataRequest:
+		c.metadata(x, request)
+	case *kmsg.DescribeClusterRequest:
+		c.describeCluster(x, request)
+	case *kmsg.FindCoordinatorRequest:
+		c.findCoordinator(x, request)
+	case *kmsg.InitProducerIDRequest:
+		c.initProducer(x, request)
+	case *kmsg.ListOffsetsRequest:
+		c.listOffsets(x, request)
+	case *kmsg.OffsetForLeaderEpochRequest:
+		c.epochEnds(x, request)
+	case *kmsg.OffsetFetchRequest:
+		c.bookmarks(x, request)
+	case *kmsg.OffsetDeleteRequest:
+		c.deleteBookmarks(x, request)
+	case *kmsg.OffsetCommitRequest:
+		c.commit(x, request)
+	case *kmsg.CreateTopicsRequest:
+		c.createTopics(x, request)
+	case *kmsg.CreatePartitionsRequest:
+		c.growTopics(x, request)
+	case *kmsg.DeleteTopicsRequest:
+		c.deleteTopics(x, request)
+	case *kmsg.DeleteRecordsRequest:
+		c.trimTopics(x, request)
+	case *kmsg.DescribeConfigsRequest:
+		c.describeConfigs(x, request)
+	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
+		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
+	case *kmsg.SASLAuthenticateRequest:
+		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
+	default:
+		c.coordinate(x)
+	}
+}
+
+// FromCoordinator takes in the response to the last ToCoordinator.
+func (c *Conversation) FromCoordinator(response kmsg.Response) {
+	x := c.exchanges[0]
+	x.response = response
+	x.awaited = 0
+	if x.amend != nil {
+		x.amend()
+	}
+	c.grow(x, protocol.GroupResponseBytes(response))
+}
+
+// FromReplica takes in a reply, whose entries may be only lent: then the next Flush's responses are too.
+func (c *Conversation) FromReplica(now time.Duration, reply wire.Message) {
+	c.now = now
+	id := wire.ReplyID(reply)
+	if result, ok := reply.(*wire.Result); ok && id == 0 {
+		c.hangUp(errors.New(result.Detail))
+	}
+	if welcome, ok := reply.(*wire.Welcome); ok {
+		c.welcome = welcome
+		return
+	}
+	if pong, ok := reply.(*wire.Pong); ok {
+		c.observePong(pong)
+		return
+	}
+	if id != 0 && id == c.steering.catalogID {
+		c.evict(reply)
+		return
+	}
+	if c.producerIDs.receive(reply) {
+		return
+	}
+	if !c.settle(id, reply) {
+		c.fetcher.receive(id, reply)
+	}
+}
+
+// settle deals with the reply to a question, if that is still open.
+func (c *Conversation) settle(id wire.RequestID, reply wire.Message) bool {
+	asked, open := c.questions[id]
+	if open {
+		delete(c.questions, id)
+		asked.then(reply)
+		asked.exchange.awaited--
+	}
+	return open
+}
+
+// Flush returns all effects since the last Flush.
+func (c *Conversation) Flush(now time.Duration) Effects {
+	c.now, c.effects.WakeAt = now, Never
+	for len(c.exchanges) > 0 && c.effects.HangUp == nil {
+		x := c.exchanges[0]
+		if !x.begun {
+			c.begin(x)
+			c.beginEarly()
+		}
+		wakeAt := c.fetcher.advance(len(c.exchanges) > 1)
+		wakeAt = min(wakeAt, c.producerIDs.advance(now, c.config.SpareID))
+		if x.awaited > 0 {
+			if c.effects.WakeAt = min(wakeAt, x.deadline); now >= x.deadline {
+				c.hangUp(fmt.Errorf("the replica did not answer a %s in time", kmsg.NameForKey(x.Body.Key())))
+			}
+			break
+		}
+		if x.awaitsLull && !c.drainBacklog() {
+			break
+		}
+		if x.response != nil && c.effects.HangUp == nil {
+			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
+			c.reuse.answered(x, c.exchanges[1:])
+		}
+		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
+		c.exchangeBytes -= x.bytes
+		c.exchanges[0], c.exchanges = nil, c.exchanges[1:]
+	}
+	c.fetcher.endTurn()
+	effects := c.effects
+	c.effects = Effects{ToReplica: effects.ToReplica[:0], ToClient: effects.ToClient[:0], HangUp: effects.HangUp}
+	return effects
+}
+
+func (c *Conversation) hangUp(reason error) {
+	if c.effects.HangUp == nil {
+		c.effects.HangUp = reason
+	}
+}
+
+func (c *Conversation) tell(message wire.Message) {
+	c.effects.ToReplica = append(c.effects.ToReplica, message)
+}
+
+func (c *Conversation) nextID() wire.RequestID {
+	c.lastID++
+	return c.lastID
+}
+
+// ask sends a message, whose ID it sets, and holds the exchange until the first reply has been dealt with.
+func (c *Conversation) ask(x *exchange, message wire.Message, id *wire.RequestID, then func(wire.Message)) {
+	*id = c.nextID()
+	c.await(x, *id, then)
+	c.tell(message)
+}
+
+// await holds the exchange until the next reply with this ID has been dealt with.
+func (c *Conversation) await(x *exchange, id wire.RequestID, then func(wire.Message)) {
+	c.questions[id] = question{x, then}
+	x.awaited++
+}
+
+// consult asks for a catalog. A replica that cannot give one is cut off or catching up. It hangs up, because after
+// any error code that would fit, clients ask the same broker again.
+func (c *Conversation) consult(x *exchange, request *wire.CatalogRequest, then func(*wire.Catalog)) {
+	c.ask(x, request, &request.ID, func(reply wire.Message) {
+		if catalog, ok := reply.(*wire.Catalog); ok {
+			c.grow(x, catalog.Size())
+			then(catalog)
+		} else if !c.excuse(x, request.Topics) {
+			c.hangUp(fmt.Errorf("%w: %s", ErrUnavailable, reply.(*wire.Result).Detail))
+		}
+	})
+}
+
+// current asks for some topics, with every change that was acknowledged before now.
+func current(topics []string) *wire.CatalogRequest {
+	return &wire.CatalogRequest{Linearizable: true, Topics: topics}
+}
+
+func mapped[From, To any](from []From, convert func(From) To) []To {
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}
+
+// write has the leader decide a write. This node forwards it if need be, and always answers.
+func (c *Conversation) write(x *exchange, request wire.Write, then func(*wire.Result)) {
+	c.ask(x, request, &request.Routing().ID, func(reply wire.Message) { then(reply.(*wire.Result)) })
+}

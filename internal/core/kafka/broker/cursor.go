@@ -1,0 +1,189 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// StreamHeader is the header that names each record's stream in the topic of the whole log.
+const StreamHeader = "tideline-stream"
+
+const (
+	// recordFraming is more than the lengths and numbers of most records take.
+	recordFraming = 32
+	// wholeLogBytes bounds one fetch of the topic of the whole log, whose records are expanded and copied for each.
+	wholeLogBytes = 8 << 20
+)
+
+// partition is one partition of a topic.
+type partition struct {
+	topic  string
+	number int
+}
+
+func (p partition) isWholeLog() bool { return p.topic == wire.WholeLogTopic }
+
+// streams is how a read names the partition.
+func (p partition) streams() []string {
+	if p.isWholeLog() {
+		return nil
+	}
+	return []string{wire.PartitionStream(p.topic, p.number)}
+}
+
+// span is the offsets that a delivery has in the partition.
+func (p partition) span(delivery wire.Delivery) (first, end wire.Offset) {
+	if first = delivery.Batch.Offset(); p.isWholeLog() {
+		first = wire.Offset(delivery.Index)
+	}
+	return first, first + wire.Offset(delivery.Batch.Count())
+}
+
+// cursor is a read that stays open from one fetch of a partition to the next. So a consumer that keeps up costs the
+// replica no more than a native one, and one that is behind finds its next batches waiting.
+type cursor struct {
+	partition
+	read       wire.RequestID
+	usedAt     time.Duration
+	place      int // In the fetcher's cursors.
+	pollNumber int // Of the latest fetch that named it.
+
+	next     wire.Offset // Where the client's next fetch should begin.
+	end      wire.Offset // Where what has arrived ends.
+	answered bool        // The replica has accepted or refused the read.
+	failure  protocol.Code
+	// overtaken says that retention has deleted what the read was at. It then looks only for start, the oldest offset left.
+	overtaken bool
+	start     wire.Offset
+	// endBefore is the partition's end from before that search. It is the start if nothing is left: a later end could pass new records.
+	endBefore wire.Offset
+
+	waiting      []wire.Delivery
+	waitingBytes int
+	borrowed     int // How many of the last of them arrived in this turn, and may point into the log.
+	allowed      int // The most credit that the read may have.
+	window       int // The credit that it has.
+	spent        int // How much of that the replica has used.
+}
+
+func (r *cursor) receive(reply wire.Message) {
+	r.answered = true
+	switch reply := reply.(type) {
+	case *wire.Result:
+		r.failure = protocol.ReadCode(reply.Code)
+	case *wire.Entries:
+		if r.overtaken {
+			r.receiveStart(reply)
+			return
+		}
+		r.spent += reply.Size()
+		err := reply.Deliveries(func(delivery wire.Delivery) {
+			r.waiting, r.waitingBytes = append(r.waiting, delivery), r.waitingBytes+len(delivery.Batch)
+			_, r.end = r.span(delivery)
+			r.borrowed++
+		})
+		if err != nil {
+			r.failure = protocol.NotLeaderOrFollower
+		}
+	}
+}
+
+func (r *cursor) receiveStart(oldest *wire.Entries) {
+	r.failure = protocol.OffsetOutOfRange
+	err := oldest.Deliveries(func(delivery wire.Delivery) {
+		if r.start == 0 {
+			r.start, _ = r.span(delivery)
+		}
+	})
+	if err != nil {
+		r.failure = protocol.NotLeaderOrFollower
+	}
+	if r.start == 0 && oldest.Done() {
+		r.start = r.endBefore
+	}
+	r.start = max(r.start, r.next+1)
+}
+
+// take removes whole batches that fit in room, and returns their size. If it must, it takes one that does not fit.
+func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
+	if r.isWholeLog() {
+		room = min(room, wholeLogBytes)
+	}
+	batches = make([]wire.Batch, 0, min(len(r.waiting), max(room, 0)/wire.BatchHeaderBytes))
+	taken := 0
+	for taken < len(r.waiting) && (size < room || size == 0 && must) {
+		batch := r.waiting[taken].Batch
+		if r.isWholeLog() {
+			batch = label(r.waiting[taken:], wire.Index(r.next), room-size)
+		}
+		if size+len(batch) > room && (size > 0 || !must) {
+			break
+		}
+		batches, size, r.next = append(batches, batch), size+len(batch), batch.Offset()+wire.Offset(batch.Count())
+		for ; taken < len(r.waiting); taken++ {
+			if _, end := r.span(r.waiting[taken]); end > r.next {
+				break
+			}
+			r.waitingBytes -= len(r.waiting[taken].Batch)
+		}
+		if taken < len(r.waiting) && r.isWholeLog() && wire.Index(r.next) > r.waiting[taken].Index {
+			break // To go on would expand the same batch again.
+		}
+	}
+	if clear(r.waiting[:taken]); taken == len(r.waiting) {
+		r.waiting = r.waiting[:0]
+	} else {
+		r.waiting = r.waiting[taken:]
+	}
+	return batches, size
+}
+
+// keep copies what arrived in this turn and was not taken, since a few bytes could keep a whole frame in memory.
+func (r *cursor) keep() {
+	for i := max(0, len(r.waiting)-r.borrowed); i < len(r.waiting); i++ {
+		r.waiting[i].Batch = slices.Clone(r.waiting[i].Batch)
+	}
+	r.borrowed = 0
+}
+
+// label encodes deliveries anew as one batch of the topic of the whole log, from an index on and to about a size. The
+// limit matters: a compressed batch can grow ten thousand times.
+func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
+	// A batch takes no further delivery once it has enoughRecords.
+	const enoughRecords = 256
+	deliveries = deliveries[:min(len(deliveries), enoughRecords)]
+	expected := 0
+	for _, delivery := range deliveries {
+		expected += len(delivery.Batch) + len(delivery.Stream)
+	}
+	builder := wire.NewBatchBuilder(min(expected, room))
+	hasRoom := func() bool { return builder.Count() == 0 || builder.Size() < room }
+	epoch, header := deliveries[0].Batch.Epoch(), wire.Header{Name: StreamHeader}
+	for _, delivery := range deliveries {
+		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Epoch() != epoch {
+			break
+		}
+		header.Value = append(header.Value[:0], delivery.Stream...)
+		index, full := delivery.Index, false
+		// The records were parsed before they entered the log, and their checksum still holds.
+		records, _ := delivery.Batch.Expand()
+		builder.Grow(min(records.Size(), room-builder.Size()))
+		records.Scan(func(record wire.RawRecord) {
+			framing := len(header.Name) + len(header.Value) + 2*record.HeaderCount + recordFraming
+			full = full || builder.Count() > 0 && builder.Size()+record.Size()+framing > room
+			if index >= from && !full {
+				builder.Add(&record, header)
+			}
+			index++
+		})
+		if full {
+			break
+		}
+	}
+	batch := builder.Finish()
+	batch.Place(wire.Offset(from), epoch)
+	return batch
+}

@@ -1,0 +1,212 @@
+package broker
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// partitionBytes is about what one partition takes in a metadata response, built and then encoded.
+const partitionBytes = 160
+
+// metadata is linearizable. So it never misses a topic that was just created, and during an election it waits instead
+// of using up the client's retries. The controller is Raft's leader. The partitions' leader is chosen in steering.go.
+func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
+	if request.Topics == nil || request.Version == 0 && len(request.Topics) == 0 {
+		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
+		return
+	}
+	names := mapped(request.Topics, func(topic kmsg.MetadataRequestTopic) string { return protocol.Text(topic.Topic) })
+	slices.Sort(names)
+	names = slices.Compact(names)
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		creating, ifMissing := 0, protocol.LeaderNotAvailable
+		for _, topic := range catalog.Topics {
+			if topic.Partitions > 0 || topic.Denied || !wire.IsTopicName(topic.Name) || !c.mayCreate(request) {
+				continue
+			}
+			creating++
+			create := &wire.TopicRequest{Name: topic.Name, Partitions: uint32(c.config.TopicPartitions)}
+			c.write(x, create, func(result *wire.Result) {
+				switch result.Code {
+				case wire.Denied:
+					ifMissing = protocol.UnknownTopicOrPartition
+				case wire.OverQuota:
+					ifMissing = protocol.PolicyViolation
+				}
+				if creating--; creating == 0 {
+					c.consult(x, current(names), func(catalog *wire.Catalog) { c.describeNamed(x, catalog, names, ifMissing) })
+				}
+			})
+		}
+		if creating == 0 {
+			c.describeNamed(x, catalog, names, protocol.UnknownTopicOrPartition)
+		}
+	})
+}
+
+func (c *Conversation) describeNamed(x *exchange, catalog *wire.Catalog, names []string, ifMissing protocol.Code) {
+	leader := catalog.Leader
+	if len(names) > 0 { // A request for the brokers alone must not use up a turn.
+		leader = c.partitionLeader(catalog, names)
+	} else {
+		// This answer moves no partition, so it must not take away a broker that the client has just been given. franz-go
+		// would wait up to 5 s for another, though a watchdog or a balancer serves it at that broker's address.
+		catalog.Alive = slices.Concat(catalog.Alive, catalog.Lapsed)
+	}
+	c.describe(x, catalog, leader, ifMissing)
+}
+
+// excuse answers a metadata request with "no leader" where the conversation would otherwise hang up, and reports whether
+// it has. Behind a proxy the client would see an orderly close. In place of a connection's first answer, that makes franz-go
+// fail its buffered records. Without a proxy it is better to hang up, since the client then asks another node at once.
+func (c *Conversation) excuse(x *exchange, topics []string) bool {
+	response, isMetadata := x.response.(*kmsg.MetadataResponse)
+	if !isMetadata || len(topics) == 0 || !c.config.MayBeProxied || c.served || c.welcome == nil || len(c.welcome.Members) == 0 {
+		return false
+	}
+	known := &wire.Catalog{Cluster: c.welcome.Cluster, Members: c.welcome.Members}
+	for _, member := range known.Members {
+		known.Alive = append(known.Alive, member.ID) // Any of them may be, for all that this node can tell.
+	}
+	for _, name := range topics {
+		known.Topics = append(known.Topics, wire.TopicView{Name: name})
+	}
+	c.describe(x, known, 0, protocol.LeaderNotAvailable)
+	return len(response.Brokers) > 0
+}
+
+func (c *Conversation) mayCreate(request *kmsg.MetadataRequest) bool {
+	return c.config.CreateTopics && (request.AllowAutoTopicCreation || request.Version < 4)
+}
+
+// listTopics describes every topic, a page at a time. The leader is 0 until the first page has chosen it.
+func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader wire.NodeID) {
+	c.consult(x, page, func(catalog *wire.Catalog) {
+		if leader == 0 {
+			leader = c.partitionLeader(catalog, nil)
+		}
+		c.describe(x, catalog, leader, protocol.None)
+		if catalog.Next != 0 {
+			c.listTopics(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next}, leader)
+		}
+	})
+}
+
+// describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
+func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
+	response := x.response.(*kmsg.MetadataResponse)
+	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
+	each := kmsg.MetadataResponseTopicPartition{
+		ErrorCode:   protocol.LeaderNotAvailable,
+		Leader:      -1,
+		LeaderEpoch: int32(catalog.Term.Epoch()),
+	}
+	for _, member := range catalog.Members {
+		each.Replicas = append(each.Replicas, int32(member.ID))
+		broker, found := findBroker(catalog, member.ID)
+		if !found {
+			each.OfflineReplicas = append(each.OfflineReplicas, int32(member.ID))
+			continue
+		}
+		response.Brokers, each.ISR = append(response.Brokers, broker), append(each.ISR, broker.NodeID)
+		if member.ID == leader {
+			each.ErrorCode, each.Leader = protocol.None, broker.NodeID
+		}
+	}
+	// Kafka prefers a partition's first replica for its leader, and tools take any other leader for a fault.
+	if at := slices.Index(each.Replicas, each.Leader); at > 0 {
+		each.Replicas[0], each.Replicas[at] = each.Replicas[at], each.Replicas[0]
+	}
+	response.ControllerID = -1
+	if controller, found := findBroker(catalog, catalog.Leader); found {
+		response.ControllerID = controller.NodeID
+	}
+	for _, view := range catalog.Topics {
+		topic := kmsg.NewMetadataResponseTopic()
+		// Being internal keeps the whole log out of subscriptions by pattern.
+		topic.Topic, topic.IsInternal = new(view.Name), view.Name == wire.WholeLogTopic
+		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, 0, view.Partitions)
+		c.grow(x, partitionBytes*int(view.Partitions))
+		for each.Partition = 0; view.Has(int(each.Partition)); each.Partition++ {
+			topic.Partitions = append(topic.Partitions, each)
+		}
+		switch {
+		case view.Partitions > 0:
+		case view.Name == "" && response.Version >= 10: // It was asked for by ID, and topics have none.
+			topic.ErrorCode = protocol.UnknownTopicID
+		case view.Denied:
+			topic.ErrorCode = protocol.TopicAuthorizationFailed
+		case wire.IsTopicName(view.Name):
+			topic.ErrorCode = ifMissing
+		default:
+			topic.ErrorCode = protocol.InvalidTopic
+		}
+		response.Topics = append(response.Topics, topic)
+	}
+}
+
+// findBroker finds a replica that has a Kafka door and is not known to be down. Tools visit every broker that they are
+// told of, and fail if one is missing.
+func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBroker, bool) {
+	member, _ := wire.Membership{Members: catalog.Members}.Find(id)
+	colon := strings.LastIndexByte(member.Kafka, ':')
+	if colon < 0 || id != catalog.Leader && !slices.Contains(catalog.Alive, id) {
+		return kmsg.MetadataResponseBroker{}, false
+	}
+	port, err := strconv.ParseUint(member.Kafka[colon+1:], 10, 16)
+	return kmsg.MetadataResponseBroker{
+		NodeID: int32(id),
+		Host:   strings.Trim(member.Kafka[:colon], "[]"),
+		Port:   int32(port),
+	}, err == nil
+}
+
+func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeClusterRequest) {
+	const brokerEndpoints = 1
+	response := x.response.(*kmsg.DescribeClusterResponse)
+	if request.Version > 0 && request.EndpointType != brokerEndpoints {
+		response.ErrorCode = protocol.UnsupportedEndpointType
+		return
+	}
+	c.consult(x, current(nil), func(catalog *wire.Catalog) {
+		response.ClusterID, response.ControllerID = catalog.Cluster.String(), int32(catalog.Leader)
+		for _, member := range catalog.Members {
+			if broker, found := findBroker(catalog, member.ID); found {
+				response.Brokers = append(response.Brokers,
+					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port})
+			}
+		}
+	})
+}
+
+// findCoordinator names the leader, which coordinates every group.
+func (c *Conversation) findCoordinator(x *exchange, request *kmsg.FindCoordinatorRequest) {
+	response := x.response.(*kmsg.FindCoordinatorResponse)
+	answer := func(found kmsg.FindCoordinatorResponseCoordinator) {
+		response.NodeID, response.Host, response.Port = found.NodeID, found.Host, found.Port
+		response.ErrorCode, response.ErrorMessage = found.ErrorCode, found.ErrorMessage
+		for _, found.Key = range request.CoordinatorKeys { // From version 4, these replace the fields above.
+			response.Coordinators = append(response.Coordinators, found)
+		}
+	}
+	if request.CoordinatorType != 0 {
+		// This is the one refusal that makes every client stop at once instead of retrying.
+		answer(kmsg.FindCoordinatorResponseCoordinator{
+			NodeID: -1, ErrorCode: protocol.TransactionalIDAuthorizationFailed, ErrorMessage: new(noTransactions),
+		})
+		return
+	}
+	c.consult(x, current(nil), func(catalog *wire.Catalog) {
+		if leader, found := findBroker(catalog, catalog.Leader); found {
+			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: leader.NodeID, Host: leader.Host, Port: leader.Port})
+		} else {
+			answer(kmsg.FindCoordinatorResponseCoordinator{NodeID: -1, ErrorCode: protocol.CoordinatorNotAvailable})
+		}
+	})
+}

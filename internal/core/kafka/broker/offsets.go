@@ -1,0 +1,82 @@
+package broker
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// The times that stand for a partition's two ends.
+const (
+	latest   = -1
+	earliest = -2
+)
+
+// listOffsets is linearizable, so to read up to the latest offset is to read every record acknowledged before.
+func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest) {
+	response := x.response.(*kmsg.ListOffsetsResponse)
+	names := mapped(request.Topics, func(topic kmsg.ListOffsetsRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		searched := make(map[partition]bool)
+		for i, topic := range request.Topics {
+			view, parts := &catalog.Topics[i], make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
+			response.Topics = append(response.Topics, kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: parts})
+			for j, asked := range topic.Partitions {
+				part, at := &parts[j], partition{topic.Topic, int(asked.Partition)}
+				part.Default()
+				part.Partition = asked.Partition
+				switch {
+				case !view.Has(at.number):
+					part.ErrorCode = absent(view)
+				case asked.Timestamp < earliest:
+					part.ErrorCode = protocol.UnsupportedVersion
+				case asked.Timestamp == latest:
+					part.Offset, part.LeaderEpoch = int64(view.Ends[at.number]), int32(catalog.Term.Epoch())
+				case asked.Timestamp == earliest && !catalog.Trimmed:
+					part.Offset = int64(view.Start(at.number))
+				case searched[at]: // Or a small request could have one batch read and expanded without end.
+					part.ErrorCode = protocol.InvalidRequest
+				default:
+					searched[at] = true
+					c.search(x, view, at, asked.Timestamp, part)
+				}
+			}
+		}
+	})
+}
+
+// asksEnds reports whether a request is for the latest offsets of so few partitions that hundreds of it may be open.
+func asksEnds(x *exchange) bool {
+	request, ok := x.Body.(*kmsg.ListOffsetsRequest)
+	if !ok || Laborious(x.Request) {
+		return false
+	}
+	size := len(request.Topics)
+	for _, topic := range request.Topics {
+		size += len(topic.Partitions) + len(topic.Topic)/wire.MaxNameBytes
+	}
+	return size <= 2*manyPartitions
+}
+
+// epochEnds is how a consumer checks, after a change of leader, that what it has read is still in the log. Only
+// committed entries are ever served, so the present end is a safe answer for any epoch.
+func (c *Conversation) epochEnds(x *exchange, request *kmsg.OffsetForLeaderEpochRequest) {
+	response := x.response.(*kmsg.OffsetForLeaderEpochResponse)
+	names := mapped(request.Topics, func(topic kmsg.OffsetForLeaderEpochRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		for i, topic := range request.Topics {
+			answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+			for _, asked := range topic.Partitions {
+				part := kmsg.NewOffsetForLeaderEpochResponseTopicPartition()
+				part.Partition, part.ErrorCode = asked.Partition, absent(&catalog.Topics[i])
+				if view := &catalog.Topics[i]; view.Has(int(asked.Partition)) {
+					part.ErrorCode, part.EndOffset = protocol.None, int64(view.Ends[asked.Partition])
+					part.LeaderEpoch = min(asked.LeaderEpoch, int32(catalog.Term.Epoch()))
+				}
+				answer.Partitions = append(answer.Partitions, part)
+			}
+			response.Topics = append(response.Topics, answer)
+		}
+	})
+}

@@ -1,0 +1,102 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+const noTransactions = "Tideline has no transactions: leave transactional.id unset"
+
+// repeatMessage goes with the success of a retry, for which Kafka has no code. Only an error message can say it.
+const repeatMessage = "repeat: an earlier try saved this batch"
+
+// produce makes each partition's batch an append of its own, since Kafka lets them fail apart. Whatever acks says,
+// a success means that a majority has the batch on disk.
+func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
+	response := x.response.(*kmsg.ProduceResponse)
+	if request.Acks == 0 {
+		x.response = nil
+	}
+	answer := func(part *kmsg.ProduceResponseTopicPartition, code protocol.Code, detail string) {
+		part.ErrorCode, part.ErrorMessage = code, protocol.Nullable(detail)
+		if request.Acks == 0 && code != protocol.None {
+			c.hangUp(fmt.Errorf("a batch sent with acks=0 failed with code %d", code)) // There is no other way to tell.
+		}
+	}
+	evicted := false
+	if request.Acks != 0 { // A producer that reads no responses would lose what was refused.
+		evicted = !c.admit()
+	}
+	requestBytes := x.Bytes + batchBytes(request)
+	response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
+	for i, topic := range request.Topics {
+		parts := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
+		response.Topics[i].Topic, response.Topics[i].Partitions = topic.Topic, parts
+		for j, sent := range topic.Partitions {
+			part, batch := &parts[j], wire.Batch(sent.Records)
+			topic.Partitions[j].Records = nil // The exchange may wait long, and is not charged for the batch.
+			part.Default()
+			// A log start of -1 would make Java retry for ever after UnknownProducerID, without raising its epoch.
+			part.Partition, part.BaseOffset, part.LogStartOffset = sent.Partition, -1, 0
+			if code, detail := checkProduce(request, topic.Topic, sent.Partition); code != protocol.None {
+				answer(part, code, detail)
+				continue
+			}
+			if evicted {
+				answer(part, protocol.NotLeaderOrFollower, "this node is slow: use another")
+				continue
+			}
+			batch = detach(batch, requestBytes)
+			c.save(x, wire.PartitionStream(topic.Topic, int(sent.Partition)), batch, func(code protocol.Code, result *wire.Result) {
+				if code == protocol.None {
+					part.BaseOffset = int64(result.Offset)
+				}
+				detail := result.Detail
+				if result.Repeat {
+					detail = repeatMessage
+				}
+				answer(part, code, detail)
+			})
+		}
+	}
+}
+
+func batchBytes(request *kmsg.ProduceRequest) (bytes int) {
+	for _, topic := range request.Topics {
+		for _, part := range topic.Partitions {
+			bytes += len(part.Records)
+		}
+	}
+	return bytes
+}
+
+// detach copies a batch that is the lesser part of its request. A batch is charged only for its own bytes, but would keep
+// the whole request in memory while it waits, long after the rest had been answered.
+func detach(batch wire.Batch, requestBytes int) wire.Batch {
+	const negligibleBytes = 4 << 10
+	if requestBytes > 2*len(batch)+negligibleBytes {
+		return slices.Clone(batch)
+	}
+	return batch
+}
+
+func checkProduce(request *kmsg.ProduceRequest, topic string, partition int32) (protocol.Code, string) {
+	switch {
+	case request.Version < 3:
+		return protocol.UnsupportedVersion, ""
+	case request.Acks < -1 || request.Acks > 1:
+		return protocol.InvalidRequiredAcks, ""
+	case request.TransactionID != nil:
+		return protocol.TransactionalIDAuthorizationFailed, noTransactions
+	case !wire.IsTopicName(topic):
+		return protocol.InvalidTopic, "that is not the name of a topic that can be written to"
+	case partition < 0 || partition >= wire.MaxPartitions:
+		return protocol.UnknownTopicOrPartition, ""
+	}
+	return protocol.None, ""
+}

@@ -1,0 +1,31 @@
+package broker
+
+import (
+	"testing"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
+	var r receipts
+	for i, step := range []struct {
+		epoch         uint16
+		sequence      uint32
+		code          protocol.Code
+		offset, until wire.Offset
+	}{
+		{0, 0, protocol.None, 10, 11},
+		{0, 1, protocol.RequestTimedOut, 0, 11},
+		{0, 2, protocol.None, 12, 11}, // So number 1 is saved, and the client has not been told.
+		{0, 1, protocol.None, 11, 12},
+		{0, 3, protocol.UnknownServerError, 0, 12},
+		{1, 0, protocol.None, 13, 14},
+	} {
+		mark := wire.Producer{ID: 1, Epoch: step.epoch, Sequence: step.sequence}
+		r.note(step.code, &submission{sentBatch: sentBatch{stream: "t", mark: mark}, batch: wire.NewBatch(wire.Record{})}, step.offset)
+		if until := r.heardUntil("t"); until != step.until {
+			t.Errorf("after step %d the receipt is up to %d, not %d", i, until, step.until)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package broker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// produceThrough sends a pipeline of batches. The replica gives the results in turn, 400 ms apart if slow.
+func produceThrough(t *testing.T, batches int, idempotent, slow bool, results ...wire.Code) (told []protocol.Code) {
+	conversation, now := New(Config{Node: 2}), time.Hour
+	for sequence := range batches {
+		batch := wire.NewBatch(wire.Record{})
+		if idempotent {
+			batch.Mark(wire.Producer{ID: 1, Sequence: uint32(sequence)})
+		}
+		conversation.FromClient(now, protocol.Request{Body: &kmsg.ProduceRequest{Version: 9, Acks: -1,
+			Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: []kmsg.ProduceRequestTopicPartition{{Records: batch}}}},
+		}})
+	}
+	var asked []wire.RequestID
+	for {
+		effects := conversation.Flush(now)
+		for _, response := range effects.ToClient {
+			told = append(told, response.Body.(*kmsg.ProduceResponse).Topics[0].Partitions[0].ErrorCode)
+		}
+		for _, message := range effects.ToReplica {
+			if request, isAppend := message.(*wire.AppendRequest); isAppend {
+				asked = append(asked, request.ID)
+			}
+		}
+		if len(asked) == 0 || len(results) == 0 {
+			if len(asked) != len(results) {
+				t.Errorf("%d tries and %d results are left over", len(asked), len(results))
+			}
+			return told
+		}
+		if slow {
+			now += 400 * time.Millisecond
+		}
+		conversation.FromReplica(now, &wire.Result{ID: asked[0], Code: results[0]})
+		asked, results = asked[1:], results[1:]
+	}
+}
+
+func TestAChangeOfLeaderIsHiddenFromAnIdempotentProducer(t *testing.T) {
+	told := produceThrough(t, 3, true, false, wire.Unknown, wire.NotLeader, wire.SequenceGap, wire.OK, wire.OK, wire.OK)
+	if !slices.Equal(told, []protocol.Code{protocol.None, protocol.None, protocol.None}) {
+		t.Fatalf("the producer was told %v", told)
+	}
+}
+
+func TestABatchWithoutAProducerIDIsNeverSentTwice(t *testing.T) {
+	if told := produceThrough(t, 1, false, false, wire.Unknown); !slices.Equal(told, []protocol.Code{protocol.RequestTimedOut}) {
+		t.Fatalf("the producer was told %v", told)
+	}
+}
+
+func TestABatchThatWasOnceInDoubtIsNeverCalledRefused(t *testing.T) {
+	told := produceThrough(t, 1, true, true, wire.Unknown, wire.NotLeader, wire.NotLeader, wire.NotLeader)
+	if !slices.Equal(told, []protocol.Code{protocol.RequestTimedOut}) {
+		t.Fatalf("the producer was told %v", told)
+	}
+}
+
+func TestASmallBatchDoesNotKeepALargeRequestInMemory(t *testing.T) {
+	small := wire.NewBatch(wire.Record{})
+	parts := []kmsg.ProduceRequestTopicPartition{{Records: small}, {Partition: -1, Records: make([]byte, 1<<20)}}
+	conversation := New(Config{Node: 2})
+	conversation.FromClient(0, protocol.Request{Body: &kmsg.ProduceRequest{
+		Version: 9, Acks: -1, Topics: []kmsg.ProduceRequestTopic{{Topic: "t", Partitions: parts}},
+	}})
+	sent := conversation.Flush(0).ToReplica
+	waiting := sent[len(sent)-1].(*wire.AppendRequest).Batches[0].Batch
+	if !slices.Equal(waiting, small) || &waiting[0] == &small[0] {
+		t.Error("the batch that waits is not a copy")
+	}
+}

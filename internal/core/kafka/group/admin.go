@@ -1,0 +1,89 @@
+package group
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+)
+
+// classic is Kafka's name for the one group protocol that is served.
+const classic = "classic"
+
+func (c *Coordinator) describe(call Call, request *kmsg.DescribeGroupsRequest) {
+	response := request.ResponseKind().(*kmsg.DescribeGroupsResponse)
+	described := make(map[string]bool) // Or a small request could ask for one large group without end.
+	for _, name := range request.Groups {
+		if described[name] {
+			continue
+		}
+		described[name] = true
+		answer := kmsg.NewDescribeGroupsResponseGroup()
+		g, code := c.find(name, protocol.None)
+		answer.Group, answer.ErrorCode, answer.State = name, code, "Dead"
+		if g != nil {
+			answer.State, answer.ProtocolType, answer.Protocol = g.phase.String(), g.kind, g.strategy
+			for _, m := range g.members {
+				subscription, _ := m.subscription(g.strategy)
+				answer.Members = append(answer.Members, kmsg.DescribeGroupsResponseGroupMember{
+					MemberID: m.id, InstanceID: protocol.Nullable(m.instance), ClientID: m.client, ClientHost: m.host,
+					ProtocolMetadata: subscription, MemberAssignment: m.assignment,
+				})
+			}
+		}
+		response.Groups = append(response.Groups, answer)
+	}
+	call.Answer(response)
+}
+
+// list is sent to every broker, and the client adds up the answers. So a follower says that it has no groups.
+func (c *Coordinator) list(call Call, request *kmsg.ListGroupsRequest) {
+	response := request.ResponseKind().(*kmsg.ListGroupsResponse)
+	if c.groups == nil && (c.leader == c.node || c.leader == 0) {
+		response.ErrorCode = protocol.CoordinatorLoadInProgress
+	}
+	passes := func(filter []string, value string) bool {
+		return len(filter) == 0 ||
+			slices.ContainsFunc(filter, func(wanted string) bool { return strings.EqualFold(wanted, value) })
+	}
+	var listed [stable + 1]bool
+	for p := range listed {
+		listed[p] = passes(request.StatesFilter, phase(p).String()) && passes(request.TypesFilter, classic)
+	}
+	for _, g := range c.sorted() {
+		if listed[g.phase] {
+			response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
+				Group: g.name, ProtocolType: g.kind, GroupState: g.phase.String(), GroupType: classic,
+			})
+		}
+	}
+	call.Answer(response)
+}
+
+func (c *Coordinator) deleteGroups(call Call, request *kmsg.DeleteGroupsRequest) {
+	response := request.ResponseKind().(*kmsg.DeleteGroupsResponse)
+	names := slices.Compact(slices.Sorted(slices.Values(request.Groups))) // Each name is a write.
+	response.Groups = make([]kmsg.DeleteGroupsResponseGroup, len(names))
+	left := len(names)
+	if left == 0 {
+		call.Answer(response)
+	}
+	for i, name := range names {
+		finish := func(code protocol.Code) {
+			response.Groups[i].Group, response.Groups[i].ErrorCode = name, code
+			if left--; left == 0 {
+				call.Answer(response)
+			}
+		}
+		switch g, code := c.find(name, protocol.GroupIDNotFound); {
+		case g == nil:
+			finish(code)
+		case g.phase != empty || len(g.departures.next) > 0: // A departure that was written later would revive the group.
+			finish(protocol.NonEmptyGroup)
+		default:
+			g.delete(finish)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package group
+
+import (
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+const maxNoteBytes = 4096
+
+func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
+	response := request.ResponseKind().(*kmsg.OffsetCommitResponse)
+	var batch bookmarking
+	for _, topic := range request.Topics {
+		parts := make([]kmsg.OffsetCommitResponseTopicPartition, len(topic.Partitions))
+		response.Topics = append(response.Topics, kmsg.OffsetCommitResponseTopic{Topic: topic.Topic, Partitions: parts})
+		for i, part := range topic.Partitions {
+			parts[i].Partition = part.Partition
+			batch.add(&parts[i].ErrorCode, wire.Bookmark{
+				Topic: topic.Topic, Partition: uint32(part.Partition), Offset: part.Offset,
+				Epoch: int64(part.LeaderEpoch), Note: protocol.Text(part.Metadata),
+			})
+		}
+	}
+	g, code := c.committer(request)
+	if code == protocol.None {
+		g.hasBookmarks = true
+	}
+	batch.save(g, code, func() { call.Answer(response) })
+}
+
+// committer lets a group's members commit, and anyone while it has none. While members gather, the old generation
+// still may, since that is when it hands its work over.
+func (c *Coordinator) committer(request *kmsg.OffsetCommitRequest) (*group, protocol.Code) {
+	if request.Generation < 0 && request.MemberID == "" {
+		g, code := c.findOrCreate(request.Group)
+		if g != nil && g.phase != empty {
+			code = protocol.UnknownMemberID
+		}
+		return g, code
+	}
+	g, _, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	if code == protocol.None && g.phase == assigning {
+		code = protocol.RebalanceInProgress
+	}
+	return g, code
+}
+
+func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteRequest) {
+	response := request.ResponseKind().(*kmsg.OffsetDeleteResponse)
+	g, code := c.find(request.Group, protocol.GroupIDNotFound)
+	if response.ErrorCode = code; g == nil {
+		call.Answer(response)
+		return
+	}
+	var batch bookmarking
+	subscribed := g.subscribed(request.Topics)
+	for _, topic := range request.Topics {
+		parts := make([]kmsg.OffsetDeleteResponseTopicPartition, len(topic.Partitions))
+		response.Topics = append(response.Topics, kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic, Partitions: parts})
+		inUse := subscribed(topic.Topic)
+		for i, part := range topic.Partitions {
+			if parts[i].Partition = part.Partition; inUse {
+				parts[i].ErrorCode = protocol.GroupSubscribedToTopic
+			} else {
+				batch.add(&parts[i].ErrorCode, wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition), Offset: -1})
+			}
+		}
+	}
+	batch.save(g, code, func() { call.Answer(response) })
+}
+
+// subscribed tells which of the topics some member subscribes to. It assumes the worst of a subscription that it
+// cannot read.
+func (g *group) subscribed(topics []kmsg.OffsetDeleteRequestTopic) func(topic string) bool {
+	inUse := make(map[string]bool, len(topics))
+	for _, topic := range topics {
+		inUse[topic.Topic] = false
+	}
+	for _, m := range g.members {
+		names, known := m.topics(g.strategy)
+		if !known {
+			return func(string) bool { return true }
+		}
+		for _, name := range names {
+			if _, asked := inUse[name]; asked {
+				inUse[name] = true
+			}
+		}
+	}
+	return func(topic string) bool { return inUse[topic] }
+}
+
+// bookmarking is the bookmarks of one request, and where the response wants each one's outcome.
+type bookmarking struct {
+	bookmarks []wire.Bookmark
+	outcomes  []*protocol.Code
+}
+
+func (b *bookmarking) add(outcome *protocol.Code, bookmark wire.Bookmark) {
+	switch {
+	case len(bookmark.Note) > maxNoteBytes:
+		*outcome = protocol.OffsetMetadataTooLarge
+	case bookmark.Partition >= wire.MaxPartitions || !wire.IsTopicName(bookmark.Topic) && bookmark.Topic != wire.WholeLogTopic:
+		*outcome = protocol.UnknownTopicOrPartition
+	default:
+		b.bookmarks, b.outcomes = append(b.bookmarks, bookmark), append(b.outcomes, outcome)
+	}
+}
+
+// save writes the bookmarks to the log, unless there is a refusal for them all.
+func (b *bookmarking) save(g *group, refusal protocol.Code, then func()) {
+	finish := func(code protocol.Code) {
+		for _, outcome := range b.outcomes {
+			*outcome = code
+		}
+		then()
+	}
+	if refusal != protocol.None || len(b.bookmarks) == 0 {
+		finish(refusal)
+		return
+	}
+	g.coordinator.save(wire.ChangeGroup{Name: g.name, Owner: g.creator, Group: wire.Group{Bookmarks: b.bookmarks}}, finish)
+}

@@ -1,0 +1,256 @@
+// Package group coordinates Kafka's classic consumer groups. It is pure: requests, the replica's replies and the time
+// go in, and messages for the replica come out.
+//
+// The leader coordinates every group. A group goes round these phases, and each round is a generation:
+//
+//	empty ──> gathering ──> assigning ──> stable
+//	  ^        │  ^  every      │  one        │
+//	  └────────┘  │  member     │  member     │ a member comes, goes
+//	              │  joins      │  shares out │ or falls silent
+//	              └─────────────┴─────────────┘
+//
+// Heartbeats stay in memory. Committed offsets go to the log, and so does the roster of each generation before any
+// member hears its assignment, and a member's departure before it is answered. A new leader loads the rosters, so an
+// election causes no rebalance. Every write names the term that it was decided in, so a coordinator that has been deposed
+// without knowing it can change nothing.
+package group
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// TickEvery is how often a driver calls Tick.
+	TickEvery = 50 * time.Millisecond
+	// emptyLife is how long a group with no members and no offsets is remembered.
+	emptyLife = 10 * time.Minute
+)
+
+// Call is a client's request.
+type Call struct {
+	protocol.Request
+	Host string // Where it came from, for people to read.
+	User string // Who sent it, if there is security.
+	// Answer is called exactly once, during some call of the coordinator. It must not block.
+	Answer func(kmsg.Response)
+}
+
+// Coordinator holds the groups while its replica leads. Only one thread may call it at a time.
+type Coordinator struct {
+	// UserBytes bounds the memory that one user's groups and members hold.
+	UserBytes int
+	usage     map[string]int
+
+	node wire.NodeID
+	now  time.Duration
+	user string // Whose request is being handled.
+
+	leader  wire.NodeID
+	term    wire.Term
+	groups  map[string]*group // Nil unless the replica leads and they have been loaded.
+	held    []*group          // Those in their first gathering, oldest first.
+	loading bool
+	pinging bool
+	members uint64 // The number in the latest member ID.
+	sweepAt time.Duration
+
+	lastID    wire.RequestID
+	questions map[wire.RequestID]func(wire.Message)
+	toReplica []wire.Message
+}
+
+// NewCoordinator makes the coordinator of a replica.
+func NewCoordinator(node wire.NodeID) *Coordinator {
+	return &Coordinator{
+		UserBytes: DefaultUserBytes, usage: make(map[string]int),
+		node: node, questions: make(map[wire.RequestID]func(wire.Message)),
+		toReplica: []wire.Message{&wire.Hello{Version: wire.ProtocolVersion}},
+	}
+}
+
+// Flush returns the messages for the replica since the last Flush. They must reach it in order, on one connection.
+func (c *Coordinator) Flush() []wire.Message {
+	messages := c.toReplica
+	c.toReplica = nil
+	return messages
+}
+
+// Tick asks the replica who leads, and acts on what has timed out.
+func (c *Coordinator) Tick(now time.Duration) {
+	c.now = now
+	if !c.pinging {
+		c.pinging = true
+		ping := new(wire.Ping)
+		c.ask(ping, &ping.ID, func(reply wire.Message) {
+			c.pinging = false
+			if pong, ok := reply.(*wire.Pong); ok {
+				c.follow(pong)
+			}
+		})
+	}
+	for ; len(c.held) > 0 && now >= c.held[0].heldUntil; c.held = c.held[1:] {
+		c.held[0].heldUntil = 0
+		c.held[0].rebalance()
+	}
+	if now >= c.sweepAt {
+		c.sweepAt = now + 4*TickEvery
+		groups := c.sorted()
+		for _, g := range groups {
+			g.expire()
+		}
+		c.recount(groups)
+	}
+}
+
+// Abandon answers every call that is waiting, for a driver that has lost its connection to the replica. The coordinator
+// cannot be used afterwards. Its clients find the next one, as they do after an election.
+func (c *Coordinator) Abandon() {
+	c.follow(new(wire.Pong))
+	for _, id := range slices.Sorted(maps.Keys(c.questions)) {
+		c.FromReplica(c.now, &wire.Result{ID: id, Code: wire.Unknown})
+	}
+}
+
+// FromReplica takes in a reply.
+func (c *Coordinator) FromReplica(now time.Duration, reply wire.Message) {
+	c.now = now
+	id := wire.ReplyID(reply)
+	if then := c.questions[id]; then != nil {
+		delete(c.questions, id)
+		then(reply)
+	}
+}
+
+// FromClient takes in a request.
+func (c *Coordinator) FromClient(now time.Duration, call Call) {
+	c.now = now
+	c.user = call.User
+	switch request := call.Body.(type) {
+	case *kmsg.JoinGroupRequest:
+		c.join(call, request)
+	case *kmsg.SyncGroupRequest:
+		c.sync(call, request)
+	case *kmsg.HeartbeatRequest:
+		c.heartbeat(call, request)
+	case *kmsg.LeaveGroupRequest:
+		c.leave(call, request)
+	case *kmsg.OffsetCommitRequest:
+		c.commit(call, request)
+	case *kmsg.OffsetDeleteRequest:
+		c.deleteBookmarks(call, request)
+	case *kmsg.DescribeGroupsRequest:
+		c.describe(call, request)
+	case *kmsg.ListGroupsRequest:
+		c.list(call, request)
+	case *kmsg.DeleteGroupsRequest:
+		c.deleteGroups(call, request)
+	}
+}
+
+func (c *Coordinator) ask(message wire.Message, id *wire.RequestID, then func(wire.Message)) {
+	c.lastID++
+	*id, c.questions[c.lastID], c.toReplica = c.lastID, then, append(c.toReplica, message)
+}
+
+func (c *Coordinator) follow(pong *wire.Pong) {
+	if pong.Term != c.term || pong.Leader != c.node {
+		for _, g := range c.sorted() {
+			g.turnAway(protocol.NotCoordinator)
+		}
+		c.groups, c.held = nil, nil
+	}
+	c.term, c.leader = pong.Term, pong.Leader
+	if c.leader != c.node || c.groups != nil || c.loading {
+		return
+	}
+	c.loading = true
+	c.load(c.term, 0, nil)
+}
+
+// load reads the saved groups, a page at a time. Only this coordinator changes groups in its term, so pages from one term
+// agree. If the term ends first it gives up, and the next Pong starts it again.
+func (c *Coordinator) load(term wire.Term, from uint64, loaded []wire.GroupView) {
+	request := &wire.CatalogRequest{Linearizable: true, ListGroups: true, From: from}
+	c.ask(request, &request.ID, func(reply wire.Message) {
+		catalog, ok := reply.(*wire.Catalog)
+		if !ok || catalog.Term != term || c.term != term || catalog.Leader != c.node {
+			c.loading = false
+			return
+		}
+		loaded = append(loaded, catalog.Groups...)
+		if catalog.Next != 0 {
+			c.load(term, catalog.Next, loaded)
+			return
+		}
+		c.loading = false
+		c.groups = make(map[string]*group, len(loaded))
+		for _, saved := range loaded {
+			c.create(saved.Name).restore(saved.Group)
+		}
+	})
+}
+
+func (c *Coordinator) sorted() (groups []*group) {
+	for _, name := range slices.Sorted(maps.Keys(c.groups)) {
+		groups = append(groups, c.groups[name])
+	}
+	return groups
+}
+
+// readiness says why the coordinator cannot answer for any group, if it cannot.
+func (c *Coordinator) readiness() protocol.Code {
+	switch {
+	case c.leader != c.node:
+		return protocol.NotCoordinator
+	case c.groups == nil:
+		return protocol.CoordinatorLoadInProgress
+	}
+	return protocol.None
+}
+
+// find returns a group, or else a code, which is ifMissing when nothing else is wrong.
+func (c *Coordinator) find(name string, ifMissing protocol.Code) (*group, protocol.Code) {
+	switch {
+	case c.readiness() != protocol.None:
+		return nil, c.readiness()
+	case c.groups[name] != nil:
+		return c.groups[name], protocol.None
+	case wire.CheckName(name) != nil:
+		return nil, protocol.InvalidGroupID
+	}
+	return nil, ifMissing
+}
+
+func (c *Coordinator) findOrCreate(name string) (*group, protocol.Code) {
+	g, code := c.find(name, protocol.None)
+	switch {
+	case g != nil || code != protocol.None:
+		return g, code
+	case len(c.groups) >= wire.MaxGroups:
+		return nil, protocol.GroupMaxSizeReached
+	}
+	if !c.reserve(c.user, groupBytes) {
+		return nil, protocol.GroupMaxSizeReached
+	}
+	g = c.create(name)
+	g.creator = c.user
+	return g, protocol.None
+}
+
+func (c *Coordinator) create(name string) *group {
+	c.groups[name] = &group{coordinator: c, name: name, deadline: c.now + emptyLife}
+	return c.groups[name]
+}
+
+// save writes a change to the log. Changes enter it in the order of these calls.
+func (c *Coordinator) save(change wire.ChangeGroup, then func(protocol.Code)) {
+	request := &wire.GroupRequest{Term: c.term, ChangeGroup: change}
+	c.ask(request, &request.ID, func(reply wire.Message) { then(protocol.GroupCode(reply.(*wire.Result).Code)) })
+}

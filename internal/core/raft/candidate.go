@@ -1,0 +1,207 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// An unconfirmed election skips a random number of terms. Should a rolled-back voter have forgotten a term, the new
+// history is then most unlikely to share that term's number, and the fork is seen for what it is. So an election that has
+// skipped none cannot be won unconfirmed. The chance of sharing one is that of a checksum missing damage.
+const leastTermLeap, termLeapSpread = 64, 1 << 32
+
+// ambition is a replica's wish to lead. A trial changes nothing, so it is no role: it runs while the replica goes on
+// following a leader that it means to replace, or waits for the late ballots of its last election.
+type ambition struct {
+	trial   *poll
+	standAt time.Duration // When to begin the next trial, unless there is a good leader.
+}
+
+// candidate has entered a term to lead it, and stays in the election until it wins or hears of someone who has.
+type candidate struct {
+	*poll
+	split bool // Everyone in touch has answered, and it has not won.
+}
+
+// mayStand reports whether this replica may begin an election without being asked to.
+func (n *Node) mayStand() bool { return n.mayLead() && !n.endsAtSnapshot() }
+
+func (n *Node) mayLead() bool {
+	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
+		!n.stillLost && !n.Conditions.Leaving && !n.diskIsHung() && !n.lacksCommittedFrames()
+}
+
+func (n *Node) postpone() {
+	n.standAt = n.after(n.timers.IdleTimeout)
+}
+
+func (n *Node) hasten() { n.standAt = min(n.standAt, n.after(n.timers.CampaignDelay)) }
+
+func (n *Node) standForTrial() {
+	n.standAt = n.after(n.timers.PreVoteRetry)
+	_, again := n.role.(*candidate)
+	request := &wire.VoteRequest{Term: n.hard.Term + 1, Trial: true, Again: again}
+	if n.trial != nil && n.trial.isWon {
+		// It is waiting to stand. A voter that has meanwhile voted for another must get the chance to say so.
+		n.askForVotes(request, n.send)
+		return
+	}
+	n.trial = n.canvass(request, n.send)
+}
+
+// advanceTrial turns a trial that is won into an election.
+func (n *Node) advanceTrial() {
+	if !n.mayStand() {
+		n.trial = nil
+	}
+	if n.trial == nil {
+		return
+	}
+	t := n.trial
+	t.countWaitsEndedBy(n.now + n.timers.PreVoteLead)
+	t.isWon = t.tally(t.votes) != noMandate
+	if !t.isWon {
+		t.reportUnheldGap()
+		t.reportMissingFounders()
+		return
+	}
+	t.countWaitsEndedBy(n.now)
+	won := t.mandate()
+	if won == noMandate {
+		return
+	}
+	bySoundVoters := t.tally(t.soundVotes())
+	if bySoundVoters == noMandate && t.awaitsSoundVoters() || t.awaitsRivals(won) {
+		return
+	}
+	term := t.term
+	// Nobody could tell a sole voter that it has forgotten a term.
+	mayHaveForgotten := n.restartedAlone() && n.hard.Term > 0
+	if mayHaveForgotten || won == unconfirmed || won == hedged || bySoundVoters == unconfirmed || t.mayEndUnconfirmed() {
+		term += leastTermLeap + wire.Term(n.random.Int64N(termLeapSpread))
+	} else if n.log.history.Founding(n.config.Cluster) == 0 {
+		term += n.config.FoundingLeap
+	}
+	n.standForElection(term, false)
+}
+
+// mayEndUnconfirmed reports whether a pre-vote that promises a safe election could become an unconfirmed one, should a voter
+// fall silent. A replica that answers pre-votes and never votes could otherwise keep a restarted majority from resuming.
+func (p *poll) mayEndUnconfirmed() bool {
+	someoneRestarted := p.hasUnprovenVote()
+	// The candidate's own vote is always marked as waited, so its own stall speaks for it.
+	someoneWaited := slices.ContainsFunc(p.votes, func(v vote) bool { return v.waited && v.from != p.config.ID })
+	return someoneRestarted && (someoneWaited || p.needsEveryone() && !p.config.StrictRecovery)
+}
+
+// soundVotes leaves out the voters that are slow or poorly connected.
+func (p *poll) soundVotes() []vote {
+	return slices.DeleteFunc(slices.Clone(p.votes), func(v vote) bool {
+		return v.from != p.config.ID && !p.sound(p.enrol(v.from))
+	})
+}
+
+// awaitsSoundVoters holds back a trial that has been won only with the help of an unsound replica, while the sound ones are a
+// majority. Its election would be slow or fail, and its first commit might need that replica too. They may soon elect one of
+// their own without it.
+func (p *poll) awaitsSoundVoters() bool {
+	if p.heldAt == 0 {
+		p.heldAt = p.now
+	}
+	return p.majorityAmong(p.sound) && p.now < p.heldAt+2*p.timers.TurnDelay
+}
+
+// awaitsRivals reports whether to let other replicas that are winning their pre-votes stand first. Random timeouts alone do
+// not prevent split votes once a round trip is as long as their spread. So rivals stand in the order of their logs and
+// then of their IDs, each late enough to have heard from the one before. A rival that never stands costs one such wait.
+func (p *poll) awaitsRivals(won mandate) bool {
+	if p.wonAt == 0 {
+		p.wonAt = p.now
+		p.rivalsAhead = p.countRivalsAhead(won)
+	}
+	return p.now < p.wonAt+time.Duration(p.rivalsAhead)*(p.timers.RivalWait+2*p.baseline.Sync)
+}
+
+// countRivalsAhead is 0 unless this replica has granted a pre-vote to one that stands first. It then counts those that it has
+// refused too. Others may have granted them theirs, and two replicas that count the same number would stand together.
+func (p *poll) countRivalsAhead(won mandate) int {
+	asking, anyGranted := 0, false
+	for _, rival := range p.peers {
+		if p.isRecent(rival.preVoteAskedAt) && p.standsFirst(rival, won) {
+			asking++
+			anyGranted = anyGranted || p.isRecent(rival.preVotedAt) && rival.preVotedAt < p.now+p.timers.RivalWait
+		}
+	}
+	if !anyGranted {
+		return 0
+	}
+	return asking
+}
+
+func (p *poll) standsFirst(rival *peer, won mandate) bool {
+	own := p.log.outline()
+	if rival.pulse.Outranks(&own) {
+		return won != unconfirmed // Otherwise it has had the whole wait for a better log, and has not stood.
+	}
+	// One that is far away would not be heard in time anyway, and late in a stall the wait cannot be spared.
+	return rival.id < p.config.ID && !(p.stallIsLong() && p.isFar(rival))
+}
+
+// isRecent reports whether a pre-vote at this moment belongs to a trial that is still going on.
+func (p *poll) isRecent(moment time.Duration) bool {
+	return moment != 0 && p.now-moment < p.timers.PreVoteRetry.Max+p.timers.RoundTrip
+}
+
+func (n *Node) standForElection(term wire.Term, transfer bool) {
+	n.board.Info(notice.ElectionStarted, "standing for term %d with the log at %v (in a handover: %t)",
+		term, n.log.Last(), transfer)
+	leapt := term >= n.hard.Term+leastTermLeap
+	n.enterTerm(term, n.config.ID)
+	election := n.canvass(&wire.VoteRequest{Term: term, Transfer: transfer}, n.sendOnceSaved)
+	election.leapt = leapt
+	n.role = &candidate{poll: election}
+	n.role.advance()
+}
+
+func (c *candidate) receive(from *peer, envelope *wire.Envelope) {
+	switch body := envelope.Body.(type) {
+	case *wire.Ballot:
+		c.count(envelope, body)
+	case *wire.Heartbeat, *wire.Replicate:
+		c.becomeFollower()
+		c.role.receive(from, envelope)
+	}
+}
+
+func (c *candidate) advance() {
+	if c.lacksCommittedFrames() {
+		c.becomeFollower()
+		return
+	}
+	if !c.storage.StateSaved() {
+		c.askedAt = c.now
+		c.standAt = c.after(c.timers.VoteTimeout)
+		c.vacantAt = c.standAt + 3*c.diskTime()
+		return
+	}
+	c.countWaitsEndedBy(c.now)
+	switch won := c.mandate(); {
+	case won != noMandate:
+		c.becomeLeader(won, c.votes)
+	case c.tally(c.votes) != noMandate: // It is only waiting for a better mandate.
+		c.trial = nil
+	case !c.split && len(c.votes) >= majority(len(c.log.seats)) && !c.awaitsAnswer():
+		c.split, c.vacantAt = true, c.now
+		c.hasten()
+	case c.now < c.standAt+3*c.diskTime(): // A rival may be winning, and be as slow to hear of it.
+	case c.mayStand():
+		c.standForTrial()
+	default:
+		c.becomeFollower()
+	}
+}
+
+func (c *candidate) emit() {}

@@ -1,0 +1,73 @@
+package raft
+
+import (
+	"slices"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// An election by all counts on an intact holder of each committed frame. If the holders that are not Lost were rolled back
+// unnoticed, there is none. But a Lost replica often knows that its disk once went further than the candidate's log. It then
+// refuses its vote, since that frame may have been committed.
+//
+// More often the frame was only a leader's last, which had reached nobody else. No replica can tell which. So the others
+// treat it like a holder that is down: they resume unconfirmed, or under strict recovery they wait for the operator.
+
+// furthestHeld is the furthest that this replica's log is known to have reached, on this disk or an earlier one.
+func (n *Node) furthestHeld() wire.Mark {
+	marks := []wire.Mark{n.log.Last(), n.hard.Held, n.config.Anchored, n.sightingOf(n.config.ID)}
+	return slices.MaxFunc(marks, wire.Mark.Compare)
+}
+
+// heldMoreThan reports whether this replica is Lost, and has held a better log than one which ends here. It does not matter if
+// what is left of its log calls it a learner: its promotion may be among the frames that it has lost.
+func (n *Node) heldMoreThan(last wire.Mark) bool {
+	return n.hard.Standing == wire.Lost && n.furthestHeld().Compare(last) > 0
+}
+
+// reportForgottenFrames tells the operator why strict recovery elects nobody, although every voter is there.
+func (n *Node) reportForgottenFrames() {
+	patience := n.timers.Grace
+	if !n.config.StrictRecovery {
+		// It cannot see whether the others have the setting. Without it they would have resumed unconfirmed by then.
+		patience += n.timers.Grace + n.timers.BetterLogWait + n.timers.ExtraLogWait
+	}
+	stalled := n.Leader() == 0 && n.now-n.stalledSince > patience
+	if !stalled || n.now < n.nextForgottenAlarmAt || !n.heldMoreThan(wire.Mark{}) {
+		return
+	}
+	mayYetWin := func(p *peer) bool {
+		isGoodEnough := p.standing != wire.Lost && !n.heldMoreThan(p.pulse.Last)
+		// What is left of this log may list voters that have since been removed.
+		isRemoved := slices.ContainsFunc(n.peers, func(other *peer) bool { return slices.Contains(other.pulse.Removed, p.id) })
+		return n.log.Membership().IsVoter(p.id) && !isRemoved && (!n.inTouch(p) || isGoodEnough)
+	}
+	if slices.ContainsFunc(n.peers, mayYetWin) {
+		return
+	}
+	// An empty log lists no voters to wait for. And without the setting, a stall shows nothing unless the others could have ended it.
+	if (len(n.log.seats) == 0 || !n.config.StrictRecovery) && !n.refusesIntactMajority() {
+		return
+	}
+	n.nextForgottenAlarmAt = n.now + alarmInterval
+	n.board.Warn(notice.FramesForgotten, "this replica once held the log to %v, and no intact replica has that much. If another "+
+		"machine was rolled back, those entries may have been acknowledged. See 'Entries that only a lost disk had' in the runbook",
+		n.furthestHeld())
+}
+
+// refusesIntactMajority reports whether the intact replicas in touch are a majority, by their own logs, and this one has held more than each.
+func (n *Node) refusesIntactMajority() bool {
+	refused, seats := 0, 0
+	for _, p := range n.peers {
+		if !n.inTouch(p) || p.standing == wire.Lost {
+			continue
+		}
+		if !n.heldMoreThan(p.pulse.Last) {
+			return false
+		}
+		refused++
+		seats = max(seats, int(p.pulse.Seats))
+	}
+	return refused >= majority(seats)
+}

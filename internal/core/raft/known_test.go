@@ -1,0 +1,71 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/wire"
+)
+
+// 2 missed the commit, and its frames never arrive. The others cannot tell it from a broken replica with a frame that nobody else had.
+func TestAHolderThatCannotDeliverInTimeLosesNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "L12")
+	c := &cluster{t: t, forked: true}
+	c.run(missedCommit)
+	saved := c.committed[1]
+	c.run("lose Loan; start 2; rollback 3; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
+	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
+		bug.Errorf("the others resumed without a committed frame while its holder was in touch")
+	}
+}
+
+// No trace of the frame is left anywhere, so this is a power cut at the moment of the images.
+func TestAFrameWhoseHoldersAreAllRolledBackIsNotLost(t *testing.T) {
+	bug := knownbug.Expect(t, "L13")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3 strict; elect 1; wait 100ms; partition 1 2; image 1 2; propose 1; kill 1 2 3; heal")
+	saved := c.committed[1]
+	c.run("rollback 1 2; start 3; wait 2s; stand 3; wait 200ms")
+	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
+		bug.Errorf("the cluster resumed without a committed frame")
+	}
+}
+
+// 4 and 5 take the places of 2 and 3. Those are then started from old images, beside an old image of 1, out of reach of 4 and 5.
+func TestOldMachinesOfAnEarlierMembershipDoNotForkTheLog(t *testing.T) {
+	bug := knownbug.Expect(t, "L13")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3 strict; elect 1; wait 100ms; image 1 2 3")
+	c.run("add 1 4 2; start 4; wait 1s; add 1 5 3; start 5; wait 1s; propose 1; wait 100ms")
+	if voters := c.machine("4").log.Membership().Voters(); !slices.Equal(voters, []wire.NodeID{1, 4, 5}) {
+		t.Fatalf("%s\nthe voters are %v", &c.output, voters)
+	}
+	c.run("partition 1 2 3 | 4 5; rollback 1 2 3; wait 2s; stand 1; stand 4; wait 1s")
+	if c.machine("1").Accepting() && c.machine("4").Accepting() {
+		bug.Errorf("two logs accept appends")
+	}
+}
+
+// The old 3 restarts, and helps to elect 1. Only 2 could tell the new 3 of that, and it restarts before it has a frame of that term.
+func TestAReplacedMachineThatRestartsForksNoLogThoughAVoterRestartsToo(t *testing.T) {
+	bug := knownbug.Expect(t, "L13")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3; elect 1; partition 1 2; rebuild 3; partition 1 2 3; wait 200ms")
+	c.run("partition 1 2 old3 | 3; start 1 old3; lose Replicate Heartbeat; wait 1s; stand 1")
+	c.run("partition 1 old3 | 2 3; lose; wait 500ms; propose 1; start 2; wait 4s; stand 2; wait 1s")
+	if c.machine("1").Accepting() && c.machine("2").Accepting() {
+		bug.Errorf("two logs accept appends")
+	}
+}
+
+// Three machines are founded under the ID of a cluster that is running, and list only each other.
+func TestFoundersThatListNoRealMemberStartNoSecondLog(t *testing.T) {
+	bug := knownbug.Expect(t, "L11")
+	c := &cluster{t: t, forked: true}
+	c.run("cluster 3; elect 1; newcomers 4 5 6; wait 2s; stand 4; wait 200ms")
+	n1, n4 := c.machine("1"), c.machine("4")
+	if n1.Accepting() && n4.Accepting() && !slices.Equal(n1.disk.saved.frames[0], n4.disk.saved.frames[0]) {
+		bug.Errorf("two logs accept appends under one cluster ID")
+	}
+}

@@ -1,0 +1,283 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// leader extends the log and decides what is committed.
+type leader struct {
+	*Node
+	termStart wire.Position
+	// members has an entry for each member. The leader's own is treated like any other, with its disk for a network.
+	members []*progress
+	vouched []vote // Runs that count although they are not Proven, because this term's mandate rests on them.
+	reserve reserve
+
+	round       uint64 // Of the latest heartbeats.
+	heartbeatAt time.Duration
+	queries     []query
+
+	quorumHeld      wire.Position // How much of the log a majority has.
+	replicatedBytes uint64        // How much that has grown in this term.
+	diskLag         diskLag
+	probeAt         time.Duration // When it next probes itself.
+
+	wantedRoom wire.Position // See AskForRoom.
+
+	handover    *handover
+	nextOfferAt time.Duration // When it may next start a handover by itself.
+	caretaker   bool          // See passOnAfterDeposal.
+}
+
+func (n *Node) becomeLeader(won mandate, votes []vote) {
+	l := &leader{Node: n, termStart: n.log.Last().End}
+	l.caretaker = n.tooSlowIn != 0 && n.tooSlowIn == n.log.Last().Term
+	n.monitor.Follow(n.now)
+	n.role, n.trial = l, nil
+	n.lastLed = n.hard.Term
+	n.reads.askAgain()
+	n.ensureProofKey()
+	n.pulseAt = n.now // Followers learn the key from it, and the outline of this log.
+	backers := slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.standing == wire.Lost })
+	patient := slices.DeleteFunc(slices.Clone(backers), func(v vote) bool { return !v.waited })
+
+	// The first frame lets earlier terms commit beneath it, and tells a replica that starts empty who the members are.
+	membership := n.log.Membership()
+	opening := []wire.Command{&membership}
+	switch won {
+	case hedged:
+		l.reserve.votes = patient
+		fallthrough
+	case byProven:
+		n.board.Info(notice.ElectionWon, "leading term %d, elected by %v", n.hard.Term, votersOf(backers))
+	case byAll:
+		backers = slices.DeleteFunc(slices.Clone(votes), func(v vote) bool { return !v.granted || v.abstains() })
+		l.vouched = backers
+		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard",
+			n.hard.Term, votersOf(backers))
+	default:
+		opening = append(opening, l.bet(patient))
+	}
+	l.reviseMembers()
+	l.resumeFromPulses()
+	l.proposeNaming(opening, func(p *progress) bool {
+		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
+		return voted && p.standing != wire.Proven
+	})
+}
+
+// Accepting reports whether the node leads, has committed in its term, and is not handing over.
+func (n *Node) Accepting() bool {
+	l, leads := n.role.(*leader)
+	return leads && l.established() && !l.draining()
+}
+
+func (l *leader) established() bool { return l.log.Commit().End > l.termStart }
+
+// Propose seals the commands, which hold this many entries, as the log's next frame.
+func (n *Node) Propose(commands []wire.Command, entries int) wire.Frame {
+	assert.That(n.Role() == wire.Leader, "only a leader proposes")
+	size := wire.StampBytes + wire.FrameHeaderBytes
+	for _, command := range commands {
+		size += wire.EstimateSize(command)
+	}
+	size = wire.WholeBlocks(size)
+	// A full disk could not write a frame that overruns its file, nor anything after it, such as the record that frees room.
+	// So it begins the next segment, unless it opens the term: that frame says how the leader was elected.
+	last := n.log.Last()
+	overruns := int(last.End.Within())+size > n.config.FileBytes
+	if overruns && size > wire.BlockBytes && size <= n.config.FileBytes && last.Term == n.hard.Term {
+		n.seal(nil, 0, true)
+	}
+	return n.seal(commands, entries, int(n.log.Last().End.Within())+size >= n.config.SegmentBytes)
+}
+
+func (n *Node) seal(commands []wire.Command, entries int, endsSegment bool) wire.Frame {
+	last := n.log.lastTip()
+	frame := wire.SealFrame(wire.FrameHeader{
+		Cluster: n.config.Cluster, Term: n.hard.Term, After: last.Mark, AfterDigest: last.Digest, Commit: n.log.Commit().End,
+		FirstIndex: n.log.entries(), Entries: entries, Time: n.Conditions.Wall, EndsSegment: endsSegment,
+	}, commands)
+	n.log.append(frame)
+	n.storage.Append(frame)
+	return frame
+}
+
+func (l *leader) receive(from *peer, envelope *wire.Envelope) {
+	l.reviseMembers()
+	p := l.progressOf(from.id)
+	if p == nil {
+		if ack, isAck := envelope.Body.(*wire.Ack); isAck && ack.Match <= l.log.Last().End {
+			l.witness(from.id, ack.Match, envelope.Standing) // Its removal may yet be undone.
+		}
+		return
+	}
+	if reused, found := l.reusedMarkIn(envelope.Body); found {
+		l.settleReusedMark(p, reused, envelope.Body)
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Ack:
+		l.receiveAck(p, body.Match, envelope.Standing)
+	case *wire.Reject:
+		l.receiveReject(p, body)
+	case *wire.HeartbeatReply:
+		if body.Round > p.round && body.Round <= l.round {
+			p.round, p.repliedAt = body.Round, l.now
+			p.confirmations.add(body.Round, envelope.Reminder.Acked)
+		}
+	case *wire.Forward:
+		l.receiveProbe(p, body.Probe)
+	case *wire.ReadQuery:
+		l.receiveQuery(from.id, from.boot, body.Number)
+	}
+}
+
+func (l *leader) advance() {
+	if !l.established() && l.lacksCommittedFrames() {
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: another log is committed to %v, and this one lacks that",
+			l.hard.Term, l.evidence.Commit)
+		l.becomeFollower()
+		return
+	}
+	l.reviseMembers()
+	self := l.progressOf(l.config.ID)
+	self.round, self.repliedAt = l.round, l.now
+	if l.storage.StateSaved() {
+		l.receiveAck(self, l.storage.Durable(), l.hard.Standing)
+		l.noteAcknowledged(self.match)
+	}
+	l.advanceCommit()
+	l.callOnReserve()
+	l.answerQueries()
+	l.probeSelf()
+	l.answerProbes()
+	l.judgeSelf()
+	if l.stepDownIfDeposed() {
+		return
+	}
+	if l.Conditions.Leaving {
+		l.offerHandover("this replica is shutting down")
+	}
+	if l.admissible(self) {
+		l.admit()
+	}
+	l.passOnAfterDeposal()
+	l.advanceHandover()
+	if l.Accepting() {
+		l.advanceMembership()
+	}
+	if l.Accepting() {
+		l.nameRuns()
+	}
+	if l.Accepting() && l.wantsAdmissionFrame() {
+		l.Propose(nil, 0)
+	}
+}
+
+func (l *leader) advanceCommit() {
+	held := quorumValue(l, func(p *progress) wire.Position { return p.match })
+	// Copies are counted only for frames of this term. An older frame on a majority can still be overwritten.
+	// Nor are they counted by a new membership until its own frame is among them, since a crash could yet undo it.
+	if held > l.termStart && held >= l.log.membershipEnd && held > l.log.Commit().End {
+		l.log.commitTo(held)
+		if held > l.storage.Durable() {
+			l.board.Trace(notice.CommittedAheadOfDisk)
+		}
+	}
+	l.countReplicated(held)
+}
+
+func (l *leader) countReplicated(held wire.Position) {
+	if held <= l.quorumHeld {
+		return
+	}
+	if l.quorumHeld != 0 && !l.levelsInVain() {
+		l.replicatedBytes += uint64(l.log.BytesBetween(l.quorumHeld, held))
+		if !l.established() && l.mayCatchUp(0) {
+			l.monitor.CatchingUp(l.now)
+		}
+	}
+	l.quorumHeld = held
+}
+
+// levelsInVain reports whether a new leader has used up its time on a laggard, while restarted voters that do not count would
+// complete a majority for its first frame. An election would count them, so its followers must not take that for progress.
+func (l *leader) levelsInVain() bool {
+	if l.established() || l.mayCatchUp(0) {
+		return false
+	}
+	isLevel := func(p *progress) bool { return p.standing != wire.Lost && p.match > l.termStart }
+	return l.countSeats(l.log.seats, isLevel) >= majority(len(l.log.seats))
+}
+
+// quorumValue is the greatest value that a majority of the seats have reached, among those that count.
+func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
+	var buffer [wire.MaxMembers]T
+	values := buffer[:0]
+	for _, seat := range l.log.seats {
+		var reached T
+		if one, other := l.progressOf(seat[0]), l.progressOf(seat[1]); l.counts(one) && l.counts(other) {
+			reached = min(value(one), value(other))
+		}
+		values = append(values, reached)
+	}
+	slices.Sort(values)
+	return values[len(values)-majority(len(values))]
+}
+
+// counts reports whether a member's word can be relied on in this term.
+func (l *leader) counts(p *progress) bool {
+	return l.isProven(p) || slices.ContainsFunc(l.vouched, func(v vote) bool {
+		return v.from == p.id && v.boot == p.boot && (p.standing == wire.Unproven || v.remembers)
+	})
+}
+
+// admissible reports whether a member that is not Proven holds the frame that names its run, and that has committed.
+func (l *leader) admissible(p *progress) bool {
+	return p.standing != wire.Proven && p.namedAt != 0 && min(p.match, l.log.Commit().End) >= p.namedAt
+}
+
+// wantsAdmissionFrame reports whether a new run has been sent no frame by which it could show that it is alive.
+func (l *leader) wantsAdmissionFrame() bool {
+	return l.storage.HasRoom(l.log.Last().End) && slices.ContainsFunc(l.members, func(p *progress) bool {
+		return p.boot != 0 && p.standing != wire.Proven && p.greetedAt == l.log.Last().End
+	})
+}
+
+func (l *leader) emit() {
+	l.reviseMembers()
+	var round uint64
+	if l.now >= l.heartbeatAt || l.wantsRound() {
+		l.round++
+		round, l.heartbeatAt = l.round, l.now+l.timers.Heartbeat
+		l.progressOf(l.config.ID).round = round
+		l.answerQueries() // A lone voter confirms itself.
+	}
+	for _, p := range l.members {
+		if p.id == l.config.ID || p.boot == 0 {
+			continue
+		}
+		l.replicate(p)
+		admit := l.admissible(p)
+		// While more frames are on their way, the next one will carry the commit position, which saves a packet.
+		commitIsNews := p.toldCommit < min(l.log.Commit().End, p.next.End) && l.log.Commit() == l.log.Last()
+		if round != 0 || admit != p.toldAdmit || commitIsNews {
+			p.toldCommit, p.toldAdmit = l.log.Commit().End, admit
+			l.SendTo(p.id, p.boot, &wire.Heartbeat{
+				Commit: p.toldCommit, Proof: l.CommitProof(), Last: l.log.Last().End, Round: round,
+				ReplicatedBytes: l.replicatedBytes, DiskLag: uint64(l.diskLag.latest), Yielding: l.handover != nil,
+				SnapshotAfter: l.snapshotAfter(p), Admit: admit, Reached: l.sightingOf(p.id), Receiving: p.largeArriving,
+				SlowArrivalRate: p.slowArrivalRate,
+			})
+			if round != 0 {
+				p.largeArriving, p.slowArrivalRate = false, 0
+			}
+		}
+	}
+}

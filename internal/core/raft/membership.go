@@ -1,0 +1,198 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// ErrChangeLater means that a membership change should be asked for again shortly, perhaps of another leader.
+var ErrChangeLater = errors.New("another change is under way, or replicas are still catching up")
+
+// Changes go one step at a time, each only once the last has committed and the leader has committed in its own term.
+// A step adds or removes one seat, or begins or ends the sharing of one, so any two majorities of neighbouring
+// memberships overlap. A leader never removes itself: it hands over first.
+//
+// In plain Raft, a majority that commits a change holds all that came before it. Here it may have gaps. So the voters
+// change only when a majority of the next ones hold the log up to the last change, with no gap. Every later frame is
+// on a majority of the present voters, and so within any majority of the next.
+
+// AddMember proposes a new learner. The node must be Accepting. With mayFork it does not return ErrMayFork.
+func (n *Node) AddMember(member wire.Member, mayFork bool) error {
+	l, membership := n.role.(*leader), n.log.Membership()
+	old, present := membership.Find(member.ID)
+	switch {
+	case present && old.Addr == member.Addr && old.Peer == member.Peer:
+		return checkRepeated(membership, old, member)
+	case present || slices.Contains(membership.Removed, member.ID):
+		return fmt.Errorf("the ID %d has been used; a new replica needs a new ID", member.ID)
+	case member.ID.IsRelay():
+		return fmt.Errorf("the ID %d is a relay's, and a relay needs only to be started", member.ID)
+	case len(membership.Members) >= wire.MaxMembers:
+		return fmt.Errorf("a cluster has at most %d members", wire.MaxMembers)
+	case member.Replaces != 0 && !membership.IsVoter(member.Replaces):
+		return fmt.Errorf("replica %d is not a voter, so it cannot be replaced", member.Replaces)
+	}
+	member.Learner = true
+	next := membership.With(member)
+	if err := l.checkGrowth(next); err != nil && !mayFork {
+		return err
+	}
+	return l.changeAsAsked(next, fmt.Sprintf("adding replica %d as a learner", member.ID))
+}
+
+// checkRepeated says why a request to add a replica that is already a member asks for something other than was done.
+func checkRepeated(membership wire.Membership, old, asked wire.Member) error {
+	replacing := old.Replaces
+	if !membership.IsVoter(replacing) {
+		replacing = 0
+	}
+	isDone := asked.Replaces == 0 || slices.Contains(membership.Removed, asked.Replaces)
+	switch {
+	case old.Kafka != asked.Kafka || old.HTTP != asked.HTTP:
+		return fmt.Errorf("replica %d is already a member, with other addresses; to change them it needs a new ID", old.ID)
+	case replacing == asked.Replaces || replacing == 0 && isDone:
+		return nil
+	case replacing != 0:
+		return fmt.Errorf("replica %d is already set to replace replica %d; to undo that, remove replica %d before it votes, "+
+			"and give it a new ID", old.ID, replacing, old.ID)
+	}
+	return fmt.Errorf("replica %d is already a member, and replaces nobody; to be rid of replica %d, remove it", old.ID, asked.Replaces)
+}
+
+// RemoveMember proposes that a member leave. The node must be Accepting. With mayFork it does not return ErrMayFork.
+func (n *Node) RemoveMember(id wire.NodeID, mayFork bool) error {
+	l, membership := n.role.(*leader), n.log.Membership()
+	if _, present := membership.Find(id); !present {
+		if slices.Contains(membership.Removed, id) {
+			return nil
+		}
+		return fmt.Errorf("replica %d is not a member", id)
+	}
+	next := membership.Without(id)
+	// Learners may be waiting to make the cluster grow once this voter has gone.
+	if err := l.checkGrowth(next); err != nil && !mayFork && membership.IsVoter(id) {
+		return err
+	}
+	return l.changeAsAsked(next, fmt.Sprintf("removing replica %d", id))
+}
+
+func (l *leader) changeAsAsked(next wire.Membership, why string) error {
+	if _, sharing := l.log.Membership().Heir(); sharing {
+		return ErrChangeLater
+	}
+	return l.change(next, why)
+}
+
+// advanceMembership takes the next step for a learner that has caught up. A step that cannot be taken now is tried again.
+func (l *leader) advanceMembership() {
+	membership := l.log.Membership()
+	if heir, sharing := membership.Heir(); sharing {
+		old := heir.Replaces
+		heir.Replaces = 0
+		_ = l.change(membership.Without(old).With(heir), fmt.Sprintf("removing replica %d in favour of %d", old, heir.ID))
+		return
+	}
+	for _, member := range membership.Members {
+		if !member.Learner || !l.healthy(l.progressOf(member.ID)) {
+			continue
+		}
+		if member.Learner = false; !membership.IsVoter(member.Replaces) {
+			member.Replaces = 0
+		}
+		if l.change(membership.With(member), fmt.Sprintf("giving replica %d a vote", member.ID)) == nil {
+			return
+		}
+	}
+}
+
+func (l *leader) changing() bool { return l.log.membershipEnd > l.log.Commit().End }
+
+func (l *leader) change(next wire.Membership, why string) error {
+	if l.changing() {
+		return ErrChangeLater
+	}
+	seats := next.Seats()
+	if healthy := l.countSeats(seats, l.healthy); healthy < majority(len(seats)) {
+		// Just after an election the voters may not be admitted yet. That passes, as a lag does, and silence may not.
+		if l.countSeats(seats, l.audible) >= majority(len(seats)) {
+			return ErrChangeLater
+		}
+		return fmt.Errorf("only %d of the %d voters that would remain are caught up and in touch, which is no majority",
+			healthy, len(seats))
+	}
+	if !next.IsVoter(l.config.ID) {
+		l.offerHandover("this replica is to be removed")
+		return ErrChangeLater
+	}
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.inherited) < majority(len(seats)) {
+		return ErrChangeLater
+	}
+	if raisesTolerance(l.log.seats, seats) && l.countSeats(l.log.seats, l.holdsMembership) < len(l.log.seats) {
+		return ErrChangeLater
+	}
+	if !slices.Equal(seats, l.log.seats) && l.countSeats(seats, l.writes) < majority(len(seats)) {
+		return l.awaitWriters(seats)
+	}
+	l.board.Info(notice.MembershipChanged, "%s; the voters are now %v", why, next.Voters())
+	l.Propose([]wire.Command{&next}, 0)
+	l.reviseMembers()
+	return nil
+}
+
+// countSeats counts the seats whose holders all pass the test.
+func (l *leader) countSeats(seats []wire.Seat, test func(*progress) bool) (count int) {
+	for _, seat := range seats {
+		if test(l.progressOf(seat[0])) && test(l.progressOf(seat[1])) {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *leader) audible(p *progress) bool {
+	return p.id == l.config.ID || l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
+}
+
+// writes reports whether a member has room, and has lately synced a frame. One whose disk has hung goes on pulsing. A change
+// takes effect before it commits, so if its majority rested on such a voter, nothing could commit it or undo it.
+func (l *leader) writes(p *progress) bool {
+	return l.hasRoom(p) && p.match > l.termStart && l.now-p.matchedAt < l.timers.Grace
+}
+
+func (l *leader) hasRoom(p *progress) bool {
+	if p.id == l.config.ID {
+		return !l.Conditions.DiskFull
+	}
+	return !l.enrol(p.id).pulse.DiskFull
+}
+
+// awaitWriters puts a change off. If the log has merely been quiet, it gives the voters a frame to write.
+func (l *leader) awaitWriters(seats []wire.Seat) error {
+	end := l.log.Last().End
+	mayWrite := func(p *progress) bool { return l.writes(p) || l.hasRoom(p) && p.match == end }
+	if l.countSeats(seats, mayWrite) >= majority(len(seats)) && l.storage.HasRoom(end) {
+		l.Propose(nil, 0)
+	}
+	return fmt.Errorf("%w: no majority of the voters that would remain has room, and has lately written to its disks", ErrChangeLater)
+}
+
+// inherited reports whether a member holds everything up to the latest membership's frame.
+func (l *leader) inherited(p *progress) bool {
+	whole := l.whole()
+	if p.id != l.config.ID {
+		whole = l.enrol(p.id).pulse.Whole
+	}
+	return l.healthy(p) && whole >= l.log.membershipEnd
+}
+
+// whole is how far this replica has synced the committed log, or 0 if it has a gap.
+func (n *Node) whole() wire.Position {
+	if n.Conditions.HasGap {
+		return 0
+	}
+	return min(n.log.Commit().End, n.storage.Durable())
+}

@@ -1,0 +1,76 @@
+package raft
+
+import "tideline/internal/core/wire"
+
+// A follower with no room takes no frames, so it never applies the record that would let it drop old segments. It can ask the
+// leader for a snapshot only to read that there. It goes on following by frames: see upkeep/news.go.
+//
+// A relay with no room has left its source, so it asks whichever node would do as one.
+
+// relayNews is a relay's wish for a snapshot to read. It is zero while there is none.
+type relayNews struct {
+	after wire.Position
+	from  wire.NodeID
+}
+
+// askForNews repeats the request, which a node forgets after a few tours.
+func (r *relay) askForNews() {
+	if r.news.after == 0 {
+		return
+	}
+	if !r.fit(r.news.from) {
+		r.news.from = r.best()
+	}
+	r.Send(r.news.from, wire.RequestSnapshot(r.news.after))
+}
+
+// heardCommit is the furthest that any node which would do as a source has committed.
+func (r *relay) heardCommit() (commit wire.Position) {
+	for _, p := range r.peers {
+		if r.fit(p.id) {
+			commit = max(commit, r.prospects[p.id].commit)
+		}
+	}
+	return commit
+}
+
+// LeaderCommit is how far the leader that this node follows has said that the log is committed, or 0.
+// A relay goes by the nodes that it visits.
+func (n *Node) LeaderCommit() wire.Position {
+	if r, isRelay := n.role.(*relay); isRelay && !r.isGateway() {
+		return r.heardCommit()
+	}
+	if f, following := n.role.(*follower); following && n.Leader() != 0 {
+		return f.leaderCommit
+	}
+	return 0
+}
+
+// AskForNews asks the leader for a snapshot that reaches a position. 0 withdraws the request, and so does a change of leader.
+func (n *Node) AskForNews(after wire.Position) {
+	switch role := n.role.(type) {
+	case *follower:
+		role.newsAfter = after
+	case *relay:
+		if role.news.after = after; after == 0 {
+			role.news.from = 0
+		}
+	}
+}
+
+// WantsOnlyNews reports whether the snapshot that this node asks for is only to be read. One that it needs comes first.
+func (n *Node) WantsOnlyNews() bool {
+	if r, isRelay := n.role.(*relay); isRelay {
+		return r.news.from != 0
+	}
+	f, following := n.role.(*follower)
+	return following && f.newsAfter != 0 && n.request.after == 0
+}
+
+// snapshotAsked is the replica that this one asks for a snapshot, and how far that must reach.
+func (n *Node) snapshotAsked() (source wire.NodeID, after wire.Position) {
+	if n.WantsOnlyNews() {
+		return n.Leader(), n.role.(*follower).newsAfter
+	}
+	return n.request.source, n.request.after
+}

@@ -1,0 +1,432 @@
+package raft
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/raft/health"
+	"tideline/internal/core/wire"
+)
+
+// Config is fixed for one run of a replica.
+type Config struct {
+	Cluster        wire.ClusterID
+	ID             wire.NodeID
+	Boot           wire.Boot
+	Seeds          []wire.NodeID
+	StrictRecovery bool
+	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
+	Self   wire.Member
+	Follow wire.NodeID
+	// DatesQueries numbers each ReadQuery by the clock, once one goes to a source that would not notice a revert. See IsRemindedBy.
+	DatesQueries bool
+
+	SegmentBytes int
+	// FileBytes is the room that a disk reserves for a segment.
+	FileBytes    int
+	WindowBytes  int
+	MessageBytes int
+	// JoinedAt is where the latest snapshot that replaced the log ends, or 0. It comes from the disk.
+	JoinedAt wire.Position
+	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
+	Anchored wire.Mark
+	// MayBeOld says that the disk could not have noticed a backup being copied over it.
+	MayBeOld bool
+	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
+	ProofKey      wire.ProofKey
+	Proof         wire.CommitProof
+	FreshProofKey wire.ProofKey
+	KeyGeneration uint32
+	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See founding.go.
+	FoundingLeap wire.Term
+	// Relays is what an earlier run remembered. See relay_recall.go.
+	Relays []wire.RelaySeen
+
+	LoadBytes int // See health.NewMonitor.
+
+	// Timers gives the timers for the round trip that the node has measured.
+	Timers func(roundTrip time.Duration) timing.Timers
+}
+
+// Conditions are what the rest of the replica knows and the protocol must respect.
+type Conditions struct {
+	Wall       int64 // Dates frames.
+	DiskFull   bool
+	Room       wire.Room
+	FreeFiles  int64         // How many more files the disk would hold beyond Room, up to wire.ManyFiles.
+	SyncTime   time.Duration // How long the disk is taking to write and sync.
+	DiskHung   bool
+	NoReserve  bool   // The next segment's file is not allocated yet, so a leader seals no writes.
+	Rationed   bool   // The disk takes frames only for allocated files, and is not known to be full. See early.go.
+	HasGap     bool   // Some older log is missing or not yet verified.
+	Leaving    bool   // The replica is shutting down, so it should not lead.
+	StateBytes uint64 // The size of the latest checkpoint.
+	Readers    int    // Connections that have a read open.
+}
+
+// Node is one replica's part in the protocol. Call SetTime and Receive for what has happened, then Advance, then
+// Propose if it leads, and last Emit.
+type Node struct {
+	Conditions Conditions
+
+	config  Config
+	storage Storage
+	board   *notice.Board
+	random  *rand.Rand
+
+	timers  timing.Timers
+	monitor health.Monitor // Of the present leader, which may be this node.
+
+	now  time.Duration
+	hard HardState
+	log  *Log
+	role role
+	// stillLost holds back the news of an admission until it is durable. Others come to rely on a Proven replica, and a
+	// power cut must not turn it back into a Lost one.
+	stillLost bool
+	// These two are for the anchor. See Acknowledged and Counted.
+	acknowledged wire.Mark
+	counted      wire.Mark
+	admittedAt   wire.Mark     // A committed log that names this run, once it is Proven. See runs.go.
+	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
+	backers      []wire.Backer // See noteBackers.
+	ownBackers   []wire.Run    // Those of them that only its own elections have listed.
+
+	roster
+	memory
+	turns
+	supply
+	surroundings
+	ambition
+	recall   recall
+	reads    reads
+	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
+	request  snapshotRequest
+
+	evidence wire.Outline // See evidence.go.
+	proofs   proofs
+	// wanted is the latest result of wantedCommit, and wantedSince when it last changed.
+	wanted      wire.Mark
+	wantedSince time.Duration
+	// shortQuorum is the peers that, with this replica, were seen at shortQuorumAt to be a majority that lacks committed frames.
+	shortQuorum       []wire.NodeID
+	shortQuorumAt     time.Duration
+	nextForkAlarmAt   time.Duration
+	nextHolderAlarmAt time.Duration
+	nextAloneAlarmAt  time.Duration
+	nextKeyAlarmAt    time.Duration
+
+	founding             founding
+	nextFounderAlarmAt   time.Duration
+	nextForgottenAlarmAt time.Duration
+
+	quorateSince time.Duration // When this replica last lacked a majority to elect a leader.
+	stalledSince time.Duration // The same, or if that is later, when a leader last served.
+	comparedAt   time.Duration // When it first looked for a better log than a candidate's, if that is since the stall began.
+
+	outbox   []*wire.Envelope
+	held     []*wire.Envelope // Waiting for the hard state to be durable.
+	expelled *wire.Expel
+	parting  *wire.Expel // See stopAsLost.
+	rival    *Rival
+}
+
+// role is the part of a node's state that exists only while it follows, stands or leads.
+type role interface {
+	// receive handles a body sent in the current term.
+	receive(from *peer, envelope *wire.Envelope)
+	// advance acts on the time and on what the disk has finished.
+	advance()
+	// emit sends what is best sent once for many events.
+	emit()
+}
+
+// New makes a follower from what the disk holds. Its clock starts at zero.
+func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, storage Storage,
+	board *notice.Board, random *rand.Rand,
+) *Node {
+	assert.That(hard.Standing != wire.Proven, "a replica is never Proven when it starts")
+	assert.That(hard.Term >= log.Last().Term, "the term is at least that of the last frame")
+	n := &Node{config: config, storage: storage, board: board, random: random, hard: hard, log: log}
+	n.monitor = health.NewMonitor(config.LoadBytes)
+	n.joinedAt = config.JoinedAt
+	n.proofs = proofs{key: config.ProofKey, latest: config.Proof}
+	n.timers = config.Timers(0)
+	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
+	n.hearOfRelays(config.Relays)
+	if n.becomeFollower(); config.ID.IsRelay() {
+		n.becomeRelay()
+	}
+	return n
+}
+
+// SetTime tells the node how long it has been running.
+func (n *Node) SetTime(now time.Duration) {
+	assert.That(now >= n.now, "the steady clock does not go back")
+	n.now = now
+}
+
+// Receive takes in an envelope. It reports whether the envelope was meant for this run of this replica, in which
+// case the caller may act on the bodies that are not Raft's.
+func (n *Node) Receive(envelope *wire.Envelope) bool {
+	if envelope.To != n.config.ID || envelope.From == n.config.ID || envelope.FromBoot == 0 || n.parting != nil {
+		return false
+	}
+	if n.isOfOtherFounding(envelope) {
+		return false
+	}
+	if envelope.From.IsRelay() || envelope.To.IsRelay() {
+		return n.receiveRelaying(envelope)
+	}
+	from := n.meet(envelope)
+	if from == nil || n.settleFork(from, envelope) {
+		return false
+	}
+	if n.echoesForgottenPulse(envelope) || n.showsForgottenAck(envelope) || n.showsForgottenFrame(envelope) {
+		n.endRevertedRun(from.id)
+		return false
+	}
+	if from.mayReuseMarks(envelope) {
+		n.TakeEvidence(envelope)
+		return false
+	}
+	n.checkFoundedInTime(envelope)
+	n.TakeEvidence(envelope)
+	// Any envelope tells of its sender's standing. If a later leader made it Proven, then what it acknowledged in this
+	// term while it was not would begin to count, so no leader outlasts news of a later term, however it comes.
+	if _, leads := n.role.(*leader); leads && envelope.Term > n.hard.Term {
+		n.enterTerm(envelope.Term, 0)
+		n.becomeFollower()
+	}
+	if pulse, ok := envelope.Body.(*wire.Pulse); ok {
+		if !pulse.Leads && envelope.Term > n.hard.Term {
+			n.awaitSuccessor(from.id)
+		}
+		if !pulse.Leads && envelope.Term >= n.hard.Term {
+			n.leaderGone(from.id)
+		}
+		n.noteSilenceToldOf(from, envelope, pulse)
+		n.receivePulse(from, pulse, envelope.ToBoot == n.config.Boot)
+		return false
+	}
+	if envelope.ToBoot != n.config.Boot {
+		return false
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Expel:
+		n.receiveExpel(from, envelope.Term, body)
+	case *wire.VoteRequest:
+		n.receiveVoteRequest(from, body)
+	case *wire.Borrow:
+		n.lend(from, body.After)
+	case *wire.Loan:
+		n.takeLoan(from, body)
+	case *wire.Heartbeat, *wire.Replicate:
+		if envelope.Term < n.hard.Term {
+			n.send(from, &wire.HeartbeatReply{}) // Its term tells a deposed leader the news.
+		}
+		n.receiveInTerm(from, envelope)
+	case *wire.Ballot, *wire.Ack, *wire.Reject, *wire.HeartbeatReply, *wire.TakeOver, *wire.ReadQuery, *wire.ReadAnswer:
+		n.receiveInTerm(from, envelope)
+	case *wire.Ballast:
+		n.send(from, &wire.BallastAck{SentAt: body.SentAt})
+	case *wire.BallastAck:
+		n.role.receive(from, envelope) // Its sender's term does not matter.
+	case *wire.Forward:
+		if body.Probe != 0 {
+			n.receiveInTerm(from, envelope)
+			return false
+		}
+	case *wire.Forwarded:
+		if body.Probe != 0 {
+			n.receiveInTerm(from, envelope)
+			return false
+		}
+		if from.id == n.Leader() {
+			n.monitor.Replied(n.now)
+		}
+	}
+	return true
+}
+
+func (n *Node) receiveInTerm(from *peer, envelope *wire.Envelope) {
+	if ballot, ok := envelope.Body.(*wire.Ballot); ok && ballot.Trial {
+		if n.trial != nil {
+			n.trial.count(envelope, ballot)
+		}
+		if ballot.Granted {
+			return // A replica that would vote for us has no leader, whatever its term, and a trial changes nobody's term.
+		}
+	}
+	if n.isNewlyFounded() {
+		return // Its first term comes from a first election, or it could not tell that it was founded too late.
+	}
+	if envelope.Term > n.hard.Term {
+		n.enterTerm(envelope.Term, 0)
+		n.becomeFollowerKeepingDeadline()
+	}
+	if envelope.Term == n.hard.Term {
+		n.role.receive(from, envelope)
+	}
+}
+
+// Advance acts on the time and on what the disk has finished.
+func (n *Node) Advance() {
+	n.checkOwnRun()
+	if n.parting != nil {
+		if n.storage.StateSaved() {
+			n.expelled = n.parting
+		}
+		return
+	}
+	if n.stillLost && n.storage.StateSaved() {
+		n.stillLost, n.pulseAt = false, n.now
+	}
+	n.expireEvidence()
+	n.reportMissingHolder()
+	n.reportUnheardMembers()
+	n.reportForgottenFrames()
+	n.borrow()
+	n.role.advance()
+	n.advanceTrial()
+	n.advanceSnapshotRequest()
+	if !n.majorityInTouch() {
+		n.quorateSince, n.stalledSince = n.now, n.now
+	}
+}
+
+// Emit returns the envelopes to send. The slice is valid until the next call to the node.
+func (n *Node) Emit() []*wire.Envelope {
+	if n.parting != nil {
+		return nil
+	}
+	n.askForReads()
+	n.role.emit()
+	n.supplyRelays()
+	if !n.config.ID.IsRelay() {
+		n.pulse()
+		n.callOnAbsentRelays()
+	}
+	if n.storage.StateSaved() {
+		n.outbox = append(n.outbox, n.held...)
+		n.held = nil
+	}
+	if l, leads := n.role.(*leader); leads {
+		l.letResultsOvertake()
+	}
+	out := n.outbox
+	n.outbox = n.outbox[:0]
+	return out
+}
+
+func (n *Node) enterTerm(term wire.Term, vote wire.NodeID) {
+	assert.That(term > n.hard.Term, "terms only rise")
+	n.hard.Term, n.hard.Vote = term, vote
+	n.held, n.trial = nil, nil // They speak of a term that is over.
+	n.storage.SaveState(n.hard)
+}
+
+// SendTo sends a body to one run of a replica.
+func (n *Node) SendTo(id wire.NodeID, boot wire.Boot, body wire.Body) {
+	n.outbox = append(n.outbox, n.envelope(id, boot, body))
+}
+
+// Send sends a body to a replica's latest known run, if any is known.
+func (n *Node) Send(id wire.NodeID, body wire.Body) {
+	if to := n.find(id); to != nil {
+		n.send(to, body)
+	} else if to := n.visitor(id); to != nil {
+		n.SendTo(id, to.boot, body)
+	}
+}
+
+func (n *Node) send(to *peer, body wire.Body) {
+	if to.boot != 0 {
+		n.SendTo(to.id, to.boot, body)
+	}
+}
+
+// sendOnceSaved holds a body back until the term and vote that it rests on are durable.
+func (n *Node) sendOnceSaved(to *peer, body wire.Body) {
+	if to.boot != 0 && len(n.held) < 4*maxPeers {
+		n.held = append(n.held, n.envelope(to.id, to.boot, body))
+	}
+}
+
+func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.Envelope {
+	standing := n.hard.Standing
+	if n.stillLost {
+		standing = wire.Lost
+	}
+	envelope := &wire.Envelope{
+		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
+		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Body: body,
+	}
+	if p := n.find(to); p != nil {
+		if p.boot == boot {
+			envelope.Echo = p.echo
+		}
+		n.remind(p, envelope)
+	}
+	return envelope
+}
+
+// after draws a moment that lies within a range from now.
+func (n *Node) after(delay timing.Range) time.Duration {
+	return n.now + delay.Min + time.Duration(n.random.Int64N(int64(delay.Max-delay.Min)+1))
+}
+
+// Log is the node's log. Only the node may extend it.
+func (n *Node) Log() *Log { return n.log }
+
+// Term is the current term.
+func (n *Node) Term() wire.Term { return n.hard.Term }
+
+// Standing is how far this replica's disk is trusted.
+func (n *Node) Standing() wire.Standing { return n.hard.Standing }
+
+// Expelled is not nil once the replica must stop.
+func (n *Node) Expelled() *wire.Expel { return n.expelled }
+
+// Reverted reports whether the replica must stop because its machine was reverted together with its memory.
+func (n *Node) Reverted() bool { return n.isReverted }
+
+// Role is what the node is doing.
+func (n *Node) Role() wire.Role {
+	switch n.role.(type) {
+	case *leader:
+		return wire.Leader
+	case *candidate:
+		return wire.Candidate
+	case *relay:
+		return wire.Relay
+	}
+	if n.trial != nil && n.Leader() == 0 {
+		return wire.Candidate
+	}
+	if !n.log.Membership().IsVoter(n.config.ID) {
+		return wire.Learner
+	}
+	return wire.Follower
+}
+
+// Leader is the replica that leads, if this one has heard from it lately, or 0.
+func (n *Node) Leader() wire.NodeID {
+	switch role := n.role.(type) {
+	case *leader:
+		return n.config.ID
+	case *relay:
+		return role.leader()
+	case *follower:
+		if !role.gone && n.now-role.heardAt < n.timers.ElectionTimeout {
+			return role.leader
+		}
+	}
+	return 0
+}
+
+func majority(voters int) int { return voters/2 + 1 }

@@ -1,0 +1,32 @@
+package raft
+
+import "tideline/internal/core/wire"
+
+// Machines that were rolled back whole can elect a leader under an old membership, while the present majority is still at
+// work. When the two histories meet, terms must not decide between them: the old disks' election has leapt. The history
+// with the later voters goes on, and the other stops. Between equal ones the rule of evidence.go holds.
+
+// settleFork reports whether to ignore an envelope because it comes from another history, with other voters.
+func (n *Node) settleFork(from *peer, envelope *wire.Envelope) bool {
+	switch body := envelope.Body.(type) {
+	case *wire.Pulse:
+		if !n.hasForkedFrom(&body.Outline) {
+			break
+		}
+		switch own := n.log.committedMembership.Age(); {
+		case body.MembershipAge > own:
+			n.expelled = &wire.Expel{MembershipAge: body.MembershipAge}
+			return true
+		case body.MembershipAge < own:
+			n.reportFork(body.Commit)
+			from.outdated = true
+			from.touchUntil, from.countsUntil = 0, 0
+			from.pulse = wire.Pulse{}
+			n.leaderGone(from.id)
+		}
+	case *wire.Expel:
+		// It can overtake the pulse that would show the fork.
+		return from.outdated || !body.Removed && body.MembershipAge < n.log.committedMembership.Age()
+	}
+	return from.outdated
+}

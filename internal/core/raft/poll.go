@@ -1,0 +1,208 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// poll is one round of asking for votes, in a trial or in an election.
+type poll struct {
+	*Node
+	term           wire.Term
+	isTrial        bool
+	leapt          bool // The election has skipped terms, as an unconfirmed one must.
+	votes          []vote
+	earlierBackers []wire.Backer // As the voters tell of them. See runs.go.
+	learners       []wire.NodeID // Those that a mandate by all still waits for.
+	unheld         []wire.Span   // The candidate's gaps that no voter has yet been found to hold. See gaps.go.
+	isContested    bool          // A voter has another frame than the candidate, under the same mark. See reverted.go.
+	startedAt      time.Duration
+	isWon          bool          // A trial has its votes, though it may yet wait for more, for a grace period or for a rival.
+	heldAt         time.Duration // When it began to wait for sound voters, or 0.
+	wonAt          time.Duration // When only the rivals were left to wait for, or 0.
+	rivalsAhead    int           // How many replicas were then to stand first.
+	askedAt        time.Duration // When the requests could leave, which in an election is after the disk has the term.
+}
+
+// canvass addresses every request at one instant, to the runs known at that instant, and an election never repeats one. A mandate
+// by all depends on that: it shows that all the runs that answer were alive together.
+func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *poll {
+	n.askForVotes(request, send)
+	learners := decisiveLearners(n.log.Membership())
+	own := vote{from: n.config.ID, boot: n.config.Boot, granted: true}
+	own.standing = n.standingOf(own.from, own.boot, n.hard.Standing)
+	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
+	if request.Trial {
+		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
+	}
+	if n.isUselessToBetOn() || n.isUnsafeToBetOn() {
+		own.waitedAt = never
+	}
+	p := &poll{
+		Node: n, term: request.Term, isTrial: request.Trial, learners: learners, unheld: n.storage.Skipped(),
+		startedAt: n.now, askedAt: n.now, votes: []vote{own},
+	}
+	p.earlierBackers = n.backersToTell()
+	if !request.Trial {
+		n.noteOwnBackers(request)
+	}
+	p.countWaitsEndedBy(n.now)
+	return p
+}
+
+func (n *Node) askForVotes(request *wire.VoteRequest, send func(*peer, wire.Body)) {
+	request.Outline = n.log.outline()
+	request.Founders = n.founders()
+	if !request.Trial {
+		request.Restarted = n.restartedVoters()
+	}
+	for _, id := range slices.Concat(n.log.Membership().Voters(), decisiveLearners(n.log.Membership())) {
+		if id != n.config.ID && (request.Trial || !n.isOutlived(n.enrol(id))) {
+			send(n.enrol(id), request)
+		}
+	}
+}
+
+// countWaitsEndedBy counts the voters whose waits for a better log are over by a moment, and no others.
+func (p *poll) countWaitsEndedBy(moment time.Duration) {
+	for i := range p.votes {
+		p.votes[i].waited = p.votes[i].waitedAt <= moment
+	}
+}
+
+// waitedAt is from when a request for a vote would reach a voter after its wait for a better log.
+func (p *poll) waitedAt(voter wire.NodeID, ballot *wire.Ballot) time.Duration {
+	switch {
+	case ballot.Waited:
+		return 0
+	case !ballot.Trial || ballot.WaitLeft == 0:
+		return never
+	}
+	// The ballot has taken half a round trip, and the request will take the other half. To come too early would lose the
+	// election, so some of that is left as a margin.
+	travelTime := p.enrol(voter).link.RoundTrip() * 7 / 8
+	return p.now + time.Duration(min(ballot.WaitLeft, uint64(never))) - travelTime
+}
+
+// decisiveLearners lists the learners that could be the only intact holder of a committed frame. One more voter makes
+// an even number odd and leaves the majority as it was, so a promotion can commit on the learner and half of the old
+// voters, and those may all have been rolled back to before it.
+func decisiveLearners(membership wire.Membership) (ids []wire.NodeID) {
+	for _, member := range membership.Members {
+		if member.Learner && len(membership.Seats())%2 == 0 {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
+	if ballot.Term != p.term || ballot.Trial != p.isTrial {
+		return
+	}
+	from := envelope.From
+	standing := p.standingOf(from, envelope.FromBoot, envelope.Standing)
+	if p.isTrial {
+		// A pre-vote promises nothing, so a voter may change its mind.
+		p.votes = slices.DeleteFunc(p.votes, func(v vote) bool { return v.from == from })
+	}
+	switch {
+	case p.answered(from):
+	case p.log.Membership().IsVoter(from):
+		granted := ballot.Granted
+		if granted && standing != wire.Lost && p.mayLackFrameOf(ballot.Last) {
+			granted, p.isContested = false, true
+			p.reportContest(from, ballot.Last)
+		}
+		p.votes = append(p.votes, vote{
+			from: from, boot: envelope.FromBoot, standing: standing,
+			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
+		})
+		p.addBackers(ballot.Backers)
+		if granted && standing != wire.Lost {
+			p.unheld = intersect(p.unheld, ballot.Lacks)
+		}
+	case ballot.Granted:
+		p.learners = slices.DeleteFunc(p.learners, func(id wire.NodeID) bool { return id == from })
+	}
+}
+
+func (p *poll) answered(id wire.NodeID) bool {
+	return slices.ContainsFunc(p.votes, func(v vote) bool { return v.from == id })
+}
+
+func (p *poll) tally(votes []vote) mandate {
+	won := tally(doubtMemories(p.doubtDisplaced(votes)), p.log.seats, len(p.learners) == 0)
+	if won != byAll && isBlank(p.log.history) {
+		return noMandate // See founding.go.
+	}
+	lacksFrames := len(p.unheld) > 0
+	mayReuseTerm := !p.isTrial && !p.leapt
+	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm || p.isContested) {
+		return noMandate
+	}
+	return won
+}
+
+// doubtMemories makes every damaged voter abstain if any voter does. That one may have held more than the candidate has, and
+// a damaged voter that agrees with the candidate may be an old machine.
+func doubtMemories(votes []vote) []vote {
+	if !slices.ContainsFunc(votes, vote.abstains) {
+		return votes
+	}
+	votes = slices.Clone(votes)
+	for i := range votes {
+		votes[i].remembers = false
+	}
+	return votes
+}
+
+// diskTime guesses how long the voters' disks take from how long this one did. The guess is bounded, since this one may
+// have been hung, and be the only slow one.
+func (p *poll) diskTime() time.Duration {
+	return min(p.askedAt-p.startedAt, p.timers.MaxSyncGuess)
+}
+
+// mandate settles for an unconfirmed one only when the replicas in touch have had time to make it a better one.
+func (p *poll) mandate() mandate {
+	awaited := p.now-p.askedAt < p.timers.BallotWait+2*p.diskTime() && p.awaitsAnswer()
+	switch won := p.tally(p.votes); {
+	case awaited && (won == unconfirmed || won == byProven && p.needsEveryone()):
+		return noMandate
+	case won == byProven && p.needsEveryone() && p.hasUnprovenVote():
+		if wider := p.tally(asUnproven(p.votes)); wider != noMandate {
+			return max(wider, hedged)
+		}
+		return won
+	default:
+		return won
+	}
+}
+
+func (p *poll) awaitsAnswer() bool {
+	return slices.ContainsFunc(p.peers, func(other *peer) bool {
+		id := other.id
+		return p.inTouch(other) && (p.log.Membership().IsVoter(id) && !p.answered(id) || slices.Contains(p.learners, id))
+	})
+}
+
+// needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
+// Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit. Under strict
+// recovery only a mandate by all can make them count.
+func (p *poll) needsEveryone() bool {
+	return p.now-p.stalledSince >= p.timers.Grace
+}
+
+func (p *poll) hasUnprovenVote() bool {
+	return slices.ContainsFunc(p.votes, func(v vote) bool { return v.granted && v.standing == wire.Unproven })
+}
+
+func asUnproven(votes []vote) []vote {
+	votes = slices.Clone(votes)
+	for i := range votes {
+		votes[i].standing = min(votes[i].standing, wire.Unproven)
+	}
+	return votes
+}

@@ -1,0 +1,133 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// maxProbes bounds the probes of one member that wait at the leader. It covers several seconds.
+const maxProbes = 64
+
+// probe waits at the leader for all that a write would wait for. Package health judges the leader by how long that takes.
+type probe struct {
+	sentAt uint64        // By the sender's clock.
+	logEnd wire.Position // This much must be committed.
+	round  uint64        // And this round of heartbeats confirmed.
+}
+
+// sendProbe sends the next probe, if one is due. Probes and their answers are the same kinds of message as forwarded writes
+// and their results, so that whatever loses or delays those does the same to these.
+func (f *follower) sendProbe() {
+	if f.leader == 0 || f.now < f.probeAt {
+		return
+	}
+	f.probeAt = f.now + f.timers.Pulse
+	f.Send(f.leader, &wire.Forward{Probe: uint64(f.now)})
+}
+
+// probeSelf lets the leader judge itself as its followers do, since its own opinion may be needed for a majority.
+func (l *leader) probeSelf() {
+	if l.now < l.probeAt {
+		return
+	}
+	l.probeAt = l.now + l.timers.Pulse
+	l.receiveProbe(l.progressOf(l.config.ID), uint64(l.now))
+}
+
+func (l *leader) receiveProbe(from *progress, sentAt uint64) {
+	if from.probesToIgnore > 0 {
+		from.probesToIgnore--
+		return
+	}
+	if len(from.probes) < maxProbes {
+		from.probes = append(from.probes, probe{sentAt: sentAt, logEnd: l.log.Last().End, round: l.round})
+	}
+}
+
+// WritesUnreadable tells the node that a peer's forwarded writes have arrived malformed. A leader then ignores that peer's
+// probes for a while, since they would otherwise vouch for a path on which writes fail. It counts probes and does not
+// time them, because its own clock may be faster than the one that it is judged by.
+func (n *Node) WritesUnreadable(from wire.NodeID) {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return
+	}
+	if p := l.progressOf(from); p != nil {
+		p.probesToIgnore = l.probesPerPatience()
+	}
+}
+
+func (l *leader) probesPerPatience() int { return int(l.timers.Patience / l.timers.Pulse) }
+
+// justFailedToRead reports whether a member's writes have arrived malformed since its latest probe. When that is so of a
+// majority the fault is the leader's, and it steps down by itself, since under load they would excuse the ignored probes.
+func (l *leader) justFailedToRead(p *progress) bool {
+	return p.probesToIgnore >= l.probesPerPatience() && l.heardWithin(l.enrol(p.id), l.timers.ElectionTimeout)
+}
+
+// answerProbes answers, for each member, the latest probe that has nothing left to wait for.
+func (l *leader) answerProbes() {
+	for _, p := range l.members {
+		served := 0
+		for served < len(p.probes) && l.hasServed(p.probes[served]) {
+			served++
+		}
+		if served == 0 {
+			continue
+		}
+		sentAt := p.probes[served-1].sentAt
+		p.probes = slices.Delete(p.probes, 0, served)
+		if p.id == l.config.ID {
+			l.probeAnswered(sentAt)
+		} else {
+			l.SendTo(p.id, p.boot, &wire.Forwarded{Probe: sentAt})
+		}
+	}
+}
+
+func (l *leader) hasServed(p probe) bool {
+	return l.log.Commit().End >= p.logEnd && l.open() && l.confirmedRound() >= p.round
+}
+
+// open reports whether a write could be taken on now. A leader seals nothing while its own disk is too far behind, or has
+// yet to allocate the next segment or widen this one. Since the others have committed all that it did seal, it would
+// otherwise look merely idle.
+func (l *leader) open() bool {
+	if !l.majorityInTouch() && l.RoomForWrites() < l.config.FileBytes {
+		return false // Only pulses could tell it of more room.
+	}
+	return l.Accepting() && !l.OutOfRoom() && l.storage.HasRoom(l.log.Last().End) && !l.Conditions.NoReserve && !l.isLastToWiden()
+}
+
+func (n *Node) probeAnswered(sentAt uint64) {
+	n.monitor.Answered(n.now, time.Duration(sentAt))
+	// Only good service ends a stall. Otherwise a poor leader would keep restarting the waits for a better log.
+	if n.monitor.Trusted() && !n.monitor.Late() {
+		n.stalledSince = n.now
+	}
+}
+
+// diskLag measures how long after a majority's disks the leader's own has the same frames. It does not measure the time
+// of a sync, since the leader writes a backlog in larger batches than it sends it, and would look slow under load.
+type diskLag struct {
+	watched     wire.Position
+	committedAt time.Duration // When the watched position was committed, or 0.
+	latest      time.Duration
+}
+
+func (d *diskLag) observe(now time.Duration, log *Log, durable wire.Position) {
+	if d.committedAt == 0 && log.Commit().End >= d.watched {
+		d.committedAt = now
+	}
+	var lag time.Duration
+	if d.committedAt != 0 {
+		lag = now - d.committedAt
+	}
+	if durable < d.watched {
+		d.latest = max(d.latest, lag)
+		return
+	}
+	*d = diskLag{watched: log.Last().End, latest: lag}
+}

@@ -1,0 +1,227 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// progress is what a leader knows of one run of one member.
+type progress struct {
+	id       wire.NodeID
+	boot     wire.Boot
+	voter    bool
+	standing wire.Standing
+	// greetedAt is where the log ended when this run was first seen.
+	greetedAt wire.Position
+	seenAt    time.Duration
+	// namedAt is the end of the frame in which this leader named the run, or 0. See runs.go.
+	namedAt wire.Position
+
+	match       wire.Position // It has the leader's log, on disk, up to here.
+	matchedAt   time.Duration // When that last rose.
+	next        wire.Mark     // Frames up to here have been sent.
+	windowStart wire.Position // Frames from here to next are in flight.
+	attempt     uint64        // Rises each time sending starts over, so that one loss causes one rewind.
+	probeAt     time.Duration // When to ask whether it has what was sent.
+
+	probes          []probe // Oldest first.
+	probesToIgnore  int     // See WritesUnreadable.
+	largeArriving   bool    // Part of a large append has come from it since the last round of heartbeats.
+	slowArrivalRate uint64  // Of a slow message that has been coming from it in that time, or 0.
+
+	awaitedRound uint64 // It is sent no frames until a majority has answered this round. See noteReturn.
+
+	round      uint64
+	repliedAt  time.Duration
+	toldCommit wire.Position
+	toldAdmit  bool
+
+	confirmations confirmations // See read.go.
+}
+
+func (l *leader) progressOf(id wire.NodeID) *progress {
+	for _, p := range l.members {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// reviseMembers keeps one progress for each member, and starts afresh for one that has restarted.
+func (l *leader) reviseMembers() {
+	membership := l.log.Membership()
+	l.members = slices.DeleteFunc(l.members, func(p *progress) bool { return slices.Contains(membership.Removed, p.id) })
+	for i := range membership.Members {
+		member := &membership.Members[i]
+		boot, standing := l.config.Boot, l.hard.Standing
+		if member.ID != l.config.ID {
+			known := l.enrol(member.ID)
+			boot, standing = known.boot, known.standing
+		}
+		p := l.progressOf(member.ID)
+		if p == nil {
+			p = &progress{id: member.ID, repliedAt: l.now}
+			l.members = append(l.members, p)
+		}
+		if last := l.log.Last(); p.boot != boot {
+			*p = progress{
+				id: p.id, boot: boot, greetedAt: last.End, next: last, windowStart: last.End,
+				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
+			}
+			l.awaitNextRound(p)
+		}
+		p.voter, p.standing = !member.Learner, standing
+	}
+}
+
+// resumeFromPulses starts a new leader's sending where each follower last said that its log ended. Otherwise a follower that
+// is behind would reject the first frame, and get the better log a whole round trip later.
+func (l *leader) resumeFromPulses() {
+	for _, p := range l.members {
+		known := l.find(p.id)
+		if known == nil || !known.pulsed || !l.inTouch(known) {
+			continue
+		}
+		if last := known.pulse.Last; last.End >= l.log.base.End && l.log.Passes(last) {
+			p.next, p.windowStart = last, last.End
+		}
+	}
+}
+
+func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Standing) {
+	if match <= p.match || match > l.log.Last().End {
+		return
+	}
+	p.match, p.windowStart, p.probeAt = match, max(p.windowStart, match), l.now+l.probeInterval()
+	p.matchedAt = l.now
+	if match > p.next.End {
+		p.next = l.log.markAt(match)
+	}
+	l.witness(p.id, match, standing)
+}
+
+func (l *leader) witness(id wire.NodeID, match wire.Position, standing wire.Standing) {
+	if standing == wire.Proven {
+		l.recordSighting(wire.Sighting{Node: id, Reached: wire.Mark{Term: l.hard.Term, End: match}})
+	}
+}
+
+// receiveReject starts sending again from the follower's end if that is on this log, and else from its commit
+// position. What lies between those two is bounded, so there is no need to search for the exact point.
+func (l *leader) receiveReject(p *progress, reject *wire.Reject) {
+	if reject.Attempt != p.attempt {
+		return
+	}
+	switch {
+	case l.log.Passes(reject.Last):
+		p.next = reject.Last
+	case l.log.Passes(reject.Commit):
+		p.next = reject.Commit
+	case l.established():
+		l.SendTo(p.id, p.boot, &wire.Expel{MembershipAge: l.log.committedMembership.Age()})
+		return
+	default: // The histories have forked, and this one may be the one that comes to nothing.
+		return
+	}
+	if p.match > p.next.End {
+		p.next = l.log.markAt(p.match)
+	}
+	p.attempt++
+	p.windowStart, p.probeAt = p.next.End, l.now+l.probeInterval()
+}
+
+func (l *leader) probeInterval() time.Duration { return l.timers.Resend }
+
+func (l *leader) straggles(p *progress) bool { return p.next.End < l.log.base.End }
+
+// replicate sends as many frames as the window allows. When nothing has been acknowledged for a while it sends an
+// empty message behind them, which draws an Ack or a Reject, so that any loss is mended.
+func (l *leader) replicate(p *progress) {
+	for l.maySend(p) {
+		l.sendFrames(p)
+	}
+	if p.match < l.log.Last().End && l.now >= p.probeAt {
+		p.probeAt = l.now + l.probeInterval()
+		after := p.next
+		if l.straggles(p) {
+			after = l.log.Last() // Draws a Reject, which says where the follower stands now.
+		}
+		l.SendTo(p.id, p.boot, l.replicateAfter(p, after))
+	}
+}
+
+// maySend reports whether there are frames for a follower, and room in its window. Frames that have left the cache can
+// no longer be counted, so a window that reaches back to them is full.
+func (l *leader) maySend(p *progress) bool {
+	return p.next.End < l.log.Last().End && p.windowStart >= l.log.base.End &&
+		l.log.bytesFrom(p.windowStart)-l.log.bytesFrom(p.next.End) < l.config.WindowBytes &&
+		l.hasAnswered(p.awaitedRound)
+}
+
+// backlogBytes of frames in flight take a fifth of a second on a follower's share of a full link of 100 Mbit/s.
+const backlogBytes = 512 << 10
+
+// letResultsOvertake keeps a follower's results from waiting behind its backlog of frames. The others commit without it, so nothing
+// else keeps that backlog short, and as a proxy it would give up writes that were long since saved. The answers to its
+// probes go the same way, since they vouch for it.
+func (l *leader) letResultsOvertake() {
+	for _, envelope := range l.outbox {
+		results, isForwarded := envelope.Body.(*wire.Forwarded)
+		if !isForwarded {
+			continue
+		}
+		if p := l.progressOf(envelope.To); p != nil && l.hasBacklog(p) {
+			results.Overtake()
+		}
+	}
+}
+
+func (l *leader) hasBacklog(p *progress) bool {
+	return l.log.bytesFrom(max(p.windowStart, l.log.base.End))-l.log.bytesFrom(p.next.End) >= backlogBytes
+}
+
+// sendFrames sends a follower one message of the frames that it needs next.
+func (l *leader) sendFrames(p *progress) {
+	if p.match == p.next.End {
+		p.probeAt = l.now + l.probeInterval()
+	}
+	message := l.replicateAfter(p, p.next)
+	message.Frames = l.log.batch(p.next.End, l.log.Last().End, l.config.MessageBytes)
+	p.next = message.Frames[len(message.Frames)-1].Mark()
+	l.SendTo(p.id, p.boot, message)
+}
+
+func (l *leader) replicateAfter(p *progress, after wire.Mark) *wire.Replicate {
+	p.toldCommit = l.log.Commit().End
+	return &wire.Replicate{
+		Attempt: p.attempt, After: after, AfterDigest: l.log.digestEnding(after.End), Commit: p.toldCommit, Proof: l.CommitProof(),
+	}
+}
+
+// Needed is the start of the oldest frame that a follower or relay in touch has yet to be sent from the cache.
+func (n *Node) Needed() wire.Position {
+	_, needed := n.relaysBehind()
+	if l, leads := n.role.(*leader); leads {
+		for _, p := range l.members {
+			switch known := n.find(p.id); {
+			case known == nil || !n.inTouch(known):
+			case !l.straggles(p):
+				needed = min(needed, p.next.End)
+			case known.pulse.SnapshotAfter != 0:
+				needed = min(needed, known.pulse.SnapshotAfter) // It will need all that follows its snapshot.
+			}
+		}
+	}
+	return needed
+}
+
+// snapshotAfter is how far a snapshot must reach for a follower that has fallen out of the cache, and otherwise 0.
+func (l *leader) snapshotAfter(p *progress) wire.Position {
+	if l.straggles(p) {
+		return l.log.CacheStart()
+	}
+	return 0
+}

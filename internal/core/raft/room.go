@@ -1,0 +1,171 @@
+package raft
+
+import (
+	"math"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// Only a record in the log can free a full disk, and a majority must write it. So a leader seals a write only where its own
+// disk and those of a majority have reserved room for it, and for a whole segment besides. It cannot wait to hear that they
+// are full: a burst is sealed before any follower has seen a frame of it.
+
+// RoomForWrites is the size of the largest frame of writes that a leader may seal now.
+func (n *Node) RoomForWrites() int {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return 0
+	}
+	own := l.largestFrameIn(n.Conditions.Room)
+	return int(min(own, quorumValue(l, func(p *progress) int64 {
+		if p.id == l.config.ID {
+			return own
+		}
+		return l.largestFrameIn(l.enrol(p.id).pulse.Room)
+	})))
+}
+
+// largestFrameIn follows Propose, which moves a frame that overruns its file to the next segment, unless no file would hold it.
+func (l *leader) largestFrameIn(room wire.Room) int64 {
+	end, fileBytes := l.log.Last().End, int64(l.config.FileBytes)
+	switch {
+	case room.Before <= end.Segment()+1 || l.isTooSmall(room):
+		return 0
+	case room.Before == end.Segment()+2:
+		return max(0, fileBytes-end.Within())
+	case room.Widened.Segment() == end.Segment():
+		return max(fileBytes, room.Widened.Within()-end.Within())
+	}
+	return fileBytes
+}
+
+// Headroom is about how far the log can grow before a majority has allocated the last file for which it has room.
+// It is not known if this node does not lead, if a majority has many files free, or if no majority has any.
+func (n *Node) Headroom() (bytes int64, known bool) {
+	l, leads := n.role.(*leader)
+	if !leads {
+		return 0, false
+	}
+	before := quorumValue(l, l.filesBefore)
+	if before == 0 || before == math.MaxInt64 {
+		return 0, false
+	}
+	end := l.log.Last().End
+	segments := before - int64(end.Segment()) - 1 - wire.SpareSegments
+	return segments*int64(l.config.FileBytes) - end.Within(), true
+}
+
+// filesBefore is the first segment whose file a member's disk would not hold, so it does not depend on how far that one lags.
+// It is 0 for a member that has no file free, or cannot take frames now.
+func (l *leader) filesBefore(p *progress) int64 {
+	room, free, isFull := l.Conditions.Room, l.Conditions.FreeFiles, l.Conditions.DiskFull
+	if p.id != l.config.ID {
+		peer := l.enrol(p.id)
+		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.pulse.Room) {
+			return 0
+		}
+		isFull = peer.pulse.DiskFull
+		// The disk of an earlier release, which does not tell, is taken to be like the leader's.
+		if files, told := peer.pulse.FreeFiles(); told {
+			room, free = peer.pulse.Room, files
+		}
+	}
+	switch {
+	case isFull || free == 0:
+		return 0
+	case free == wire.ManyFiles || room.Before > l.log.Last().End.Segment()+wire.ManyFiles:
+		return math.MaxInt64
+	}
+	return int64(room.Before) + free
+}
+
+// OthersHaveRoom reports whether no replica in touch has said that it has few files free, and enough for a majority with this one
+// have said that they have many. A leader does not say, so its disk may be short.
+func (n *Node) OthersHaveRoom() bool {
+	isShort := func(p *peer) bool {
+		files, told := p.pulse.FreeFiles()
+		return told && files < wire.ManyFiles && n.inTouch(p)
+	}
+	hasMany := func(p *peer) bool {
+		files, _ := p.pulse.FreeFiles()
+		return files == wire.ManyFiles
+	}
+	return !slices.ContainsFunc(n.peers, isShort) && n.majorityAmong(hasMany)
+}
+
+// isTooSmall reports whether a disk's files would not hold this replica's segments. One that has yet to say has no room anyway.
+func (n *Node) isTooSmall(room wire.Room) bool {
+	return room.FileBytes != 0 && int(room.FileBytes) < n.config.FileBytes
+}
+
+// OutgrowsFiles reports whether files that are too small for this replica's segments stand between it and a majority.
+func (n *Node) OutgrowsFiles() bool {
+	isShort := func(p *peer) bool { return n.isTooSmall(p.pulse.Room) }
+	isFit := func(p *peer) bool { return !isShort(p) && n.log.Membership().IsVoter(p.id) }
+	return slices.ContainsFunc(n.peers, isShort) && !n.majorityAmong(isFit)
+}
+
+// LeadersFileBytes is the size of the files of the leader that this node follows, or 0.
+func (n *Node) LeadersFileBytes() int {
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
+		return int(p.pulse.Room.FileBytes)
+	}
+	return 0
+}
+
+// AskForRoom has every disk widen the current segment for a frame of this size, if no ordinary file would hold it.
+// Any smaller size withdraws the request.
+func (n *Node) AskForRoom(frameBytes int) {
+	const slack = 4 * wire.BlockBytes // For the leader's own small frames meanwhile.
+	l, leads := n.role.(*leader)
+	if !leads {
+		return
+	}
+	var wanted wire.Position
+	if frameBytes > n.config.FileBytes {
+		wanted = n.log.Last().End + wire.Position(wire.WholeBlocks(frameBytes)+slack)
+	}
+	if wanted != l.wantedRoom {
+		l.wantedRoom = wanted
+		for _, p := range n.peers {
+			p.owedPulse = true
+		}
+	}
+}
+
+// isLastToWiden reports whether a write waits for nothing but the leader's own disk to widen a file. While it waits for
+// other disks too, no other leader could do better.
+func (l *leader) isLastToWiden() bool {
+	if l.wantedRoom <= max(l.log.Last().End, l.Conditions.Room.Widened) {
+		return false
+	}
+	return l.wantedRoom <= quorumValue(l, func(p *progress) wire.Position {
+		if p.id == l.config.ID {
+			return l.wantedRoom
+		}
+		return l.enrol(p.id).pulse.Room.Widened
+	})
+}
+
+// WantedRoom is how far the leader wants a segment's file to reach, or 0.
+func (n *Node) WantedRoom() wire.Position {
+	if l, leads := n.role.(*leader); leads {
+		return l.wantedRoom
+	}
+	if p := n.find(n.Leader()); p != nil && n.inTouch(p) && p.pulse.Leads {
+		return p.pulse.WantedRoom
+	}
+	return 0
+}
+
+// reportRoom tells the leader at once of room that it may be waiting for.
+func (n *Node) reportRoom() {
+	if n.toldRoom == n.Conditions.Room {
+		return
+	}
+	n.toldRoom = n.Conditions.Room
+	if p := n.find(n.Leader()); p != nil {
+		p.owedPulse = true
+	}
+}

@@ -1,0 +1,217 @@
+package raft
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// A replica that was taken for dead, and rebuilt on another machine, may still be running. Both runs are then Proven by their
+// own word, and if both counted, two majorities could have no run in common.
+//
+// So the log names one run for each member, and no other counts as Proven. A run is admitted only once the frame that names it
+// has committed, which it does without the run before. Every later leader has that frame, and so never counts that run again.
+//
+// The disk of a run that has been replaced lacks all that the other acknowledges from then on, and its anchor does not show that.
+// So the run records that it is Lost before it stops. Its supervisor would otherwise restart it as an intact voter.
+//
+// A leader names a run only on a sign of life that is newer than its own first sight of that run: a ballot in its election, or
+// the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
+
+// standingOf is how far a run can be trusted, given its own word. One that has been replaced is no better than an empty disk.
+func (n *Node) standingOf(id wire.NodeID, boot wire.Boot, claimed wire.Standing) wire.Standing {
+	if claimed == wire.Proven && !n.log.runs.Has(id, boot) {
+		return wire.Lost
+	}
+	return claimed
+}
+
+func (l *leader) isProven(p *progress) bool {
+	return l.standingOf(p.id, p.boot, p.standing) == wire.Proven
+}
+
+// awaitsName reports whether a member is ready for the frame that will admit it.
+func (l *leader) awaitsName(p *progress) bool {
+	return p.standing != wire.Proven && p.namedAt == 0 && p.match > p.greetedAt
+}
+
+// nameRuns proposes the frame that admits the members that are ready for it.
+func (l *leader) nameRuns() {
+	if !slices.ContainsFunc(l.members, l.awaitsName) || !l.storage.HasRoom(l.log.Last().End) {
+		return
+	}
+	l.proposeNaming(nil, l.awaitsName)
+}
+
+// proposeNaming proposes some commands, and with them names the present runs of the members that pass a test.
+func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) bool) {
+	runs := slices.DeleteFunc(slices.Clone(l.log.runs), func(run wire.Run) bool { return l.progressOf(run.Node) == nil })
+	var named []*progress
+	for _, p := range l.members {
+		if test(p) {
+			runs = runs.With(wire.Run{Node: p.id, Boot: p.boot})
+			named = append(named, p)
+		}
+	}
+	if len(named) > 0 {
+		commands = append(commands, &runs)
+	}
+	frame := l.Propose(commands, 0)
+	for _, p := range named {
+		p.namedAt = frame.End()
+		// A run that counted only because it elected this leader is retired too.
+		isReplaced := func(v vote) bool { return v.from == p.id && v.boot != p.boot }
+		l.vouched = slices.DeleteFunc(l.vouched, isReplaced)
+		l.reserve.votes = slices.DeleteFunc(l.reserve.votes, isReplaced)
+	}
+}
+
+// An election by all counts its restarted voters at once, before a majority without them has the frame that names them. If one
+// is the old machine, the new one may be Proven still, and make a majority with voters that lack that frame. So each voter
+// remembers the restarted runs that it voted beside, and tells later candidates. It need not save them: it is itself Proven only
+// until it restarts.
+
+// restartedVoters lists the runs that a request for votes is addressed to, and this one, unless they are Proven. One that is
+// Lost may count too, if it remembers where its log ended, and only its ballot will say so.
+func (n *Node) restartedVoters() (runs wire.Runs) {
+	for _, id := range n.log.Membership().Voters() {
+		run, standing := wire.Run{Node: id, Boot: n.config.Boot}, n.hard.Standing
+		if id != n.config.ID {
+			known := n.enrol(id)
+			if n.isOutlived(known) {
+				continue
+			}
+			run.Boot, standing = known.boot, known.standing
+		}
+		if standing != wire.Proven && run.Boot != 0 {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// isOutlived reports whether a restarted run has fallen silent, and the log has since named another. Such a run is not asked for
+// its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
+func (n *Node) isOutlived(p *peer) bool {
+	isSilent := p.boot != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
+	named := n.namedRun(p.id)
+	return isSilent && p.standing != wire.Proven && named != p.namedWhenHeard && named != p.boot
+}
+
+func (n *Node) namedRun(id wire.NodeID) wire.Boot {
+	for _, run := range n.log.runs {
+		if run.Node == id {
+			return run.Boot
+		}
+	}
+	return 0
+}
+
+// noteBackers remembers the restarted runs of an election that this replica votes in. It forgets those of terms that its log has
+// reached, since that log names them. It makes a new list, because ballots share the old one.
+func (n *Node) noteBackers(request *wire.VoteRequest) {
+	n.backers = slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
+		return b.Term <= n.log.Last().Term || request.Restarted.Has(b.Node, b.Boot)
+	})
+	for _, run := range request.Restarted {
+		n.backers = append(n.backers, wire.Backer{Run: run, Term: request.Term})
+	}
+	n.ownBackers = slices.DeleteFunc(n.ownBackers, func(run wire.Run) bool {
+		return !n.hasBacker(run) || request.Restarted.Has(run.Node, run.Boot)
+	})
+}
+
+// noteOwnBackers is noteBackers for an election that this replica stands in.
+func (n *Node) noteOwnBackers(request *wire.VoteRequest) {
+	own := slices.DeleteFunc(slices.Clone(request.Restarted), func(run wire.Run) bool {
+		return n.hasBacker(run) && !slices.Contains(n.ownBackers, run)
+	})
+	n.noteBackers(request)
+	n.ownBackers = append(n.ownBackers, own...)
+}
+
+// hasBacker reports whether a run is remembered from a term that this log lacks.
+func (n *Node) hasBacker(run wire.Run) bool {
+	return slices.ContainsFunc(n.backers, func(b wire.Backer) bool { return b.Run == run && b.Term > n.log.Last().Term })
+}
+
+// backersToTell leaves out a run that would cast doubt on a Proven one, if only this replica's own elections have listed it.
+// Had it won, its log would have reached that term. So the run has counted for nothing.
+func (n *Node) backersToTell() []wire.Backer {
+	return slices.DeleteFunc(slices.Clone(n.backers), func(b wire.Backer) bool {
+		living := n.find(b.Node)
+		castsDoubt := living != nil && living.boot != b.Boot && living.standing == wire.Proven
+		return castsDoubt && b.Term > n.log.Last().Term && slices.Contains(n.ownBackers, b.Run)
+	})
+}
+
+func (p *poll) addBackers(backers []wire.Backer) {
+	for _, backer := range backers {
+		if !slices.Contains(p.earlierBackers, backer) {
+			p.earlierBackers = append(p.earlierBackers, backer)
+		}
+	}
+}
+
+// doubtDisplaced treats a Proven voter as Unproven if another run may have counted in its place, in a term that this log lacks.
+// Nor does it get the benefit of the doubt that a restarted voter does. It has not restarted, so that run was another machine's.
+func (p *poll) doubtDisplaced(votes []vote) []vote {
+	votes = slices.Clone(votes)
+	for i, v := range votes {
+		displaces := func(b wire.Backer) bool { return b.Node == v.from && b.Boot != v.boot && b.Term > p.log.Last().Term }
+		if slices.ContainsFunc(p.earlierBackers, displaces) {
+			votes[i].standing = min(v.standing, wire.Unproven)
+			votes[i].waited = v.waited && v.standing != wire.Proven
+		}
+	}
+	return votes
+}
+
+// checkOwnRun stops this run once the committed log names a later one in its place.
+func (n *Node) checkOwnRun() {
+	isNamed := n.log.committedRuns.Has(n.config.ID, n.config.Boot)
+	isMember := !slices.Contains(n.log.committedMembership.Removed, n.config.ID)
+	switch {
+	case n.hard.Standing != wire.Proven:
+	case isNamed && n.admittedAt.End == 0:
+		n.admittedAt = n.log.Commit()
+	case !isNamed && n.admittedAt.End != 0 && isMember:
+		n.stopAsLost(&wire.Expel{Replaced: true})
+	}
+}
+
+func (n *Node) receiveExpel(from *peer, term wire.Term, expel *wire.Expel) {
+	if expel.Replaced {
+		n.stopAsLost(expel)
+	} else {
+		n.expelled = expel
+		n.rival = n.rivalOf(from, term)
+	}
+}
+
+// turnsAwayReplaced reports whether an envelope is from a run that the committed log named once, and names no longer. It tells
+// that run to stop. Such a run must also be kept out of the roster, where it would displace the one that counts.
+func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
+	pulse, isPulse := envelope.Body.(*wire.Pulse)
+	if isPulse && n.hasReplaced(from.id, envelope.FromBoot, pulse.AdmittedAt) {
+		from.replacedBoot = envelope.FromBoot
+		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
+	}
+	isReplaced := envelope.FromBoot == from.replacedBoot
+	// What it heard of this run, and saw of this disk, is still true, and it may be the only one that knows.
+	if isReplaced && n.echoesForgottenPulse(envelope) {
+		n.endRevertedRun(from.id)
+	} else if isReplaced && isPulse {
+		for _, sighting := range pulse.Sightings {
+			if sighting.Node == n.config.ID {
+				n.recordSighting(sighting)
+			}
+		}
+	}
+	return isReplaced
+}
+
+func (n *Node) hasReplaced(id wire.NodeID, boot wire.Boot, admittedAt wire.Mark) bool {
+	knowsOfAdmission := admittedAt.End != 0 && admittedAt.End <= n.log.Commit().End && n.log.Passes(admittedAt)
+	return knowsOfAdmission && !n.log.committedRuns.Has(id, boot)
+}

@@ -1,0 +1,204 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// A replica that has fallen out of the others' caches needs a snapshot of the state. A snapshot holds only what is
+// committed, so any replica can send it, and no change of leader makes it useless. The replica that needs one therefore
+// chooses the sender, and names it in its pulses. Package upkeep moves the bytes.
+
+const (
+	// A source is expected to encode and to send the state at least this fast, and is given up for the next if it does not.
+	encodedBytesPerSecond = 100 << 20
+	sentBytesPerSecond    = 40 << 20
+	// mostSlowSources is how many are given up for being slow. At most two replicas are broken, so if a third is slow too the
+	// cause is this replica's own link, and starting again would only lose what has arrived.
+	mostSlowSources = 2
+	// slowEncoding is the further time that those later sources get before their first chunk.
+	slowEncoding = 500 * time.Millisecond
+)
+
+// snapshotRequest is a replica's wish for a snapshot. It is zero while there is none.
+type snapshotRequest struct {
+	after    wire.Position // The snapshot must reach this far, which is where the leader's cache starts.
+	source   wire.NodeID
+	arriving bool // The source has sent something.
+	// creditUntil moves on with what the source delivers. It is given up once that is an election timeout in the past.
+	creditUntil time.Duration
+	tried       []wire.NodeID // In this round of the peers.
+	givenUp     int
+}
+
+// SnapshotSource is the node from which this one takes a snapshot, or 0.
+func (n *Node) SnapshotSource() wire.NodeID {
+	if r, isRelay := n.role.(*relay); isRelay {
+		return cmp.Or(r.news.from, r.source)
+	}
+	source, _ := n.snapshotAsked()
+	return source
+}
+
+// SnapshotArriving tells the node that its source has delivered more of a snapshot.
+func (n *Node) SnapshotArriving(bytes int) {
+	r := &n.request
+	// A few chunks are in flight at once, so over a long path each is worth a share of the round trip, whatever its size.
+	earned := max(time.Duration(bytes)*time.Second/sentBytesPerSecond, n.baseline.RoundTrip/4)
+	r.creditUntil = min(r.creditUntil+earned, n.now)
+	if r.givenUp >= mostSlowSources {
+		r.creditUntil = n.now + n.timers.ElectionTimeout
+	}
+	r.arriving = true
+	n.NoteDelivery(r.source)
+}
+
+// SnapshotInstalling tells the node that the whole snapshot has arrived, so the source is no longer to blame for the wait.
+func (n *Node) SnapshotInstalling() { n.request.creditUntil = n.now }
+
+// expectsSnapshot reports whether this replica waits for a snapshot that is likely to come. If its only source never sends
+// one, another leader may be just what it needs.
+func (n *Node) expectsSnapshot() bool {
+	r := &n.request
+	return r.source != 0 && (r.arriving || r.givenUp < mostSlowSources)
+}
+
+func (n *Node) advanceSnapshotRequest() {
+	r := &n.request
+	if r.after != 0 && (r.after <= n.log.Commit().End || n.Role() == wire.Leader) {
+		*r = snapshotRequest{}
+	}
+	// The need may have come from a replica that is no use, and that alone could meet it. A lesser need then replaces it.
+	needed := n.snapshotNeededAfter()
+	if r.after == 0 || needed != 0 && needed < r.after && !r.arriving {
+		*r = snapshotRequest{after: needed}
+	}
+	sourceDelivers := r.source != 0 && n.now < r.creditUntil+n.timers.ElectionTimeout
+	if r.after == 0 || sourceDelivers && !n.isDisputed(n.enrol(r.source)) {
+		return
+	}
+	if r.source != 0 {
+		r.tried = append(r.tried, r.source)
+		r.givenUp++
+	}
+	r.source = 0
+	r.arriving = false
+	source := n.chooseSnapshotSource()
+	if source == nil {
+		return
+	}
+	if len(r.tried) > 0 {
+		n.board.Trace(notice.SnapshotSourceChanged)
+	}
+	r.source = source.id
+	r.creditUntil = n.now + time.Duration(source.pulse.StateBytes)*time.Second/encodedBytesPerSecond
+	if r.givenUp >= mostSlowSources {
+		r.creditUntil += slowEncoding // Its state may have grown far beyond its checkpoint.
+	}
+	n.pulseAt = n.now
+}
+
+// snapshotNeededAfter is where the leader's cache starts if this log ends before that, and otherwise 0. While there is no
+// leader it goes by the best log in touch, so that the transfer can run during the wait for an election.
+func (n *Node) snapshotNeededAfter() wire.Position {
+	f, following := n.role.(*follower)
+	if !following {
+		return 0
+	}
+	var needed wire.Position
+	if n.Leader() != 0 {
+		needed = f.report.SnapshotAfter
+	} else if best := n.bestPeer(); best != nil && best.pulse.CacheStart > n.log.Last().End {
+		needed = best.pulse.CacheStart
+	}
+	if needed <= n.log.Commit().End {
+		return 0
+	}
+	return needed
+}
+
+// bestPeer is the peer in touch that is most likely to lead next, or nil.
+func (n *Node) bestPeer() (best *peer) {
+	for _, p := range n.peers {
+		if n.now < p.countsUntil && (best == nil || p.pulse.Outranks(&best.pulse.Outline)) {
+			best = p
+		}
+	}
+	return best
+}
+
+// chooseSnapshotSource tries each peer that has enough of the log in turn. It prefers sound ones, then spares the leader,
+// and then takes the nearest.
+func (n *Node) chooseSnapshotSource() *peer {
+	r := &n.request
+	able := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !n.canSendSnapshot(p) })
+	untried := slices.DeleteFunc(slices.Clone(able), func(p *peer) bool { return slices.Contains(r.tried, p.id) })
+	if len(untried) == 0 {
+		r.tried = nil
+		untried = able
+	}
+	if len(untried) == 0 {
+		return nil
+	}
+	rank := func(p *peer) int {
+		switch {
+		case !n.sound(p):
+			return 2
+		case p.id == n.Leader():
+			return 1
+		}
+		return 0
+	}
+	return slices.MinFunc(untried, func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.link.RoundTrip(), b.link.RoundTrip()))
+	})
+}
+
+func (n *Node) canSendSnapshot(p *peer) bool {
+	if p.id == n.Leader() {
+		return true // Even if its history has forked from this one. The snapshot then shows that, and this replica stops.
+	}
+	forked := n.hasForkedFrom(&p.pulse.Outline) || n.isDisputed(p)
+	return n.inTouch(p) && p.pulse.Commit.End >= n.request.after && !forked
+}
+
+// isDisputed reports whether a peer's committed log contradicts the leader's, or with no leader, that of any peer in touch.
+// It may then hold a lost history, and a replica that took its snapshot would be stopped along with it.
+func (n *Node) isDisputed(p *peer) bool {
+	leader := n.Leader()
+	return slices.ContainsFunc(n.peers, func(other *peer) bool {
+		judges := other.id == leader || leader == 0 && n.inTouch(other)
+		return judges && p.pulse.HasForkedFrom(&other.pulse.Outline)
+	})
+}
+
+// SnapshotWanted is a node that waits for a snapshot from this one.
+type SnapshotWanted struct {
+	Node  wire.NodeID
+	After wire.Position // The snapshot must reach this far.
+}
+
+// SnapshotsWanted lists the replicas that have chosen this node as their source, its relays that have fallen out of
+// its cache, and those that ask for news.
+func (n *Node) SnapshotsWanted() (wanted []SnapshotWanted) {
+	relays, _ := n.relaysBehind()
+	for _, id := range relays {
+		wanted = append(wanted, SnapshotWanted{Node: id, After: n.log.CacheStart()})
+	}
+	for _, v := range n.visitors {
+		if v.newsAfter != 0 && n.now-v.newsAskedAt < 5*n.tourPause()/2 && !slices.Contains(relays, v.Self.ID) {
+			// A snapshot is kept while anyone can use it. One from before the cache would keep out those who need a newer one.
+			wanted = append(wanted, SnapshotWanted{Node: v.Self.ID, After: max(v.newsAfter, n.log.CacheStart())})
+		}
+	}
+	for _, p := range n.peers {
+		if p.pulse.SnapshotFrom == n.config.ID && n.heardWithin(p, n.timers.ElectionTimeout) {
+			wanted = append(wanted, SnapshotWanted{Node: p.id, After: p.pulse.SnapshotAfter})
+		}
+	}
+	return wanted
+}

@@ -1,0 +1,261 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/raft/health"
+	"tideline/internal/core/wire"
+)
+
+// This file connects package health to the protocol. A replica that trusts its leader neither stands against it nor
+// grants a pre-vote, so it takes a majority's distrust to replace a leader. Nothing else depends on health.
+
+// surroundings is what the latest pulses say about the cluster as a whole.
+type surroundings struct {
+	baseline health.Baseline
+	// replaceable says that this replica has reliable links to a majority that could commit for another leader.
+	replaceable bool
+	// lossRate is that of the links to the best majority. Unlike the baseline's, it rises as soon as they begin to lose packets.
+	lossRate health.LossRate
+	// losslessAt is when the link to the leader last lost no more packets than the leader's other links.
+	losslessAt time.Duration
+	// disksSlowAt is when a majority's flushes were last taking verySlowFlush or more, or 0.
+	disksSlowAt time.Duration
+}
+
+// survey works out the surroundings, and the timers that suit them. Two replicas that are far away or have slow disks
+// change neither, since only the nearest majority counts.
+func (n *Node) survey() {
+	roundTrips := []time.Duration{0}
+	usualRoundTrips := []time.Duration{0}
+	syncs := []time.Duration{n.Conditions.SyncTime}
+	lossRates := []health.LossRate{0}
+	recentLossRates := []health.LossRate{0}
+	for _, p := range n.peers {
+		p.link.Sample()
+		if n.now < p.countsUntil && !p.pulse.DiskFull {
+			roundTrips = append(roundTrips, p.link.RoundTrip())
+			usualRoundTrips = append(usualRoundTrips, p.link.UsualRoundTrip())
+			lossRates = append(lossRates, p.link.UsualLossRate())
+			recentLossRates = append(recentLossRates, p.link.RecentLossRate())
+			syncs = append(syncs, time.Duration(p.pulse.SyncTime))
+		}
+	}
+	slices.Sort(roundTrips)
+	slices.Sort(usualRoundTrips)
+	slices.Sort(syncs)
+	slices.Sort(lossRates)
+	slices.Sort(recentLossRates)
+	last := min(majority(len(n.log.seats)), len(roundTrips)) - 1
+	n.baseline = health.Baseline{
+		RoundTrip: roundTrips[last], UsualRoundTrip: usualRoundTrips[last], Sync: syncs[last], LossRate: lossRates[last],
+	}
+	n.noteSlowDisks()
+	n.replaceable = !n.Conditions.DiskFull && !n.expectsSnapshot() && n.majorityAmong(n.canAcknowledge)
+	n.timers = n.config.Timers(n.baseline.RoundTrip)
+
+	n.lossRate = max(lossRates[last], recentLossRates[last])
+	leader := n.find(n.Leader())
+	if leader == nil || !leader.link.RecentLossRate().IsFarAbove(health.LossRate(leader.pulse.LossRate)) {
+		n.losslessAt = n.now
+	}
+}
+
+// LosesPackets reports whether this follower's own link is at fault for losing packets, so that its clients would do better elsewhere.
+func (n *Node) LosesPackets() bool {
+	const pulsesToBeSure = 6 // Longer than a few chance losses can count.
+	_, following := n.role.(*follower)
+	return following && n.now-n.losslessAt > pulsesToBeSure*n.timers.Pulse
+}
+
+// reliable reports whether a peer has room on disk, and the last several pulses have all passed both ways.
+func (n *Node) reliable(p *peer) bool { return !p.pulse.DiskFull && p.link.Reliable(n.now, &n.timers) }
+
+// canAcknowledge reports whether a peer could help another leader to commit. One that is waiting for a snapshot could not.
+func (n *Node) canAcknowledge(p *peer) bool { return n.reliable(p) && p.pulse.SnapshotFrom == 0 }
+
+// sound reports whether a peer is reliable, and not much slower than the majority.
+func (n *Node) sound(p *peer) bool {
+	near := !n.baseline.IsDistant(p.link.UsualRoundTrip())
+	quick := p.link.RoundTrip()+time.Duration(p.pulse.SyncTime) <= n.baseline.Limit()
+	return n.reliable(p) && near && quick
+}
+
+// judgeLeader brings a follower's opinion of its leader up to date.
+func (f *follower) judgeLeader() {
+	leader := f.enrol(f.leader)
+	established := f.log.Commit().Term == f.hard.Term
+	delivered := leader.deliveredAt > f.judgedAt || f.report.ReplicatedBytes > f.judgedBytes || f.arriving
+	// A new leader answers nothing until it has levelled the logs, and no leader does while a large append is ahead of the probes.
+	advancing := !established && delivered || f.largeUnderWay
+	// An election would throw that work away. It is worth it only to be rid of a leader that a majority can do without.
+	needed := !f.majorityAmong(func(p *peer) bool { return p != leader })
+	if advancing && (needed || f.mayCatchUp(leader.neededAt)) {
+		f.monitor.CatchingUp(f.now)
+	}
+	f.advanceRace()
+	f.arriving, f.largeUnderWay = false, false
+	f.judgedAt = f.now
+	f.judgedBytes = f.report.ReplicatedBytes
+
+	indispensable := !established && f.isSoleHolder(leader)
+	f.monitor.Observe(f.now, &f.timers, health.Observation{
+		Baseline:        f.baseline,
+		Replaceable:     f.replaceable && !indispensable,
+		Starting:        !established,
+		Dispensable:     !established && f.canDoWithout(leader),
+		SparedUntil:     f.race.sparedUntil,
+		Full:            leader.pulse.DiskFull,
+		UsualRoundTrip:  leader.link.UsualRoundTrip(),
+		Lossy:           !leader.link.Reliable(f.now, &f.timers),
+		LossRate:        leader.link.RecentLossRate(),
+		QuorumRoundTrip: time.Duration(leader.pulse.RoundTrip),
+		QuorumSync:      time.Duration(leader.pulse.QuorumSync),
+		DiskLag:         time.Duration(f.report.DiskLag),
+		ReplicatedBytes: f.report.ReplicatedBytes,
+		LogEnd:          uint64(f.report.Last),
+		Settled:         uint64(f.log.Commit().End),
+	})
+	if !f.monitor.Trusted() {
+		leader.distrustedTerm = f.hard.Term
+	}
+}
+
+// canDoWithout reports whether a distant leader has done all that it was elected for late in a stall, which was to deliver its log.
+// A majority that thinks so holds every entry that it brought, so replacing it at once shortens no wait for a better log.
+func (f *follower) canDoWithout(leader *peer) bool {
+	hasItsLog := f.log.Last().Term == f.hard.Term
+	return f.isFar(leader) && hasItsLog && f.stallIsLong() && f.majorityAmong(f.sound)
+}
+
+// isFar reports whether a peer is beyond doubt much further away than a majority.
+func (n *Node) isFar(p *peer) bool {
+	const beyondNoise = 150 * time.Millisecond // A busy processor does not add this much to every pulse.
+	roundTrip := p.link.RoundTrip()
+	return n.baseline.IsDistant(roundTrip) && roundTrip > n.baseline.RoundTrip+beyondNoise
+}
+
+// stallIsLong reports whether more has gone wrong than the failure of one leader, so that promise 5 is running short of time.
+func (n *Node) stallIsLong() bool { return n.now-n.stalledSince >= n.timers.Grace }
+
+// PartArrived tells the node that more of a long message has come from a peer.
+func (n *Node) PartArrived(from wire.NodeID, part health.Arrival) {
+	large := part.MessageBytes > wire.MaxEntryBytes+wire.BlockBytes
+	switch role := n.role.(type) {
+	case *follower:
+		if role.leader == from {
+			role.arriving = true
+			role.largeUnderWay = role.largeUnderWay || large
+			role.race.noteSlowMessage(n.now, rateToBeat(part.SlowRate(), large))
+		}
+	case *leader:
+		if p := role.progressOf(from); p != nil {
+			p.largeArriving = p.largeArriving || large
+			p.slowArrivalRate = max(p.slowArrivalRate, part.SlowRate())
+		}
+	case *relay:
+		if role.source == from {
+			role.partArrivedAt = n.now
+		}
+	}
+}
+
+// judgeSelf brings a leader's opinion of itself up to date.
+func (l *leader) judgeSelf() {
+	l.diskLag.observe(l.now, l.log, l.storage.Durable())
+	l.monitor.Observe(l.now, &l.timers, health.Observation{
+		Baseline:        l.baseline,
+		Replaceable:     l.replaceable,
+		Starting:        !l.established(),
+		DiskLag:         l.diskLag.latest,
+		ReplicatedBytes: l.replicatedBytes,
+		LogEnd:          uint64(l.log.Last().End),
+		Settled:         uint64(l.log.Commit().End),
+	})
+}
+
+// mayCatchUp reports whether a new leader's progress in delivering its log still counts as service. It gets as long as a
+// better log is waited for. The moment is when it last had committed frames that nobody else had.
+func (n *Node) mayCatchUp(neededAt time.Duration) bool {
+	t := &n.timers
+	return n.now < max(n.stalledSince, neededAt)+t.Grace+t.BetterLogWait+t.ExtraLogWait
+}
+
+// trustsLeader reports whether this replica stands by a leader, which may be itself.
+func (n *Node) trustsLeader() bool {
+	switch role := n.role.(type) {
+	case *leader:
+		return n.monitor.Trusted()
+	case *follower:
+		alive := role.leader != 0 && !role.gone && n.now-role.heardAt < n.timers.Patience
+		return alive && n.monitor.Trusted()
+	}
+	return false
+}
+
+// distrustsLeader reports whether this replica has a leader, and has judged it unhealthy.
+func (n *Node) distrustsLeader() bool { return n.Leader() != 0 && !n.monitor.Trusted() }
+
+// defendsLeader reports whether to ignore a candidate for the sake of the present leader (see section 4.2.3 of the Raft
+// dissertation). A request that follows a pre-vote shows that a majority wants an election. A follower then takes part
+// unless its leader is serving well, since the winner can count a restarted replica at once only if it has voted.
+func (n *Node) defendsLeader(request *wire.VoteRequest) bool {
+	if request.Transfer || !n.trustsLeader() {
+		return false
+	}
+	return request.Trial || !n.monitor.Late()
+}
+
+// stepDownIfDeposed makes a leader give way when no majority answers it, or a majority distrusts it. Followers do not wait
+// for this. It frees the leader's clients, and lets it stand again if it has the only log that can win.
+func (l *leader) stepDownIfDeposed() bool {
+	answeredAt := quorumValue(l, func(p *progress) time.Duration { return p.repliedAt + 1 })
+	switch {
+	case answeredAt == 0 || l.now-answeredAt > l.timers.QuorumTimeout:
+		l.board.Warn(notice.LeaderLostQuorum, "giving up term %d: no majority of trusted replicas answers", l.hard.Term)
+	case l.countSeats(l.log.seats, l.distrusts) >= majority(len(l.log.seats)):
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: a majority finds that writes are saved too slowly", l.hard.Term)
+		l.tooSlowIn = l.hard.Term
+	case l.countSeats(l.log.seats, l.justFailedToRead) >= majority(len(l.log.seats)):
+		l.board.Warn(notice.LeaderStuck, "giving up term %d: the writes that a majority forwards arrive malformed", l.hard.Term)
+	default:
+		return false
+	}
+	l.becomeFollower()
+	return true
+}
+
+func (l *leader) distrusts(p *progress) bool {
+	if p.id == l.config.ID {
+		return !l.monitor.Trusted()
+	}
+	known := l.enrol(p.id)
+	return known.pulse.Distrusts == l.hard.Term && l.heardWithin(known, l.timers.ElectionTimeout)
+}
+
+// takesNoNewWrites reports whether this follower is one of a majority that distrusts the leader, which is about to step down.
+// Frames that then reached only some voters would cost its successor the election. The log that it won with is always taken.
+func (f *follower) takesNoNewWrites() bool {
+	return f.distrustsLeader() && f.stallIsLong() && f.log.Last().Term == f.hard.Term && f.majorityAmong(func(p *peer) bool {
+		return p.pulse.Distrusts == f.hard.Term && f.log.Membership().IsVoter(p.id)
+	})
+}
+
+// challenge begins a pre-vote against a leader that may be alive. It disturbs nobody unless it can win.
+func (f *follower) challenge() {
+	if f.Leader() != 0 && !f.reported {
+		f.reported = true
+		f.board.Warn(notice.LeaderChallenged, "standing against replica %d, which saves writes much more slowly than "+
+			"another replica could, or not at all", f.leader)
+	}
+	f.standForTrial()
+}
+
+// leaderGone spares the wait for a leader that is known not to lead.
+func (n *Node) leaderGone(id wire.NodeID) {
+	if f, following := n.role.(*follower); following && f.leader == id {
+		f.gone = true
+	}
+}

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// Anchor is what the driver should keep off the data disk, and give to the next run in its Config. The driver must make it
+// durable before the first Flush. From then on it is in every Effects.
+func (r *Replica) Anchor() store.Anchor { return r.anchor }
+
+// advanceAnchor follows the node even backwards. That happens only once a disk from a lost history has been rebuilt.
+func (r *Replica) advanceAnchor() {
+	if reached := r.node.Acknowledged(); reached != (wire.Mark{}) {
+		r.anchor.Reached, r.anchor.Held = reached, reached
+	}
+	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
+		r.anchor.Held = counted
+	}
+	r.anchor.ProofKey, r.anchor.KeyGeneration = r.node.ProofKey(), r.config.ProofKeyGeneration
+	if expelled := r.node.Expelled(); expelled != nil && expelled.Removed {
+		r.anchor.Removed = true
+	}
+}
+
+// savedProofKey is zero if the operator has since asked for a new key.
+func (r *Replica) savedProofKey() wire.ProofKey {
+	if r.anchor.KeyGeneration != r.config.ProofKeyGeneration {
+		return wire.ProofKey{}
+	}
+	return r.anchor.ProofKey
+}
+
+// freshAnchorID is never 0.
+func freshAnchorID(seed [2]uint64) uint64 { return seed[0] ^ seed[1] | 1 }

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// applying decides when committed frames reach the state. That and serving readers are most of a replica's work, and
+// no append waits for either. So under load they yield to the write path, a slice at a time, and the state lags a little.
+// Only the write path ever sees it lag: anything else has it brought up to date first.
+type applying struct {
+	pressed bool          // An event of the write path has come since the last Flush.
+	dueAt   time.Duration // When the rest of the replica must have its turn, however busy the write path is.
+
+	// hasSliced says that a wide append has been applied in slices since the state was last up to date. A replica that meets
+	// another is falling behind. It applies that one whole, or it might defer events and gather frames without end.
+	hasSliced bool
+	deferred  deferredEvents
+}
+
+// onWritePath reports whether an event can be handled while the state lags.
+func onWritePath(event Event) bool {
+	switch event := event.(type) {
+	case FromClient:
+		switch event.Message.(type) {
+		case *wire.AppendRequest, *wire.Credit, *wire.Ping:
+			return true
+		}
+	case FromPeer:
+		switch event.Envelope.Body.(type) {
+		case *wire.Replicate, *wire.BundleCopy, *wire.RepairRequest, *wire.Repair, *wire.Forward, *wire.Forwarded,
+			*wire.Ack, *wire.Heartbeat, *wire.HeartbeatReply, *wire.ReadQuery, *wire.ReadAnswer:
+			return true
+		}
+	case SegmentsSent, PartArrived:
+		return true
+	case JobDone:
+		return event.Job.Kind == store.JobFlush
+	}
+	return false
+}
+
+// applySome applies as much as this Flush can afford, and reports whether the state is then up to date.
+func (r *Replica) applySome() bool {
+	a, slice := &r.applying, r.config.Limits.SliceBytes
+	switch {
+	case r.now >= a.dueAt || r.node.Log().BytesBetween(r.state.Mark.End, r.node.Log().Commit().End) <= slice:
+		r.catchUp()
+	case !a.pressed:
+		r.apply(slice)
+	}
+	a.pressed = false
+	if r.lags() {
+		return false
+	}
+	a.dueAt = r.now + r.config.Timing.Heartbeat/16
+	a.hasSliced = false
+	return true
+}
+
+func (r *Replica) lags() bool { return r.state.Mark.End < r.node.Log().Commit().End }
+
+// catchUp applies all that is committed, unless it meets a wide append. The state is then half applied (wide.go).
+func (r *Replica) catchUp() { r.apply(math.MaxInt) }
+
+// applyAll applies all that is committed, however long that takes.
+func (r *Replica) applyAll() {
+	for r.lags() {
+		r.catchUp()
+		if r.state.IsHalfApplied() {
+			r.applySlice(math.MaxInt)
+		}
+	}
+}
+
+func (r *Replica) apply(bytes int) {
+	r.state.Spending.FileBytes = int(r.store.Room().FileBytes)
+	for bytes > 0 && r.lags() && !r.state.IsHalfApplied() {
+		frame := r.node.Log().FrameAt(r.state.Mark.End)
+		bytes -= frame.SlotBytes()
+		wideBatches := r.config.Limits.WideBatches
+		if r.applying.hasSliced {
+			wideBatches = math.MaxInt
+		}
+		r.state.BeginApplying(frame, wideBatches, r.feed.Grew)
+		if r.state.IsHalfApplied() {
+			r.applying.hasSliced = true
+			return
+		}
+		r.finishFrame(frame)
+	}
+}
+
+func (r *Replica) finishFrame(frame wire.Frame) {
+	r.refundDropped()
+	r.upkeep.Applied(frame)
+	r.feed.Applied(frame)
+	r.settleRounds()
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/compact"
+)
+
+// This file puts package compact between Raft and the network.
+
+// intercept takes the envelopes that are package compact's, and reports whether it did.
+func (r *Replica) intercept(envelope *wire.Envelope) bool {
+	if envelope.To != r.config.Node {
+		return false
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.BundleCopy:
+		r.expander.Store(body.ID(), body.Bundle)
+	case *wire.Replicate:
+		if !r.node.MayFeed(envelope) {
+			return false
+		}
+		r.node.TakeEvidence(envelope)
+		return r.expander.Hold(r.now, envelope, body)
+	case *wire.RepairRequest:
+		r.repair(envelope, body)
+	case *wire.Repair:
+		r.expander.Repaired(r.now, envelope, body)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) repair(envelope *wire.Envelope, request *wire.RepairRequest) {
+	repair := r.compressor.Repair(envelope.From, envelope.FromBoot, request)
+	if repair != nil {
+		r.node.SendTo(envelope.From, envelope.FromBoot, repair)
+	}
+}
+
+// expandFrames gives Raft the messages whose bundles have all arrived.
+func (r *Replica) expandFrames() {
+	for {
+		envelope := r.expander.Next()
+		if envelope == nil {
+			break
+		}
+		r.toRaft(envelope)
+	}
+	r.expander.RequestRepairs(r.now)
+}
+
+// compressSealed remembers where a new frame's batches came from, if other nodes have copies of any.
+func (r *Replica) compressSealed(frame wire.Frame, writes []decided) {
+	sources, anyCopied := r.writes.sources[:0], false
+	for i := range writes {
+		saved, isAppend := writes[i].Command.(*wire.Append)
+		if !isAppend {
+			continue
+		}
+		for _, part := range saved.Batches {
+			sources = append(sources, compact.Source{Bundle: writes[i].bundle, At: part.At})
+		}
+		anyCopied = anyCopied || writes[i].bundle != nil
+	}
+	if anyCopied {
+		r.compressor.Remember(compact.Frame(frame, sources))
+	}
+	clear(sources)
+	r.writes.sources = sources
+}
+
+func (r *Replica) emit() []*wire.Envelope {
+	clear(r.results.byProxy)
+	envelopes := r.node.Emit()
+	for _, envelope := range envelopes {
+		r.compressor.Compress(envelope)
+	}
+	return envelopes
+}

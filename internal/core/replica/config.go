@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// Config is what an operator decides about one replica.
+type Config struct {
+	Cluster wire.ClusterID
+	Node    wire.NodeID
+	// Forebears are dead clusters that this one carries on from, besides those that its log names.
+	Forebears []wire.ClusterID
+	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
+	Seeds []wire.NodeID
+	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.
+	Self   wire.Member
+	Follow wire.NodeID
+	// Relays is the last Effects.Relays of an earlier run, if the driver has kept that.
+	Relays []wire.RelaySeen
+	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
+	// config.Config says what it gains, why it is off, when to turn it on and where the journal has it. So it does for
+	// RetainBytes, DeleteOld and Format, which are RetainMB, DeleteOld and Prewarm there.
+	StrictRecovery bool
+	// Anchor is the latest that the driver has kept of earlier runs, and is zero if that is missing. It is nil only for
+	// a relay, on which nothing rests, and for a driver whose disks are never rolled back.
+	Anchor *store.Anchor
+	// OtherAnchor is what the archive says of a different anchor of this replica, if anything.
+	OtherAnchor store.Anchor
+	// AnchorSharesDevice is only passed on to the operator.
+	AnchorSharesDevice bool
+	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.
+	Secret string
+	// ProofKeyGeneration is raised to replace that key. See raft/witness.go.
+	ProofKeyGeneration uint32
+	// HasArchive says that jobs will be given an archive.
+	HasArchive bool
+	// RetainBytes is about how much of the newest log to keep on this disk; 0 keeps everything. Older segments are
+	// dropped once they are archived, or with DeleteOld, given up for good.
+	RetainBytes int64
+	DeleteOld   bool
+	// Format has a new replica write out the room for what it will retain, while it is idle.
+	Format bool
+	// ReserveAtStart has a replica with retention reserve room for its checkpoints at once, and not only when its state has grown.
+	// That lets a full disk free itself. The host always sets it, but for a gateway, which has no log. Tests and simulated
+	// plans ask for it. The gain was not measured. See journal/H1-full-disks.md.
+	ReserveAtStart bool
+	// RationShortLog has a replica with retention take frames only for allocated files while it has few old segments to drop.
+	// It has the same purpose, and is set in the same places. The gain was not measured. See
+	// journal/H22-more-frames-than-can-be-dropped.md and journal/H25-a-rationed-follower.md.
+	RationShortLog bool
+
+	Quotas state.Quotas
+	Limits Limits
+	Timing Timing
+}
+
+// keptSegments is about how many segment files the replica will settle at, or 0 if it is to format none.
+func (c Config) keptSegments() int {
+	if !c.Format || !c.retains() {
+		return 0
+	}
+	return c.retainedSegments()
+}
+
+// retains reports whether old segments are dropped.
+func (c Config) retains() bool { return c.RetainBytes != 0 && (c.HasArchive || c.DeleteOld) }
+
+func (c Config) retainedSegments() int {
+	const beyondRetention = 6 // The one being written, the spare ones, and those that wait for the archive.
+	return int(c.RetainBytes/int64(c.Limits.SegmentBytes)) + beyondRetention
+}
+
+// flushSpacing makes up for the second sync in each of a relay's flushes, which saves its proof. Nothing waits for its disk.
+func (c Config) flushSpacing() time.Duration {
+	const relayFlushSpacing = 8 * time.Millisecond
+	if c.Node.IsRelay() {
+		return relayFlushSpacing
+	}
+	return 0
+}
+
+// Limits are the sizes of things. The simulator shrinks them so that every boundary is met often.
+type Limits struct {
+	SegmentBytes      int // A segment ends with the frame that reaches this size.
+	FrameBytes        int // A frame ends with the command that reaches this size. It also bounds a bundle.
+	FramesInFlight    int // With this many uncommitted frames, only a full one is sealed.
+	UncommittedBytes  int // The leader seals nothing beyond this, nor beyond this much unsynced.
+	WindowBytes       int // Unacknowledged bytes sent to one follower.
+	UsualFlightBytes  int // What large writes may always have in flight, at a proxy or the leader. See package flow.
+	CopiedBundleBytes int // A proxy copies a bundle of this size to every node. The leader sends the bytes of smaller ones.
+	DirectRate        int // Bytes a second that a leader never sends to proxies, or 0 to send them all. See proxy.Offload.
+	BundleCacheBytes  int // Copies of bundles that are kept for the frames that will refer to them.
+	CacheBytes        int // Log kept in memory, or up to upkeep.CacheStretch times this. A follower further behind joins by snapshot.
+	QueueBytes        int // Requests waiting for the leader. Beyond this they are refused as busy.
+	SliceBytes        int // Log that is applied at a stretch while writes may be waiting.
+	WideBatches       int // An append with more batches is decided and applied in slices of this many.
+	CheckpointBytes   int // Log between checkpoints, which bounds the work of a restart.
+	ChunkBytes        int // One message of a snapshot, of old log, or of entries for a reader.
+	ConvoyReads       int // The fewest reads, waiting for the same part of the disk, that it is read whole for.
+	ServedFetches     int // Requests for old log that are read at once. Relays may take half of them.
+	MissingRanges     int // Stretches of missing log that are told apart, up to store.MaxRanges. The rest are joined.
+	IndexFanout       int // Postings in one block of a stream's index.
+	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
+	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
+	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
+	NonceBits         int // Of the clock, in a forwarded write's ID, if the upstream sends no reminders. With 0, writes and queries count from 1.
+}
+
+// Timing is how long things take. Promise 5 holds with the defaults.
+type Timing struct {
+	// Timers are those for the configured round trip. Elections use longer ones if they measure a longer round trip.
+	timing.Timers
+
+	DeliveryPause time.Duration // Longest rest between messages to a reader that is keeping up.
+	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
+	ScrubPause    time.Duration // Between chunks that the scrub checks.
+	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
+}
+
+// DefaultLimits suit a production machine.
+func DefaultLimits() Limits {
+	return Limits{
+		SegmentBytes:      64 << 20,
+		FramesInFlight:    128,
+		FrameBytes:        256 << 10,
+		UncommittedBytes:  32 << 20,
+		WindowBytes:       16 << 20,
+		UsualFlightBytes:  2 << 20,
+		CopiedBundleBytes: 4 << 10,
+		DirectRate:        1 << 20,
+		BundleCacheBytes:  160 << 20,
+		CacheBytes:        64 << 20,
+		QueueBytes:        128 << 20,
+		SliceBytes:        32 << 10,
+		WideBatches:       2048,
+		CheckpointBytes:   128 << 20,
+		ChunkBytes:        1 << 20,
+		ConvoyReads:       4,
+		ServedFetches:     8,
+		MissingRanges:     store.MaxRanges,
+		IndexFanout:       128,
+		LoosePostings:     256 << 10,
+		IssuedClients:     1 << 20,
+		NonceBits:         24,
+	}
+}
+
+// DefaultTiming suits machines within a few milliseconds of each other.
+func DefaultTiming() Timing {
+	return Timing{
+		Timers:        timing.For(0),
+		DeliveryPause: 18 * time.Millisecond,
+		Checkpoint:    10 * time.Second,
+		ScrubPause:    100 * time.Millisecond,
+		ClientIdle:    24 * time.Hour,
+	}
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+)
+
+// Where retention does not bound the log, one user could fill the disks, and so stop everybody's appends. So the last of the
+// room that a majority has is shared as the state's quota is: a user may have written eight times what is left. Whoever has
+// written most is refused first, and the others go on in the rest. A minority's disks may fill, the leader's among them.
+
+// sharedSegments is that last part. With more room than this nobody is refused.
+const sharedSegments = 256
+
+func spenderOf(request wire.Write) state.Spender {
+	if change, isGroup := request.(*wire.GroupRequest); isGroup {
+		return state.Spender{User: change.Owner, Groups: true}
+	}
+	return state.Spender{User: userOf(request)}
+}
+
+// exceedsDiskShare reports whether a write must be refused to leave room for other users. Its size plays no part,
+// or a producer's small batches would be saved ahead of a large one that it is about to send again.
+func (r *Replica) exceedsDiskShare(request wire.Write) bool {
+	room, known := r.node.Headroom()
+	if !known || room > sharedSegments*int64(r.config.Limits.SegmentBytes) {
+		return false
+	}
+	r.refundDropped()
+	return r.state.Spending.HasUsedShare(spenderOf(request), room)
+}
+
+// refunds is what refundDropped has seen of the log on this disk.
+type refunds struct {
+	begun     bool
+	first     wire.Segment
+	leastHeld int64 // In segments, since the counts began.
+}
+
+// refundDropped lowers the counts to what the log has grown by, whenever retention frees some of it. A log can settle at a size
+// beyond this replica's retain_mb, and the counts would then grow for ever though the disk does not fill. To subtract the freed
+// files would give back more than was charged, so that users who outrun a slow archive were never refused.
+func (r *Replica) refundDropped() {
+	seen, first := &r.writes.refunds, r.store.Manifest().First
+	held := max(int64(r.state.Mark.End.Segment())-int64(first), 0)
+	// Others can be short while this replica's retention keeps up, if its retain_mb is larger. A follower may come to lead them.
+	if !seen.begun || r.retentionKeepsUp() && r.node.OthersHaveRoom() {
+		r.state.Spending.Forgive()
+		seen.begun, seen.leastHeld = true, held
+	} else if first > seen.first {
+		seen.leastHeld = min(seen.leastHeld, held)
+		r.state.Spending.ShrinkTo((held - seen.leastHeld) * int64(r.store.Room().FileBytes))
+	}
+	seen.first = first
+}
+
+// retentionKeepsUp reports whether the disk holds no more than the operator has made room for.
+func (r *Replica) retentionKeepsUp() bool {
+	held := int64(r.state.Mark.End.Segment() - r.store.Manifest().First)
+	return r.config.retains() && (held <= int64(r.config.retainedSegments()) || r.fitsLargestRetention(held))
+}
+
+// fitsLargestRetention is for delete_old, under which the log grows to the largest retain_mb. If that fits, a refusal on the
+// way there would keep the log from ever reaching it, and so would never end.
+func (r *Replica) fitsLargestRetention(held int64) bool {
+	if r.config.HasArchive {
+		return false
+	}
+	largest := r.config
+	for _, consent := range r.state.Consents {
+		largest.RetainBytes = max(largest.RetainBytes, int64(consent.Beyond))
+	}
+	retained := int64(largest.retainedSegments())
+	return held <= retained && retained <= held+1+wire.SpareSegments+r.store.FreeFiles()
+}
+
+// freeFiles is what this disk adds to the room that is shared. While retention keeps up it sets no limit.
+func (r *Replica) freeFiles() int64 {
+	if r.retentionKeepsUp() {
+		return wire.ManyFiles
+	}
+	return min(r.store.FreeFiles(), wire.ManyFiles)
+}
+
+// watchShortDisk notices room that the operator makes. A disk is otherwise measured only as the log grows, which it may not while
+// its users are refused. A full one is measured at each try to allocate.
+func (r *Replica) watchShortDisk() {
+	if r.freeFiles() < wire.ManyFiles && r.store.HasSpareRoom() {
+		r.store.MeasureAgain(r.now)
+	}
+}
+
+// passOnForRoom follows a refusal. A follower of an earlier release does not tell its room, so this disk may be the only short one,
+// and the next replica may serve the user. A leader tries that seldom, since usually all are short.
+func (r *Replica) passOnForRoom() {
+	const passOnEvery = 10 * time.Minute
+	if r.now >= r.writes.passOnAt && r.node.PassOn("it is short of room for a user, and another replica may not be") {
+		r.writes.passOnAt = r.now + passOnEvery
+	}
+}
+
+func (r *Replica) explainDiskShare(request wire.Write) string {
+	return fmt.Sprintf("user %s has written its share of the replicas' disks, and the rest is kept for other users; "+
+		"free some space, or set retain_mb and an archive", spenderOf(request).User)
+}

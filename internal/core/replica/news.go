@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// news is what the watching sessions were last told.
+type news struct {
+	term   wire.Term
+	leader wire.NodeID
+	lossy  bool
+}
+
+func (r *Replica) pong(connection Connection, id wire.RequestID) {
+	r.sessions[connection].toldFounding = r.node.Founding()
+	leader := r.leader()
+	if r.node.UnheardByLeader() {
+		leader = wire.Member{} // A client takes the name of a leader to mean that writes can be sent here.
+	}
+	r.send(connection, &wire.Pong{
+		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.writeLatency(),
+		Founding: r.node.Founding(),
+		Lossy:    r.node.LosesPackets(),
+		Saving:   r.writes.latency.savedLately(r.now),
+		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),
+		Reading: r.node.Standing() == wire.Proven, Behind: r.behind(), Stalled: r.node.Stalled(),
+		Crowded: r.crowded(r.sessions[connection]), Clock: r.feed.Clock(),
+		FalseProof: id != 0 && r.sessions[connection].showedFalseProof,
+	})
+}
+
+// announceLeader tells writers as soon as this node can take their writes again, which spares them the wait for a ping.
+// It also tells them when they should leave because it is losing packets.
+func (r *Replica) announceLeader() {
+	latest := news{r.node.Term(), r.node.Leader(), r.node.LosesPackets()}
+	changed := latest != r.announced
+	r.announced = latest
+	if !changed || latest.leader == 0 {
+		return
+	}
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[connection]; s.watching && !s.rejected {
+			r.pong(connection, 0)
+		}
+	}
+}
+
+// announceFounding is for a client that called before this node knew which log it has. It must know before it believes a reply.
+func (r *Replica) announceFounding(connection Connection, reply wire.Message) {
+	s := r.sessions[connection]
+	if s != nil && s.wantsProofs && s.toldFounding != r.node.Founding() && tellsOfCommit(reply) {
+		r.pong(connection, 0)
+	}
+}
+
+// behind includes a gap, since a replica that has leapt to the live tail has left its readers on the far side of one.
+func (r *Replica) behind() bool { return r.node.Behind() || r.upkeep.HasGap() }
+
+// announceLag sends readers elsewhere while what they lack may still be in other replicas' caches.
+func (r *Replica) announceLag() {
+	if r.now < r.lagAnnounceAt || !r.behind() || r.feed.Readers() == 0 {
+		return
+	}
+	r.lagAnnounceAt = r.now + 10*r.config.Timing.ElectionTimeout
+	for _, connection := range slices.Sorted(maps.Keys(r.sessions)) {
+		if s := r.sessions[connection]; s.reader.Reading() && !s.rejected {
+			r.pong(connection, 0)
+		}
+	}
+}

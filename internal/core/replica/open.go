@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"tideline/internal/core/feed"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/storage/upkeep"
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/proxy"
+)
+
+// Found prepares an empty directory as one of a new cluster's first members. It refuses any other directory.
+func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []wire.Member) error {
+	if node.IsRelay() {
+		return fmt.Errorf("%d is a relay's ID, and a relay is not founded: it needs only `tideline serve`", node)
+	}
+	var membership wire.Membership
+	for _, member := range members {
+		if _, repeated := membership.Find(member.ID); repeated || member.ID == 0 || member.ID.IsRelay() {
+			return fmt.Errorf("each member needs an ID of its own, from 1 to %d", wire.FirstRelay-1)
+		}
+		membership = membership.With(member)
+	}
+	if !membership.IsVoter(node) || len(members) > wire.MaxMembers {
+		return fmt.Errorf("a new cluster has at most %d members, and replica %d must be one of them", wire.MaxMembers, node)
+	}
+	return store.Found(disk, store.Owner{Cluster: cluster, Node: node}, state.New(membership).Freeze().Encode())
+}
+
+// Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
+// all of the replica's randomness, its boot number included, comes from it.
+func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
+	if config.Anchor != nil && config.Anchor.Removed {
+		return nil, ErrRemoved
+	}
+	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
+	if config.Cluster.IsRehearsal() {
+		r.jobs.ConfineTo(config.Cluster)
+	}
+	random := rand.New(rand.NewPCG(seed[0], seed[1]))
+	recovered, err := store.Recover(disk, store.Owner{Cluster: config.Cluster, Node: config.Node}, random.Uint64(), &r.board)
+	if err != nil {
+		return nil, err
+	}
+	if config.Anchor != nil {
+		r.anchor = recovered.CheckAnchor(*config.Anchor, freshAnchorID(seed), &r.board)
+		recovered.CheckOtherAnchor(config.OtherAnchor, &r.board)
+	}
+	hard := recovered.Manifest.Hard
+	hard.Standing = recovered.Standing()
+	if recovered.State != nil {
+		if r.state, err = state.Decode(recovered.State); err != nil {
+			return nil, fmt.Errorf("reading the checkpoint: %w", err)
+		}
+	}
+
+	r.state.LimitCaches(config.Limits.CachedRows)
+	limits, timing, manifest := config.Limits, config.Timing, &recovered.Manifest
+	manifest.EnterKeyGeneration(config.ProofKeyGeneration)
+	fileBytes := wire.WholeBlocks(limits.SegmentBytes + min(limits.SegmentBytes, 2*limits.FrameBytes))
+	r.writes.queue = newQueue(max(limits.FrameBytes/64, wire.BlockBytes/8))
+	// A write of a few entries is sparse however small the frames are.
+	r.writes.queue.sparseBytes = max(r.writes.queue.sparseBytes, 4*wire.BlockBytes)
+	r.store = store.New(recovered, store.Limits{
+		SegmentBytes: fileBytes, UnsyncedBytes: 2 * max(limits.UncommittedBytes, limits.WindowBytes),
+		KeptSegments: config.keptSegments(), MissingRanges: limits.MissingRanges, FlushSpacing: config.flushSpacing(),
+		NeverAcknowledges: config.Node.IsRelay(),
+	}, &r.jobs, &r.board)
+	log := raft.NewLog(upkeep.Base(r.state), recovered.Frames, manifest.Commit)
+	r.node = raft.New(raft.Config{
+		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
+		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
+		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
+		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, DatesQueries: limits.NonceBits > 0,
+		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
+		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
+		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),
+		Timers:       timing.ForAtLeast, LoadBytes: limits.loadBytes(),
+	}, hard, manifest.Sightings, log, r.store, &r.board, random)
+	r.node.RecordEvidence(&manifest.Evidence)
+	r.upkeep = upkeep.New(upkeep.Config{
+		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
+		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
+		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
+		StateQuota: int(config.Quotas.TotalBytes),
+		Retry:      timing.ElectionTimeout * 2 / 3, Checkpoint: timing.Checkpoint, ScrubPause: timing.ScrubPause,
+		ReserveAtStart: config.ReserveAtStart, RationShortLog: config.RationShortLog,
+	}, upkeep.Parts{
+		Node: r.node, Store: r.store, State: r.state, Jobs: &r.jobs, Board: &r.board, Random: random,
+		Leapt: func() { r.feed.Leapt() },
+	}, recovered.Segments)
+	r.feed = feed.New(feed.Config{
+		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
+		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
+	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	r.openDataPath()
+	r.applyAll()
+	r.reportConditions(0)
+	return r, nil
+}
+
+// loadBytes is the least throughput at which a delay may be put down to load. It must be well within what the limits let a sound
+// leader replicate, and a follower takes only one window for each flush.
+func (l Limits) loadBytes() int { return min(1<<20, l.UncommittedBytes/2, 8*l.WindowBytes) }
+
+// freshProofKey does not rest on the seed alone, because relays see numbers that a fast generator has drawn from that.
+func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {
+	digest := sha256.Sum256(fmt.Append(nil, secret, seed))
+	copy(key[:], digest[:])
+	return key
+}
+
+// openDataPath makes the parts that carry writes to the leader, and frames from it.
+func (r *Replica) openDataPath() {
+	limits, timing := r.config.Limits, r.config.Timing
+	r.results.byProxy = make(map[proxy.Run]*wire.Forwarded)
+	r.writes.offload = proxy.NewOffload(limits.DirectRate, limits.SegmentBytes)
+	r.proxying.Proxy = proxy.New(proxy.Config{
+		BundleBytes:      min(limits.FrameBytes, wire.MaxBundleBytes/2), // Sizes are estimates.
+		UsualWindowBytes: limits.UsualFlightBytes,
+		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
+		Timeout:          timing.ProxyTimeout,
+		HandoverGrace:    2 * timing.Heartbeat,
+		NonceBits:        limits.NonceBits,
+	}, r.deliver)
+
+	receiving := compact.Config{
+		CacheBytes:           limits.BundleCacheBytes,
+		QueueBytes:           2 * limits.WindowBytes,
+		RepairBytes:          limits.UsualFlightBytes,
+		RepairDelay:          timing.Heartbeat / 8,
+		CommittedRepairDelay: timing.Heartbeat,
+		RepairTimeout:        timing.ElectionTimeout,
+	}
+	if r.config.Node.IsRelay() {
+		receiving.RepairDelay = receiving.CommittedRepairDelay // A relay is sent only committed frames.
+	}
+	// A frame that is not yet committed must stay there to be repaired, and is held both whole and compact.
+	r.compressor = compact.NewSender(max(upkeep.CacheStretch*limits.CacheBytes, 2*limits.UncommittedBytes))
+	r.expander = compact.NewReceiver(receiving, r.compressor, r.node, &r.board)
+}

@@ -1,0 +1,239 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/proxy"
+)
+
+// proxying is this node's part in getting writes to the leader when it does not lead. See package proxy.
+type proxying struct {
+	*proxy.Proxy[ticket]
+	hasUpstream bool
+	wakeAt      time.Duration
+
+	// A relay whose upstream is failing tries the next. It goes back to the first when the leader changes, or after a while.
+	attempt   int
+	attemptAt time.Duration
+	leader    wire.NodeID
+	chosen    wire.NodeID // In this attempt.
+
+	// Only readers wait for relays, so their copies are gathered and sent in fewer packets.
+	forRelays      []wire.Bundle
+	forRelaysBytes int
+	forRelaysAt    time.Duration
+}
+
+const (
+	relayCopyDelay = 4 * time.Millisecond
+	// detourLife is how long a relay goes through a follower before it tries the leader again.
+	detourLife = 30 * time.Second
+)
+
+// advanceProxy forwards the waiting writes, if another node leads.
+func (r *Replica) advanceProxy() {
+	p := &r.proxying
+	p.wakeAt = never
+	upstream := r.chooseUpstream()
+	p.SetPathTime(r.node.WriteTime())
+	p.SetSyncTime(r.node.Baseline().Sync)
+	p.SetCommitsWaiting(r.now, r.node.CommitsWaitForSlowLinks())
+	p.Expire(r.now)
+	p.hasUpstream = upstream.Node != 0
+	if p.hasUpstream {
+		ready := p.Redirect(r.now, upstream, r.node.Reaches(p.Upstream().Node))
+		if ready && upstream.Node != r.config.Node && r.leaving == nil {
+			if !r.node.IsRemindedBy(upstream.Node, upstream.Boot) {
+				p.UseNonces()
+			}
+			r.sendBundles()
+		}
+	}
+	r.sendCopiesToRelays()
+}
+
+func (r *Replica) chooseUpstream() proxy.Run {
+	p := &r.proxying
+	leader := r.node.KnownLeader()
+	changed := leader != p.leader && leader != 0
+	if changed {
+		p.LeaderChanged()
+	}
+	switch {
+	case changed, r.now-p.attemptAt > detourLife:
+		p.attempt = 0
+		p.attemptAt = r.now
+		p.leader = leader
+	case p.attempt == 0 && p.Upstream().Node == leader && leader != 0 && !r.node.Reaches(leader):
+		// The link may come and go, and each move would lose the writes in flight. So it stays with a follower for a while.
+		p.attempt++
+		p.attemptAt = r.now
+	case p.Failing(r.now) && r.now-p.attemptAt > r.config.Timing.ProxyTimeout:
+		p.attempt++
+		p.attemptAt = r.now
+	}
+	if p.attemptAt == r.now {
+		p.chosen = 0
+	}
+	node, boot := r.node.Upstream(p.attempt, p.chosen)
+	p.chosen = node
+	return proxy.Run{Node: node, Boot: boot}
+}
+
+func (r *Replica) sendBundles() {
+	p, waiting := &r.proxying, &r.writes.queue
+	for waiting.next(p) != nil {
+		sendAt := p.SendAt(waiting.bytesAdmittedBy(p))
+		if r.now < sendAt {
+			p.wakeAt = sendAt
+			return
+		}
+		filled := false
+		for {
+			served := waiting.next(p)
+			if served == nil || !p.Fits(served.first().size) {
+				break
+			}
+			w := waiting.pop(served)
+			if w.origin.via == p.Upstream() {
+				// Sent back to the node that it came from, it would queue behind its client's later writes.
+				r.answer(w, wire.Result{Code: wire.NotLeader})
+				continue
+			}
+			if r.waitedTooLongAsLeader(w) {
+				r.answer(w, wire.Result{Code: wire.NotLeader})
+				continue
+			}
+			filled = true
+			p.NoteQueued(r.now, r.now-w.arrivedAt)
+			p.Add(r.now, w.ticket, wire.BundledWrite{Connection: uint64(w.origin.connection), Request: w.request}, w.size)
+			r.writes.spend(w.request)
+		}
+		if filled {
+			r.sendBundle(p.Seal(r.now))
+		}
+	}
+}
+
+// waitedTooLongAsLeader reports whether a write is left from this node's time as leader, and is older than a proxy's queue
+// allows. A leader's queue has no such limit, and refuseStuckWrites may not have looked since. To forward the write would add
+// the proxy's whole timeout to its wait, and the two together must stay within five seconds.
+func (r *Replica) waitedTooLongAsLeader(w write) bool {
+	return w.arrivedAt < r.writes.ledUntil && r.now-w.arrivedAt > r.overloadWait()
+}
+
+// sendBundle copies a large bundle to every other node. For a small one the extra packets would cost more than they save.
+func (r *Replica) sendBundle(forward *wire.Forward) {
+	p := &r.proxying
+	upstream := p.Upstream()
+	leastCopied := r.config.Limits.CopiedBundleBytes
+	if r.writes.offload.BackedUp() {
+		leastCopied /= 4 // The leader's link is then worth more than the packets.
+	}
+	forward.Copied = len(forward.Bundle) >= leastCopied && upstream.Node == r.node.KnownLeader()
+	r.board.Trace(notice.WriteForwarded)
+	r.node.SendTo(upstream.Node, upstream.Boot, forward)
+	if !forward.Copied {
+		return
+	}
+	// A relay that is still catching up may not know the members yet, but it is in touch with them.
+	for _, node := range r.node.InTouch() {
+		if node != upstream.Node && !node.IsRelay() {
+			r.node.SendTo(node, 0, &wire.BundleCopy{Bundle: forward.Bundle})
+		}
+	}
+	if !r.config.Node.IsGateway() {
+		r.expander.Store(forward.Bundle.ID(), forward.Bundle)
+	}
+	if len(p.forRelays) == 0 {
+		p.forRelaysAt = r.now + relayCopyDelay
+	}
+	p.forRelays = append(p.forRelays, forward.Bundle)
+	p.forRelaysBytes += len(forward.Bundle)
+}
+
+func (r *Replica) sendCopiesToRelays() {
+	p := &r.proxying
+	if len(p.forRelays) == 0 {
+		return
+	}
+	if r.now < p.forRelaysAt && p.forRelaysBytes < r.config.Limits.FrameBytes && len(r.relays) > 0 {
+		p.wakeAt = min(p.wakeAt, p.forRelaysAt)
+		return
+	}
+	for _, relay := range r.relays {
+		if relay.ID == r.config.Node || relay.ID.IsGateway() {
+			continue
+		}
+		for _, bundle := range p.forRelays {
+			r.node.SendTo(relay.ID, 0, &wire.BundleCopy{Bundle: bundle})
+		}
+	}
+	clear(p.forRelays)
+	p.forRelays = p.forRelays[:0]
+	p.forRelaysBytes = 0
+}
+
+// receiveForward queues another node's writes as it would a client's. So a node that does not lead forwards
+// them in its turn: a follower for a relay, or a former leader during a handover. They cannot go round in a circle, because
+// each further replica that they reach has led in a later term.
+func (r *Replica) receiveForward(envelope *wire.Envelope, forward *wire.Forward) {
+	from := proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}
+	if !r.writes.bundles.Admit(from, forward.Number) {
+		return
+	}
+	opened := forward.Open(envelope.From)
+	if len(opened.Writes) == 0 {
+		r.node.WritesUnreadable(envelope.From)
+	}
+	var copied *wire.BundleID
+	if forward.Copied {
+		copied = &opened.ID
+	}
+	wasteful := envelope.From.IsRelay() && isMostlyWaste(forward.Bundle, opened.Writes)
+	for _, bundled := range opened.Writes {
+		client := origin{Connection(bundled.Connection), from}
+		if wasteful && bundled.Refusal == nil {
+			bundled.Refusal = &wire.Result{Code: wire.Busy, Detail: "the write was bundled with others that were refused"}
+		}
+		if bundled.Refusal != nil {
+			r.answer(write{ticket: r.newTicket(client, bundled.Request)}, *bundled.Refusal)
+			continue
+		}
+		if !r.recallForRelay(client, bundled.Request) {
+			r.enqueue(client, bundled.Request, copied)
+		}
+	}
+}
+
+// isMostlyWaste reports whether a bundle's acceptable writes would count for less than half of it in the queue. Any one of
+// them keeps the whole bundle in memory, so a relay could otherwise pin megabytes with each tiny write.
+func isMostlyWaste(bundle wire.Bundle, writes []wire.BundledWrite) bool {
+	counted := 0
+	for _, write := range writes {
+		request, isAppend := write.Request.(*wire.AppendRequest)
+		refused := write.Refusal != nil || isAppend && request.Check() != nil
+		if !refused {
+			counted += sizeOf(write.Request)
+		}
+	}
+	return counted < len(bundle)/2
+}
+
+// results gathers what this Flush has for each proxy, so that it goes in one message.
+type results struct {
+	byProxy map[proxy.Run]*wire.Forwarded
+}
+
+func (r *Replica) sendResultVia(to proxy.Run, result *wire.Result) {
+	message := r.results.byProxy[to]
+	if message == nil || len(message.Results) == wire.MaxBundledWrites {
+		message = new(wire.Forwarded)
+		r.results.byProxy[to] = message
+		r.node.SendTo(to.Node, to.Boot, message) // It stays in Raft's outbox until the end of this Flush.
+	}
+	message.Results = append(message.Results, *result)
+	message.Proof = r.node.CommitProof()
+}

@@ -1,0 +1,49 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"tideline/internal/core/replica"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+	"tideline/internal/sim/lockstep"
+)
+
+// Only frames age the log, and a refusal makes none.
+func TestDeadIDsMakeWayInALogThatNobodyElseWritesTo(t *testing.T) {
+	t.Parallel()
+	const quota, pressedIdle = 3, 2 * time.Second
+	var c lockstep.Cluster
+	for id := range wire.NodeID(3) {
+		devices, config := store.Devices{Disk: disk.New(uint64(id))}, configFor(id+1)
+		config.Quotas.Default.ClientIDs, config.Timing.ClientIdle = quota, state.PressedIdleDivisor*pressedIdle
+		check(t, replica.Found(devices.Disk, config.Cluster, config.Node, []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}))
+		check(t, c.Start(config, devices))
+	}
+	openAfter := func(wait time.Duration, want wire.Code) {
+		t.Helper()
+		check(t, c.Wait(wait))
+		results, err := c.Write(&wire.ClientRequest{Action: wire.OpenID})
+		check(t, err)
+		if results[0].Code != want {
+			t.Fatalf("after %v a request for an ID got %v, want %v", wait, results[0].Code, want)
+		}
+	}
+	check(t, c.Wait(3*time.Second))
+	for range quota {
+		openAfter(0, wire.OK)
+	}
+	openAfter(0, wire.OverQuota)
+	openAfter(pressedIdle/2, wire.OverQuota)
+	openAfter(2*pressedIdle, wire.OK)
+
+	check(t, c.Wait(2*pressedIdle))
+	end := c.Members[0].Status().Commit
+	check(t, c.Wait(2*pressedIdle))
+	if now := c.Members[0].Status().Commit; now != end {
+		t.Errorf("with nobody waiting, the log grew from %v to %v", end, now)
+	}
+}

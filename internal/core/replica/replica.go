@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/feed"
+	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/storage/upkeep"
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/proxy"
+)
+
+// ErrShutDown is the Halt of a replica that was asked to stop.
+var ErrShutDown = errors.New("shut down")
+
+// ErrRemoved is the Halt of a replica that is no longer a member.
+var ErrRemoved = errors.New("this replica was removed from the cluster")
+
+// ErrReplaced is the Halt of a run whose place has been taken by another process with the same ID.
+var ErrReplaced = errors.New("another process has been admitted as this replica")
+
+// ErrReverted is the Halt of a run whose machine was reverted together with its memory. The next run is rebuilt.
+// A run that has been replaced can get the same evidence, so the advice covers both.
+var ErrReverted = errors.New("this machine was reverted to a snapshot of its memory, or another process has been admitted as " +
+	"this replica. If another machine runs as this replica, leave this one stopped. Otherwise start it again, and the others rebuild it")
+
+// ErrForked is the Halt of a replica that holds committed entries which the cluster lost in an unconfirmed resume.
+var ErrForked = errors.New("this replica holds committed entries that the cluster has lost")
+
+// ErrRivalFrames is the Halt of a replica that has other frames than the cluster under one mark, and does not know them to be committed.
+var ErrRivalFrames = errors.New("this replica has other frames than the cluster in one term, and does not know that they were ever committed")
+
+// ErrSuperseded is the Halt of a replica that has outlived its cluster, and whose entries may not be the new one's.
+var ErrSuperseded = errors.New("this replica's cluster was given up for dead")
+
+// never is a time that does not come.
+const never = time.Duration(math.MaxInt64)
+
+// Replica is one member of the cluster, or a relay. Only one thread may call it.
+type Replica struct {
+	config Config
+	board  notice.Board
+	jobs   store.Jobs
+
+	node   *raft.Node
+	store  *store.Store
+	state  *state.State
+	feed   *feed.Feed
+	upkeep *upkeep.Upkeep
+	anchor store.Anchor
+
+	compressor *compact.Sender
+	expander   *compact.Receiver
+
+	// The parts count time from the replica's first call, which came at origin on the driver's clock.
+	origin  time.Duration
+	started bool
+	now     time.Duration
+
+	sessions map[Connection]*session
+	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
+	// that, or its new connections would all look old too.
+	leadersAge wire.Sequence
+
+	announced     news
+	lagAnnounceAt time.Duration
+	writes        writes
+	applying      applying
+	proxying      proxying
+	results       results
+	handovers     []pendingHandover
+	leaving       *leaving
+	succession    succession
+	vetting       vetting
+
+	directory
+	effects Effects
+	replies []ToClient
+	halt    error
+}
+
+// Step takes in one event. A driver should step all the events it has at hand, and then call Flush.
+func (r *Replica) Step(now Now, event Event) {
+	if r.halt != nil {
+		return
+	}
+	r.setTime(now)
+	if fromPeer, isEnvelope := event.(FromPeer); !isEnvelope || r.vet(fromPeer.Envelope) {
+		r.handle(event)
+	}
+}
+
+func (r *Replica) handle(event Event) {
+	if r.halt != nil {
+		return
+	}
+	if onWritePath(event) {
+		r.applying.pressed = true
+	} else {
+		r.catchUp()
+	}
+	if r.mustDefer(event) {
+		r.applying.deferred.add(event)
+		return
+	}
+	switch event := event.(type) {
+	case FromPeer:
+		r.fromPeer(event.Envelope)
+	case FromClient:
+		r.fromClient(event.Connection, event.Message)
+	case ClientGone:
+		r.endSession(event.Connection)
+	case ClientClogged:
+		if s := r.sessions[event.Connection]; s != nil {
+			r.feed.SetClogged(s.reader, event.Clogged)
+		}
+	case SegmentsSent:
+		r.node.CountSegments(event.To, event.Packets)
+	case PartArrived:
+		r.node.PartArrived(event.From, event.Arrival)
+	case PeerGone:
+		r.node.PeerGone(event.Node)
+	case Superseded:
+		r.hearOfSuccessor(event)
+	case JobDone:
+		event.Job.Finish()
+	case Shutdown:
+		if r.leaving == nil {
+			r.leaving = &leaving{deadline: r.now + 4*r.config.Timing.ElectionTimeout}
+		}
+	}
+	r.checkHalt()
+}
+
+func (r *Replica) fromPeer(envelope *wire.Envelope) {
+	if slices.Contains(r.node.Removed(), envelope.From) {
+		r.node.Receive(envelope) // Which only tells it to stop.
+		return
+	}
+	taken := r.intercept(envelope)
+	if !taken {
+		r.toRaft(envelope)
+	}
+}
+
+// toRaft lets Raft see every envelope first, since it knows which are meant for this run.
+func (r *Replica) toRaft(envelope *wire.Envelope) {
+	r.node.Conditions.HasGap = r.upkeep.HasGap()
+	if !r.node.Receive(envelope) {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *wire.Forward:
+		r.receiveForward(envelope, body)
+	case *wire.Forwarded:
+		r.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
+	default:
+		r.upkeep.Receive(envelope)
+	}
+}
+
+// Flush does the work that is best done once for many events, and returns all effects since the last Flush.
+func (r *Replica) Flush(now Now) *Effects {
+	if r.halt == nil {
+		r.setTime(now)
+		r.releaseHeld()
+		r.resumeApplying()
+	}
+	if r.halt == nil {
+		r.reportConditions(now.Wall)
+		if r.node.Source() != 0 {
+			r.store.AcceptVerdict()
+		}
+		r.expandFrames()
+		r.node.Advance()
+		r.succession.hadLeader = r.succession.hadLeader || r.node.Leader() != 0
+		current := r.applySome()
+		r.advanceWrites()
+		r.advanceHandovers()
+		r.announceLeader()
+		if r.announceLag(); current {
+			r.feed.Advance()
+			r.upkeep.Advance()
+		}
+		r.advanceLeaving()
+		r.store.Widen(r.node.WantedRoom())
+		r.store.MatchFiles(r.node.LeadersFileBytes())
+		r.store.Advance(r.now)
+		r.watchShortDisk()
+		r.checkHalt()
+	}
+	changed := r.reviseDirectory()
+	r.effects = Effects{ToClients: r.replies, Members: changed, Spent: r.writes.spent, Halt: r.halt}
+	r.replies, r.writes.spent = r.replies[:0], r.writes.spent[:0]
+	if r.halt == nil {
+		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
+		r.effects.WakeAt = r.origin + r.wakeAt()
+	}
+	r.effects.Relays = r.node.RelaysToSave()
+	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
+	r.vetting.withheld, r.vetting.released = nil, nil
+	r.advanceAnchor()
+	r.effects.Anchor = r.anchor
+	r.effects.Notices = r.board.Take()
+	return &r.effects
+}
+
+// NoteUnsent says how many bytes of frames the driver still holds for slow peers, although they have left the log's cache.
+func (r *Replica) NoteUnsent(bytes int) { r.upkeep.UnsentBytes = bytes }
+
+// Log lets a driver see which frames the replica has committed, and which it has cached. The caller must not change it.
+func (r *Replica) Log() *raft.Log { return r.node.Log() }
+
+// wakeAt polls every timer at half the heartbeat's interval. Only readers and the write path need finer timing.
+func (r *Replica) wakeAt() time.Duration {
+	hasWork := r.lags() || len(r.applying.deferred.events) > 0
+	if hasWork || r.node.ReadsReady() != r.writes.readsSeen { // A lone voter confirms reads as it emits.
+		return r.now
+	}
+	return r.feed.WakeAt(min(r.now+r.config.Timing.Heartbeat/2, r.writes.sealAt, r.proxying.wakeAt, r.expander.WakeAt()))
+}
+
+func (r *Replica) setTime(now Now) {
+	if !r.started {
+		r.started, r.origin = true, now.Steady
+	}
+	r.now = now.Steady - r.origin
+	r.node.SetTime(r.now)
+	r.feed.SetTime(r.now)
+	r.upkeep.SetTime(r.now)
+}
+
+func (r *Replica) reportConditions(wall int64) {
+	r.node.Conditions = raft.Conditions{
+		Readers: r.feed.Readers(),
+		Wall:    wall, DiskFull: r.store.Full(),
+		SyncTime: r.store.SyncTime(r.now), DiskHung: r.store.Waited(r.now) > r.config.Timing.DiskTimeout,
+		NoReserve: !r.store.HasReserve(), Room: r.store.Room(), FreeFiles: r.freeFiles(), Rationed: r.store.Rationed(),
+		HasGap: r.upkeep.HasGap(), Leaving: r.leaving != nil, StateBytes: r.store.Manifest().Checkpoint.Length,
+	}
+}
+
+func (r *Replica) checkHalt() {
+	switch expelled := r.node.Expelled(); {
+	case r.store.Failure() != nil:
+		r.halt = r.store.Failure()
+	case expelled != nil && r.node.Reverted():
+		r.halt = ErrReverted
+	case expelled != nil && expelled.Removed:
+		r.halt = ErrRemoved
+	case expelled != nil && expelled.Replaced:
+		r.halt = fmt.Errorf("%w: two machines are running as replica %d, and this one no longer counts. Keep one of them "+
+			"stopped for good", ErrReplaced, r.config.Node)
+	case expelled != nil && r.node.Rival() != nil:
+		r.halt = explainRival(r.node.Rival(), r.node.Log().Commit())
+	case expelled != nil:
+		r.halt = fmt.Errorf("%w: its log is committed to %v, and the leader's differs. The others went on after a machine "+
+			"among them had been rolled back or reverted. Save the entries that you need with `tideline inspect`, then empty this "+
+			"directory to rejoin", ErrForked, r.node.Log().Commit())
+	}
+}
+
+func explainRival(rival *raft.Rival, commit wire.Mark) error {
+	committed := "All that it knows to be committed is in the cluster's log"
+	if !rival.CommitAgrees {
+		committed = "What it knows to be committed could not be compared, and the cluster may have lost some of that"
+	}
+	return fmt.Errorf("%w: its log is committed to %v, and differs at %v, as when a leader was reverted with its memory. %s. "+
+		"See 'A replica with other frames' in the runbook before you append anything again, or empty this directory",
+		ErrRivalFrames, commit, rival.Mark, committed)
+}
+
+// leaving is the course of a shutdown.
+type leaving struct {
+	deadline     time.Duration
+	lastManifest uint64 // The generation that it waits for, or 0 until that is queued.
+}
+
+// advanceLeaving waits for a successor and for the results of the writes in flight, and then for the disk.
+func (r *Replica) advanceLeaving() {
+	if r.leaving == nil {
+		return
+	}
+	mayStop := len(r.node.InTouch()) == 0 || r.node.Role() != wire.Leader
+	switch l := r.leaving; {
+	case l.lastManifest != 0:
+		if r.store.Saved().Generation >= l.lastManifest || r.store.Provisional() {
+			r.halt = ErrShutDown
+		}
+	case r.now >= l.deadline || mayStop && r.writes.idle() && r.proxying.Idle():
+		r.upkeep.SaveHints()
+		l.lastManifest = r.store.Manifest().Generation
+	}
+}
+
+// Status describes the replica.
+func (r *Replica) Status() *wire.Status {
+	status := new(wire.Status)
+	r.Describe(status)
+	return status
+}
+
+// Describe is Status, for a driver that asks after every Flush and has memory to put it in.
+func (r *Replica) Describe(status *wire.Status) {
+	streams, clients := r.state.Counts()
+	*status = wire.Status{
+		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
+		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
+		Relays:  r.node.Relays(),
+		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
+		Streams: uint64(streams), Clients: uint64(clients),
+		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
+		Unfound:  r.upkeep.Unfound(),
+		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
+		AnchorSharesDevice: r.config.AnchorSharesDevice,
+	}
+	if status.Role == wire.Relay {
+		status.Source = r.node.Source()
+	}
+}

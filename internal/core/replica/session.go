@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/feed"
+	"tideline/internal/core/wire"
+)
+
+// session is a client's connection that has said Hello.
+type session struct {
+	reader   *feed.Reader
+	openedAt time.Duration
+	// logAge is in minutes, as of then. See wire.Persistence.ConnectedAt.
+	logAge wire.Sequence
+	// logEnd is how far this node had applied the log by then.
+	logEnd wire.Position
+	// rejected marks a connection that has been told why it is being closed. The rest of what it sent is ignored.
+	rejected bool
+	// told is its latest Welcome.
+	told *wire.Welcome
+	// watching is set once it has asked for news of the leader.
+	watching bool
+	// toldFounding is what its latest Pong said.
+	toldFounding wire.Founding
+	witness
+}
+
+func (s *session) date(shown *wire.Persistence) {
+	if shown.ConnectedAt == wire.Undated {
+		shown.ConnectedAt = 0 // It may be as old as the log.
+		return
+	}
+	shown.ConnectedAt = s.logAge
+}
+
+// fillInSighting replaces wire.SightedOnConnecting.
+func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
+	if request.Persistence.HeardUntil&wire.SightedOnConnecting == 0 || request.Check() != nil {
+		return
+	}
+	part := request.Batches[0]
+	mark, _ := part.Batch.Producer()
+	request.Persistence.ShowSighting(r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd))
+}
+
+func (r *Replica) fromClient(connection Connection, message wire.Message) {
+	s := r.sessions[connection]
+	if s == nil {
+		s = &session{openedAt: r.now, reader: feed.NewReader(func(reply wire.Message) { r.send(connection, reply) })}
+		s.logAge = max(r.state.AgeInMinutes(), r.leadersAge)
+		s.logEnd = r.state.Mark.End
+		r.sessions[connection] = s
+		r.greet(connection, message)
+		return
+	}
+	if s.rejected {
+		return
+	}
+	switch request := message.(type) {
+	case wire.Write:
+		if appending, isAppend := request.(*wire.AppendRequest); isAppend && appending.ToTopic {
+			s.date(&appending.Persistence)
+			r.fillInSighting(s, appending)
+		}
+		if from := (origin{connection: connection}); !r.answerRetry(s, from, request) && !r.recallForClient(s, from, request) {
+			r.enqueue(from, request, nil)
+		}
+	case *wire.ReadRequest:
+		assert.That(!r.lags(), "a read is opened only on a state that has applied all that is committed")
+		if request.ReadBack == nil || r.aimReadBack(connection, request) {
+			r.feed.Open(s.reader, request)
+		}
+	case *wire.Credit:
+		r.feed.Credit(s.reader, request)
+	case *wire.Cancel:
+		r.feed.Cancel(s.reader, request.ID)
+	case *wire.EndRequest:
+		r.feed.End(s.reader, request)
+	case *wire.CatalogRequest:
+		r.feed.Catalog(s.reader, r.config.Cluster, r.config.Node, request)
+	case *wire.Ping:
+		s.wantsProofs = request.Witness
+		r.hearWitness(connection, request.Proof)
+		if s.rejected {
+			return
+		}
+		if !slices.Equal(s.told.Relays, r.briefRelays) {
+			r.welcome(connection) // Readers ping every few seconds, and the leader's thousands of producers do not.
+		}
+		s.watching = s.watching || request.Watch
+		r.pong(connection, request.ID)
+	case *wire.StatusRequest:
+		status := r.Status()
+		status.ID = request.ID
+		r.send(connection, status)
+	default:
+		r.reject(connection, wire.Invalid, "that message is not a request")
+	}
+}
+
+// aimReadBack points a read at the batch that it names. If there is none, it answers and reports false.
+func (r *Replica) aimReadBack(connection Connection, request *wire.ReadRequest) bool {
+	back := request.ReadBack
+	offsets, until := r.state.LatestBatches(back.Producer, r.sessions[connection].reader.User, back.Stream)
+	switch {
+	case r.node.Standing() != wire.Proven:
+		// The feed would say Unavailable, which the door takes for lost entries, and for which it fails the batch for good.
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.Busy, Detail: "this replica has not caught up since it started"})
+		return false
+	case until != back.Until:
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.Busy, Detail: "this node and the leader differ on the producer's last batch"})
+		return false
+	case back.Back >= len(offsets):
+		r.send(connection, &wire.Result{ID: request.ID, Code: wire.OK})
+		return false
+	}
+	request.Streams, request.Origin, request.From = []string{back.Stream}, wire.FromOffset, uint64(offsets[back.Back])
+	return true
+}
+
+func (r *Replica) greet(connection Connection, message wire.Message) {
+	switch hello, isHello := message.(*wire.Hello); {
+	case !isHello:
+		r.reject(connection, wire.Invalid, "a connection must begin with a Hello")
+	case hello.Version != wire.ProtocolVersion:
+		r.reject(connection, wire.WrongVersion,
+			fmt.Sprintf("the client speaks version %d of the protocol, and this replica version %d", hello.Version, wire.ProtocolVersion))
+	case hello.Cluster != 0 && hello.Cluster != r.config.Cluster:
+		code := wire.WrongCluster
+		if slices.Contains(r.Forebears(), hello.Cluster) {
+			code = wire.Superseded
+		}
+		r.reject(connection, code, fmt.Sprintf("the client knows cluster %v, but this is cluster %v: "+
+			"either the address is wrong, or the log was restored and entries may have been lost", hello.Cluster, r.config.Cluster))
+	default:
+		r.sessions[connection].reader.User = hello.User()
+		r.welcome(connection)
+	}
+}
+
+func (r *Replica) reject(connection Connection, code wire.Code, detail string) {
+	r.sessions[connection].rejected = true
+	r.replies = append(r.replies, ToClient{Connection: connection, Message: &wire.Result{Code: code, Detail: detail}, Close: true})
+}
+
+func (r *Replica) endSession(connection Connection) {
+	if s := r.sessions[connection]; s != nil {
+		r.feed.Close(s.reader)
+		delete(r.sessions, connection)
+	}
+}
+
+func (r *Replica) send(connection Connection, message wire.Message) {
+	r.announceFounding(connection, message)
+	r.offerProof(connection, message)
+	r.replies = append(r.replies, ToClient{Connection: connection, Message: message})
+}
+
+// leader is the member that leads, as far as this replica knows. Its ID is 0 if it knows of none.
+func (r *Replica) leader() wire.Member {
+	member, _ := wire.Membership{Members: r.node.Members()}.Find(r.node.Leader())
+	member.ID = r.node.Leader()
+	return member
+}

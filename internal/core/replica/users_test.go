@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+func queuedBy(user string, connection Connection, size, place int) write {
+	w := queued(origin{connection: connection}, size, place)
+	w.request = &wire.AppendRequest{Append: wire.Append{Owner: user, Batches: make([]wire.StreamBatch, 1)}}
+	return w
+}
+
+func TestAUserWithManyConnectionsGetsOneUsersShare(t *testing.T) {
+	t.Parallel()
+	const turnBytes, limit = 1000, 10_000_000
+	// Alice waits for as many turns as she takes herself.
+	const mostTurnsAhead = 11
+	q := newQueue(turnBytes)
+	for connection := Connection(1); q.hasRoom(queuedBy("mallory", connection, 100, 0), limit); connection++ {
+		q.push(queuedBy("mallory", connection, 100, 0))
+	}
+	for place := range 2 {
+		w := queuedBy("alice", 0, 5*turnBytes, place)
+		if !q.hasRoom(w, limit) {
+			t.Fatal("mallory's flood has shut alice out")
+		}
+		q.push(w)
+	}
+	flooded, served := 0, 0
+	for !q.empty() {
+		next := *q.next(wideOpen).first()
+		w := q.popNext()
+		if w.request != next.request {
+			t.Fatal("pop did not return what peek did")
+		}
+		if userOf(w.request) == "mallory" {
+			flooded += w.size
+			continue
+		}
+		if int(w.arrivedAt) != served || flooded > mostTurnsAhead*turnBytes {
+			t.Fatalf("alice's write %d came out in place %d, after %d bytes of the flood", w.arrivedAt, served, flooded)
+		}
+		served++
+	}
+	if served != 2 || q.bytes != 0 {
+		t.Errorf("%d of alice's writes were served, and %d bytes are left", served, q.bytes)
+	}
+}
+
+// admitsUpTo is a gate that is closed to larger writes.
+type admitsUpTo int
+
+func (g admitsUpTo) Admits(bytes int) bool { return bytes <= int(g) }
+
+func TestAWriteThatWaitsForTheWindowHoldsUpNoOtherUser(t *testing.T) {
+	t.Parallel()
+	q, window := newQueue(1000), admitsUpTo(50_000)
+	q.push(queuedBy("mallory", 1, 100_000, 0))
+	for range 100 {
+		q.push(queuedBy("alice", 2, 20_000, 0))
+		served := q.next(window)
+		if served == nil {
+			t.Fatal("alice's write waits behind mallory's")
+		}
+		q.push(queuedBy("alice", 2, 20_000, 0))
+		q.pop(served)
+	}
+	for served := 0; userOf(q.popNext().request) != "mallory"; served++ {
+		if served > 5 { // That is as many bytes as hers.
+			t.Fatal("with the window open, mallory gets less than her share")
+		}
+	}
+}
+
+func TestTheOtherUsersTakeTurnsWhileOneWaitsForTheWindow(t *testing.T) {
+	t.Parallel()
+	q, window := newQueue(1000), admitsUpTo(50_000)
+	q.push(queuedBy("mallory", 1, 100_000, 0))
+	for place := range 1000 {
+		q.push(queuedBy("bob", 2, 1000, place))
+	}
+	for range 200 { // Mallory's turn comes meanwhile.
+		q.pop(q.next(window))
+	}
+	q.push(queuedBy("alice", 3, 100, 0))
+	for served := 0; userOf(q.pop(q.next(window)).request) != "alice"; served++ {
+		if served > 1 {
+			t.Fatal("alice waits behind bob's backlog")
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package replica
+
+import (
+	"time"
+
+	"tideline/internal/core/raft"
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/flow"
+	"tideline/internal/core/write/proxy"
+)
+
+// writes is the path of every request that the leader decides. A write waits in the queue, where nothing has happened
+// to it and it can still be refused. On the leader it is then decided and joins a round, which is answered when its frame
+// commits. Any other node forwards it (proxy.go).
+type writes struct {
+	queue   queue
+	bundles proxy.Dedup
+	latency latency
+	recalls recalls
+	offload proxy.Offload
+
+	planner   *state.Planner // Nil unless this replica has led and committed in term.
+	term      wire.Term
+	window    flow.Window
+	sealAt    time.Duration // When the writes that are gathering should be sealed.
+	placing   *placing      // Nil unless a wide append is being decided.
+	wideEnd   wire.Position // Where the latest wide append's frame ends.
+	rounds    []*round
+	answered  []*round      // Committed, but not yet applied.
+	repeats   []repeat      // In the order of their rounds.
+	repeatsAt wire.Position // The commit at which they were last looked up.
+	spare     []*round
+	spent     []*wire.AppendRequest
+	sources   []compact.Source // Scratch space.
+	decidedAt time.Duration    // When a write was last decided.
+	ledUntil  time.Duration    // When its last term of leading ended.
+
+	expireAt  time.Duration
+	choresAt  time.Duration
+	ageAt     time.Duration
+	passOnAt  time.Duration // See passOnForRoom.
+	readsSeen raft.ReadTicket
+	// repeatsRead is readsSeen as of the last look-up of the repeats.
+	repeatsRead raft.ReadTicket
+
+	refunds refunds
+}
+
+func (w *writes) idle() bool {
+	return w.queue.empty() && w.placing == nil && len(w.rounds) == 0 && len(w.recalls.waiting) == 0
+}
+
+// maxWriteBytes is more than any valid write's sizeOf. A write of that size still fits in a frame, and in a message that
+// passes it on to the leader.
+const maxWriteBytes = wire.MaxEncodedAppendBytes + 1<<20
+
+// rowWork is the size of an append that takes as long as a row that is not in the state's cache, which is microseconds.
+const rowWork = 1536
+
+func sizeOf(request wire.Write) int {
+	const bookkeeping, perCondition = 256, 24
+	size := bookkeeping
+	switch request := request.(type) {
+	case *wire.AppendRequest:
+		// The leader expands a relay's appends again to check them, so a client takes its turn by that cost.
+		size += max(wire.EstimateSize(&request.Append), request.ExpandedBytes(), batchWork(request))
+		for _, condition := range request.Conditions {
+			size += perCondition + len(condition.Stream)
+		}
+		size = max(size, rowWork*len(request.Conditions))
+	case *wire.ClientRequest:
+		size += rowWork + len(request.Client) + len(request.Owner)
+	case *wire.TopicRequest:
+		size += len(request.Name) + len(request.Owner) + topicWork(request)
+	case *wire.MemberRequest:
+		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
+	case *wire.GroupRequest:
+		size += wire.EstimateSize(&request.ChangeGroup)
+	}
+	return size
+}
+
+// batchWork is the size of an append that takes as long as this one's batches may. However small, each change of stream can
+// cost every replica a row.
+func batchWork(request *wire.AppendRequest) int {
+	const perBatch = 512
+	work := 0
+	for i := 1; i < len(request.Batches); i++ {
+		work += perBatch
+		if request.Batches[i].Stream != request.Batches[i-1].Stream {
+			work += rowWork
+		}
+	}
+	return min(work, wire.MaxEncodedAppendBytes)
+}
+
+// topicWork is the size of an append that takes as long as a change to a topic may. However short its request, that
+// rewrites the start of every partition, on every replica. Creation counts less, so that one client can ask for thousands.
+func topicWork(request *wire.TopicRequest) int {
+	if request.Action == wire.CreateTopic {
+		return 4 * wire.MaxPartitions
+	}
+	return 32 * wire.MaxPartitions
+}
+
+// spend lets the driver use an append's memory again.
+func (w *writes) spend(request wire.Write) {
+	if request, isAppend := request.(*wire.AppendRequest); isAppend {
+		w.spent = append(w.spent, request)
+	}
+}
+
+func (r *Replica) newTicket(from origin, request wire.Write) ticket {
+	return ticket{origin: from, id: request.Routing().ID, arrivedAt: r.now}
+}
+
+func (r *Replica) enqueue(from origin, request wire.Write, bundle *wire.BundleID) {
+	w := write{ticket: r.newTicket(from, request), request: request, size: sizeOf(request), bundle: bundle}
+	if appending, ok := request.(*wire.AppendRequest); ok && appending.Check() != nil {
+		r.answer(w, *appending.Check())
+		return
+	}
+	if w.size > maxWriteBytes {
+		r.answer(w, wire.Result{Code: wire.TooLarge, Detail: "the request is larger than any that can be saved"})
+		return
+	}
+	r.admit(w)
+}
+
+func (r *Replica) admit(w write) {
+	waiting := &r.writes.queue
+	if !waiting.admits(w, r.config.Limits.QueueBytes) {
+		r.answer(w, wire.Result{Code: wire.Busy, Detail: "too many writes are waiting"})
+		return
+	}
+	waiting.push(w)
+}
+
+// answerRetry spares a Kafka producer's retry the queue, if its batch is committed. Such a producer hangs up after a fixed
+// time and sends all again. While a busy leader takes longer than that, it would never hear that anything was saved.
+// Only young connections pay for the look-up.
+func (r *Replica) answerRetry(s *session, from origin, request wire.Write) bool {
+	const youth = time.Second
+	appending, ok := request.(*wire.AppendRequest)
+	if !ok || !appending.ToTopic || r.now-s.openedAt > youth || appending.Check() != nil || r.node.Standing() != wire.Proven {
+		return false
+	}
+	if isLoneOpening(appending) {
+		return false // A later batch would show that it is no retry, and this node may not have applied that yet.
+	}
+	result, held := r.state.Holds(appending)
+	if held {
+		r.answer(write{ticket: r.newTicket(from, request)}, result)
+	}
+	return held
+}
+
+// answer gives a write the result that this node has decided.
+func (r *Replica) answer(w write, result wire.Result) {
+	result.LeaderTime = r.now - w.arrivedAt
+	result.UseProxy = r.wantsProxies()
+	if result.Code.Saved() {
+		baseline := r.node.Baseline()
+		if w.origin.isLocal() {
+			r.writes.offload.Saved(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+		} else {
+			r.writes.offload.SavedForProxy(w.size, result.LeaderTime, baseline.RoundTrip, baseline.Sync)
+		}
+	}
+	r.deliver(w.ticket, result)
+}
+
+// wantsProxies reports whether clients should keep their writes off the leader.
+func (r *Replica) wantsProxies() bool {
+	return r.writes.offload.On() || r.hasRelaysEnough()
+}
+
+func (r *Replica) hasRelaysEnough() bool { return wire.SparesReplicas(len(r.members), len(r.relays)) }
+
+// deliver sends a result back along the way that its write came.
+func (r *Replica) deliver(to ticket, result wire.Result) {
+	if to.origin.via.Node.IsRelay() {
+		r.proxying.KeepIDFromRelay(r.now, r.now-to.arrivedAt, &result)
+	}
+	result.ID = to.id
+	if result.Code == wire.Busy && result.NoRow {
+		r.leadersAge = max(r.leadersAge, result.Sequence)
+	}
+	if result.Code == wire.NotLeader || result.Code == wire.Unknown {
+		leader := r.leader()
+		result.Leader, result.LeaderAddr = leader.ID, leader.Addr
+	}
+	if result.Code.Saved() {
+		r.writes.latency.savedAt = r.now
+		r.writes.offload.Follow(result.UseProxy && !r.hasRelaysEnough())
+	}
+	// Writes that were given up count too, or a node that loses them all would look idle, and so fast.
+	if result.Code.Saved() || result.Code == wire.Unknown {
+		r.writes.latency.observe(r.now, r.now-to.arrivedAt)
+	}
+	r.sendResult(to.origin, result)
+}
+
+func (r *Replica) sendResult(to origin, result wire.Result) {
+	if to.isLocal() {
+		r.send(to.connection, new(result))
+	} else {
+		r.sendResultVia(to.via, &result)
+	}
+}
+
+func (r *Replica) advanceWrites() {
+	w := &r.writes
+	r.finishRounds()
+	r.answerRepeats()
+	r.answerRecalls()
+	if w.planner != nil && (r.node.Role() != wire.Leader || r.node.Term() != w.term) {
+		r.abandonRounds()
+	}
+	if w.planner == nil && r.node.Accepting() {
+		r.applyAll()
+		limits := r.config.Limits
+		w.window = flow.NewWindow(limits.UsualFlightBytes, limits.UncommittedBytes)
+		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
+			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
+			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas,
+		}, &r.board)
+	}
+	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)
+	r.advanceProxy()
+	r.sealRounds()
+	r.refuseStuckWrites()
+}
+
+// longestFrontWait is how long small writes are served in the order that they came, before connections take turns instead.
+const longestFrontWait = 100 * time.Millisecond
+
+// refuseStuckWrites answers the writes that have waited too long in the queue. Looking at them all takes a while, so it is
+// done twice in each heartbeat.
+func (r *Replica) refuseStuckWrites() {
+	w := &r.writes
+	if w.queue.empty() || r.now < w.expireAt && r.leaving == nil {
+		return
+	}
+	w.expireAt = r.now + r.config.Timing.Heartbeat/2
+	w.queue.thin(r.now - longestFrontWait)
+	longestWait, refusal := r.queueLimit()
+	if longestWait == never {
+		return
+	}
+	w.queue.expire(r.now-longestWait, func(stuck write) {
+		if refusal.Code == wire.Unavailable && !stuck.origin.isLocal() {
+			// That code would make the client leave its own node, which is well.
+			r.answer(stuck, wire.Result{Code: wire.NotLeader})
+		} else {
+			r.answer(stuck, refusal)
+		}
+	})
+}
+
+// queueLimit is how long a write may wait now, and what it is told after that.
+//
+// Without a leader it waits a little, since the end of an election is usually near. Under overload it waits much longer:
+// to refuse one write of a pipeline is to refuse all behind it, and have them sent again.
+func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) {
+	electionWait := r.config.Timing.ElectionTimeout
+	overloadWait := r.overloadWait()
+	leads := r.node.Role() == wire.Leader
+	switch {
+	case leads && r.now-r.writes.decidedAt < overloadWait:
+		return never, refusal // The proxies' windows bound its queue.
+	case leads && r.node.OutOfRoom():
+		return overloadWait, state.RefuseFull().Result
+	case leads:
+		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not getting anything saved"}
+	case r.leaving != nil:
+		return 0, wire.Result{Code: wire.Unavailable, Detail: "this node is shutting down"}
+	case r.proxying.hasUpstream:
+		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not taking this node's writes as fast as they come"}
+	}
+	return electionWait, wire.Result{Code: wire.NotLeader}
+}
+
+func (r *Replica) overloadWait() time.Duration {
+	return r.config.Timing.ElectionTimeout + 1500*time.Millisecond
+}
+
+// latency is how long this node's writes have lately taken. Clients compare nodes by it.
+type latency struct {
+	smoothed   time.Duration
+	observedAt time.Duration
+	savedAt    time.Duration
+}
+
+// latencyLife is how long a node without writes goes on reporting its last latency.
+const latencyLife = time.Second
+
+func (l *latency) observe(now, sample time.Duration) {
+	const smoothing, longestWrite = 16, 5 * time.Second
+	if sample > longestWrite {
+		return // The process was frozen, or its clock has leapt. Clients would shun it long after that.
+	}
+	if l.current(now) == 0 {
+		l.smoothed = sample
+	}
+	l.smoothed += (sample - l.smoothed) / smoothing
+	l.observedAt = now
+}
+
+func (l *latency) savedLately(now time.Duration) bool {
+	const lately = 200 * time.Millisecond
+	return l.savedAt != 0 && now-l.savedAt < lately
+}
+
+func (l *latency) current(now time.Duration) time.Duration {
+	if now-l.observedAt > latencyLife {
+		return 0
+	}
+	return l.smoothed
+}
+
+// writeLatency includes the writes that are still waiting, so that a node whose writes have stalled does not look fast.
+// Nor does one that is merely idle: when commits are slow, clients would otherwise go from node to node, and send all again at each.
+func (r *Replica) writeLatency() time.Duration {
+	waited := r.proxying.Waited(r.now)
+	if len(r.writes.rounds) > 0 {
+		waited = r.now - r.writes.rounds[0].flight.SentAt
+	}
+	if !r.writes.queue.empty() {
+		waited += r.now - r.writes.queue.headArrivedAt()
+	}
+	return max(r.writes.latency.current(r.now), waited, r.node.WriteTime()+r.node.Baseline().Sync)
+}

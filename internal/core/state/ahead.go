@@ -1,0 +1,81 @@
+package state
+
+import "tideline/internal/core/base/prefetch"
+
+// ahead is how far a planner has taken a number that each row of a table has, such as a stream's next offset. The number
+// only grows, so the greater of the planned and the applied one is the truth, and nothing need be undone when a plan is
+// applied. It goes by the rows' slots, which costs an append one search of a map in place of five.
+type ahead[T any, N ~uint64] struct {
+	lookUp    func(name string) (slot int, row T, exists bool)
+	bySlot    []*[shelfRows]N // In pieces, each made when it is first needed, so that it never grows by a large copy.
+	newcomers map[string]N    // For names that had no row when they were planned.
+}
+
+// spot is a name's place in an ahead, until the table next changes.
+type spot[T any, N ~uint64] struct {
+	name    string
+	slot    int
+	exists  bool // It has a row,
+	row     T    // of which this is the head.
+	planned N    // 0 if nothing is.
+}
+
+func newAhead[T any, N ~uint64](lookUp func(name string) (slot int, row T, exists bool)) ahead[T, N] {
+	return ahead[T, N]{lookUp: lookUp, newcomers: make(map[string]N)}
+}
+
+func (a *ahead[T, N]) find(name string) spot[T, N] {
+	found := spot[T, N]{name: name, planned: a.newcomers[name]}
+	found.slot, found.row, found.exists = a.lookUp(name)
+	if !found.exists {
+		return found
+	}
+	if planned := a.at(found.slot); planned != nil {
+		found.planned = max(found.planned, *planned)
+	}
+	return found
+}
+
+// at is nil if nothing has been planned for a slot or its neighbours.
+func (a *ahead[T, N]) at(slot int) *N {
+	if piece := slot / shelfRows; piece < len(a.bySlot) && a.bySlot[piece] != nil {
+		return &a.bySlot[piece][slot%shelfRows]
+	}
+	return nil
+}
+
+func (a *ahead[T, N]) prefetch(slot int) {
+	if planned := a.at(slot); planned != nil {
+		prefetch.Value(planned)
+	}
+}
+
+func (a *ahead[T, N]) set(at spot[T, N], planned N) {
+	if !at.exists {
+		a.newcomers[at.name] = planned
+		return
+	}
+	piece := at.slot / shelfRows
+	for len(a.bySlot) <= piece {
+		a.bySlot = append(a.bySlot, nil)
+	}
+	if a.bySlot[piece] == nil {
+		a.bySlot[piece] = new([shelfRows]N)
+	}
+	a.bySlot[piece][at.slot%shelfRows] = planned
+}
+
+// settle moves a newcomer to the row that it has just been given.
+func (a *ahead[T, N]) settle(name string) {
+	if _, isNew := a.newcomers[name]; isNew {
+		at := a.find(name)
+		delete(a.newcomers, name)
+		a.set(at, at.planned)
+	}
+}
+
+// forget must be called before a row is removed, since another will take its slot.
+func (a *ahead[T, N]) forget(name string) {
+	a.set(a.find(name), 0)
+	delete(a.newcomers, name)
+}

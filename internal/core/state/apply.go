@@ -1,0 +1,156 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// applying is the progress through one frame.
+type applying struct {
+	frame   wire.Frame
+	next    wire.Index
+	maxTime int64
+
+	// postponed is a wide append that has been begun, followed by the rest of the frame's commands.
+	postponed   []wire.Command
+	unapplied   []wire.StreamBatch // Of that append.
+	totalBefore usage              // What all users had when it began.
+}
+
+// Apply takes in the next committed frame, and calls grew for each stream that it adds a batch to.
+func (s *State) Apply(frame wire.Frame, grew func(stream string)) {
+	s.BeginApplying(frame, math.MaxInt, grew)
+}
+
+// BeginApplying is Apply, but stops at the first append that has more than wideBatches batches. The state is then half
+// applied, until enough calls of ContinueApplying have finished the frame.
+func (s *State) BeginApplying(frame wire.Frame, wideBatches int, grew func(stream string)) {
+	assert.That(frame.After() == s.Mark && frame.FirstIndex() == s.Entries() && !s.IsHalfApplied(), "frames are applied in order")
+	s.clock.tick(frame.Time())
+	a := &s.applying
+	*a = applying{frame: frame, next: frame.FirstIndex(), maxTime: s.Whole.End.Time}
+	bill := bill{unpaid: frame.SlotBytes()}
+	err := frame.Commands(func(command wire.Command) {
+		s.Spending.charge(&bill, command)
+		saving, isAppend := command.(*wire.Append)
+		switch {
+		case s.IsHalfApplied():
+			a.postpone(command)
+		case isAppend && len(saving.Batches) > wideBatches:
+			s.addBatches(frame, grew)
+			a.totalBefore = s.accounts.total
+			s.remember(saving, a.next, s.clock.age)
+			a.postpone(command)
+			a.unapplied = a.postponed[0].(*wire.Append).Batches
+		default:
+			s.applyCommand(command, grew)
+		}
+	})
+	assert.That(err == nil, "a committed frame can be decoded")
+	s.Spending.settle(&bill, frame)
+	s.addBatches(frame, grew)
+	if !s.IsHalfApplied() {
+		s.finishFrame()
+	}
+}
+
+// postpone copies an append, since Frame.Commands decodes the next one over it.
+func (a *applying) postpone(command wire.Command) {
+	if saving, isAppend := command.(*wire.Append); isAppend {
+		copied := *saving
+		copied.Batches = slices.Clone(saving.Batches)
+		command = &copied
+	}
+	a.postponed = append(a.postponed, command)
+}
+
+// IsHalfApplied reports whether only some of a frame's batches are in the state. Its Mark and Entries are still those from
+// before that frame. A planner may use it, since it takes whichever is later of what it has planned and what is applied.
+func (s *State) IsHalfApplied() bool { return len(s.applying.postponed) > 0 }
+
+// halfAppliedCharge is what the half-applied append has been charged so far, and to whom. A planner must leave that out,
+// since it holds the append's whole reservation until the end.
+func (s *State) halfAppliedCharge() (user string, charge usage) {
+	return s.applying.postponed[0].(*wire.Append).Owner, s.accounts.total.minus(s.applying.totalBefore)
+}
+
+// ContinueApplying takes in up to so many of the wide append's batches, and after the last one the rest of its frame.
+func (s *State) ContinueApplying(batches int, grew func(stream string)) {
+	a := &s.applying
+	batches = min(batches, len(a.unapplied))
+	s.applyBatches(a.postponed[0].(*wire.Append), a.unapplied[:batches], grew)
+	s.addBatches(a.frame, grew)
+	a.unapplied = a.unapplied[batches:]
+	if len(a.unapplied) > 0 {
+		return
+	}
+	for _, command := range a.postponed[1:] {
+		s.applyCommand(command, grew)
+	}
+	s.addBatches(a.frame, grew)
+	s.finishFrame()
+}
+
+func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
+	saving, isAppend := command.(*wire.Append)
+	if !isAppend {
+		s.addBatches(s.applying.frame, grew)
+		s.applyHousekeeping(s.applying.frame, command)
+		return
+	}
+	s.remember(saving, s.applying.next, s.clock.age)
+	s.applyBatches(saving, saving.Batches, grew)
+}
+
+func (s *State) applyBatches(saving *wire.Append, parts []wire.StreamBatch, grew func(stream string)) {
+	a := &s.applying
+	for _, part := range parts {
+		batch := part.Batch
+		s.arriving = append(s.arriving, ownedBatch{StreamBatch: part, owner: saving.Owner, digest: saving.Digest, first: a.next})
+		a.next += wire.Index(batch.Count())
+		a.maxTime = max(a.maxTime, s.clock.searchTime(saving, batch))
+		if len(s.arriving) == PrefetchGroup {
+			s.addBatches(a.frame, grew)
+		}
+	}
+}
+
+func (s *State) finishFrame() {
+	frame := s.applying.frame
+	assert.That(s.applying.next == frame.EndIndex(), "a committed frame holds the entries that its header claims")
+	if frame.Entries() > 0 {
+		s.Whole.Add(frame.FirstIndex(), frame.Entries(), s.applying.maxTime, frame.Address(), len(frame), frame.Digest())
+	}
+	s.Mark = frame.Mark()
+	s.History = s.History.Extend(frame)
+	s.Digest = frame.Digest()
+	// Only a6f969f's frames come before any Runs. A replica that had no checkpoint would otherwise list sizes that the others lack.
+	if len(s.Runs) > 0 || len(s.Sizes.totals) > 0 {
+		s.Sizes.add(frame)
+	}
+	s.applying = applying{}
+}
+
+// ownedBatch is a batch, with what the state needs of its append.
+type ownedBatch struct {
+	wire.StreamBatch
+	owner  string
+	digest wire.Digest
+	first  wire.Index
+}
+
+// addBatches takes in the batches that have arrived. They are gathered so that their rows can be prefetched together.
+func (s *State) addBatches(frame wire.Frame, grew func(stream string)) {
+	s.prefetchBatches(s.arriving, bytesToChange, func(int) {})
+	for i := range s.arriving {
+		added := &s.arriving[i]
+		s.addToStream(added, frame.Address()+wire.Position(added.At))
+		s.rememberProducer(added)
+		grew(added.Stream)
+	}
+	clear(s.arriving)
+	s.arriving = s.arriving[:0]
+}

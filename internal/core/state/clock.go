@@ -1,0 +1,43 @@
+package state
+
+import "tideline/internal/core/wire"
+
+// longestTick is the most that one frame can age the log, in milliseconds.
+const longestTick = 100
+
+// clock is the log's own time, by which idle clients expire. Frames are dated by their leaders' wall clocks, which can
+// jump by years, and to forget an active Kafka producer is to let it save its retries twice. So this follows those dates
+// only forward and in small steps. It runs slow in a quiet log, which then just remembers for longer.
+type clock struct {
+	age  int64 // Milliseconds.
+	date int64 // Of the last frame.
+	// birth is the latest date that any leader's clock has implied for age 0. So birth+age is an estimate of the
+	// present that a leader whose clock is behind cannot pull back.
+	birth int64
+}
+
+func (c *clock) tick(date int64) {
+	c.age, c.date = c.age+min(max(date-c.date, 0), longestTick), date
+}
+
+// searchTime is the time by which a search of the whole log finds a batch. The index holds the latest time so far, so one
+// writer with a wrong clock or unit could otherwise make every later search start at its entry. Such a batch counts as of
+// when it was saved. It is not refused, because then a leader with a wrong clock would stop all appends.
+func (c *clock) searchTime(saving *wire.Append, batch wire.Batch) int64 {
+	if saving.IsV1() {
+		return batch.MaxTime() // The index blocks that are already in the log depend on this.
+	}
+	c.birth = max(c.birth, c.date-c.age)
+	if batch.MaxTime() > c.birth+c.age+wire.MaxTimeAhead {
+		return c.date
+	}
+	return batch.MaxTime()
+}
+
+func (c *clock) code(codec *wire.Codec, version uint32) {
+	wire.Int(codec, &c.age)
+	wire.Int(codec, &c.date)
+	if version >= 3 {
+		wire.Int(codec, &c.birth)
+	}
+}

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// doubts decides the batches that may be in the log although their numbers cannot show it. There are two kinds: those of
+// a producer that may have been forgotten, and those that a client has renumbered after it was answered Unchecked.
+//
+// To save such a batch could double it in silence, and to refuse all would stop the producer for ever. But most retries keep
+// their records' times, so a batch that is dated after all that could be its original is new. And a producer has only a few
+// batches in doubt, so once that many different ones have failed, its next one is new too. The door counts those:
+// see wire.Persistence.
+type doubts struct {
+	highestID   uint64                      // Summary.Forgotten, with what is planned.
+	planned     map[string]forgottenBatches // By user: what this leader has planned to forget.
+	owesBound   bool                        // This leader has yet to plan a wire.BoundForgotten.
+	provisional inherited                   // Stands in until that is applied.
+}
+
+func newDoubts(s *State) doubts {
+	d := doubts{highestID: s.Forgotten, planned: make(map[string]forgottenBatches), owesBound: s.awaitsBound()}
+	if d.owesBound {
+		d.provisional = s.boundAsOfNow(false)
+	}
+	return d
+}
+
+// forgottenBatches bounds the times of all the batches of one user's producers that the log has forgotten. Those times are
+// the producers' own, so no two clocks need agree.
+type forgottenBatches struct {
+	until int64 // 0 if there are none.
+	// misdatedID is the highest producer that had a batch from the future. To count that time would put all of the user's
+	// later producers in doubt as well.
+	misdatedID uint64
+}
+
+func (f *forgottenBatches) add(id uint64, row *producer, now int64) {
+	if row.newest > now+wire.MaxTimeAhead {
+		f.misdatedID = max(f.misdatedID, id)
+		return
+	}
+	f.until = max(f.until, row.newest, 1)
+	if row.digests[0] == 0 {
+		f.until = max(f.until, now) // The row is from a version that kept no times.
+	}
+}
+
+func (f forgottenBatches) mayInclude(id uint64, time int64) bool {
+	return time <= f.until || id <= f.misdatedID
+}
+
+func (f *forgottenBatches) merge(other forgottenBatches) {
+	f.until = max(f.until, other.until)
+	f.misdatedID = max(f.misdatedID, other.misdatedID)
+}
+
+// forgottenOf bounds all the forgotten batches that may be those of one of a user's producers.
+func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
+	accounts := &p.state.accounts
+	forgotten := p.doubts.planned[user]
+	forgotten.merge(accounts.list[anonymous].forgotten)
+	if inherited := p.inherited(); producerID <= inherited.highestID {
+		forgotten.merge(forgottenBatches{until: inherited.until})
+	}
+	if id, exists := accounts.byUser[user]; exists {
+		forgotten.merge(accounts.list[id].forgotten)
+	}
+	return forgotten
+}
+
+// mayBeRedated reports whether a batch may be kafkajs's retry of its very first, whose date then proves nothing. That client
+// never raises its epoch, and has one batch in doubt. So once that has failed, another under its number is new.
+func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
+	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
+}
+
+// vouchMinutes is how long a door's count of failures is believed. No row expires sooner: see PressedIdleDivisor.
+const vouchMinutes = 5
+
+// AgeInMinutes is the log's own time, by which rows expire.
+func (s *State) AgeInMinutes() wire.Sequence { return wire.Sequence(s.clock.age / 60_000) }
+
+// mayHaveExpiredSince reports whether a batch can have been saved and forgotten since the log had this age in minutes.
+func (p *Planner) mayHaveExpiredSince(age wire.Sequence) bool {
+	return p.state.AgeInMinutes() >= age+vouchMinutes
+}
+
+// believed is what the door has shown, less the counts of failures that do not vouch for this batch.
+func (p *Planner) believed(request *wire.AppendRequest, sender *producer) wire.Persistence {
+	shown := request.Persistence
+	if shown.Doubted == request.Digest {
+		shown.PastDoubts, shown.KeepsNumbers = false, false // To be sent again makes it no less doubtful.
+	}
+	if sender.known() && sender.epoch > shown.DoubtedSince {
+		shown.PastDoubts = false // A batch has been saved since, which may be this one.
+	}
+	if p.mayHaveExpiredSince(shown.DoubtedAt) {
+		shown.PastDoubts = false // The request comes so late that a retry of it may have been saved and forgotten.
+	}
+	return shown
+}
+
+// screen returns the refusal of a batch that is in doubt, or nil if it is to be saved under whatever number it has.
+func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Result {
+	batch, user := request.Batches[0].Batch, request.Owner
+	mark, _ := batch.Producer()
+	shown := p.believed(request, sender)
+	time := batch.MaxTime()
+	if shown.Rebatches {
+		time = batch.FirstTime() // New records may have joined those that are saved.
+	}
+	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
+	mayBeRedatedCopy := shown.HeardUntil&wire.MayRedate != 0 && sender.known() && !sender.wasHeard(shown)
+	if mayBeRedatedCopy && slices.Contains(sender.digests[:], request.Digest) {
+		mayBeSaved = true // Its date proves nothing.
+	}
+	mayBeLate := false
+	if !sender.known() {
+		forgotten := p.forgottenOf(user, mark.ID)
+		mayBeSaved = forgotten.mayInclude(mark.ID, time) || forgotten != forgottenBatches{} && mayBeRedated(mark, shown)
+		mayBeLate = forgotten != forgottenBatches{} && p.mayHaveExpiredSince(shown.ConnectedAt)
+	}
+	stream := request.Batches[0].Stream
+	if !sender.known() || sender.hasUndatedBatch() {
+		mayBeSaved = mayBeSaved || p.mayBePostdated(mark.ID, stream, time)
+	}
+	switch {
+	case mayBeSaved && !shown.PastDoubts:
+		result := refusal(wire.Unchecked, "the log no longer knows what producer %d sent to %q before: "+
+			"this batch may be in it or not, and nothing was added", mark.ID, stream)
+		result.NoRow = !sender.known()
+		return &result
+	case mayBeRedatedCopy && !shown.PastDoubts:
+		return askToReadBack(request, sender) // Its records may have been in other batches, which no digest shows.
+	case mark.Sequence != 0 && !shown.KeepsNumbers:
+		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
+		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
+	case mayBeLate && !shown.PastDoubts && !shown.KeepsNumbers:
+		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would
+		// bring the old epoch back, and copies of renumbered batches could follow. A live client sends it again on a new connection.
+		result := refusal(wire.Busy, "the log does not know producer %d, and this connection is too old to begin it anew", mark.ID)
+		result.NoRow, result.Sequence = true, p.state.AgeInMinutes()
+		return &result
+	}
+	return nil
+}
+
+// askToReadBack refuses a batch that would be saved if its date could be believed. The door compares it with what is in the log,
+// and sends it again if it is new.
+func askToReadBack(request *wire.AppendRequest, sender *producer) *wire.Result {
+	result := refusal(wire.Unchecked, "this producer may have sent these records to %q before, with other times: "+
+		"they may be in the log or not, and nothing was added", request.Batches[0].Stream)
+	result.Offset = sender.end()
+	return &result
+}

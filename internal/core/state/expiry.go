@@ -1,0 +1,157 @@
+package state
+
+import (
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// maxStretches bounds the stretches of sweepRows that one sweep looks at.
+	maxStretches = 128
+	// PressedIdleDivisor gives how long a row must be idle to expire early. At the default it is over five minutes, and a
+	// Kafka producer gives up its retries after two.
+	PressedIdleDivisor = 256
+)
+
+// Expiries plans the end of issued client IDs, and of what is known of Kafka producers, up to about maxBytes of commands.
+//
+// A row expires when it has long been idle. After some minutes it may go early, the least recently used first, for one of
+// two reasons. Its user is short of quota, or there are too many such rows and its user has at least the average number.
+// So no user can make the rows of a more modest one expire, and a row that is in use never goes: if all are, the quotas
+// refuse the next one.
+func (p *Planner) Expiries(maxBytes int) (commands []wire.Command) {
+	plan := func(command wire.Command) (more bool) {
+		commands = append(commands, command)
+		maxBytes -= wire.EstimateSize(command)
+		return maxBytes > 0
+	}
+	if p.doubts.owesBound {
+		p.doubts.owesBound = false
+		plan(new(wire.BoundForgotten)) // It goes first, so that what this version forgets does not count as inherited.
+	}
+	sweep(&p.state.clients, &p.clientCursor, p.expiryRule(issuedCount, p.limits.IssuedClients), expirable[client]{
+		describe: func(c *row[client]) (accountID, int64, bool) {
+			return c.value.account, c.value.usedAt, wire.IsIssued(c.name)
+		},
+		inUse: func(id string) bool {
+			c := p.sequences.find(id)
+			return p.retiring[id] || c.planned > c.row.last
+		},
+		expire: func(id string) bool {
+			p.board.Trace(notice.ClientExpired)
+			command := &wire.RetireClient{Client: id}
+			p.retire(command)
+			return plan(command)
+		},
+	})
+	producerRule := p.expiryRule(producerCount, producersPerClient*p.limits.IssuedClients)
+	sweep(&p.state.producers, &p.producerCursor, producerRule, expirable[producer]{
+		describe: func(sender *row[producer]) (accountID, int64, bool) {
+			return sender.value.account, sender.value.usedAt, sender.name != ""
+		},
+		inUse: func(key string) bool {
+			_, planned := p.producers.get(key)
+			return planned
+		},
+		expire: func(key string) bool { return plan(p.forgetProducer(key)) },
+	})
+	return commands
+}
+
+// NeedsTime reports whether a user was refused for the sake of rows that are too young to expire. Only frames age the log, so
+// the leader must then write empty ones if it has no others. Otherwise that user could be refused for ever.
+func (p *Planner) NeedsTime() bool { return p.state.clock.age < p.awaitedAge }
+
+// expiryRule says which rows of a table may expire now. Its times are ages of the log.
+type expiryRule struct {
+	idleBefore    int64 // Any row that was last used before this.
+	pressedBefore int64 // The same, for a row that may go early.
+	excess        int   // How many rows too many there are.
+	stretches     int
+	users         []userPressure // By account.
+}
+
+type userPressure struct {
+	shortOfQuota bool
+	aboveAverage bool
+}
+
+func (p *Planner) expiryRule(counted resource, limit int) expiryRule {
+	accounts, now := &p.state.accounts, p.state.clock.age
+	rule := expiryRule{
+		idleBefore:    now - p.limits.ClientIdleMillis,
+		pressedBefore: now - p.limits.ClientIdleMillis/PressedIdleDivisor,
+		excess:        int(accounts.total[counted]) - limit,
+		users:         make([]userPressure, len(accounts.list)),
+	}
+	if accounts.total[counted] > 0 {
+		rule.stretches = min(max(rule.excess, 1), maxStretches)
+	}
+	var holders int64
+	for _, account := range accounts.list {
+		holders += min(account.used[counted], 1)
+	}
+	for id, account := range accounts.list {
+		held := account.used[counted]
+		if held == 0 {
+			continue
+		}
+		rule.users[id] = userPressure{shortOfQuota: p.underPressure(account.user), aboveAverage: held*holders >= accounts.total[counted]}
+		if rule.users[id].shortOfQuota {
+			rule.stretches = maxStretches
+		}
+	}
+	return rule
+}
+
+func (r *expiryRule) mayExpireEarly(account accountID, usedAt int64) bool {
+	user := r.users[account]
+	return usedAt < r.pressedBefore && (user.shortOfQuota || user.aboveAverage && r.excess > 0)
+}
+
+// expirable is how a sweep deals with the rows of one table.
+type expirable[T any] struct {
+	describe func(*row[T]) (account accountID, usedAt int64, canExpire bool)
+	inUse    func(name string) bool // Something is planned for the row, which may be its expiry.
+	expire   func(name string) (more bool)
+}
+
+// sweep looks at the next few stretches of a table. In each it expires the idle rows, and the least recently used of those
+// that may go early.
+func sweep[T any](rows *table[T], cursor *int, rule expiryRule, kind expirable[T]) {
+	for range rule.stretches {
+		var oldest struct {
+			name    string
+			account accountID
+			usedAt  int64
+		}
+		for range min(rows.used, sweepRows) {
+			*cursor = (*cursor + 1) % rows.used
+			candidate := rows.at(*cursor)
+			name := candidate.name
+			account, usedAt, canExpire := kind.describe(candidate)
+			if !canExpire {
+				continue
+			}
+			idle := usedAt < rule.idleBefore
+			oldestYet := rule.mayExpireEarly(account, usedAt) && (oldest.name == "" || usedAt < oldest.usedAt)
+			if !idle && !oldestYet || kind.inUse(name) {
+				continue
+			}
+			if !idle {
+				oldest.name, oldest.account, oldest.usedAt = name, account, usedAt
+				continue
+			}
+			rule.excess--
+			if !kind.expire(name) {
+				return
+			}
+		}
+		if oldest.name != "" && rule.mayExpireEarly(oldest.account, oldest.usedAt) {
+			rule.excess--
+			if !kind.expire(oldest.name) {
+				return
+			}
+		}
+	}
+}

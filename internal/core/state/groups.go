@@ -1,0 +1,164 @@
+package state
+
+import (
+	"bytes"
+
+	"tideline/internal/core/wire"
+)
+
+// group is what the log remembers of a Kafka consumer group.
+type group struct {
+	roster    []byte
+	bookmarks bookmarkSet
+	contents  usage     // The charge for those two.
+	account   accountID // Of the user who created it.
+}
+
+func (g *group) charge(name string) usage {
+	charge := emptyGroupCharge(name)
+	charge.add(g.contents)
+	return charge
+}
+
+// growth is what a new roster, unless it is empty, and some sorted bookmarks would add to the group's charge.
+func (g *group) growth(roster []byte, bookmarks []wire.Bookmark) usage {
+	growth := g.bookmarks.growth(bookmarks)
+	if len(roster) > 0 {
+		growth.add(groupDataCharge(len(roster) - len(g.roster)))
+	}
+	return growth
+}
+
+func (g *group) change(change wire.Group) (growth usage) {
+	bookmarks := latestInOrder(change.Bookmarks)
+	growth = g.growth(change.Roster, bookmarks)
+	g.contents.add(growth)
+	if len(change.Roster) > 0 {
+		g.roster = bytes.Clone(change.Roster) // Or it would keep its whole frame in memory.
+	}
+	if len(bookmarks) > 0 {
+		g.bookmarks = g.bookmarks.with(bookmarks)
+	}
+	return growth
+}
+
+func (g *group) whole() wire.Group { return wire.Group{Roster: g.roster, Bookmarks: g.bookmarks.all()} }
+
+func (g *group) Fields(c *wire.Codec) {
+	g.fieldsV2(c)
+	wire.Uint(c, &g.account)
+}
+
+func (g *group) fieldsV2(c *wire.Codec) {
+	if !c.Decoding() {
+		whole := g.whole()
+		whole.Fields(c)
+		return
+	}
+	var whole wire.Group
+	whole.Fields(c)
+	*g = group{}
+	g.change(whole)
+}
+
+// Bookmarks is a group's committed offsets, but for those in partitions that do not exist.
+func (s *State) Bookmarks(name string) (bookmarks []wire.Bookmark) {
+	g := s.groups.get(name)
+	if g == nil {
+		return nil
+	}
+	var topic string
+	var partitions uint32
+	for _, chunk := range g.bookmarks {
+		for _, bookmark := range chunk {
+			if bookmark.Topic != topic {
+				topic = bookmark.Topic
+				partitions = s.topic(topic).Partitions
+			}
+			if bookmark.Partition < partitions {
+				bookmarks = append(bookmarks, bookmark)
+			}
+		}
+	}
+	return bookmarks
+}
+
+// GroupAt returns the group in a slot, or reports that the slot is past the last. A free slot's group has no name.
+func (s *State) GroupAt(slot uint64) (view wire.GroupView, found bool) {
+	if slot >= uint64(s.groups.used) {
+		return wire.GroupView{}, false
+	}
+	group := s.groups.at(int(slot))
+	return wire.GroupView{Name: group.name, Group: group.value.whole()}, true
+}
+
+func (s *State) changeGroup(change *wire.ChangeGroup) {
+	g, created := s.groups.create(change.Name)
+	if created {
+		g.account = s.accounts.open(change.Owner)
+		s.accounts.charge(g.account, emptyGroupCharge(change.Name))
+	}
+	if change.Delete {
+		s.accounts.refund(g.account, g.charge(change.Name))
+		s.groups.remove(change.Name)
+		return
+	}
+	s.accounts.charge(g.account, g.change(change.Group))
+}
+
+// Group decides a coordinator's request. What a group may do is for the coordinator to judge.
+func (p *Planner) Group(request *wire.GroupRequest, hasRoom bool) Decision {
+	change := &request.ChangeGroup
+	switch err := wire.CheckName(request.Name); {
+	case request.Term != p.term:
+		return Decision{Result: wire.Result{Code: wire.NotLeader}}
+	case err != nil:
+		return Decision{Result: refusal(wire.Invalid, "group: %v", err)}
+	case change.Owner != "" && wire.CheckOwner(change.Owner) != nil:
+		return Decision{Result: refusal(wire.Invalid, "the group's owner is not a user")}
+	case wire.EstimateSize(change) > wire.MaxGroupBytes || len(change.Bookmarks) > wire.MaxGroupOffsets:
+		return Decision{Result: refuseLargeGroup()}
+	case !hasRoom:
+		return RefuseFull()
+	case change.Delete:
+		return Decision{Command: change}
+	}
+	if refusal := p.admitGroupChange(change); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	return Decision{Command: change}
+}
+
+// admitGroupChange compares a change with the group as it has been applied. So what two changes in flight both add is
+// reserved twice, and a user within that much of a quota can be refused a moment early.
+func (p *Planner) admitGroupChange(change *wire.ChangeGroup) *wire.Result {
+	current, user := new(group), change.Owner
+	stored := p.state.groups.get(change.Name)
+	if stored != nil {
+		current = stored
+		user = p.state.accounts.list[stored.account].user
+	}
+	growth := current.growth(change.Roster, latestInOrder(change.Bookmarks))
+
+	after := p.reserved.byGroup[change.Name]
+	isNew := stored == nil && after[groupCount] == 0
+	after.add(current.contents)
+	after.add(growth)
+	tooMany := growth[offsetCount] > 0 && after[offsetCount] > wire.MaxGroupOffsets
+	tooLarge := growth[groupBytes] > 0 && after[groupBytes] > wire.MaxGroupBytes
+	if tooMany || tooLarge {
+		return new(refuseLargeGroup())
+	}
+	if isNew {
+		if p.usedByAll(groupCount) >= wire.MaxGroups {
+			return new(refusal(wire.TooLarge, "there are %d groups, which is the limit", wire.MaxGroups))
+		}
+		growth.add(emptyGroupCharge(change.Name))
+	}
+	return p.admit(reservation{command: change, user: user, group: change.Name, charge: growth})
+}
+
+func refuseLargeGroup() wire.Result {
+	return refusal(wire.TooLarge, "a group has at most %d offsets, and %d bytes with its notes and members",
+		wire.MaxGroupOffsets, wire.MaxGroupBytes)
+}

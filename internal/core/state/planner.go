@@ -1,0 +1,323 @@
+package state
+
+import (
+	"fmt"
+	"math"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// Planner decides writes for one leader in one term. It sees the committed state and everything that it has itself
+// planned, which is the whole log provided that it is made only once every earlier frame is applied. So a duplicate
+// is recognised even while its original is uncommitted, and nothing needs undoing when the term ends.
+type Planner struct {
+	state  *State
+	term   wire.Term
+	limits PlanLimits
+	board  *notice.Board
+
+	// What is planned and not yet applied.
+	entries   wire.Index
+	issued    uint64
+	offsets   ahead[index.Head, wire.Offset]
+	sequences ahead[clientHead, wire.Sequence]
+	retiring  map[string]bool
+	// opening is the issued IDs that have no row yet. A client is told its ID at the commit, and may use it before that
+	// is applied. IDs are settled in the order of their numbers, of which settledIssued is the last.
+	opening       map[string]bool
+	settledIssued uint64
+
+	topics    map[string]plannedTopic
+	producers plannedProducers
+	doubts    doubts
+	reserved  reservations
+
+	chores
+}
+
+// PlanLimits say what a planner refuses, and when it does its housekeeping.
+type PlanLimits struct {
+	IndexFanout      int
+	LoosePointers    int
+	IssuedClients    int
+	ClientIdleMillis int64
+	Quotas           Quotas
+}
+
+type plannedClient struct {
+	last    wire.Sequence
+	retired bool
+	isNew   bool // It has no row, and none is planned.
+	at      spot[clientHead, wire.Sequence]
+}
+
+// Decision is what becomes of a write. Its Result may rest on planned commands, so it must be held back until all
+// that was planned before it has committed.
+type Decision struct {
+	Command wire.Command // Nil if the log gets nothing.
+	Entries int
+	Result  wire.Result
+	// Retry marks a duplicate. Its result comes from State.AnswerRetry, once the original is applied.
+	Retry bool
+}
+
+// NewPlanner makes a planner for a term.
+func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.Board) *Planner {
+	return &Planner{
+		state: state, term: term, limits: limits, board: board, entries: state.Entries(), issued: state.Issued,
+		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
+		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
+		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
+		reserved: newReservations(),
+		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
+	}
+}
+
+// Append decides a request that has passed its Check. It writes the offsets into the request's batches.
+func (p *Planner) Append(request *wire.AppendRequest, hasRoom bool) Decision {
+	if request.ToTopic {
+		decision := p.produce(request, hasRoom)
+		if code := decision.Result.Code; code == wire.Unchecked || code == wire.ClientRetired {
+			decision.Result.Digest = request.Digest
+			decision.Result.Sequence = p.state.AgeInMinutes()
+		}
+		return decision
+	}
+	return p.append(request, hasRoom, usage{})
+}
+
+// append starts from any charge that the caller has already found.
+func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage) Decision {
+	c, early := p.checkSequenceAndConditions(request, hasRoom)
+	if early != nil {
+		return *early
+	}
+	if c.isNew {
+		charge.add(clientCharge(request.Client))
+	}
+	first := p.offsets.find(request.Batches[0].Stream)
+	if len(request.Batches) > 1 || !first.exists {
+		p.chargeNewStreams(request.Batches, make(map[string]bool), &charge)
+	}
+	if refusal := p.admit(reservation{command: &request.Append, user: request.Owner, charge: charge}); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+
+	decision := Decision{Command: &request.Append, Result: wire.Result{Index: p.entries}}
+	for i, part := range request.Batches {
+		stream := first
+		if i > 0 {
+			stream = p.offsets.find(part.Stream)
+		}
+		p.place(part, stream)
+		decision.Entries += part.Batch.Count()
+	}
+	p.finishAppend(request, c.at, &decision)
+	return decision
+}
+
+// checkSequenceAndConditions returns an early decision for an append that is a retry or is refused, and otherwise nil.
+func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoom bool) (c plannedClient, early *Decision) {
+	if request.Client != "" {
+		c = p.client(request.Client)
+		switch {
+		case c.retired:
+			return c, new(p.refuseEnded(request.Client, c))
+		case request.Sequence <= c.last:
+			p.traceRetry(request)
+			return c, &Decision{Retry: true}
+		case request.Sequence > c.last+1 && hasRoom:
+			return c, &Decision{Result: wire.Result{Code: wire.SequenceGap, Sequence: c.last, Detail: fmt.Sprintf(
+				"client %q sent number %d, but its next is %d", request.Client, request.Sequence, c.last+1)}}
+		}
+	}
+	if !hasRoom {
+		return c, new(RefuseFull())
+	}
+	for _, condition := range request.Conditions {
+		if next := p.nextOffset(condition.Stream); next != condition.NextOffset {
+			return c, &Decision{Result: wire.Result{Code: wire.ConditionFailed, Stream: condition.Stream, Offset: next,
+				Detail: fmt.Sprintf("the next offset of stream %q is %d, not %d", condition.Stream, next, condition.NextOffset)}}
+		}
+	}
+	return c, nil
+}
+
+// finishAppend follows the placing of all of an append's batches.
+func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHead, wire.Sequence], decision *Decision) {
+	decision.Result.Offset = request.Batches[0].Batch.Offset()
+	p.entries += wire.Index(decision.Entries)
+	if request.Client != "" {
+		p.sequences.set(client, request.Sequence)
+	}
+}
+
+// chargeNewStreams adds to the charge for each new stream that is not yet among the charged.
+func (p *Planner) chargeNewStreams(batches []wire.StreamBatch, charged map[string]bool, charge *usage) {
+	for _, part := range batches {
+		if p.isNewStream(part.Stream) && !charged[part.Stream] {
+			charge.add(streamCharge(part.Stream))
+			charged[part.Stream] = true
+		}
+	}
+}
+
+// isNewStream reports whether a stream has no row, and none is planned.
+func (p *Planner) isNewStream(name string) bool {
+	stream := p.offsets.find(name)
+	return !stream.exists && stream.planned == 0 && p.topics[name].command == nil
+}
+
+func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offset]) {
+	next := offsetAt(stream)
+	part.Batch.Place(next, p.term.Epoch())
+	p.countBatch(part.Stream)
+	p.offsets.set(stream, next+wire.Offset(part.Batch.Count()))
+	p.notePointers(part.Stream, stream.row)
+}
+
+// Client decides a request about a client ID.
+func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
+	if err := wire.CheckOwner(request.Owner); request.Owner != "" && err != nil {
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
+	}
+	if request.Action == wire.OpenID {
+		return p.openClient(request.Owner, hasRoom)
+	}
+	if err := wire.CheckName(request.Client); err != nil {
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "client ID: " + err.Error()}}
+	}
+	c := p.client(request.Client)
+	switch {
+	case request.Action == wire.LastSequence && c.retired, p.isUnissued(request.Client):
+		return p.refuseEnded(request.Client, c)
+	case request.Action == wire.LastSequence:
+		return Decision{Result: wire.Result{Sequence: c.last}}
+	case request.Action != wire.RetireID:
+		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: "unknown action on a client ID"}}
+	case c.retired:
+		return Decision{}
+	case !hasRoom:
+		return RefuseFull()
+	}
+	command := &wire.RetireClient{Client: request.Client, Owner: request.Owner}
+	if c.isNew { // Even an ID that was never used needs a row, to be refused ever after.
+		if refusal := p.admit(reservation{command: command, user: request.Owner, charge: clientCharge(request.Client)}); refusal != nil {
+			return Decision{Result: *refusal}
+		}
+	}
+	p.retire(command)
+	return Decision{Command: command}
+}
+
+func (p *Planner) openClient(user string, hasRoom bool) Decision {
+	if !hasRoom {
+		return RefuseFull()
+	}
+	id := issuedID(p.issued+1, user)
+	command := &wire.OpenClient{Owner: user}
+	if refusal := p.admit(reservation{command: command, user: user, charge: clientCharge(id)}); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	p.issued++
+	p.opening[id] = true
+	return Decision{Command: command, Result: wire.Result{Client: id}}
+}
+
+// Settle forgets a planned command once the state has applied it.
+func (p *Planner) Settle(command wire.Command) {
+	p.producers.settle(command)
+	p.reserved.settle(command)
+	switch command := command.(type) {
+	case *wire.Append:
+		if len(p.sequences.newcomers)+len(p.offsets.newcomers) == 0 {
+			return // As is usual. Even to look at the command would cost a miss in the processor's cache.
+		}
+		p.sequences.settle(command.Client)
+		for _, part := range command.Batches {
+			p.offsets.settle(part.Stream)
+		}
+	case *wire.OpenClient:
+		p.settledIssued++
+		delete(p.opening, issuedID(p.settledIssued, command.Owner))
+	case *wire.RetireClient:
+		delete(p.retiring, command.Client)
+	case *wire.SetTopic:
+		if p.topics[command.Name].command == command {
+			delete(p.topics, command.Name)
+		}
+	case *wire.IndexBlock:
+		delete(p.packing, command.Stream)
+		_, head, _ := p.state.streamHead(command.Stream) // The whole log has no row, and IndexBlocks sees to it.
+		p.notePointers(command.Stream, head)
+	}
+}
+
+func (p *Planner) client(id string) plannedClient {
+	at := p.sequences.find(id)
+	c := plannedClient{last: at.planned, at: at}
+	if at.exists {
+		c.last, c.retired = max(c.last, at.row.last), at.row.retired
+	} else {
+		c.retired = wire.IsIssued(id) && !p.opening[id]
+		c.isNew = !wire.IsIssued(id) && at.planned == 0
+	}
+	c.retired = c.retired || p.retiring[id]
+	return c
+}
+
+func (p *Planner) retire(command *wire.RetireClient) {
+	id := command.Client
+	if wire.IsIssued(id) {
+		_, user := wire.SplitOwner(id)
+		p.reserved.addExact(reservation{command: command, user: user, charge: clientCharge(id).negated()})
+	}
+	p.retiring[id] = true
+	if !wire.IsIssued(id) {
+		return // Its row stays, and so does what is planned for it.
+	}
+	p.sequences.forget(id)
+}
+
+func (p *Planner) nextOffset(stream string) wire.Offset { return offsetAt(p.offsets.find(stream)) }
+
+func offsetAt(stream spot[index.Head, wire.Offset]) wire.Offset {
+	return max(stream.planned, stream.row.End.Offset)
+}
+
+func (p *Planner) traceRetry(request *wire.AppendRequest) {
+	switch c := p.state.clients.get(request.Client); {
+	case c == nil || request.Sequence > c.last:
+		p.board.Trace(notice.RetryMetUncommitted)
+	case p.state.Recall(request.Client, request.Sequence).Code == wire.Unchecked:
+		p.board.Trace(notice.RetryBeyondWindow)
+	default:
+		p.board.Trace(notice.RetryMetCommitted)
+	}
+}
+
+// isUnissued reports whether the log may yet hand the ID out, so that it would be wrong to call it retired.
+func (p *Planner) isUnissued(id string) bool {
+	return wire.IsIssued(id) && ProducerID(id) > int64(p.issued)
+}
+
+// refuseEnded refuses an ID that cannot be used, and says which of its numbers may have been saved.
+func (p *Planner) refuseEnded(id string, c plannedClient) Decision {
+	if p.isUnissued(id) {
+		return Decision{Result: refusal(wire.NotIssued, "client ID %q has not been handed out", id)}
+	}
+	result := refusal(wire.ClientRetired, "client ID %q was retired or has expired", id)
+	result.Sequence = c.last
+	if wire.IsIssued(id) && ProducerID(id) > 0 {
+		result.Sequence = math.MaxUint64 // Its row is gone.
+	}
+	return Decision{Result: result}
+}
+
+// RefuseFull is the decision on a write when there is no room for it.
+func RefuseFull() Decision {
+	return Decision{Result: wire.Result{Code: wire.DiskFull,
+		Detail: "too many replicas' disks are full; free some space, or set retain_mb and an archive"}}
+}

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+// The simulator's producers never send enough to wrap their numbers, nor split a batch anew for a retry.
+func TestAProducersNumbersWrap(t *testing.T) {
+	part := func(count int, offset wire.Offset) wire.StreamBatch {
+		batch := wire.NewBatch(slices.Repeat([]wire.Record{{}}, count)...)
+		batch.Place(offset, 1)
+		return wire.StreamBatch{Stream: "s", Batch: batch}
+	}
+	mark := func(sequence int) wire.Producer {
+		return wire.Producer{ID: 1, Epoch: 3, Sequence: uint32(sequence) & sequenceMask}
+	}
+	sender := producer{epoch: 3}
+	for i := range 7 { // Batches of three, from -14 to 6.
+		if next := mark(3*i - 14); i > 0 && !sender.expects(next) {
+			t.Fatalf("%+v does not expect %+v", sender, next)
+		}
+		sender.add(mark(3*i-14), part(3, wire.Offset(100+10*i)).Batch, 7)
+	}
+	var restored producer
+	if err := wire.Unmarshal(wire.Marshal(nil, &sender), &restored); err != nil || restored != sender {
+		t.Fatalf("%+v came back as %+v: %v", sender, restored, err)
+	}
+	for name, example := range map[string]struct {
+		mark   wire.Producer
+		count  int
+		code   wire.Code
+		offset wire.Offset
+	}{
+		"the latest again":         {mark(4), 3, wire.Duplicate, 160},
+		"the one across the wrap":  {mark(-2), 3, wire.Duplicate, 140},
+		"the oldest remembered":    {mark(-8), 3, wire.Duplicate, 120},
+		"one before that":          {mark(-11), 3, wire.Unchecked, 0},
+		"saved, but split anew":    {mark(2), 4, wire.Unchecked, 0},
+		"only partly saved":        {mark(4), 4, wire.SequenceGap, 0},
+		"skipping ahead":           {mark(8), 1, wire.SequenceGap, 0},
+		"an old epoch":             {wire.Producer{Epoch: 2, Sequence: 7}, 1, wire.StaleEpoch, 0},
+		"a new epoch, from midway": {wire.Producer{Epoch: 4, Sequence: 7}, 1, wire.SequenceGap, 0},
+	} {
+		sent := wire.Append{Batches: []wire.StreamBatch{part(example.count, 0)}, Digest: 7}
+		got := sender.judge(example.mark, &wire.AppendRequest{Append: sent}, 0)
+		if sender.expects(example.mark) || got.Code != example.code || got.Offset != example.offset {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package state
+
+import (
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+// A log from a release that recorded no sizes may have segments of 1 MiB, whatever the setting is now.
+func TestDeletionDoesNotGuessTheSizeOfASegment(t *testing.T) {
+	const mebibyte = 1 << 20
+	var s Summary
+	s.Mark.End = wire.Segment(33).Start()
+	if got := s.DeletableBefore(64*mebibyte, 16*mebibyte); got != 0 {
+		t.Errorf("of 33 segments that may hold 33 MiB, %d may be deleted to keep 64 MiB", got)
+	}
+	// Three are listed, and ten that have left the list hold at least 4 MiB each.
+	s.Sizes = Sizes{totals: []uint64{2 * mebibyte, 4 * mebibyte, 6 * mebibyte}, unlisted: 10, smallest: 4 * mebibyte}
+	for keep, want := range map[int64]wire.Segment{4: 31, 14: 28, 50: 16} {
+		if got := s.DeletableBefore(keep*mebibyte, 16*mebibyte); got != want {
+			t.Errorf("to keep %d MiB, the segments before %d may be deleted, and not %d", keep, want, got)
+		}
+	}
+}
+
+// A replica with no checkpoint replays all that a6f969f wrote. It must come to the same list as one that replays none of it.
+func TestSizesBeginWithTheFirstFrameOfALaterRelease(t *testing.T) {
+	s := New(wire.Membership{})
+	for _, commands := range [][]wire.Command{nil, nil, {&wire.Runs{{Node: 1, Boot: 1}}}, nil} {
+		s.Apply(wire.SealFrame(wire.FrameHeader{Term: 1, After: s.Mark, EndsSegment: true}, commands), func(string) {})
+	}
+	if got := s.SizedFrom(); got != 2 {
+		t.Errorf("the sizes begin at segment %d, and not 2", got)
+	}
+}

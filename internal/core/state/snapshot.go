@@ -1,0 +1,188 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
+//
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
+//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups |
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
+//
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file. A state that
+// came from an older version ends with what it inherited.
+const Version = 4
+
+// oldestVersion is the oldest that is still read.
+const oldestVersion = 2
+
+const headerBytes = 8
+
+// Snapshot is the state as it once was. Any thread may use it while the state moves on.
+type Snapshot struct {
+	Summary
+	streams   frozen[index.Tree]
+	clients   frozen[client]
+	topics    frozen[topic]
+	producers frozen[producer]
+	groups    frozen[group]
+	accounts  []account
+}
+
+// Freeze takes a snapshot, cheaply.
+func (s *State) Freeze() *Snapshot {
+	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
+	return &Snapshot{
+		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
+		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(),
+	}
+}
+
+// Encode takes time in proportion to the state, so it belongs in a job.
+func (s *Snapshot) Encode() []byte {
+	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size()
+	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
+	binary.LittleEndian.PutUint32(data[4:], Version)
+	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
+	return data
+}
+
+// Decode reads what Encode wrote. The state refers to the data, which must never change.
+func Decode(data []byte) (*State, error) {
+	if len(data) < headerBytes || binary.LittleEndian.Uint32(data) != wire.Checksum(data[4:]) {
+		return nil, fmt.Errorf("%w: the state's checksum does not match", wire.ErrMalformed)
+	}
+	version := binary.LittleEndian.Uint32(data[4:])
+	if version < oldestVersion || version > Version {
+		return nil, &wire.VersionError{Format: "state", Found: version, Known: Version}
+	}
+	s := New(wire.Membership{})
+	if err := wire.Unmarshal(data[headerBytes:], decoded{s, version}); err != nil {
+		return nil, fmt.Errorf("%w: the state does not parse", err)
+	}
+	if version < 4 {
+		s.inherit(false)
+	}
+	s.tombstones.missingID, s.beginnings.othersBy = s.Forgotten, s.Mark.End
+	return s, nil
+}
+
+// Fields lists the snapshot's fields for encoding.
+func (s *Snapshot) Fields(c *wire.Codec) {
+	s.code(c, Version)
+	wire.List(c, &s.accounts)
+	s.streams.encode(c)
+	s.clients.encode(c)
+	s.topics.encode(c)
+	s.producers.encode(c)
+	s.groups.encode(c)
+	s.inherited.Fields(c)
+}
+
+// decoded is a state that is being read from some version of the encoding.
+type decoded struct {
+	*State
+	version uint32
+}
+
+func (s decoded) Fields(c *wire.Codec) {
+	s.code(c, s.version)
+	if s.version == 2 {
+		s.convertTables(c)
+		return
+	}
+	s.accounts.decode(c)
+	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
+	s.streams.decode(c, func(tree *index.Tree) { s.surplusPointers += surplusPointers(tree) })
+	s.clients.decode(c, func(row *client) { requireAccount(row.account) })
+	s.topics.decode(c, func(row *topic) { requireAccount(row.account) })
+	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
+	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
+	if s.version >= 4 {
+		s.inherited.Fields(c)
+	}
+}
+
+// convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.
+func (s decoded) convertTables(c *wire.Codec) {
+	s.streams.convert(c, (*index.Tree).Fields, func(name string, tree *index.Tree) {
+		s.surplusPointers += surplusPointers(tree)
+		s.accounts.charge(anonymous, streamCharge(name))
+	})
+	s.clients.convert(c, (*client).fieldsV2, func(id string, row *client) {
+		if wire.IsIssued(id) {
+			_, user := wire.SplitOwner(id)
+			row.account = s.accounts.open(user)
+		}
+		s.accounts.charge(row.account, row.charge(id))
+	})
+	s.topics.convert(c, (*topic).fieldsV2, func(name string, row *topic) {
+		s.accounts.charge(anonymous, topicCharge(name, row.Topic))
+	})
+	s.producers.convert(c, (*producer).fieldsV2, func(key string, row *producer) {
+		row.account = s.accounts.open(parseProducerKey(key).Owner)
+		s.accounts.charge(row.account, producerCharge(key))
+	})
+	s.groups.convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.charge(anonymous, row.charge(name)) })
+}
+
+func (s *Summary) code(c *wire.Codec, version uint32) {
+	s.Mark.Fields(c)
+	wire.List(c, (*[]wire.Reign)(&s.History))
+	s.Membership.Fields(c)
+	s.Whole.Fields(c)
+	wire.Uint(c, &s.Issued)
+	wire.Uint(c, &s.Forgotten)
+	if version >= 3 {
+		s.Runs.Fields(c)
+		s.Hashes.Tree.Fields(c)
+		s.Sizes.Fields(c)
+		wire.List(c, (*[]wire.Span)(&s.GivenUp))
+		wire.Uint(c, &s.ArchiveID)
+		wire.List(c, (*[]wire.Consent)(&s.Consents))
+		wire.Uint(c, &s.Digest)
+	}
+	if version >= 4 {
+		s.Hashes.Earlier.Fields(c)
+		wire.List(c, &s.Hashes.Exceptions)
+	}
+	wire.Uint(c, &s.Archived)
+	wire.Uint(c, &s.Deleted)
+	wire.Uint(c, &s.Unconfirmed)
+	s.clock.code(c, version)
+}
+
+func (cl *client) Fields(c *wire.Codec) {
+	cl.commonFields(c)
+	wire.List(c, &cl.results)
+	wire.Uint(c, &cl.account)
+}
+
+func (cl *client) commonFields(c *wire.Codec) {
+	wire.Uint(c, &cl.last)
+	c.Bool(&cl.retired)
+	wire.Int(c, &cl.usedAt)
+}
+
+// fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
+func (cl *client) fieldsV2(c *wire.Codec) {
+	cl.commonFields(c)
+	wire.Each(c, &cl.results, func(c *wire.Codec, s *saved) {
+		*s = saved{}
+		wire.Uint(c, &s.index)
+		wire.Uint(c, &s.offset)
+		wire.Uint(c, new(uint32))
+	})
+}
+
+func (s *saved) Fields(c *wire.Codec) {
+	wire.Uint(c, &s.index)
+	wire.Uint(c, &s.offset)
+	s.digest.Fields(c)
+}

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"math/bits"
+	"strings"
+
+	"tideline/internal/core/wire"
+)
+
+// Spending is how much of the log each user has written, in the frames that this process has applied. It is no part of a
+// snapshot, and replicas need not agree on it. Each of them counts, so that an election does not wipe the slate.
+type Spending struct {
+	bytes  map[Spender]*int64
+	counts []*int64 // The map's values.
+
+	// FileBytes is the size of a segment's file. The end that a segment leaves unused is spent like the rest.
+	FileBytes int
+	skipped   int // The end that the latest frame left unused, if that frame had no spender.
+}
+
+// Spender keeps a user's groups apart from its other writes, so that its consumers go on when its producers are refused.
+type Spender struct {
+	User   string // Empty without security, and for the leader's own commands.
+	Groups bool
+}
+
+// Of is what a spender has written.
+func (s *Spending) Of(spender Spender) int64 {
+	if bytes := s.bytes[spender]; bytes != nil {
+		return *bytes
+	}
+	return 0
+}
+
+// Forgive starts every count again.
+func (s *Spending) Forgive() {
+	clear(s.bytes)
+	s.counts = s.counts[:0]
+}
+
+// ShrinkTo lowers the counts until they add up to no more than a limit. It keeps their proportions, since nobody knows whose
+// bytes were freed.
+func (s *Spending) ShrinkTo(limit int64) {
+	var total int64
+	for _, bytes := range s.counts {
+		total += *bytes
+	}
+	if total <= limit {
+		return
+	}
+	for _, bytes := range s.counts {
+		high, low := bits.Mul64(uint64(*bytes), uint64(limit))
+		kept, _ := bits.Div64(high, low, uint64(total))
+		*bytes = int64(kept)
+	}
+}
+
+// bill is what is left to pay of a frame's room on disk.
+type bill struct {
+	unpaid  int
+	payer   *int64 // The spender of the frame's largest command. A small one that shares the frame did not make it overrun its file.
+	largest int
+}
+
+// settle charges for the padding and the index, since the smallest write can take a whole block. A frame that ends a segment
+// also pays for the rest of its file. If it is an empty one, the frame that did not fit comes next, and that pays.
+func (s *Spending) settle(b *bill, frame wire.Frame) {
+	unused := 0
+	if frame.End().Segment() != frame.Start().Segment() {
+		unused = max(s.FileBytes-int(frame.Start().Within())-frame.SlotBytes(), 0)
+	}
+	if b.payer == nil {
+		s.skipped = unused
+		return
+	}
+	*b.payer += int64(max(b.unpaid, 0) + s.skipped + unused)
+	s.skipped = 0
+}
+
+func (s *Spending) charge(frame *bill, command wire.Command) {
+	spender := spenderOf(command)
+	if spender.User == "" {
+		return
+	}
+	bytes := s.bytes[spender]
+	if bytes == nil {
+		if s.bytes == nil {
+			s.bytes = make(map[Spender]*int64)
+		}
+		spender.User = strings.Clone(spender.User) // It may point into the frame.
+		bytes = new(int64)
+		s.bytes[spender] = bytes
+		s.counts = append(s.counts, bytes)
+	}
+	size := wire.EstimateSize(command)
+	*bytes += int64(size)
+	frame.unpaid -= size
+	if size > frame.largest {
+		frame.payer, frame.largest = bytes, size
+	}
+}
+
+func spenderOf(command wire.Command) Spender {
+	switch command := command.(type) {
+	case *wire.Append:
+		return Spender{User: command.Owner}
+	case *wire.OpenClient:
+		return Spender{User: command.Owner}
+	case *wire.RetireClient:
+		return Spender{User: command.Owner}
+	case *wire.SetTopic:
+		return Spender{User: command.Owner}
+	case *wire.ChangeGroup:
+		return Spender{User: command.Owner, Groups: true}
+	}
+	return Spender{}
+}
+
+// HasUsedShare reports whether a spender may not write more, given the room that the disk has left for everybody.
+func (s *Spending) HasUsedShare(spender Spender, room int64) bool {
+	held := s.Of(spender)
+	return spender.User != "" && shareLeft(held, held, held+room) <= 0
+}

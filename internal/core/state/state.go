@@ -1,0 +1,340 @@
+// Package state holds what the committed log implies: where each stream ends and where its entries lie, what each
+// client ID has saved, who the members are, and what the archive holds.
+//
+// [State] changes only by applying committed frames, so it never has to undo anything. A leader decides new writes
+// with a [Planner], which overlays the state with what the leader has proposed and is thrown away with its term.
+//
+// Every row is charged to a user (usage.go), and the planner refuses what would pass a quota (quota.go).
+//
+// Nothing that an append does may grow with the number of rows. So the tables keep their rows encoded, out of the
+// collector's sight, and a [Snapshot] shares them (table.go). Idle rows expire by the log's clock (clock.go).
+package state
+
+import (
+	"slices"
+	"strconv"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// Summary is the part of the state whose size does not depend on streams or clients.
+type Summary struct {
+	Mark       wire.Mark // The last frame applied.
+	History    wire.History
+	Membership wire.Membership
+	Runs       wire.Runs
+	Whole      index.Tree // The index of frames.
+
+	Issued      uint64       // Client IDs handed out so far.
+	Forgotten   uint64       // The highest ID of a Kafka producer of which anything has been forgotten.
+	Archived    wire.Segment // The archive holds the segments before this, unless they are deleted.
+	Deleted     wire.Segment // The segments before this are gone for good.
+	Unconfirmed uint64       // Elections won without proof that no disk was rolled back.
+
+	ArchiveID wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
+	Consents  Consents       // To deletion.
+
+	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
+
+	Hashes hashtree.Forest // Of the archived segments.
+	Sizes  Sizes           // Of the latest segments.
+	Digest uint32          // Of the last frame applied, or 0 if that is not known.
+
+	clock     clock
+	inherited inherited
+}
+
+// Entries is the number of entries in the log.
+func (s *Summary) Entries() wire.Index { return s.Whole.End.Index }
+
+// State is everything that the log implies, as of a committed mark.
+type State struct {
+	Summary
+	streams table[index.Tree]
+	clients table[client]
+
+	// What only the Kafka door needs.
+	topics    table[topic]
+	producers table[producer]
+	groups    table[group]
+
+	applying        applying
+	arriving        []ownedBatch // Empty between frames.
+	surplusPointers int          // In all named streams. See rowPointers.
+	accounts        accounts
+	tombstones      tombstones
+	beginnings      beginnings
+
+	Spending Spending
+}
+
+// client is what the log remembers of a client ID.
+type client struct {
+	last    wire.Sequence
+	retired bool    // Only a named ID needs this. An issued one is known to have ended because its row is gone.
+	usedAt  int64   // The log's age at the last frame that named it.
+	results []saved // Of the latest appends, ending with last.
+	account accountID
+}
+
+// allExtraResults bounds the results that all clients together have remembered beyond their first wire.MinKeep. They take
+// about 16 bytes each in a snapshot. Beyond its user's share a client's window stops growing, and no append is refused.
+const allExtraResults = 1 << 21
+
+// clientHead is what an append needs to know of a client ID.
+type clientHead struct {
+	last    wire.Sequence
+	retired bool
+}
+
+func (s *State) clientHead(id string) (slot int, head clientHead, exists bool) {
+	if row := s.clients.find(id); row != nil {
+		return row.slot, clientHead{row.value.last, row.value.retired}, true
+	}
+	return 0, clientHead{}, false
+}
+
+func (c *client) extraResults() int64 { return int64(max(len(c.results)-wire.MinKeep, 0)) }
+
+func (c *client) charge(id string) usage {
+	charge := clientCharge(id)
+	charge[extraResults] = c.extraResults()
+	return charge
+}
+
+// saved is where an append's first entry went, and the digest of its contents, or 0 if that is not known.
+type saved struct {
+	index  wire.Index
+	offset wire.Offset
+	digest wire.Digest
+}
+
+// New makes the state of an empty log.
+func New(membership wire.Membership) *State {
+	return &State{
+		Summary:   Summary{Membership: membership},
+		accounts:  newAccounts(),
+		streams:   newTable((*index.Tree).Fields),
+		clients:   newTable((*client).Fields),
+		topics:    newTable((*topic).Fields),
+		producers: newTable((*producer).Fields),
+		groups:    newTable((*group).Fields),
+	}
+}
+
+// LimitCaches sets how many rows of each table are kept decoded, unless that is 0. The simulator makes it few.
+func (s *State) LimitCaches(rows int) {
+	if rows > 0 {
+		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
+		s.producers.cacheRows, s.groups.cacheRows = rows, rows
+	}
+}
+
+// Replace makes this state the other one, which must not be used again. The limit on the caches stays.
+func (s *State) Replace(other *State) {
+	assert.That(!s.IsHalfApplied(), "a snapshot is not installed in the middle of a frame")
+	other.LimitCaches(s.streams.cacheRows)
+	other.Spending = s.Spending
+	*s = *other
+}
+
+// Stream is a snapshot of a stream's index. The empty name is the whole log.
+func (s *State) Stream(name string) index.Tree {
+	assert.That(!s.IsHalfApplied(), "no reader sees a part of an append")
+	return s.stream(name)
+}
+
+func (s *State) stream(name string) index.Tree {
+	if name == "" {
+		return s.Whole
+	}
+	if tree := s.streams.get(name); tree != nil {
+		return *tree
+	}
+	return index.Tree{}
+}
+
+// Counts is the number of streams and of remembered client IDs.
+func (s *State) Counts() (streams, clients int) { return s.streams.count(), s.clients.count() }
+
+// AddArchived notes that the archive holds a segment with this hash, or zero if it has none. A repeat changes nothing.
+func (s *Summary) AddArchived(segment wire.Segment, hash wire.Hash) {
+	if segment < s.Archived {
+		return
+	}
+	s.Archived = segment + 1
+	if !hash.IsZero() {
+		s.Hashes.Add(segment, hash)
+	}
+}
+
+// editStream charges the user if the stream is new.
+func (s *State) editStream(name, user string) *index.Tree {
+	tree, created := s.streams.create(name)
+	if created {
+		s.accounts.charge(s.accounts.open(user), streamCharge(name))
+	}
+	return tree
+}
+
+// editClient charges the user if the client ID is new.
+func (s *State) editClient(id, user string) *client {
+	c, created := s.clients.create(id)
+	if created {
+		c.account = s.accounts.open(user)
+		s.accounts.charge(c.account, clientCharge(id))
+	}
+	return c
+}
+
+// retireClient keeps a named ID's row, so that it is never taken for new, and its last number, so that a late retry is not
+// called refused.
+func (s *State) retireClient(command *wire.RetireClient) {
+	id, user := command.Client, command.Owner
+	c := s.editClient(id, user)
+	s.accounts.refund(c.account, c.charge(id))
+	if wire.IsIssued(id) {
+		s.clients.remove(id)
+		return
+	}
+	*c = client{last: c.last, retired: true, account: c.account}
+	if command.IsV1() {
+		c.last = 0 // As in the checkpoints of that time, since every replica must come to the same state.
+	}
+	s.accounts.charge(c.account, c.charge(id))
+}
+
+func (s *State) mayKeepMoreResults(account accountID) bool {
+	return shareLeft(s.accounts.list[account].used[extraResults], s.accounts.total[extraResults], allExtraResults) > 0
+}
+
+func (s *State) remember(saving *wire.Append, first wire.Index, now int64) {
+	if saving.Client == "" {
+		return
+	}
+	c := s.editClient(saving.Client, saving.Owner)
+	assert.That(saving.Sequence == c.last+1 && !c.retired, "a client's appends enter the log once each, in order")
+	keep := min(max(int(saving.Keep), wire.MinKeep), wire.MaxKeep)
+	if keep > len(c.results) && !s.mayKeepMoreResults(c.account) {
+		keep = max(len(c.results), wire.MinKeep)
+	}
+	extraBefore := c.extraResults()
+	c.last, c.usedAt = saving.Sequence, now
+	result := saved{first, saving.Batches[0].Batch.Offset(), saving.Digest}
+	c.results = append(c.results[max(0, len(c.results)+1-keep):], result)
+	if growth := c.extraResults() - extraBefore; growth != 0 {
+		s.accounts.charge(c.account, usage{extraResults: growth})
+	}
+}
+
+func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
+	switch command := command.(type) {
+	case *wire.Membership:
+		s.Membership = *command
+		s.Consents = s.Consents.without(command.Removed)
+	case *wire.Runs:
+		s.Runs = *command
+	case *wire.OpenClient:
+		s.Issued++
+		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age
+	case *wire.RetireClient:
+		s.retireClient(command)
+	case *wire.IndexBlock:
+		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
+	case *wire.SetTopic:
+		s.setTopic(command)
+	case *wire.ChangeGroup:
+		s.changeGroup(command)
+	case *wire.ForgetProducer:
+		s.forgetProducer(command)
+	case *wire.DoubtProducer:
+		s.doubtProducer(command)
+	case *wire.BoundForgotten:
+		s.inherit(true)
+	case *wire.Unconfirmed:
+		s.Unconfirmed++
+	case *wire.Archived:
+		s.Archived = max(s.Archived, command.Before)
+	case *wire.ArchivedSegment:
+		assert.That(command.Segment < frame.Start().Segment(), "only a sealed segment is archived")
+		s.AddArchived(command.Segment, command.Hash)
+	case *wire.Rehash:
+		s.rehash(command)
+	case *wire.AdoptArchive:
+		s.ArchiveID = command.ID
+	case *wire.Consent:
+		s.Consents = s.Consents.With(*command)
+	case *wire.GiveUp:
+		s.GivenUp = append(slices.Clip(s.GivenUp), command.Span)
+	case *wire.Deleted:
+		s.Deleted = max(s.Deleted, command.Before)
+	}
+}
+
+// Recall is the result of a client's committed append, as a retry is told it.
+func (s *State) Recall(id string, sequence wire.Sequence) wire.Result {
+	original, remembered := s.findSaved(id, sequence)
+	if !remembered {
+		return unchecked(id, sequence)
+	}
+	return wire.Result{Code: wire.OK, Index: original.index, Offset: original.offset, Repeat: true}
+}
+
+func unchecked(id string, sequence wire.Sequence) wire.Result {
+	return refusal(wire.Unchecked, "number %d of client %q was used too long ago for its contents to be checked: "+
+		"the log holds this append or another under it, and nothing was added", sequence, id)
+}
+
+// AnswerRetry answers an append whose sequence number is known to be committed. It says saved only if the digests agree.
+func (s *State) AnswerRetry(retry *wire.Append) wire.Result {
+	original, _ := s.findSaved(retry.Client, retry.Sequence)
+	if original.digest == 0 {
+		return unchecked(retry.Client, retry.Sequence)
+	}
+	if original.digest != retry.Digest {
+		return refusal(wire.SequenceConflict, "number %d of client %q was saved at index %d with other contents: "+
+			"is another process using this client ID?", retry.Sequence, retry.Client, original.index)
+	}
+	return s.Recall(retry.Client, retry.Sequence)
+}
+
+// HoldsRetry reports whether this very append is saved under a client ID that is still in use, and if so gives its result.
+func (s *State) HoldsRetry(retry *wire.Append) (result wire.Result, held bool) {
+	if c := s.clients.get(retry.Client); c == nil || c.retired || retry.Sequence > c.last {
+		return result, false
+	}
+	result = s.AnswerRetry(retry)
+	return result, result.Code == wire.OK
+}
+
+// IsUnused reports whether a client ID is open, and has saved nothing.
+func (s *State) IsUnused(id string) bool {
+	c := s.clients.get(id)
+	return c != nil && !c.retired && c.last == 0
+}
+
+// LastSequence is the last committed number of a named client ID, unless that is retired or not allowed.
+func (s *State) LastSequence(id string) (last wire.Sequence, known bool) {
+	if wire.CheckName(id) != nil || wire.IsIssued(id) {
+		return 0, false
+	}
+	if c := s.clients.get(id); c != nil {
+		return c.last, !c.retired
+	}
+	return 0, true
+}
+
+func (s *State) findSaved(id string, sequence wire.Sequence) (original saved, remembered bool) {
+	c := s.clients.get(id)
+	if c == nil || sequence > c.last || c.last-sequence >= wire.Sequence(len(c.results)) {
+		return saved{}, false
+	}
+	return c.results[len(c.results)-1-int(c.last-sequence)], true
+}
+
+func issuedID(number uint64, owner string) string {
+	return wire.WithOwner(wire.IssuedPrefix+strconv.FormatUint(number, 10), owner)
+}

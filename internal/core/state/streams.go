@@ -1,0 +1,65 @@
+package state
+
+import (
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// With a stream for each shipment, nearly every append is to a row that will not be used again for seconds. To bring it into
+// the cache would cost more than the append, and push out a row that earns its place. So the write path works on such a row
+// where it lies (table.findQuiet). A busy stream's row soon grows too large for that, and is then cached.
+
+// streamHead describes a stream, if it has a row.
+func (s *State) streamHead(name string) (slot int, head index.Head, exists bool) {
+	if slot, encoded := s.streams.findQuiet(name); encoded != nil {
+		return slot, index.Encoded(encoded).Head(), true
+	}
+	if row := s.streams.find(name); row != nil {
+		return row.slot, row.value.Head(), true
+	}
+	return 0, index.Head{}, false
+}
+
+func (s *State) addToStream(added *ownedBatch, at wire.Position) {
+	var before index.Head
+	batch := added.Batch
+	if slot, encoded := s.streams.findQuiet(added.Stream); encoded != nil {
+		row := s.streams.startRow(added.Stream)
+		row, before = index.Encoded(encoded).Add(row, added.first, batch.Count(), batch.MaxTime(), at, len(batch), batch.Digest())
+		s.streams.putRow(slot, row)
+	} else {
+		tree := s.editStream(added.Stream, added.owner)
+		before = tree.Head()
+		tree.Add(added.first, batch.Count(), batch.MaxTime(), at, len(batch), batch.Digest())
+	}
+	assert.That(batch.Offset() == before.End.Offset, "offsets are dense")
+	if before.Loose >= rowPointers {
+		s.surplusPointers++
+	}
+}
+
+// packStream makes a stream's next index block. The empty name is the whole log.
+func (s *State) packStream(name string, limit int) []byte {
+	if quiet := s.streams.decodeQuiet(name); quiet != nil {
+		return quiet.value.Pack(limit)
+	}
+	tree := s.stream(name)
+	return tree.Pack(limit)
+}
+
+func (s *State) absorbBlock(block *wire.IndexBlock, at wire.Position) {
+	absorb := func(tree *index.Tree) {
+		s.surplusPointers -= surplusPointers(tree)
+		tree.Absorb(block.Data, at)
+		s.surplusPointers += surplusPointers(tree)
+	}
+	if block.Stream == "" {
+		s.Whole.Absorb(block.Data, at)
+	} else if quiet := s.streams.decodeQuiet(block.Stream); quiet != nil {
+		absorb(&quiet.value)
+		s.streams.writeBack(quiet)
+	} else {
+		absorb(s.streams.edit(block.Stream))
+	}
+}

@@ -1,0 +1,77 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
+const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
+
+// Succeed makes this the first state of a cluster that carries on from a dead one.
+//
+// Every issued client ID ends, since its holder may have been told of appends that are now lost. The count of issued
+// IDs leaps, so that none which the lost history gave out is given out again. The leap depends on the new cluster,
+// which keeps apart two clusters that carry on from the same one. Named IDs stay as they are.
+func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
+	for slot := range s.clients.used {
+		if id := s.clients.at(slot).name; wire.IsIssued(id) {
+			s.retireClient(&wire.RetireClient{Client: id})
+		}
+	}
+	s.Issued += leapOf(cluster)
+	s.Membership = membership
+	// The new replicas have settings of their own, and may have been given a copy of the archive.
+	s.ArchiveID, s.Consents = 0, nil
+}
+
+// GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there
+// must not be told that it is saved. So each ID goes back to its last number that is kept, or is retired if that is not remembered.
+func (s *State) GiveUpTail(from wire.Position, first wire.Index) {
+	s.GivenUp = append(slices.Clip(s.GivenUp), wire.Span{From: from, To: s.Mark.End})
+	if first == s.Entries() {
+		return
+	}
+	for slot := range s.clients.used {
+		if id := s.clients.at(slot).name; id != "" && !wire.IsIssued(id) {
+			s.forgetAppendsFrom(id, first)
+		}
+	}
+}
+
+func (s *State) forgetAppendsFrom(id string, first wire.Index) {
+	c := s.clients.edit(id)
+	kept := len(c.results)
+	for kept > 0 && c.results[kept-1].index >= first {
+		kept--
+	}
+	s.accounts.refund(c.account, c.charge(id))
+	c.last -= wire.Sequence(len(c.results) - kept)
+	c.results = slices.Clone(c.results[:kept])
+	s.accounts.charge(c.account, c.charge(id))
+	if kept == 0 && c.last > 0 {
+		s.retireClient(&wire.RetireClient{Client: id})
+	}
+}
+
+func leapOf(cluster wire.ClusterID) uint64 { return leastIssuedLeap + uint64(cluster)%leapSpread }
+
+// lastWriter is the cluster that wrote the last frame, or 0 if the log is empty.
+func (s *State) lastWriter() wire.ClusterID { return s.History.ReignEnding(s.Mark.End).Cluster }
+
+// Replay is Apply for a log that may pass from one cluster to the next. No frame records what the next one's seed did.
+func (s *State) Replay(frame wire.Frame) {
+	if last := s.lastWriter(); last != 0 && last != frame.Cluster() {
+		s.Succeed(frame.Cluster(), s.Membership)
+	}
+	s.Apply(frame, func(string) {})
+}
+
+// UndoSeed takes back the leap, if this is the state from which the cluster began. Replay makes it again at the cluster's
+// first frame. If that never came, the cluster has left no trace in the log, so it must leave none in the state.
+func (s *State) UndoSeed(cluster wire.ClusterID) {
+	if last := s.lastWriter(); last != 0 && last != cluster {
+		s.Issued -= leapOf(cluster)
+	}
+}

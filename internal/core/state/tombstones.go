@@ -1,0 +1,89 @@
+package state
+
+import "tideline/internal/core/wire"
+
+// tombstonesPerGeneration bounds the memory: between one and two generations are kept.
+const tombstonesPerGeneration = 1 << 13
+
+// tombstone is how far a forgotten row had come. Its producer may start the same epoch again at 0, as franz-go does after a purge.
+// The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
+type tombstone struct {
+	epoch  uint16
+	first  uint32 // It covers the numbers from this one, and before next.
+	next   uint32
+	newest int64
+}
+
+// tombstoneOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
+func tombstoneOf(row *producer) tombstone {
+	return tombstone{epoch: row.epoch, first: row.next - min(row.next, sequenceMask/2), next: row.next, newest: row.newest}
+}
+
+// covers reports whether the row can have saved this batch.
+func (t tombstone) covers(mark wire.Producer, batch wire.Batch) bool {
+	isBehind := t.first <= mark.Sequence && mark.Sequence < t.next
+	return mark.Epoch == t.epoch && isBehind && batch.MaxTime() <= t.newest
+}
+
+// tombstones has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
+// Only a leader's planning may read them, and never the applying of a frame.
+type tombstones struct {
+	newer, older map[string]tombstone
+	// The highest producer IDs in each generation, and among the tombstones that were dropped or never seen.
+	newerID, olderID, missingID uint64
+}
+
+func (t *tombstones) add(key string, row *producer) {
+	if t.newer == nil || len(t.newer) == tombstonesPerGeneration {
+		t.newer, t.older = make(map[string]tombstone), t.newer
+		t.newerID, t.olderID, t.missingID = 0, t.newerID, max(t.missingID, t.olderID)
+	}
+	t.newerID = max(t.newerID, parseProducerKey(key).ID)
+	stone := tombstoneOf(row)
+	if earlier, found := t.newer[key]; found && earlier.epoch == stone.epoch {
+		// The producer has been forgotten before, perhaps when it had come further.
+		stone.first = min(stone.first, earlier.first)
+		stone.next, stone.newest = max(stone.next, earlier.next), max(stone.newest, earlier.newest)
+	}
+	t.newer[key] = stone
+}
+
+// mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
+func (s *State) mayRepeatForgottenRow(key string, mark wire.Producer, batch wire.Batch) bool {
+	// The stored row is the old one for as long as its expiry is only planned.
+	if row := s.producers.get(key); row != nil && tombstoneOf(row).covers(mark, batch) {
+		return true
+	}
+	return s.tombstones.newer[key].covers(mark, batch) || s.tombstones.older[key].covers(mark, batch)
+}
+
+// askForSighting stands in for a tombstone that may be missing. It puts off a batch that the producer's present row expects, if a
+// forgotten row can have saved it, until the door shows that the client sent it after the present row began. Else it returns nil.
+//
+// A door of e42393b cannot show that, and to put its batches off would stop every old producer of late events.
+func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) *wire.Result {
+	part := request.Batches[0]
+	mark, _ := part.Batch.Producer()
+	seen, canBeAsked := request.Persistence.Sighting(mark)
+	if !canBeAsked || mark.ID > p.state.tombstones.missingID || sender.hasBatchEndingAt(seen) {
+		return nil
+	}
+	time := part.Batch.MaxTime()
+	mayBeSaved := p.forgottenOf(request.Owner, mark.ID).mayInclude(mark.ID, time) || p.mayBePostdated(mark.ID, part.Stream, time)
+	if !mayBeSaved {
+		return nil
+	}
+	result := refusal(wire.Busy, "this may be a late copy from before producer %d was forgotten: send it again on this connection", mark.ID)
+	result.Offset = sender.end()
+	return &result
+}
+
+// hasBatchEndingAt looks in the window, which reaches back to the last batch that a client with a full pipeline has had answered.
+func (p *producer) hasBatchEndingAt(end wire.Offset) bool {
+	for i, count := range p.counts {
+		if count > 0 && p.offsets[i]+wire.Offset(count) == end {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+package state
+
+import (
+	"fmt"
+
+	"tideline/internal/core/wire"
+)
+
+// topic is the row of a topic that has been created, even if it has since been deleted.
+type topic struct {
+	wire.Topic
+	account accountID // Of the user who last created it.
+}
+
+func (t *topic) Fields(c *wire.Codec) {
+	t.fieldsV2(c)
+	wire.Uint(c, &t.account)
+}
+
+func (t *topic) fieldsV2(c *wire.Codec) { t.Topic.Fields(c) }
+
+// plannedTopic is a topic as it will be once a command is applied.
+type plannedTopic struct {
+	command *wire.SetTopic
+	user    string // Who is then charged for it.
+}
+
+// implied is a topic as clients see it. One that nobody has created exists all the same, with one partition, once
+// another door has written to the stream of its name.
+func implied(name string, topic wire.Topic, end wire.Offset) wire.Topic {
+	if topic.Partitions == 0 && end > topic.Start(0) && wire.IsTopicName(name) {
+		topic.Partitions = 1
+	}
+	return topic
+}
+
+func (s *State) storedTopic(name string) wire.Topic {
+	if topic := s.topics.get(name); topic != nil {
+		return topic.Topic
+	}
+	return wire.Topic{}
+}
+
+func (s *State) topic(name string) wire.Topic {
+	if name == wire.WholeLogTopic {
+		return wire.Topic{Partitions: 1}
+	}
+	return implied(name, s.storedTopic(name), s.Stream(name).End.Offset)
+}
+
+// Topic describes a topic. One that does not exist has no partitions.
+func (s *State) Topic(name string) wire.TopicView {
+	view := wire.TopicView{Name: name, Topic: s.topic(name)}
+	if name == wire.WholeLogTopic {
+		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
+		return view
+	}
+	for partition := range int(view.Partitions) {
+		view.Ends = append(view.Ends, s.Stream(wire.PartitionStream(name, partition)).End.Offset)
+	}
+	return view
+}
+
+// StreamAt names the stream in a slot, or reports that the slot is past the last. Every topic has the stream of its name,
+// and streams are never removed, so a pass over the slots misses no topic that existed throughout.
+func (s *State) StreamAt(slot uint64) (name string, found bool) {
+	if slot >= uint64(s.streams.used) {
+		return "", false
+	}
+	return s.streams.at(int(slot)).name, true
+}
+
+func (s *State) setTopic(command *wire.SetTopic) {
+	row, created := s.topics.create(command.Name)
+	if !created {
+		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
+	}
+	if row.Partitions == 0 {
+		row.account = s.accounts.open(command.Owner)
+	}
+	row.Topic = command.Topic
+	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
+	s.editStream(command.Name, command.Owner) // So that listing the streams finds an empty topic too.
+}
+
+// topicRow is a topic's row as it will be, and who is charged for it.
+func (p *Planner) topicRow(name string) (row wire.Topic, user string, exists bool) {
+	if planned, found := p.topics[name]; found {
+		return planned.command.Topic, planned.user, true
+	}
+	if stored := p.state.topics.get(name); stored != nil {
+		return stored.Topic, p.state.accounts.list[stored.account].user, true
+	}
+	return wire.Topic{}, "", false
+}
+
+func (p *Planner) topic(name string) wire.Topic {
+	topic, _, _ := p.topicRow(name)
+	if topic.Partitions > 0 {
+		return topic
+	}
+	return implied(name, topic, p.nextOffset(name))
+}
+
+// Topic decides a request about a topic.
+func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
+	topic := p.topic(request.Name)
+	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK {
+		return Decision{Result: refusal}
+	}
+	if !hasRoom && !request.DryRun {
+		return RefuseFull()
+	}
+	end := func(partition int) wire.Offset { return p.nextOffset(wire.PartitionStream(request.Name, partition)) }
+	starts := make([]wire.Offset, max(len(topic.Starts), int(topic.Partitions)))
+	copy(starts, topic.Starts)
+	var result wire.Result
+	switch request.Action {
+	case wire.CreateTopic, wire.GrowTopic:
+		topic.Partitions = request.Partitions
+	case wire.DeleteTopic:
+		for partition := range int(topic.Partitions) {
+			starts[partition] = end(partition)
+		}
+		topic = wire.Topic{Starts: starts}
+	case wire.TrimTopic:
+		last := end(int(request.Partition))
+		if request.Before > last && request.Before != wire.ToEnd {
+			return Decision{Result: refusal(wire.BeyondEnd, "the partition ends at offset %d", last)}
+		}
+		result.Offset = max(starts[request.Partition], min(request.Before, last))
+		starts[request.Partition], topic.Starts = result.Offset, starts
+	}
+	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner}
+	growth := p.topicGrowth(command)
+	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
+		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
+	}
+	if refusal := p.checkQuota(growth.user, growth.charge); refusal != nil {
+		return Decision{Result: *refusal}
+	}
+	if request.DryRun {
+		return Decision{}
+	}
+	p.reserved.add(growth)
+	p.topics[request.Name] = plannedTopic{command, growth.user}
+	return Decision{Command: command, Result: result}
+}
+
+// topicGrowth foresees what setTopic will charge.
+func (p *Planner) topicGrowth(command *wire.SetTopic) reservation {
+	growth := reservation{command: command, user: command.Owner, charge: topicCharge(command.Name, command.Topic)}
+	old, oldUser, exists := p.topicRow(command.Name)
+	if old.Partitions > 0 {
+		growth.user = oldUser
+	}
+	if exists && growth.user == oldUser {
+		growth.charge = growth.charge.minus(topicCharge(command.Name, old))
+	}
+	if p.isNewStream(command.Name) {
+		growth.charge.add(streamCharge(command.Name))
+	}
+	return growth
+}
+
+func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result {
+	switch action := request.Action; {
+	case !wire.IsTopicName(request.Name) || action > wire.TrimTopic:
+		return refusal(wire.Invalid, "a request about a topic needs a topic's name and a known action")
+	case action == wire.CreateTopic && topic.Partitions > 0:
+		return refusal(wire.TopicExists, "topic %q already exists", request.Name)
+	case action != wire.CreateTopic && topic.Partitions == 0:
+		return refusal(wire.NoTopic, "there is no topic %q", request.Name)
+	case action == wire.TrimTopic && request.Partition >= topic.Partitions:
+		return refusal(wire.NoTopic, "topic %q has no partition %d", request.Name, request.Partition)
+	case action <= wire.GrowTopic && (request.Partitions <= topic.Partitions || request.Partitions > wire.MaxPartitions):
+		return refusal(
+			wire.Invalid,
+			"topic %q can have from %d to %d partitions",
+			request.Name,
+			topic.Partitions+1,
+			wire.MaxPartitions,
+		)
+	}
+	return wire.Result{}
+}
+
+func refusal(code wire.Code, format string, arguments ...any) wire.Result {
+	return wire.Result{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,182 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/wire"
+)
+
+// resource is one thing that is counted for each user.
+type resource int
+
+const (
+	streamCount resource = iota
+	clientCount          // Named IDs, retired or not, and issued IDs that have not ended.
+	groupCount
+	offsetCount
+	partitionCount
+	groupBytes
+	stateBytes // All of the user's rows, by the charges below.
+
+	// These have no quota. They decide whose rows expire first, and whose retry windows may grow.
+	issuedCount
+	producerCount
+	expirableBytes // The part of stateBytes that issued IDs and producers take.
+	extraResults   // Results that are remembered beyond each client's first wire.MinKeep.
+
+	resources
+)
+
+// usage is an amount of each resource.
+type usage [resources]int64
+
+func (u *usage) add(more usage) {
+	for i := range u {
+		u[i] += more[i]
+	}
+}
+
+func (u usage) negated() usage {
+	for i := range u {
+		u[i] = -u[i]
+	}
+	return u
+}
+
+func (u usage) minus(other usage) usage {
+	u.add(other.negated())
+	return u
+}
+
+// A row is charged for its name and for about what the rest of it takes in a snapshot once it is in steady use. So a row
+// is paid for when it is made, and using it is never refused.
+const (
+	streamRowBytes   = 48
+	clientRowBytes   = 64
+	producerRowBytes = 96
+	topicRowBytes    = 16
+	partitionBytes   = 8
+	groupRowBytes    = 16
+	bookmarkRowBytes = 32
+	accountRowBytes  = 64
+)
+
+func streamCharge(name string) usage {
+	return usage{streamCount: 1, stateBytes: streamRowBytes + int64(len(name))}
+}
+
+func clientCharge(id string) usage {
+	charge := usage{clientCount: 1, stateBytes: clientRowBytes + int64(len(id))}
+	if wire.IsIssued(id) {
+		charge[issuedCount] = 1
+		charge[expirableBytes] = charge[stateBytes]
+	}
+	return charge
+}
+
+func producerCharge(key string) usage {
+	size := producerRowBytes + int64(len(key))
+	return usage{producerCount: 1, stateBytes: size, expirableBytes: size}
+}
+
+// topicCharge covers a start for each partition, so that to trim or delete a topic costs nothing more.
+func topicCharge(name string, topic wire.Topic) usage {
+	starts := max(len(topic.Starts), int(topic.Partitions))
+	return usage{partitionCount: int64(topic.Partitions), stateBytes: int64(topicRowBytes + len(name) + partitionBytes*starts)}
+}
+
+func groupDataCharge(bytes int) usage {
+	return usage{groupBytes: int64(bytes), stateBytes: int64(bytes)}
+}
+
+func emptyGroupCharge(name string) usage {
+	charge := groupDataCharge(groupRowBytes + len(name))
+	charge[groupCount] = 1
+	return charge
+}
+
+// bookmarkCharge is nothing for a bookmark that only removes another.
+func bookmarkCharge(bookmark wire.Bookmark) usage {
+	if bookmark.Offset < 0 {
+		return usage{}
+	}
+	charge := groupDataCharge(bookmarkRowBytes + len(bookmark.Topic) + len(bookmark.Note))
+	charge[offsetCount] = 1
+	return charge
+}
+
+// SnapshotBytes is about what the rows take in a snapshot, going by their charges.
+func (s *State) SnapshotBytes() int {
+	const resultBytes = 16
+	return int(s.accounts.total[stateBytes] + resultBytes*s.accounts.total[extraResults])
+}
+
+// accountID is a user's place in accounts. Rows that can be removed hold one, so that the right user is refunded.
+type accountID uint32
+
+// anonymous is the account of the user "". It has all of a cluster without security, and rows from before there were accounts.
+const anonymous accountID = 0
+
+type account struct {
+	user      string
+	used      usage
+	forgotten forgottenBatches
+}
+
+// accounts is what each user's rows add up to. An account is never removed, so its ID is stable.
+type accounts struct {
+	list   []account
+	byUser map[string]accountID
+	total  usage
+}
+
+func newAccounts() accounts {
+	return accounts{list: []account{anonymous: {}}, byUser: map[string]accountID{"": anonymous}}
+}
+
+// open returns a user's account, making it if need be.
+func (a *accounts) open(user string) accountID {
+	id, exists := a.byUser[user]
+	if !exists {
+		id = accountID(len(a.list))
+		a.list = append(a.list, account{user: user})
+		a.byUser[user] = id
+		a.charge(id, usage{stateBytes: accountRowBytes + int64(len(user))})
+	}
+	return id
+}
+
+func (a *accounts) usedBy(user string) usage {
+	if id, exists := a.byUser[user]; exists {
+		return a.list[id].used
+	}
+	return usage{}
+}
+
+func (a *accounts) charge(id accountID, amount usage) {
+	a.list[id].used.add(amount)
+	a.total.add(amount)
+}
+
+func (a *accounts) refund(id accountID, amount usage) { a.charge(id, amount.negated()) }
+
+func (a *accounts) freeze() []account { return slices.Clone(a.list) }
+
+func (a *accounts) decode(c *wire.Codec) {
+	wire.List(c, &a.list)
+	c.Require(len(a.list) > 0 && a.list[anonymous].user == "")
+	for id, account := range a.list {
+		a.byUser[account.user] = accountID(id)
+		a.total.add(account.used)
+	}
+	c.Require(len(a.byUser) == len(a.list))
+}
+
+func (a *account) Fields(c *wire.Codec) {
+	c.Text(&a.user)
+	for i := range a.used {
+		wire.Int(c, &a.used[i])
+	}
+	wire.Int(c, &a.forgotten.until)
+	wire.Uint(c, &a.forgotten.misdatedID)
+}

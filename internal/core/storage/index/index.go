@@ -1,0 +1,129 @@
+// Package index finds a stream's entries in the log, at a cost in proportion to that stream alone.
+//
+// Each batch gets a [Pointer]. A stream's newest pointers are loose, in memory. When there are enough, the leader packs
+// them into a block and appends that to the log itself, so the index is replicated, checked, repaired and archived by
+// the same means as everything else, and has no files of its own.
+//
+// Blocks never change, so they can only point back. Block n points to blocks n-1, n-2, n-4, ... for as many steps as
+// n has trailing zero bits, which makes a forest like a binary counter:
+//
+//	1   2   3   4   5   6   7       Memory holds only the roots: 4, 6 and 7.
+//	^───┘   ^───┤   ^───┘
+//	    ^───────┘
+//
+// Every block is newer than those beneath it, so its pointer also says where that whole tree ends. A seek reads a
+// number of blocks that is logarithmic in the stream's length, and a scan reads each block once. Every pointer carries
+// a digest of what it points to, so stale or misplaced bytes are caught even when they are valid in themselves.
+//
+// The whole log is indexed in the same way, as a stream with no name whose pointers lead to frames.
+package index
+
+import "tideline/internal/core/wire"
+
+// Place is a boundary between two of a stream's entries, in each of the three ways that a reader can name it.
+type Place struct {
+	Index  wire.Index
+	Offset wire.Offset
+	Time   int64 // The latest time of any entry before the boundary, so that it never falls.
+}
+
+// Pointer leads to a batch, a frame or a block.
+type Pointer struct {
+	End    Place
+	At     wire.Position
+	Length uint32
+	Digest uint32
+	Count  uint32 // Entries in the batch or frame.
+}
+
+// First is the index of the first entry in the batch or frame.
+func (p Pointer) First() wire.Index { return p.End.Index - wire.Index(p.Count) }
+
+// LeadsToBlock reports whether the pointer leads to more of the index.
+func (p Pointer) LeadsToBlock() bool { return p.Count == 0 }
+
+// Check tells whether some bytes are what a pointer leads to.
+type Check func(Pointer, []byte) bool
+
+// IsBatch is the Check for a named stream's pointers.
+func IsBatch(p Pointer, data []byte) bool {
+	return wire.Batch(data).Intact() && wire.Batch(data).Digest() == p.Digest
+}
+
+// IsFrame is the Check for the whole log's pointers.
+func IsFrame(p Pointer, data []byte) bool {
+	frame, err := wire.ParseFrame(data)
+	return err == nil && frame.Digest() == p.Digest
+}
+
+func isBlock(p Pointer, data []byte) bool { return wire.Checksum(data) == p.Digest }
+
+// Source is somewhere that the log's bytes can be had.
+type Source interface {
+	// Fetch returns what each pointer leads to, or an error. Whatever it takes from a device must pass the check.
+	// The pointers are in the log's order.
+	Fetch(pointers []Pointer, check Check) ([][]byte, error)
+}
+
+// Fields lists the place's fields for a codec.
+func (p *Place) Fields(c *wire.Codec) {
+	wire.Uint(c, &p.Index)
+	wire.Uint(c, &p.Offset)
+	wire.Int(c, &p.Time)
+}
+
+// codePointers codes each pointer as its difference from the one before, which is about a third of its size in memory.
+// It is written out field by field, because an append to a quiet stream decodes and encodes that stream's pointers.
+func codePointers(c *wire.Codec, pointers *[]Pointer) {
+	if c.Decoding() {
+		*pointers = decodePointers(c, (*pointers)[:0])
+		return
+	}
+	c.Count(len(*pointers))
+	last := new(Pointer)
+	for i := range *pointers {
+		p := &(*pointers)[i]
+		indexStep, offsetStep := p.End.Index-last.End.Index, p.End.Offset-last.End.Offset
+		timeStep, distance := p.End.Time-last.End.Time, p.At-last.At
+		wire.Uint(c, &indexStep)
+		wire.Uint(c, &offsetStep)
+		wire.Int(c, &timeStep)
+		wire.Uint(c, &distance)
+		wire.Uint(c, &p.Length)
+		wire.Uint(c, &p.Digest)
+		wire.Uint(c, &p.Count)
+		last = p
+	}
+}
+
+// decodePointers leaves room for one more, which is usually about to be added.
+func decodePointers(c *wire.Codec, pointers []Pointer) []Pointer {
+	const leastPointerBytes = 7
+	count := c.Count(0)
+	c.Require(count <= len(c.Rest())/leastPointerBytes)
+	if c.Failed() || count == 0 {
+		return pointers
+	}
+	if cap(pointers) < count {
+		pointers = make([]Pointer, 0, count+1)
+	}
+	pointers = pointers[:count]
+	last := new(Pointer)
+	for i := range pointers {
+		p := &pointers[i]
+		p.End.Fields(c)
+		wire.Uint(c, &p.At)
+		wire.Uint(c, &p.Length)
+		wire.Uint(c, &p.Digest)
+		wire.Uint(c, &p.Count)
+		p.End.Index += last.End.Index
+		p.End.Offset += last.End.Offset
+		p.End.Time += last.End.Time
+		p.At += last.At
+		last = p
+	}
+	return pointers
+}
+
+// In is what the pointer leads to within the frame that holds it.
+func (p Pointer) In(frame wire.Frame) []byte { return frame[p.At-frame.Address():][:p.Length] }

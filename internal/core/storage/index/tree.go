@@ -1,0 +1,169 @@
+package index
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// Tree is one stream's index. A copy of a Tree is a snapshot: changes to the original never show in it.
+type Tree struct {
+	End    Place // Where the stream ends.
+	blocks uint64
+	roots  []Pointer
+	loose  []Pointer
+}
+
+// block is the content of a wire.IndexBlock: the trees beneath it, oldest first, and then its own pointers.
+type block struct {
+	children []Pointer
+	pointers []Pointer
+}
+
+func (b *block) Fields(c *wire.Codec) {
+	codePointers(c, &b.children)
+	codePointers(c, &b.pointers)
+	c.Require(len(b.pointers) > 0)
+}
+
+// Fields lists the tree's fields for a codec.
+func (t *Tree) Fields(c *wire.Codec) {
+	t.End.Fields(c)
+	wire.Uint(c, &t.blocks)
+	codePointers(c, &t.roots)
+	codePointers(c, &t.loose)
+	c.Require(len(t.roots) == bits.OnesCount64(t.blocks))
+}
+
+// Loose is the number of pointers that are held in memory.
+func (t *Tree) Loose() int { return len(t.loose) }
+
+// LoosePointers is those pointers, which the caller must not change.
+func (t *Tree) LoosePointers() []Pointer { return t.loose }
+
+// Add records the stream's next entries: count of them from an index on, lying in length bytes at a position.
+func (t *Tree) Add(first wire.Index, count int, maxTime int64, at wire.Position, length int, digest uint32) {
+	assert.That(first >= t.End.Index && count > 0, "a stream's entries are added in the log's order")
+	t.End = t.End.after(first, count, maxTime)
+	t.loose = append(t.loose, Pointer{End: t.End, At: at, Length: uint32(length), Digest: digest, Count: uint32(count)})
+}
+
+// after is where a stream that ends here will end with some more entries.
+func (p Place) after(first wire.Index, count int, maxTime int64) Place {
+	return Place{first + wire.Index(count), p.Offset + wire.Offset(count), max(p.Time, maxTime)}
+}
+
+// adoptedRoots is how many roots the next block takes as its children.
+func (t *Tree) adoptedRoots() int { return bits.TrailingZeros64(t.blocks + 1) }
+
+// Pack encodes the next block from the oldest loose pointers, at most limit of them. It does not change the tree.
+func (t *Tree) Pack(limit int) []byte {
+	next := block{children: t.roots[len(t.roots)-t.adoptedRoots():], pointers: t.loose[:min(limit, len(t.loose))]}
+	return wire.Marshal(make([]byte, 0, 20*len(next.pointers)), &next)
+}
+
+// Absorb takes note that the block which Pack made now lies in the log at a position.
+func (t *Tree) Absorb(data []byte, at wire.Position) {
+	var packed block
+	err := wire.Unmarshal(data, &packed)
+	kept, count := len(t.roots)-t.adoptedRoots(), len(packed.pointers)
+	assert.That(err == nil && count <= len(t.loose) && slices.Equal(packed.pointers, t.loose[:count]) &&
+		slices.Equal(packed.children, t.roots[kept:]), "an index block holds what this replica would have packed")
+	root := Pointer{End: t.loose[count-1].End, At: at, Length: uint32(len(data)), Digest: wire.Checksum(data)}
+	t.blocks++
+	t.roots = append(t.roots[:kept:kept], root)
+	t.loose = append([]Pointer(nil), t.loose[count:]...)
+}
+
+// Walk describes a pass over a stream's pointers, in order.
+type Walk struct {
+	Source Source
+	Blocks *BlockCache // May be nil.
+	// Wanted says whether what ends at a place reaches past the start of the walk. Once true it must stay true.
+	Wanted func(Place) bool
+	// Floor is where the log begins, if its start has been deleted. Gone is called for anything wanted below it, and
+	// returns nil to skip that.
+	Floor wire.Position
+	Gone  func() error
+	// Visit returns whether to go on.
+	Visit func(Pointer) bool
+	// Stream names the tree, and StandIns has what takes the place of its lost blocks, by their positions. See rebuild.go.
+	Stream   string
+	StandIns map[wire.Position]StandIn
+}
+
+// Walk visits the stream's pointers from the first that is wanted.
+func (t *Tree) Walk(walk Walk) error {
+	_, err := walk.through(block{children: t.roots, pointers: t.loose}, Place{})
+	return err
+}
+
+// through walks a block whose first entry comes after a place.
+func (w *Walk) through(b block, after Place) (more bool, err error) {
+	for i := w.firstWanted(b.children); i < len(b.children); i++ {
+		if i > 0 {
+			after = b.children[i-1].End
+		}
+		if more, err = w.step(b.children[i], after); !more {
+			return false, err
+		}
+	}
+	for _, pointer := range b.pointers[w.firstWanted(b.pointers):] {
+		if more, err = w.step(pointer, after); !more {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (w *Walk) firstWanted(pointers []Pointer) int {
+	return sort.Search(len(pointers), func(i int) bool { return w.Wanted(pointers[i].End) })
+}
+
+func (w *Walk) step(p Pointer, after Place) (more bool, err error) {
+	if p.At < w.Floor {
+		err = w.Gone()
+		return err == nil, err
+	}
+	if p.LeadsToBlock() {
+		return w.descend(p, after)
+	}
+	return w.Visit(p), nil
+}
+
+func (w *Walk) descend(p Pointer, after Place) (more bool, err error) {
+	if cached, found := w.Blocks.get(p); found {
+		return w.through(cached, after)
+	}
+	child, err := fetchBlock(w.Source, p)
+	if errors.Is(err, ErrLost) {
+		if standIn, found := w.StandIns[p.At]; found {
+			return w.throughStandIn(standIn, after)
+		}
+		return false, &LostBlock{Stream: w.Stream, Block: p, After: after, Cause: err}
+	} else if err != nil {
+		return false, err
+	}
+	w.Blocks.add(p, child)
+	return w.through(child, after)
+}
+
+func (w *Walk) throughStandIn(standIn StandIn, after Place) (more bool, err error) {
+	for _, p := range standIn {
+		switch {
+		case !w.Wanted(p.End):
+		case p.hole != nil:
+			return false, p.hole
+		default:
+			if more, err = w.step(p.Pointer, after); !more {
+				return false, err
+			}
+		}
+		after = p.End
+	}
+	return true, nil
+}

@@ -1,0 +1,266 @@
+package rescue
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+var errStartAgain = errors.New("the replay took in something bad, and must start again without it")
+
+// replay is one attempt to rebuild the state from the archive.
+//
+// Every segment that it reads is hashed, and compared with the hash that a later segment records for it. The last few
+// have no such record, and are compared with their own block lists, and with their signatures if there is security. Older
+// segments are not read: the state has their hashes, and the new cluster checks them whenever it reads them.
+type replay struct {
+	*shelf
+	salvage *Salvage
+
+	// The state that it started from, if any.
+	startName string
+	startHash wire.Hash
+	startEnd  wire.Position
+	// asSuspect is what to remember of it, if the log turns out to record another.
+	asSuspect suspect
+	// startIsRecorded says that a later frame has been found to hold its hash.
+	startIsRecorded bool
+
+	// unrecorded is the hashes of the segments that have been read, and that the log has not yet recorded as archived.
+	unrecorded map[wire.Segment]wire.Hash
+}
+
+func (s *shelf) attempt(cluster wire.ClusterID) (*Salvage, error) {
+	r := &replay{
+		shelf:      s,
+		salvage:    &Salvage{Cluster: cluster, State: state.New(wire.Membership{}), Source: "the archive, replayed in full"},
+		unrecorded: map[wire.Segment]wire.Hash{},
+	}
+	if err := r.findStart(); err != nil {
+		return nil, err
+	}
+	if err := r.applySegments(); err != nil {
+		return nil, err
+	}
+	r.salvage.roots = roots{shelf: s, segments: r.unrecorded}
+	if !r.startIsRecorded {
+		r.salvage.roots.state = hashed{r.startName, r.startHash}
+	}
+	return r.salvage, r.recordSegmentsBefore(r.salvage.State.Mark.End.Segment())
+}
+
+// findStart looks for the newest state whose log is all in the archive. A state is put there ahead of its last
+// segments, so the newest of all is often of no use.
+func (r *replay) findStart() error {
+	for after := r.end(); after > 0; after-- {
+		sealer := r.lineage.ReignEnding(after.Start()).Cluster
+		name := store.StateName(sealer, after-1)
+		if !r.has(name) || slices.Contains(r.rejectedStates, name) {
+			continue
+		}
+		start, hash, err := r.readState(name)
+		if err != nil {
+			return err
+		}
+		if start == nil {
+			continue
+		}
+		err = r.bearsOut(start)
+		if errors.Is(err, store.ErrDamaged) {
+			continue
+		}
+		r.salvage.State = start
+		r.salvage.Source = "the archive, replayed from its " + name
+		r.startName, r.startHash, r.startEnd = name, hash, start.Mark.End
+		if r.lineage.MayBeUpgraded() {
+			r.asSuspect = suspect{name, start.Mark, start.Freeze().Gist()}
+		}
+		r.clearSuspects()
+		return err
+	}
+	return nil
+}
+
+// clearSuspects compares the rejected states with the log itself, as the replay passes them. They are not used even so.
+func (r *replay) clearSuspects() {
+	log := r.salvage.State
+	for _, suspect := range r.suspects {
+		if suspect.mark == log.Mark && suspect.gist == log.Freeze().Gist() {
+			r.salvage.OtherCopies = append(r.salvage.OtherCopies, suspect.name)
+		}
+	}
+}
+
+// bearsOut reads the segments that a state rests on and does not itself record as archived.
+func (r *replay) bearsOut(start *state.State) error {
+	last := (start.Mark.End - 1).Segment()
+	// After a fork within a term, only digests tell the state's own frames from the other side's.
+	digests := map[wire.Position]uint32{}
+	for _, p := range start.Whole.LoosePointers() {
+		digests[p.At] = p.Digest
+	}
+	for segment := max(start.Archived, start.Deleted); segment <= last; segment++ {
+		frames, err := r.readSegment(segment, start.GivenUp, func(frame wire.Frame) bool {
+			digest, isKnown := digests[frame.Address()]
+			if frame.Mark() == start.Mark && start.Digest != 0 {
+				digest, isKnown = start.Digest, true
+			}
+			return frame.Start() >= start.Mark.End || start.History.Holds(frame) && (!isKnown || digest == frame.Digest())
+		})
+		if err != nil {
+			return err
+		}
+		if segment == last && !slices.ContainsFunc(frames, func(f wire.Frame) bool { return f.Mark() == start.Mark }) {
+			return store.ErrDamaged
+		}
+		r.unrecorded[segment] = store.HashOfSegment(frames)
+	}
+	return nil
+}
+
+// applySegments applies whole segments only. The new cluster's log must be all in the archive, where a part cannot be.
+func (r *replay) applySegments() error {
+	for log := r.salvage.State; r.hasSegment(log.Mark.End.Segment()); {
+		segment := log.Mark.End.Segment()
+		frames, err := r.readSegment(segment, log.GivenUp, func(frame wire.Frame) bool {
+			return frame.Start() != log.Mark.End || frame.After() == log.Mark
+		})
+		if errors.Is(err, store.ErrDamaged) && log.Mark.End == segment.Start() {
+			r.salvage.damaged("%s is damaged, so the log ends before it: %v", store.ArchiveName(r.lineage, segment), err)
+			break
+		} else if err != nil {
+			return err
+		}
+		r.unrecorded[segment] = store.HashOfSegment(frames)
+		for _, frame := range frames {
+			if frame.Start() != log.Mark.End {
+				continue
+			}
+			if err := r.apply(frame); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replay) apply(frame wire.Frame) error {
+	var records []*wire.ArchivedSegment
+	_ = frame.Commands(func(command wire.Command) { // If it does not parse, applying it will say so.
+		if record, ok := command.(*wire.ArchivedSegment); ok {
+			records = append(records, record)
+		}
+	})
+	for _, record := range records {
+		if err := r.check(record); err != nil {
+			return err
+		}
+	}
+	if len(records) > 0 {
+		// A cluster that began with a restore got the hashes of its predecessor's last segments from its seed.
+		if err := r.recordSegmentsBefore(min(records[0].Segment, frame.Start().Segment())); err != nil {
+			return err
+		}
+	}
+	if err := applyUntrusted(r.salvage.State, frame); err != nil {
+		return r.rejectSegment(frame.Start().Segment(), fmt.Sprintf("holds a frame that no leader could have written (%v)", err))
+	}
+	r.clearSuspects()
+	return nil
+}
+
+// applyUntrusted applies a frame that anyone with access to the archive may have crafted. State.Apply takes its frames
+// to be valid and panics if one is not, which leaves the state unusable.
+func applyUntrusted(log *state.State, frame wire.Frame) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	log.Replay(frame)
+	return nil
+}
+
+// check compares what has been read with the hashes in a record.
+func (r *replay) check(record *wire.ArchivedSegment) error {
+	// One record is enough. Another segment may have gone up with another replica's state at the same frame.
+	isAboutStart := !r.startIsRecorded && !record.StateHash.IsZero() && record.StateEnd == r.startEnd
+	if isAboutStart && record.StateHash != r.startHash {
+		return r.rejectStart(record.StateHash)
+	}
+	r.startIsRecorded = r.startIsRecorded || isAboutStart
+	found, wasRead := r.unrecorded[record.Segment]
+	if wasRead && found != record.Hash {
+		return r.rejectSegment(record.Segment, "does not match the hash in the log, so it was edited")
+	}
+	delete(r.unrecorded, record.Segment)
+	return nil
+}
+
+// rejectStart turns to the copy that has the recorded hash, if there is one, and otherwise to an earlier state.
+func (r *replay) rejectStart(recorded wire.Hash) error {
+	name, wasCopy := r.recordedCopies[r.startName]
+	if !wasCopy {
+		name = r.startName
+	}
+	if copyName := store.StateCopyName(r.startName, recorded); !wasCopy && r.has(copyName) {
+		r.recordedCopies[r.startName] = copyName
+		if r.has(store.StateCopyName(r.startName, r.startHash)) {
+			return errStartAgain // Another replica uploaded its own.
+		}
+	} else {
+		r.rejectedStates = append(r.rejectedStates, r.startName)
+	}
+	if !wasCopy && r.lineage.MayBeUpgraded() {
+		r.suspects = append(r.suspects, r.asSuspect)
+	} else {
+		r.damage = append(r.damage, fmt.Sprintf("%s does not match the hash in the log, so it was edited; it was not used", name))
+	}
+	return errStartAgain
+}
+
+func (r *replay) rejectSegment(segment wire.Segment, reason string) error {
+	r.limit = segment
+	name := store.ArchiveName(r.lineage, segment)
+	r.damage = append(r.damage, fmt.Sprintf("%s %s. The log ends before it, unless it is put back from a backup", name, reason))
+	return errStartAgain
+}
+
+// recordSegmentsBefore does for a dead cluster's last segments what its log would have done next.
+func (r *replay) recordSegmentsBefore(end wire.Segment) error {
+	log := r.salvage.State
+	for segment := max(log.Archived, log.Deleted); segment < end; segment++ {
+		hash := r.unrecorded[segment]
+		listName := store.HashesName(r.lineage, hashtree.Above(segment, 0))
+		if r.has(listName) {
+			matches, err := r.hashesTo(listName, hash)
+			if err != nil {
+				return err
+			}
+			if !matches {
+				return r.rejectSegment(segment, fmt.Sprintf("does not match %s, so one of them was edited or damaged", listName))
+			}
+		}
+		log.AddArchived(segment, hash)
+	}
+	return nil
+}
+
+func (s *shelf) hashesTo(name string, hash wire.Hash) (bool, error) {
+	for range tries {
+		data, err := s.archive.Get(name, 0, math.MaxInt)
+		if err != nil {
+			return false, err
+		}
+		if wire.HashOf(data) == hash {
+			return true, nil
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,451 @@
+package rescue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// Wreck is what is left of a dead cluster.
+type Wreck struct {
+	Cluster wire.ClusterID
+	Disks   []store.Disk
+	Archive store.Archive // Nil if there is none.
+	// SetAside, if not nil, is given the stranded frames to keep. Only then can the seed be planted over them.
+	SetAside func(wire.Frame)
+	// RefillArchive allows segments to be put back in an archive that has none of the log. Most likely it is the wrong one.
+	RefillArchive bool
+	// TrustUnchecked allows a segment to be put back, or two sources to be joined, though nothing shows that they are the same log.
+	TrustUnchecked bool
+}
+
+type survivor struct {
+	*store.Survey
+	disk store.Disk
+	own  *wire.Outline
+	// committed and earlier are marks that it knows to be committed. See committedMark.
+	committed wire.Mark
+	earlier   []wire.Mark
+}
+
+func newSurvivor(survey *store.Survey, disk store.Disk) (survivor, error) {
+	own, err := outlineOf(survey)
+	if err != nil {
+		return survivor{}, err
+	}
+	s := survivor{Survey: survey, disk: disk, own: own}
+	s.committed, s.earlier, err = s.committedMark()
+	// The manifest lags behind the frames, and what they show to be committed is in no doubt.
+	s.Manifest.SureTo = max(s.Manifest.SureTo, s.committed.End)
+	return s, err
+}
+
+func (s survivor) hasState() bool { return s.State != nil }
+
+// FromSurvivors salvages the longest log that the disks and the archive add up to.
+//
+// Checkpoints and the archive hold only what is committed, so the furthest of them is a start that all agree on. From
+// there the log is a chain: a frame that follows the same term at the same position follows the same log, whichever
+// disk it is on. So what one disk has lost, its checkpoint included, another or the archive can stand in for.
+//
+// With ErrUntied it still returns what it found, of which no seed may be made.
+func FromSurvivors(wreck Wreck) (*Salvage, error) {
+	survivors, err := wreck.survey()
+	if err != nil {
+		return nil, err
+	}
+	best, shelf, err := wreck.mendedLog(survivors)
+	if err != nil {
+		return nil, err
+	}
+	if log := best.State; !slices.ContainsFunc(survivors, survivor.hasState) && log.History.ReignEnding(log.Mark.End).Cluster != wreck.Cluster {
+		// Nothing then says where the cluster's seed ended, nor under which earlier cluster the archive has the rest.
+		best.damaged("no survivor has a checkpoint, and what is kept does not reach this cluster's first frame. The archive or " +
+			"another survivor may have more: add that with --with, or compare what `tideline restore` keeps")
+	}
+	if shelf != nil {
+		err = errors.Join(shelf.findHoles(best), shelf.compareWithRestore(best))
+		shelf.findSuccessors(best)
+		shelf.findUnplaced(best)
+	}
+	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
+		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
+	}
+	err = errors.Join(err, best.roots.confirm(survivors, best.State.History), best.findGaps(survivors, shelf),
+		best.checkOneSide(survivors), shelf.reportOtherFrames(best, survivors),
+		best.findStranded(survivors, wreck.SetAside))
+	if err != nil {
+		return nil, err
+	}
+	if !wreck.TrustUnchecked {
+		if err := shelf.checkDoubts(best, survivors); err != nil {
+			return best, err
+		}
+	}
+	return best, best.checkJoins(wreck.TrustUnchecked)
+}
+
+// mendedLog is longestLog once the archive's holes are filled. With each one the archive's log may reach further, and show more.
+func (w Wreck) mendedLog(survivors []survivor) (*Salvage, *shelf, error) {
+	earlier := new(Salvage)
+	for {
+		best, shelf, err := w.longestLog(survivors)
+		if err != nil {
+			return nil, nil, err
+		}
+		best.PutBack, best.PutBackUnchecked = earlier.PutBack, earlier.PutBackUnchecked
+		if shelf != nil && earlier.PutBack == 0 {
+			err = best.checkBeforeUploads(survivors)
+		}
+		if shelf != nil && err == nil {
+			err = shelf.putBack(best, survivors, w.TrustUnchecked)
+		}
+		if err != nil || best.PutBack == earlier.PutBack {
+			return best, shelf, err
+		}
+		if best.PutBack > int(best.State.Mark.End.Segment()) {
+			return nil, nil, errors.New("the archive does not list the segments that were put back in it")
+		}
+		earlier = best
+	}
+}
+
+// longestLog also returns the archive's shelf, unless the archive could not be used.
+func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
+	starter := slices.MaxFunc(survivors, func(a, b survivor) int {
+		return a.Manifest.Checkpoint.Mark.Compare(b.Manifest.Checkpoint.Mark)
+	}).Survey
+	start, err := checkpointed(starter)
+	if err != nil {
+		return nil, nil, err
+	}
+	start.UndoSeed(w.Cluster)
+	var sources []string
+	for _, s := range survivors {
+		sources = append(sources, fmt.Sprintf("the disk of replica %d", s.Manifest.Node))
+	}
+	known, err := w.logForLineage(start, survivors)
+	if err != nil {
+		return nil, nil, err
+	}
+	shelf, archived, archiveErr := w.fromArchive(known)
+	if archived != nil {
+		archiveErr = cmp.Or(checkArchiveAgrees(archived.State, survivors), w.checkHashes(archived.State, start),
+			w.checkArchiveHasTheirFrames(archived, survivors))
+	}
+	var taken roots
+	if archiveErr == nil && archived != nil && archived.State.Mark.End > start.Mark.End {
+		start, sources, taken = archived.State, append(sources, archived.Source), archived.roots
+		starter = nil
+	}
+	best, err := followEach(survivors, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	best.Cluster, best.Source, best.roots = w.Cluster, strings.Join(sources, " and "), taken
+	best.origins.start, best.origins.starter = wire.Tip{Mark: start.Mark, Digest: start.Digest}, starter
+	best.origins.finisher = cmp.Or(best.origins.finisher, starter)
+	if archiveErr == nil && archived != nil {
+		archiveErr = w.checkHashes(archived.State, best.State)
+	}
+	isEmpty := errors.Is(archiveErr, ErrNothingArchived)
+	switch log := best.State; {
+	case archiveErr == nil && archived != nil:
+		best.Damage, best.OtherCopies = append(best.Damage, archived.Damage...), archived.OtherCopies
+		if end := archived.State.Mark.End; starter == nil || archived.State.Archived > log.Archived {
+			best.origins.archived = wire.Tip{Mark: archived.State.Mark, Digest: archived.State.Digest}
+			best.origins.archivedHash = archived.roots.segments[(end - 1).Segment()]
+		}
+		if archived.State.Archived > log.Archived {
+			log.Archived = archived.State.Archived
+			log.Hashes.Tree = archived.State.Hashes.Tree
+			best.roots = archived.roots
+		}
+	case isEmpty && (log.Archived <= log.Deleted || w.RefillArchive || shelf.end() > 0):
+	case archiveErr != nil:
+		best.damaged("the archive, which may hold more than is kept, could not be used: %v", archiveErr)
+		if shelf != nil && errors.Is(archiveErr, store.ErrDamaged) {
+			// A page of hashes may have gone with a hole. Unless they start afresh, no replica accepts its other segments.
+			if err := shelf.findHoles(best); err != nil {
+				return nil, nil, err
+			}
+		}
+		shelf = nil
+	}
+	best.ties, err = best.findTies(survivors)
+	return best, shelf, err
+}
+
+func (w Wreck) survey() (survivors []survivor, err error) {
+	for _, disk := range w.Disks {
+		switch survey, err := store.TakeSurvey(disk); {
+		case err != nil:
+			return nil, err
+		case survey == nil:
+			return nil, errors.New("a data directory holds no log, so its replica is not a survivor")
+		case survey.Manifest.Cluster != w.Cluster:
+			return nil, fmt.Errorf("a data directory belongs to cluster %v, not %v", survey.Manifest.Cluster, w.Cluster)
+		default:
+			found, err := newSurvivor(survey, disk)
+			if err != nil {
+				return nil, err
+			}
+			survivors = append(survivors, found)
+		}
+	}
+	return survivors, checkOneFounding(survivors)
+}
+
+// logForLineage is what the survivors know of the earlier clusters, under which the archive has the start of the log. With no
+// checkpoint, their frames may still tell.
+func (w Wreck) logForLineage(start *state.State, survivors []survivor) (*state.State, error) {
+	if w.Archive == nil || slices.ContainsFunc(survivors, survivor.hasState) {
+		return start, nil
+	}
+	followed, err := followEach(survivors, start)
+	if err != nil {
+		return nil, err
+	}
+	if log := followed.State; log.History.ReignEnding(log.Mark.End).Cluster == w.Cluster {
+		return log, nil
+	}
+	return start, nil
+}
+
+func (w Wreck) fromArchive(known *state.State) (*shelf, *Salvage, error) {
+	if w.Archive == nil {
+		return nil, nil, nil
+	}
+	lineage := append(slices.Clone(known.History), wire.Reign{Cluster: w.Cluster, Start: known.Mark.End})
+	s, err := openShelf(w.Archive, w.Cluster, lineage)
+	if err != nil {
+		return nil, nil, err
+	}
+	salvage, err := s.salvage(w.Cluster)
+	return s, salvage, err
+}
+
+// checkHashes makes sure that a state from the archive has the hashes that the survivors recorded, before it is allowed
+// to replace them. It does if the survivors' tree, with the further segments added, is the archive's tree.
+func (w Wreck) checkHashes(archived, own *state.State) error {
+	if archived.Archived < own.Archived {
+		return nil // It will replace none.
+	}
+	if err := w.checkTree(archived, &archived.Hashes.Tree, own.Hashes.Tree, own.Deleted); err != nil {
+		return err
+	}
+	if archived.Mark.End <= own.Mark.End {
+		return nil // Only that tree is taken from it.
+	}
+	for _, exception := range archived.Hashes.Exceptions {
+		if known, _ := own.Hashes.ExceptionFor(exception.Segment); known != exception && own.Hashes.Covers(exception.Segment) {
+			return fmt.Errorf("it has another hash for segment %d than the survivors recorded: either a part of that was "+
+				"given up later, or it was edited", exception.Segment)
+		}
+	}
+	for _, exception := range own.Hashes.Exceptions {
+		if err := w.checkKept(archived, exception); err != nil {
+			return err
+		}
+	}
+	return w.checkTree(archived, &archived.Hashes.Earlier, own.Hashes.Earlier, own.Deleted)
+}
+
+// checkKept makes sure that a later state still has an exception, or has moved an early one into its tree.
+func (w Wreck) checkKept(archived *state.State, exception hashtree.Exception) error {
+	if _, found := archived.Hashes.ExceptionFor(exception.Segment); found {
+		return nil
+	}
+	if !exception.IsEarly() || !archived.Hashes.Covers(exception.Segment) {
+		return errHashesDiffer
+	}
+	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
+	hash, err := reader.HashInTree(w.Archive, exception.Segment)
+	if err == nil && hash != exception.Actual {
+		return errHashesDiffer
+	}
+	return err
+}
+
+var errHashesDiffer = errors.New("its hashes differ from those that the survivors recorded, so it was edited")
+
+func (w Wreck) checkTree(archived *state.State, theirs *hashtree.Tree, extended hashtree.Tree, deleted wire.Segment) error {
+	if extended.End == 0 {
+		return nil
+	}
+	reader := store.ArchiveReader{History: archived.History, Hashes: archived.Hashes}
+	for segment := max(extended.End, deleted); theirs.Covers(segment); segment++ {
+		hash, err := reader.HashInTree(w.Archive, segment)
+		if err != nil {
+			return err
+		}
+		extended.Add(segment, hash)
+	}
+	if !extended.Equal(theirs) {
+		return errHashesDiffer
+	}
+	return nil
+}
+
+// followEach gives each survivor its turn to be believed first, since their uncommitted tails may differ.
+func followEach(survivors []survivor, start *state.State) (best *Salvage, err error) {
+	strayed, err := strayedBeneath(start, survivors)
+	if err != nil {
+		return nil, err
+	}
+	encoded := start.Freeze().Encode()
+	for i := range survivors {
+		found, err := followFrom(slices.Concat(survivors[i:], survivors[:i]), encoded, strayed)
+		if err != nil {
+			return nil, err
+		}
+		if best == nil || outline(found.State, found.commit).Outranks(outline(best.State, best.commit)) {
+			best = found
+		}
+	}
+	return best, nil
+}
+
+// follow offers extend each frame that follows the log's last mark. That applies the frame, or refuses it.
+func follow(survivors []survivor, log *state.State, extend func(copyOf) bool) (*Salvage, error) {
+	commit, certain := wire.Position(0), log.Entries()
+	ownCommit := survivors[0].Commit // The others' may be that of another tail.
+	for _, s := range survivors {
+		commit = max(commit, s.Commit)
+	}
+	start, hasState := log.Mark.End, slices.ContainsFunc(survivors, survivor.hasState)
+	var from origins
+	var tail []wire.Frame // Not known to be committed.
+	_, err := walk(survivors, store.Range{From: log.Mark.End, To: ^wire.Position(0)}, func(found copyOf) bool {
+		frame := found.frame
+		// Any survivor's state already has all that is kept of the clusters before. Without one, their frames are replayed too.
+		isLeftover := frame.Cluster() != found.from.Manifest.Cluster && (hasState || !found.from.MayBeItsLogs(frame))
+		if frame.After() != log.Mark || isLeftover || !extend(found) {
+			return false
+		}
+		from.finisher = found.from.Survey
+		ownCommit = max(ownCommit, frame.Commit())
+		for commit, tail = max(commit, frame.Commit()), append(tail, frame); len(tail) > 0 && tail[0].End() <= commit; {
+			certain, tail = tail[0].EndIndex(), tail[1:]
+		}
+		return true
+	})
+	return &Salvage{
+		State: log, Uncertain: int(log.Entries() - certain), commit: min(ownCommit, log.Mark.End), replayed: start, origins: from,
+	}, err
+}
+
+// outline ranks a log as an election would. After two unconfirmed ones, the higher term may be that of a stray frame.
+func outline(log *state.State, commit wire.Position) *wire.Outline {
+	return &wire.Outline{
+		Last: log.Mark, Commit: wire.Mark{Term: log.History.ReignEnding(commit).Term, End: commit}, Reigns: log.History,
+	}
+}
+
+// copyOf is a frame as one survivor has it.
+type copyOf struct {
+	frame  wire.Frame
+	from   survivor
+	sealed bool
+}
+
+// walk goes through a range for as long as some survivor has a frame to accept, and returns where it stopped. The others
+// only stand in for the first, one frame at a time, so that they cannot lead it onto a tail of their own.
+func walk(survivors []survivor, rest store.Range, accept func(copyOf) bool) (wire.Position, error) {
+	for turn, maxBytes := 0, 1; turn < len(survivors) && rest.From < rest.To; {
+		from := survivors[turn]
+		doubted := from.Doubted()
+		reached, err := from.Scan(from.disk, rest, maxBytes, func(frame wire.Frame, sealed bool) bool {
+			if doubted.Overlaps(placeOf(frame)) && isOverruled(frame, survivors) {
+				return false
+			}
+			return accept(copyOf{frame, from, sealed})
+		})
+		switch {
+		case err != nil:
+			return reached, err
+		case reached == rest.From:
+			turn, maxBytes = turn+1, 1
+		case turn == 0:
+			maxBytes = chunkBytes
+		default:
+			turn = 0
+		}
+		rest.From = reached
+	}
+	return rest.From, nil
+}
+
+// isOverruled reports whether some survivor has another frame of that term there, and knows it to be committed. The leader
+// of the term was then reverted with its memory.
+func isOverruled(frame wire.Frame, survivors []survivor) bool {
+	return slices.ContainsFunc(survivors, func(s survivor) bool { return !s.doubts(frame.Start()) && s.hasRivalOf(frame) })
+}
+
+func (s survivor) doubts(at wire.Position) bool {
+	return s.Doubted().Overlaps(store.Range{From: at, To: at + 1})
+}
+
+// hasRivalOf reports whether the disk has another frame of that term there. A disk that cannot be read has none.
+func (s survivor) hasRivalOf(frame wire.Frame) (has bool) {
+	_, _ = s.Scan(s.disk, store.Range{From: frame.Start(), To: ^wire.Position(0)}, 1, func(own wire.Frame, _ bool) bool {
+		has = own.Term() == frame.Term() && own.Digest() != frame.Digest()
+		return false
+	})
+	return has
+}
+
+func placeOf(frame wire.Frame) store.Range { return store.Range{From: frame.Start(), To: frame.End()} }
+
+func unarchived(log *state.State) wire.Position { return max(log.Archived, log.Deleted).Start() }
+
+// findStranded reports each survivor's damage, unless the log that was found goes past all that the survivor had.
+func (s *Salvage) findStranded(survivors []survivor, setAside func(wire.Frame)) error {
+	kept, counted := s.State.Mark, map[wire.Mark]bool{}
+	for _, from := range survivors {
+		node, beyond := from.Manifest.Node, false
+		err := from.stranded(s.State, func(frame wire.Frame) {
+			if beyond = true; counted[frame.Mark()] {
+				return
+			}
+			counted[frame.Mark()], s.Stranded = true, s.Stranded+frame.Entries()
+			if setAside != nil {
+				setAside(frame)
+			}
+		})
+		switch {
+		case err != nil:
+			return err
+		case beyond:
+			s.damaged("the log is broken at %v, and replica %d has more of it after that", kept.End, node)
+		case from.Damage != nil && (kept.Compare(from.Last) <= 0 || kept.Compare(from.Manifest.Floor) < 0):
+			s.damaged("the log of replica %d ends early: %v", node, from.Damage)
+		}
+		if setAside != nil {
+			s.setAside = append(s.setAside, node)
+		}
+	}
+	return nil
+}
+
+// stranded visits the whole frames that lie beyond damage, and that a log neither holds nor has overruled.
+//
+// Raft's election rule ensures that a log with a later term has every committed frame of earlier terms, so a frame that
+// such a log lacks was never acknowledged. An unconfirmed election may have broken that rule. After one, the terms say
+// nothing, and every frame that the log lacks is counted.
+func (s survivor) stranded(log *state.State, visit func(wire.Frame)) error {
+	return s.Remains(s.disk, unarchived(log), func(frame wire.Frame) {
+		held := frame.End() <= log.Mark.End && log.History.Holds(frame)
+		overruled := log.Unconfirmed == 0 && frame.Mark().Compare(log.Mark) <= 0
+		if !held && !overruled {
+			visit(frame)
+		}
+	})
+}

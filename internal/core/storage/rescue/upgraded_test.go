@@ -1,0 +1,166 @@
+package rescue
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"tideline/internal/check/knownbug"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+)
+
+// upgradedLog began in term 1, and has one frame in each segment. Its replicas have different lists of sizes.
+type upgradedLog struct {
+	t       *testing.T
+	archive *disk.Archive
+	state   *state.State
+	frames  []wire.Frame
+}
+
+const upgradedCluster = 0xa << 56
+
+func newUpgradedLog(t *testing.T) *upgradedLog {
+	l := &upgradedLog{t: t, archive: disk.NewArchive(1), state: state.New(wire.Membership{})}
+	l.seal(&wire.Runs{{Node: 1, Boot: 1}})
+	return l
+}
+
+func (l *upgradedLog) seal(commands ...wire.Command) {
+	header := wire.FrameHeader{Cluster: upgradedCluster, Term: 1, After: l.state.Mark, EndsSegment: true}
+	l.frames = append(l.frames, wire.SealFrame(header, commands))
+	l.state.Apply(l.frames[len(l.frames)-1], func(string) {})
+}
+
+// encoded is the state of a replica that has a whole list of sizes, or of one that has not.
+func (l *upgradedLog) encoded(hasSizes bool) []byte {
+	snapshot := l.state.Freeze()
+	if !hasSizes {
+		snapshot.Sizes = state.Sizes{}
+	}
+	return snapshot.EncodeCanonical()
+}
+
+func (l *upgradedLog) upload(segment wire.Segment, encoded []byte) *wire.ArchivedSegment {
+	record, err := store.Upload{
+		Segment: segment, History: l.state.History, Cached: l.frames[segment : segment+1], ChunkBytes: 1 << 20,
+		State: encoded, StateEnd: l.state.Mark.End,
+	}.RunUnidentified(store.Devices{Archive: l.archive})
+	must(l.t, err)
+	return &record
+}
+
+// restore archives one more segment with these records, and requires that a restore keeps it.
+func (l *upgradedLog) restore(records ...wire.Command) *Salvage {
+	l.seal(records...)
+	l.upload(wire.Segment(len(l.frames)-1), nil)
+	got, err := FromArchive(l.archive, upgradedCluster)
+	must(l.t, err)
+	if got.State.Mark != l.state.Mark || got.State.Issued != l.state.Issued {
+		l.t.Errorf("%s ends at %v, with %d issued IDs", got.Source, got.State.Mark, got.State.Issued)
+	}
+	return got
+}
+
+// A replica that came to 373dcb2 with its checkpoint in the first segment has a whole list of sizes, and the others have not.
+func TestAStateThatTwoReplicasArchivedDifferentlyIsNotCalledEdited(t *testing.T) {
+	for _, hasSizes := range []bool{true, false} {
+		for _, bothRecorded := range []bool{true, false} {
+			l := newUpgradedLog(t)
+			l.seal()
+			records := []wire.Command{l.upload(0, l.encoded(hasSizes))}
+			other := l.upload(1, l.encoded(!hasSizes))
+			if other.StateHash == records[0].(*wire.ArchivedSegment).StateHash {
+				t.Fatal("the states are the same, so this tests nothing")
+			}
+			if bothRecorded {
+				records = append(records, other)
+			}
+			if got := l.restore(records...); len(got.Damage) > 0 || !strings.HasSuffix(got.Source, store.StateSuffix) {
+				t.Errorf("a restore used %s: %q", got.Source, got.Damage)
+			}
+		}
+	}
+}
+
+func TestNeitherCopyOfAStateIsUsedIfItWasEdited(t *testing.T) {
+	for _, bothEdited := range []bool{false, true} {
+		l := newUpgradedLog(t)
+		record, name := l.upload(0, l.encoded(true)), store.StateName(upgradedCluster, 0)
+		edited, err := state.Decode(l.archive.Stored(name, 0, math.MaxInt))
+		must(t, err)
+		edited.Issued++
+		must(t, l.archive.Put(name, edited.Freeze().Encode()))
+		if bothEdited {
+			must(t, l.archive.Put(store.StateCopyName(name, record.StateHash), edited.Freeze().Encode()))
+		}
+		got := l.restore(record)
+		if len(got.Damage) == 0 || strings.HasSuffix(got.Source, store.StateSuffix) == bothEdited {
+			t.Errorf("with both edited %v, a restore used %s: %q", bothEdited, got.Source, got.Damage)
+		}
+	}
+}
+
+// archivedTwice is as ae7ce19 did it. It uploaded each state under its plain name alone, so the second upload has replaced the one
+// that the log records. If the first uploader was of a later release, that one has a copy.
+func (l *upgradedLog) archivedTwice(keepsRecordedCopy bool) (recorded *wire.ArchivedSegment, name string) {
+	l.seal()
+	recorded, other := l.upload(0, l.encoded(true)), l.upload(1, l.encoded(false))
+	name = store.StateName(upgradedCluster, 1)
+	l.archive.Remove(store.StateCopyName(name, other.StateHash))
+	if !keepsRecordedCopy {
+		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
+	}
+	return recorded, name
+}
+
+func TestAStateThatAnEarlierReleaseArchivedTwiceIsNotCalledEdited(t *testing.T) {
+	for _, keepsRecordedCopy := range []bool{false, true} {
+		l := newUpgradedLog(t)
+		recorded, name := l.archivedTwice(keepsRecordedCopy)
+		if got := l.restore(recorded); len(got.Damage) > 0 || !slices.Equal(got.OtherCopies, []string{name}) {
+			t.Errorf("nobody has edited the archive, and a restore used %s, passed over %q, and reported %q", got.Source, got.OtherCopies, got.Damage)
+		}
+	}
+}
+
+func TestAnEditedStateDoesNotPassForAnotherReplicasCopy(t *testing.T) {
+	l := newUpgradedLog(t)
+	recorded, name := l.archivedTwice(false)
+	edited, err := state.Decode(l.archive.Stored(name, 0, math.MaxInt))
+	must(t, err)
+	edited.Issued++
+	must(t, l.archive.Put(name, edited.Freeze().Encode()))
+	if got := l.restore(recorded); len(got.Damage) != 1 || got.OtherCopies != nil {
+		t.Errorf("a restore passed over %q, and reported %q", got.OtherCopies, got.Damage)
+	}
+}
+
+// The archive has also lost a segment, which the state would have let a restore pass.
+func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) {
+	bug := knownbug.Expect(t, "W20")
+	for _, isOverwritten := range []bool{false, true} {
+		l := newUpgradedLog(t)
+		l.seal(l.upload(0, nil))
+		recorded := l.upload(1, l.encoded(true))
+		name := store.StateName(upgradedCluster, 1)
+		l.archive.Remove(store.StateCopyName(name, recorded.StateHash))
+		if isOverwritten {
+			must(t, l.archive.Put(name, l.encoded(false)))
+		}
+		l.seal(recorded)
+		l.upload(2, nil)
+		l.archive.Remove(store.ArchiveName(l.state.History, 0))
+		got, err := FromArchive(l.archive, upgradedCluster)
+		switch must(t, err); {
+		case got.State.Mark == l.state.Mark:
+		case isOverwritten && len(got.Damage) > 0:
+			bug.Errorf("the restore ends at %v, and the archive at %v", got.State.Mark, l.state.Mark)
+		default:
+			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.Mark, got.Damage)
+		}
+	}
+}

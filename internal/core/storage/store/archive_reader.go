@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// maxHashObjectBytes is more than any block list or page takes.
+	maxHashObjectBytes = 1 << 20
+	// maxSegmentBytes is more than any segment takes.
+	maxSegmentBytes = 1<<31 - 1
+	// maxCachedHashObjects bounds a HashCache at 32 MiB, and usually at half of that.
+	maxCachedHashObjects = 128
+)
+
+// HashObject is a block list or a page of the hash tree that has passed its check.
+type HashObject struct {
+	Name string
+	Hash wire.Hash
+	Data []byte
+	// Rebuilt says that the archive's copy was bad or missing, and this was computed from the objects beneath it.
+	Rebuilt bool
+}
+
+// HashCache is the hash objects that were fetched last. It is never changed in place, so jobs can share it.
+type HashCache []HashObject
+
+func (c HashCache) find(hash wire.Hash) []byte {
+	for i := range c {
+		if c[i].Hash == hash {
+			return c[i].Data
+		}
+	}
+	return nil
+}
+
+// With returns a cache that also has these objects, in place of the oldest if it is full.
+func (c HashCache) With(objects []HashObject) HashCache {
+	for _, object := range objects {
+		if c.find(object.Hash) == nil {
+			kept := c[max(0, len(c)+1-maxCachedHashObjects):]
+			c = append(slices.Clip(kept), object)
+		}
+	}
+	return c
+}
+
+// ArchiveReader reads archived segments for one job, and checks every byte against the hashes that the log recorded.
+type ArchiveReader struct {
+	History wire.History
+	Hashes  hashtree.Forest
+	Cache   HashCache
+	// Fetched is the hash objects that were not in the cache.
+	Fetched HashCache
+}
+
+// Medium is the archive's segments. It returns only bytes that match their hashes, so an edited block reads as the end
+// of the object. Segments that were archived without hashes are protected by their CRCs alone, until they are given one.
+func (r *ArchiveReader) Medium(archive Archive) Medium {
+	return func(at wire.Position, length int) ([]byte, error) {
+		segment := at.Segment()
+		if !r.Hashes.Covers(segment) {
+			return UnverifiedArchive(archive, r.History)(at, length)
+		}
+		list, err := r.blockList(archive, segment)
+		if err != nil {
+			return nil, err
+		}
+		from, to := list.Enclose(at.Within(), length)
+		if to <= at.Within() {
+			return nil, nil
+		}
+		data, err := readObject(archive, ArchiveName(r.History, segment), from, int(to-from))
+		if err != nil {
+			return nil, err
+		}
+		verified := data[:list.Verified(from, data)]
+		wanted := verified[min(len(verified), int(at.Within()-from)):]
+		return wanted[:min(len(wanted), length)], nil
+	}
+}
+
+// SegmentHash is the hash that the log recorded for a segment, which must have a place in a tree.
+func (r *ArchiveReader) SegmentHash(archive Archive, segment wire.Segment) (wire.Hash, error) {
+	if exception, found := r.Hashes.ExceptionFor(segment); found {
+		return exception.Actual, nil
+	}
+	return r.HashInTree(archive, segment)
+}
+
+// HashInTree is the hash that was first recorded for a segment.
+func (r *ArchiveReader) HashInTree(archive Archive, segment wire.Segment) (wire.Hash, error) {
+	if exception, found := r.Hashes.ExceptionFor(segment); found {
+		return exception.InTree, nil
+	}
+	node, hash := r.Hashes.TreeOf(segment).Root(segment)
+	for node.Level > 0 {
+		page, err := r.load(archive, node, hash)
+		if err != nil {
+			return wire.Hash{}, err
+		}
+		if len(page) != hashtree.Fanout*len(hash) {
+			return wire.Hash{}, fmt.Errorf("%w: %s is not a page of hashes", ErrDamaged, HashesName(r.History, node))
+		}
+		node = hashtree.Above(segment, node.Level-1)
+		hash = node.HashIn(page)
+	}
+	return hash, nil
+}
+
+func (r *ArchiveReader) blockList(archive Archive, segment wire.Segment) (hashtree.BlockList, error) {
+	hash, err := r.SegmentHash(archive, segment)
+	if err != nil {
+		return nil, err
+	}
+	list, err := r.load(archive, hashtree.Above(segment, 0), hash)
+	if err == nil && !hashtree.BlockList(list).IsWellFormed() {
+		return nil, fmt.Errorf("%w: the block list of segment %d is malformed", ErrDamaged, segment)
+	}
+	return list, err
+}
+
+// load finds the object with a hash: in the cache, in the archive, or by computing it from the objects beneath it.
+func (r *ArchiveReader) load(archive Archive, node hashtree.Node, hash wire.Hash) ([]byte, error) {
+	for _, cache := range []HashCache{r.Fetched, r.Cache} {
+		if data := cache.find(hash); data != nil {
+			return data, nil
+		}
+	}
+	object := HashObject{Name: HashesName(r.History, node), Hash: hash}
+	data, err := readHashObject(archive, object.Name)
+	if err == nil && wire.HashOf(data) != hash {
+		object.Rebuilt = true
+		data, err = r.rebuild(archive, node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if wire.HashOf(data) != hash {
+		return nil, fmt.Errorf("%w: neither %s nor the objects that it covers match the hash in the log", ErrDamaged, object.Name)
+	}
+	object.Data = slices.Clone(data)
+	r.Fetched = r.Fetched.With([]HashObject{object})
+	return object.Data, nil
+}
+
+func (r *ArchiveReader) rebuild(archive Archive, node hashtree.Node) ([]byte, error) {
+	if node.Level == 0 {
+		segment, err := readObject(archive, ArchiveName(r.History, node.LastSegment()), 0, maxSegmentBytes)
+		return blockListOf(Parts{segment}), err
+	}
+	var page []byte
+	tree := r.Hashes.TreeOf(node.LastSegment()) // A finished page ends within its tree.
+	for i := range hashtree.Fanout {
+		var hash wire.Hash
+		child := node.Child(i)
+		if exception, found := r.Hashes.ExceptionFor(child.LastSegment()); found && child.Level == 0 {
+			hash = exception.InTree
+		} else if child.LastSegment() >= tree.From {
+			data, err := readHashObject(archive, HashesName(r.History, child))
+			if err == nil && len(data) == 0 {
+				data, err = r.rebuild(archive, child)
+			}
+			if err != nil {
+				return nil, err
+			}
+			hash = wire.HashOf(data)
+		}
+		page = append(page, hash[:]...)
+	}
+	return page, nil
+}
+
+// readHashObject gives nothing for an object that is unreadable, so that it is rebuilt like one that is absent.
+func readHashObject(archive Archive, name string) ([]byte, error) {
+	data, err := readObject(archive, name, 0, maxHashObjectBytes)
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
+	return data, err
+}
+
+func blockListOf(object Parts) hashtree.BlockList {
+	length := int64(object.Bytes())
+	list := hashtree.NewBlockList(length)
+	for block := range object.Steps(func() int { return hashtree.BlockBytes(length) }) {
+		list = list.With(block...)
+	}
+	return list
+}
+
+// HashOfSegment is the hash that the log records for a segment with these frames.
+func HashOfSegment(frames []wire.Frame) wire.Hash {
+	return wire.HashOf(blockListOf(objectOf(frames)))
+}
+
+// UnverifiedArchive is the archive's segments as they are. A caller that has hashes for them must check those itself.
+func UnverifiedArchive(archive Archive, history wire.History) Medium {
+	return func(at wire.Position, length int) ([]byte, error) {
+		return readObject(archive, ArchiveName(history, at.Segment()), at.Within(), length)
+	}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline/internal/core/wire"
+)
+
+// Checkpoint describes a file that holds the encoded state, followed by padding and leftovers. The zero Checkpoint is
+// the empty log, and has no file.
+type Checkpoint struct {
+	Mark   wire.Mark
+	File   uint8 // 0 or 1.
+	Length uint64
+	Digest uint32
+}
+
+// Fields lists the checkpoint's fields for a codec.
+func (k *Checkpoint) Fields(c *wire.Codec) {
+	k.Mark.Fields(c)
+	wire.Uint(c, &k.File)
+	wire.Uint(c, &k.Length)
+	wire.Uint(c, &k.Digest)
+}
+
+func (k Checkpoint) name() string { return fmt.Sprintf("checkpoint-%d", k.File) }
+
+// spare stands for the file that this checkpoint does not use.
+func (k Checkpoint) spare() Checkpoint { return Checkpoint{File: 1 - k.File} }
+
+// WriteNext saves the state as of a mark in the file that this checkpoint does not use.
+func (k Checkpoint) WriteNext(disk Disk, mark wire.Mark, data []byte) (Checkpoint, error) {
+	next := Checkpoint{Mark: mark, File: k.spare().File, Length: uint64(len(data)), Digest: wire.Checksum(data)}
+	size := wire.WholeBlocks(len(data))
+	if err := disk.Allocate(next.name(), int64(size)); err != nil {
+		return next, err
+	}
+	if err := disk.Write(next.name(), 0, data, make([]byte, size-len(data))); err != nil {
+		return next, err
+	}
+	if err := disk.Sync(next.name()); err != nil {
+		return next, err
+	}
+	return next, disk.SyncDirectory()
+}
+
+// ReserveNext allocates the file that this checkpoint does not use.
+func (k Checkpoint) ReserveNext(disk Disk, size int) error {
+	size = wire.WholeBlocks(size)
+	if err := disk.Allocate(k.spare().name(), int64(size)); err != nil {
+		return err
+	}
+	return disk.SyncDirectory()
+}
+
+// CheckpointReserveBytes is the room that is reserved for the state to grow, so that it can still be saved on a full disk.
+const CheckpointReserveBytes = 1 << 20
+
+// ReserveCheckpoint allocates the file for the next checkpoint of a directory that was just founded. Nothing can be dropped
+// until that is written, and the disk may be full by then. If it is full already, the directory does without.
+func ReserveCheckpoint(disk Disk) error {
+	m, err := readManifest(disk)
+	if m == nil {
+		return err
+	}
+	err = m.Checkpoint.ReserveNext(disk, int(m.Checkpoint.Length)+CheckpointReserveBytes)
+	if errors.Is(err, ErrNoSpace) {
+		return nil
+	}
+	return err
+}
+
+// Read returns the encoded state, or ErrDamaged.
+func (k Checkpoint) Read(disk Disk) ([]byte, error) {
+	if k.Length == 0 {
+		return nil, nil
+	}
+	data, err := readUpToFault(disk, k.name(), 0, int(k.Length))
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
+	if uint64(len(data)) != k.Length || wire.Checksum(data) != k.Digest {
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, k.name())
+	}
+	return data, nil
+}

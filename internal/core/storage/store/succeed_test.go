@@ -1,0 +1,29 @@
+package store_test
+
+import (
+	"testing"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/disk"
+)
+
+// A seeded cluster starts with a majority, so only the anchor tells a second founding from the first.
+func TestADirectoryThatIsFoundedAgainFromASeedIsLost(t *testing.T) {
+	seed := wire.Mark{Term: 3, End: 8 * wire.BlockBytes}
+	served := store.Anchor{ID: 1, Reached: wire.Mark{Term: 4, End: seed.End + wire.BlockBytes}}
+	for anchor, want := range map[store.Anchor]wire.Standing{{}: wire.Unproven, served: wire.Lost} {
+		directory, board := disk.New(1), new(notice.Board)
+		if err := store.Succeed(directory, owner, owner.Cluster+1, wire.Tip{Mark: seed}, stateAt(seed), 0, false); err != nil {
+			t.Fatal(err)
+		}
+		recovered, err := store.Recover(directory, owner, 1, board)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if recovered.CheckAnchor(anchor, 2, board); recovered.Standing() != want {
+			t.Errorf("with the anchor %+v it is %v, not %v", anchor, recovered.Standing(), want)
+		}
+	}
+}

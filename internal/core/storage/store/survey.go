@@ -1,0 +1,187 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"tideline/internal/core/wire"
+)
+
+// surveyBytes is how much is read at a time.
+const surveyBytes = 4 << 20
+
+// Survey is what a directory holds from its checkpoint on.
+type Survey struct {
+	Manifest Manifest
+	State    []byte       // The checkpoint's content. Nil for the empty log.
+	Frames   []wire.Frame // The whole frames after the checkpoint.
+	Last     wire.Mark
+	Commit   wire.Position
+	// Torn says that unsynced bytes lie after the last frame.
+	Torn bool
+	// Damage says what was synced and can no longer be read. The other fields then describe what is left.
+	Damage error
+	// Copied says that the directory is a file-level copy, or that one was written over its files.
+	Copied bool
+
+	segments        []wire.Segment // Those that have a file.
+	generationFiles generationFiles
+	checkpoint      Checkpoint // The manifest's, even if it is damaged.
+}
+
+// TakeSurvey reads a directory without changing it. It returns nil if there is no readable manifest.
+func TakeSurvey(disk Disk) (*Survey, error) {
+	// An earlier process may have left writes in the cache alone. They must not be believed until they are durable.
+	if err := errors.Join(disk.SyncDirectory(), SyncIfPresent(disk, manifestName)); err != nil {
+		return nil, err
+	}
+	m, doubt := readManifest(disk)
+	if m == nil {
+		return nil, doubt
+	}
+	s, err := surveyFrom(m, disk)
+	if err != nil {
+		return nil, err
+	}
+	generation := m.Generation
+	if doubt != nil {
+		s.Damage = doubt
+		generation++ // The blocks that could not be read may hold the next.
+	}
+	identity, err := disk.Identity(manifestName)
+	if err != nil {
+		return nil, err
+	}
+	names, err := disk.List()
+	if err != nil {
+		return nil, err
+	}
+	s.segments = segmentsAmong(names)
+	s.generationFiles, err = generationFilesAmong(names, disk, m.GenerationFile)
+	s.Copied = identity != m.Identity || s.generationFiles.showCopy(m, generation)
+	return s, err
+}
+
+func surveyFrom(m *Manifest, disk Disk) (_ *Survey, err error) {
+	s := &Survey{Manifest: *m, checkpoint: m.Checkpoint, Last: m.Checkpoint.Mark, Commit: m.Checkpoint.Mark.End}
+	if s.State, err = m.Checkpoint.Read(disk); errors.Is(err, ErrDamaged) {
+		// Frames are no use without the state that they build on, though a rebuild can take them up again.
+		s.Manifest.Checkpoint, s.Manifest.First = Checkpoint{}, 0
+		s.Last, s.Commit, s.Damage = wire.Mark{}, 0, err
+		return s, nil
+	} else if err != nil {
+		return nil, err
+	}
+	reachedFloor, err := s.readFrames(disk)
+	switch {
+	case err != nil:
+	case reachedFloor:
+		s.Commit = max(s.Commit, m.Commit)
+		err = s.examineTail(disk)
+	default:
+		s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, m.Floor.End)
+	}
+	// What cannot be read is never taken for a torn write, since it may be a synced one.
+	if errors.Is(err, ErrUnreadable) {
+		s.Damage, err = err, nil
+	}
+	return s, err
+}
+
+// SyncIfPresent syncs a file, unless it is missing.
+func SyncIfPresent(disk Disk, name string) error {
+	if err := disk.Sync(name); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+// readFrames follows the chain of frames from the checkpoint for as long as it holds.
+func (s *Survey) readFrames(disk Disk) (reachedFloor bool, err error) {
+	m := &s.Manifest
+	reachedFloor = s.Last == m.Floor
+	accept := func(frame wire.Frame, slot []byte) bool {
+		if frame.After() != s.Last || frame.Cluster() != m.Cluster {
+			return false
+		}
+		if reachedFloor {
+			if found, valid := parseStamp(slot, m.Salt, frame.Start()); !valid || found.generation < m.Cut || found.generation > m.Generation {
+				return false
+			}
+		} else if frame.End() >= m.Floor.End && frame.Mark() != m.Floor {
+			return false
+		}
+		s.Frames, s.Last, s.Commit = append(s.Frames, frame), frame.Mark(), max(s.Commit, frame.Commit())
+		reachedFloor = reachedFloor || s.Last == m.Floor
+		return true
+	}
+	for first := true; err == nil; first = false {
+		if at := s.Last.End; first || at.Within() == 0 {
+			if err := SyncIfPresent(disk, SegmentName(at.Segment())); err != nil {
+				return false, err
+			}
+		}
+		_, err = OnDisk(disk).Scan(Range{s.Last.End, ^wire.Position(0)}, surveyBytes, accept)
+	}
+	if errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnreadable) {
+		err = nil
+	}
+	return reachedFloor, err
+}
+
+// examineTail looks at every block after the last frame for a stamp that proves more had been synced.
+func (s *Survey) examineTail(disk Disk) error {
+	m, read := &s.Manifest, OnDisk(disk)
+	for at, stamped := s.Last.End, true; ; {
+		data, err := read(at, surveyBytes)
+		if err != nil {
+			return err
+		}
+		for offset := 0; offset < len(data); offset += wire.BlockBytes {
+			found, valid := parseStamp(data[offset:], m.Salt, at+wire.Position(offset))
+			switch {
+			case !valid || found.generation < m.Cut:
+			case found.generation > m.Generation:
+				s.Damage = fmt.Errorf("%w: the manifest is older than the log", ErrDamaged)
+				return nil
+			case found.durable > s.Last.End:
+				s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, found.durable)
+				return nil
+			default:
+				s.Torn, stamped = true, true
+			}
+		}
+		switch {
+		case !stamped:
+			// Writes fill a segment from its start, so one that begins with no stamp was never reached, or is a backup's.
+			return s.examineLaterSegments(disk, at.Segment())
+		case len(data) == surveyBytes:
+			at += surveyBytes
+		default:
+			at, stamped = (at.Segment() + 1).Start(), false
+		}
+	}
+}
+
+// examineLaterSegments looks for segments that a backup lacked, and so left as they were when it was copied over the rest.
+// It needs no generation file, which an older version's directory does not have.
+func (s *Survey) examineLaterSegments(disk Disk, after wire.Segment) error {
+	present, err := ListSegments(disk)
+	if err != nil {
+		return err
+	}
+	for _, segment := range present {
+		if segment <= after {
+			continue
+		}
+		slot, err := OnDisk(disk)(segment.Start(), wire.StampBytes)
+		if err != nil && !errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		if found, valid := parseStamp(slot, s.Manifest.Salt, segment.Start()); valid && found.generation >= s.Manifest.Cut {
+			s.Damage = fmt.Errorf("%w at %v, though the log was synced to %v", ErrDamaged, s.Last.End, found.durable)
+			return nil
+		}
+	}
+	return nil
+}

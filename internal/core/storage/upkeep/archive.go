@@ -1,0 +1,296 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/hashtree"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	maxOrders  = store.UploadsAhead
+	maxUploads = 2
+	// orderPatience is how long one replica gets to upload a segment, in retries.
+	orderPatience = 300
+	// While more than backlogChunks are uncommitted, the uploads of up to mostPutOff segments can wait.
+	backlogChunks, mostPutOff = 16, 32
+	// The archive gets a state every leastStateStride segments, or less often if the state is so large that it would
+	// take more than one byte there for each logPerStateByte of log.
+	leastStateStride, logPerStateByte = 16, 64
+)
+
+// archiving has two sides. The leader orders each sealed segment uploaded, by a follower if one can, and records in the
+// log how far the verified copies reach. Any replica carries out orders.
+type archiving struct {
+	term   wire.Term
+	orders []*order // For consecutive segments.
+	turn   int
+	// pressedUntil is shortly after the last sign of a backlog.
+	pressedUntil time.Duration
+	// recorded is what this leader has proposed, which may not be committed yet.
+	recordedArchived, recordedDeleted wire.Segment
+
+	uploading []wire.Segment
+	verified  []wire.ArchivedSegment // The latest uploads, in case a report is lost.
+	mendAt    time.Duration
+
+	hashCache       store.HashCache
+	restoringHashes bool // A job is putting a rebuilt hash object back.
+}
+
+type order struct {
+	segment  wire.Segment
+	to       wire.NodeID // 0 while it is nobody's.
+	verified bool
+	record   wire.ArchivedSegment // Set once it is verified.
+	givenAt  time.Duration
+	heardAt  time.Duration
+	remindAt time.Duration
+}
+
+// Commands is what the leader should record about old segments now.
+func (u *Upkeep) Commands() (commands []wire.Command) {
+	a := &u.archiving
+	if a.term != u.Node.Term() {
+		return nil
+	}
+	commands = slices.Concat(u.adoptArchive(), u.recordConsents(), u.recordRehashes())
+	for ; len(a.orders) > 0 && a.orders[0].verified; a.orders = a.orders[1:] {
+		a.recordedArchived = a.orders[0].segment + 1
+		commands = append(commands, &a.orders[0].record)
+	}
+	if before := u.deletable(); before > a.recordedDeleted {
+		a.recordedDeleted = before
+		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
+	}
+	return commands
+}
+
+// forgetEarlierTerms drops what the replicas told this one when it led before. What they tell it in this term is kept,
+// though it may come before this leader can act on it.
+func (u *Upkeep) forgetEarlierTerms() {
+	if u.toldInTerm != u.Node.Term() || u.adoption.seen == nil {
+		u.toldInTerm = u.Node.Term()
+		u.adoption = adoption{seen: map[wire.NodeID]wire.ArchiveID{}}
+		u.deletion = deletion{}
+	}
+}
+
+func (u *Upkeep) orderUploads() {
+	a := &u.archiving
+	if !u.Node.Accepting() {
+		return
+	}
+	if a.term != u.Node.Term() {
+		a.term, a.orders = u.Node.Term(), nil
+		a.recordedArchived, a.recordedDeleted = max(u.State.Archived, u.State.Deleted), u.State.Deleted
+		u.forgetEarlierTerms()
+		u.deletion.proposed = u.State.Consents
+	}
+	for u.State.ArchiveID != 0 && len(a.orders) < maxOrders {
+		next := a.recordedArchived + wire.Segment(len(a.orders))
+		if next >= u.State.Mark.End.Segment() || !u.readyToUpload(next) || u.uploadCanWait(next) {
+			break
+		}
+		a.orders = append(a.orders, &order{segment: next})
+	}
+	for _, o := range a.orders {
+		if o.verified || u.now < o.remindAt {
+			continue
+		}
+		if o.to == 0 || u.now-o.heardAt > 4*u.config.Retry || u.now-o.givenAt > orderPatience*u.config.Retry {
+			// The leader takes a turn only after a follower has failed, or if it is alone.
+			candidates := u.Node.InTouch()
+			if o.givenAt != 0 || len(candidates) == 0 {
+				candidates = append(candidates, u.config.Node)
+			}
+			a.turn++
+			o.to, o.givenAt, o.heardAt = candidates[a.turn%len(candidates)], u.now, u.now
+		}
+		// An order can overtake the commit that it depends on, so the first reminders come soon.
+		o.remindAt = u.now + min(max(u.now-o.givenAt, u.config.Retry/32), u.config.Retry/4)
+		u.tell(o.to, &wire.ArchiveOrder{Segment: o.segment})
+	}
+}
+
+// nextToArchive is the first segment that the committed log has neither archived nor deleted.
+func (u *Upkeep) nextToArchive() wire.Segment { return max(u.State.Archived, u.State.Deleted) }
+
+// folderIsUnchecked reports whether the log has yet to archive anything in the folder that a segment is filed under.
+func (u *Upkeep) folderIsUnchecked(segment wire.Segment) bool {
+	if u.State.Archived <= u.State.Deleted {
+		return true
+	}
+	lastArchived := u.State.History.ReignEnding(u.State.Archived.Start())
+	sealer := u.State.History.ReignEnding((segment + 1).Start())
+	return segment >= u.State.Archived && sealer.Cluster != lastArchived.Cluster
+}
+
+// readyToUpload holds back an upload that depends on the earlier ones being committed. A cluster's first upload checks
+// that its folder does not belong to another log, so no other may overtake it. And one that finishes a page of the
+// hash tree needs the hashes before its own.
+func (u *Upkeep) readyToUpload(segment wire.Segment) bool {
+	mustFollow := u.folderIsUnchecked(segment) || hashtree.FinishesPage(segment)
+	return !mustFollow || segment <= u.nextToArchive()
+}
+
+// uploadCanWait leaves the disks and the network to a backlog of appends, for as long as the archive stays well ahead of
+// what the replicas want to drop.
+func (u *Upkeep) uploadCanWait(segment wire.Segment) bool {
+	if _, uncommitted := u.Node.Log().Uncommitted(); uncommitted > backlogChunks*u.config.ChunkBytes {
+		u.archiving.pressedUntil = u.now + u.config.Retry
+	}
+	slack := int64(mostPutOff)
+	if u.config.RetainBytes > 0 {
+		slack = min(slack, u.config.RetainBytes/int64(u.config.SegmentBytes)*3/4)
+	}
+	return u.now < u.archiving.pressedUntil && !u.Node.OutOfRoom() && int64(u.State.Mark.End.Segment()-segment) < slack
+}
+
+func (u *Upkeep) receiveReport(from wire.NodeID, report *wire.ArchiveReport) {
+	for _, o := range u.archiving.orders {
+		switch {
+		case o.segment != report.Segment:
+		case report.Verified:
+			o.verified = true
+			o.record = report.ArchivedSegment
+		case from == o.to && report.Failed:
+			o.to, o.remindAt = 0, u.now+u.config.Retry
+		case from == o.to:
+			o.heardAt = u.now
+		}
+	}
+}
+
+// receiveOrder starts an upload, or says how it is going. A replica that is not ready stays silent, and is either ready
+// at the next reminder or passed over.
+func (u *Upkeep) receiveOrder(from wire.NodeID, segment wire.Segment) {
+	a := &u.archiving
+	report := &wire.ArchiveReport{ArchivedSegment: wire.ArchivedSegment{Segment: segment}}
+	done := slices.IndexFunc(a.verified, func(record wire.ArchivedSegment) bool { return record.Segment == segment })
+	switch {
+	case slices.Contains(a.uploading, segment):
+		u.tell(from, report)
+	case done >= 0 && segment >= u.State.Archived:
+		u.tell(from, &wire.ArchiveReport{ArchivedSegment: a.verified[done], Verified: true})
+	case !u.config.HasArchive || segment < u.Store.Manifest().First || u.missing().Overlaps(store.WholeSegment(segment)):
+		report.Failed = true
+		u.tell(from, report)
+	case segment < u.settled().Segment() && len(a.uploading) < maxUploads && u.readyToUpload(segment) && u.State.ArchiveID != 0:
+		u.upload(from, segment)
+	}
+}
+
+func (u *Upkeep) uploadOf(segment wire.Segment) store.Upload {
+	return store.Upload{
+		Segment: segment, History: u.State.History, ID: u.State.ArchiveID, Hashes: u.State.Hashes, ChunkBytes: 4 * u.config.ChunkBytes,
+		Mending: segment < u.State.Archived, GivenUp: u.State.GivenUp,
+	}
+}
+
+func (u *Upkeep) upload(orderedBy wire.NodeID, segment wire.Segment) {
+	a, upload := &u.archiving, u.uploadOf(segment)
+	a.uploading = append(a.uploading, segment)
+	if upload.LeavesOut() && u.State.Hashes.Covers(segment) {
+		u.mendInPart(upload)
+		return
+	}
+	// The cache usually has nearly all of the segment, which spares the disk a third of an upload's traffic.
+	for at := max(segment.Start(), u.Node.Log().CacheStart()); at.Segment() == segment; {
+		frame := u.Node.Log().FrameAt(at)
+		upload.Cached = append(upload.Cached, frame)
+		at = frame.End()
+	}
+	var snapshot *state.Snapshot
+	if u.stateGoesWith(segment) {
+		snapshot = u.State.Freeze()
+		upload.StateIsNeeded = upload.LeavesOut() || segment > 0 && segment == u.State.Deleted
+	}
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchivedSegment, error) {
+		if snapshot != nil {
+			upload.State = snapshot.EncodeCanonical()
+			upload.StateEnd = snapshot.Mark.End
+		}
+		return upload.Run(devices)
+	}, func(record wire.ArchivedSegment, err error) {
+		if u.finishUpload(segment, err); err == nil {
+			a.verified = append(a.verified[max(0, len(a.verified)-maxOrders):], record)
+		}
+		u.tell(orderedBy, &wire.ArchiveReport{ArchivedSegment: record, Verified: err == nil, Failed: err != nil})
+	})
+}
+
+func (u *Upkeep) finishUpload(segment wire.Segment, err error) {
+	a := &u.archiving
+	a.uploading = slices.DeleteFunc(a.uploading, func(other wire.Segment) bool { return other == segment })
+	switch {
+	case err == nil:
+		u.Board.Trace(notice.SegmentArchived)
+	case errors.Is(err, store.ErrOwnCopy):
+		u.reportDamage(segment.Start())
+	default:
+		u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
+	}
+}
+
+// archiveReader makes a reader of the archive as the log now describes it, for one job.
+func (u *Upkeep) archiveReader() store.ArchiveReader {
+	return store.ArchiveReader{History: u.State.History, Hashes: u.State.Hashes, Cache: u.archiving.hashCache}
+}
+
+// keepHashObjects caches the hash objects that a job loaded, and puts one that it had to rebuild back in the archive.
+func (u *Upkeep) keepHashObjects(fetched store.HashCache) {
+	a := &u.archiving
+	a.hashCache = a.hashCache.With(fetched)
+	at := slices.IndexFunc(fetched, func(object store.HashObject) bool { return object.Rebuilt })
+	if at < 0 || a.restoringHashes || u.config.Node.IsRelay() {
+		return
+	}
+	a.restoringHashes = true
+	object, id, chunkBytes := fetched[at], u.State.ArchiveID, u.config.ChunkBytes
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		if err := store.CheckIdentity(devices.Archive, id); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, store.PutVerified(devices.Archive, object.Name, chunkBytes, object.Data)
+	}, func(_ struct{}, err error) {
+		a.restoringHashes = false
+		if err != nil {
+			u.Board.Warn(notice.ArchiveFailed, "could not put the rebuilt %s back in the archive: %v", object.Name, err)
+		}
+	})
+}
+
+// stateGoesWith picks the uploads that also put the present state in the archive, so that a restore need not replay the
+// whole log. Riding on an upload gives it a follower's time and the leader's retries for nothing. The first segment of
+// each cluster is always picked, since only a state says which cluster the segments before it are filed under. So is the first
+// after a deletion, since no replay can start before it.
+func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
+	stride := wire.Segment(leastStateStride)
+	for uint64(stride)*uint64(u.config.SegmentBytes) < logPerStateByte*u.Store.Manifest().Checkpoint.Length {
+		stride *= 2
+	}
+	if segment >= u.State.Archived && u.State.GivenUp.Overlaps(segment.Start(), (segment+1).Start()) {
+		return true // No replay can pass what was given up.
+	}
+	before, sealer := u.State.History.ReignEnding(segment.Start()), u.State.History.ReignEnding((segment + 1).Start())
+	return segment >= u.State.Archived && (segment%stride == 0 || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
+}
+
+// reportArchiveDamage asks every replica that still has a segment to upload it again.
+func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
+	if u.now < u.archiving.mendAt {
+		return
+	}
+	u.archiving.mendAt = u.now + 4*u.config.Retry
+	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
+		"unless a replica still has it, restore the object from the archive's own backup", segment)
+	for _, id := range append(u.Node.InTouch(), u.config.Node) {
+		u.tell(id, &wire.ArchiveOrder{Segment: segment})
+	}
+}

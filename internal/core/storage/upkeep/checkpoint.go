@@ -1,0 +1,146 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// hintInterval is how often the manifest is brought up to date when nothing forces it.
+const hintInterval = time.Second
+
+// renewalPauses is how long a checkpoint may stand. The scrub does not read it, so in a log that has stopped growing its
+// damage would wait for the next start, and by then three disks might have some.
+const renewalPauses = 30
+
+type checkpoints struct {
+	writing       bool // A checkpoint or a snapshot is being written to the spare file, or room reserved there.
+	lastAt        time.Duration
+	retryAt       time.Duration
+	hintsAt       time.Duration
+	savedRemovals int // How many removed replicas the manifest's commit position covers.
+	removals      int // How many the latest checkpoint lists.
+	// reserved is how large each checkpoint file has been made ahead of need, in this run.
+	reserved  [2]int
+	reserveAt time.Duration
+}
+
+// spareFileFree reports whether the other checkpoint file may be overwritten: no manifest, on disk or on its way
+// there, points to it.
+func (u *Upkeep) spareFileFree() bool {
+	return !u.checkpoints.writing && !u.Store.Provisional() && u.Store.Saved().Checkpoint == u.Store.Manifest().Checkpoint
+}
+
+func (u *Upkeep) checkpointDue() bool {
+	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
+	replayed := store.Range{From: current.Mark.End, To: u.State.Mark.End}
+	pause := u.config.Checkpoint * time.Duration(1+current.Length>>23)
+	if current.Length > 0 && u.now-k.lastAt >= renewalPauses*pause {
+		return true
+	}
+	return replayed.From < replayed.To && (u.logOutgrew(current) || u.hasJustShrunkToTwo() ||
+		u.now-k.lastAt >= pause ||
+		u.droppable() > replayed.From.Segment() || u.missing().Overlaps(replayed))
+}
+
+// hasJustShrunkToTwo reports whether a removal that leaves two voters is in no checkpoint. If damage to the log hid it, this
+// replica would wait for the removed one to confirm that its only peer is a member. See replica/vetting.go.
+func (u *Upkeep) hasJustShrunkToTwo() bool {
+	membership := u.State.Membership
+	return len(membership.Removed) > u.checkpoints.removals && len(membership.Voters()) == 2
+}
+
+// logOutgrew reports whether the log has passed this replica's next point for a checkpoint. Each replica has a different
+// point in the cycle. A checkpoint slows its disk, and appends do not notice that while a majority is free.
+func (u *Upkeep) logOutgrew(current store.Checkpoint) bool {
+	const phases = 5
+	cycle := int64(u.config.CheckpointBytes)
+	if int64(current.Length) > cycle/8 {
+		cycle *= 3 // A large state is saved less often, so that checkpoints cost much less than the log itself.
+	}
+	for cycle < 2*int64(current.Length) {
+		cycle *= 2
+	}
+	phase := cycle * int64(u.config.Node%phases) / phases
+	cycleOf := func(position wire.Position) int64 {
+		return (store.Range{To: position}.Bytes(u.config.SegmentBytes) + phase) / cycle
+	}
+	return cycleOf(u.State.Mark.End) > cycleOf(current.Mark.End)
+}
+
+func (u *Upkeep) checkpoint() {
+	k := &u.checkpoints
+	if u.now < k.retryAt || !u.spareFileFree() || !u.checkpointDue() {
+		return
+	}
+	snapshot, current := u.State.Freeze(), u.Store.Manifest().Checkpoint
+	k.writing = true
+	store.Start(u.Jobs, store.JobCheckpoint, func(devices store.Devices) (store.Checkpoint, error) {
+		return current.WriteNext(devices.Disk, snapshot.Mark, snapshot.Encode())
+	}, func(written store.Checkpoint, err error) {
+		if k.writing = false; !u.Store.Check(err) {
+			k.retryAt = u.now + 4*u.config.Retry
+			return
+		}
+		u.Board.Trace(notice.CheckpointSaved)
+		k.lastAt, k.removals = u.now, len(snapshot.Membership.Removed)
+		u.Store.SetCheckpoint(written)
+	})
+}
+
+// reserveCheckpoint keeps the spare file larger than the state. Retention frees only what lies before the checkpoint, so a disk
+// that other files have filled must still be able to save the next.
+func (u *Upkeep) reserveCheckpoint() {
+	k, current := &u.checkpoints, u.Store.Manifest().Checkpoint
+	stateBytes := max(u.State.SnapshotBytes(), int(current.Length))
+	growth, spare := store.CheckpointReserveBytes+stateBytes/8, 1-current.File
+	isSmall := stateBytes < store.CheckpointReserveBytes/2
+	if u.config.RetainBytes == 0 || isSmall && !u.config.ReserveAtStart || stateBytes+growth/2 <= k.reserved[spare] {
+		return
+	}
+	if u.now < k.reserveAt || !u.spareFileFree() || !u.Store.HasSpareRoom() {
+		return
+	}
+	k.writing = true // A failed allocation cuts the file back, so nothing else may write to it meanwhile.
+	store.Start(u.Jobs, store.JobPrepare, func(devices store.Devices) (int, error) {
+		return stateBytes + growth, current.ReserveNext(devices.Disk, stateBytes+growth)
+	}, func(size int, err error) {
+		k.writing = false
+		// The store is not told of a lack of room, or it would delete for this the files that the log is about to reuse.
+		if errors.Is(err, store.ErrNoSpace) || !u.Store.Check(err) {
+			k.reserveAt = u.now + u.config.Checkpoint
+			return
+		}
+		k.reserved[spare] = size
+	})
+}
+
+func (u *Upkeep) saveHints() {
+	saved := u.Store.Latest()
+	evidenceChanged := saved.Evidence.Commit != u.Node.Evidence().Commit
+	if saved.Commit == u.State.Mark.End {
+		u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
+	}
+	// A replica that restarted without knowing that a removal is committed would trust the removed key again.
+	hasNewRemoval := len(u.State.Membership.Removed) > u.checkpoints.savedRemovals
+	urgent := hasNewRemoval || evidenceChanged && u.Node.EvidenceIsUrgent()
+	if u.now < u.checkpoints.hintsAt && !urgent {
+		return
+	}
+	u.checkpoints.hintsAt = u.now + hintInterval
+	if !u.Store.ManifestWaits() && (saved.Commit != u.State.Mark.End ||
+		saved.Floor != u.Node.Log().Last() || !slices.Equal(saved.Missing, u.missing()) ||
+		!slices.Equal(saved.Sightings, u.Node.Sightings()) || evidenceChanged) {
+		u.SaveHints()
+	}
+}
+
+// SaveHints brings the manifest up to date now.
+func (u *Upkeep) SaveHints() {
+	u.checkpoints.savedRemovals = len(u.State.Membership.Removed)
+	u.Store.SaveHints(u.State.Mark.End, u.Node.Sightings(), u.Node.Evidence())
+}

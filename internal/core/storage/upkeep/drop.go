@@ -1,0 +1,296 @@
+package upkeep
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// A replica works on the checkWindow oldest segments that it wants to drop, with up to maxChecks jobs.
+	checkWindow, maxChecks = 16, 4
+	// turnPatience is how long a replica waits for the one whose turn it is to read a segment back, in retries.
+	turnPatience = 6
+	// checkLife is how long a check is believed, in retries.
+	checkLife = 100
+)
+
+// dropping guards the last copies outside the archive. That the log records an upload says only that it was sound
+// then, in the uploader's archive. So a replica drops a segment only once it finds the object in an archive with the
+// cluster's marker, and some replica has just read all of it back. They take turns at that, and tell each other.
+type dropping struct {
+	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
+	running int
+	vouched []vouch // The latest that other replicas have read back.
+	// unsaved is from the latest snapshot that the disk had no room for, or that was only read.
+	unsaved state.Summary
+	// unexamined is the segments that had a file at the start, in order, until the fill has found that it holds no more.
+	// After a copy, a rescue or a lost checkpoint they are listed as missing, and may still be the only good copies.
+	unexamined []wire.Segment
+}
+
+type pendingDrop struct {
+	segment     wire.Segment
+	since       time.Duration
+	busy        bool
+	failed      bool // The last check did.
+	retryAt     time.Duration
+	passedUntil time.Duration
+}
+
+type vouch struct {
+	segment wire.Segment
+	until   time.Duration
+}
+
+// furthestKnown is the latest that this replica knows of the committed log. A full disk can take neither frames nor a
+// snapshot, so it would never make room if it went only by what it has applied.
+func (u *Upkeep) furthestKnown() *state.Summary {
+	unsaved := &u.dropping.unsaved
+	if unsaved.Mark.End > u.State.Mark.End && unsaved.History.Passes(u.State.Mark, unsaved.Mark.End) {
+		return unsaved
+	}
+	return &u.State.Summary
+}
+
+// retainedFrom is the oldest segment that the retention size still covers.
+func (u *Upkeep) retainedFrom() wire.Segment {
+	if u.config.RetainBytes == 0 {
+		return 0
+	}
+	return u.furthestKnown().RetainedFrom(u.config.RetainBytes, u.config.SegmentBytes)
+}
+
+// droppable is the segment before which this replica need keep nothing. Only the committed log can allow that.
+func (u *Upkeep) droppable() wire.Segment {
+	known := u.furthestKnown()
+	return max(known.Deleted, min(known.Archived, u.retainedFrom()))
+}
+
+func (u *Upkeep) dropOld() {
+	d, m := &u.dropping, u.Store.Manifest()
+	wanted := min(u.droppable(), m.Checkpoint.Mark.End.Segment())
+	before := m.First
+	for before < wanted && u.mayDrop(before) {
+		before++
+	}
+	d.pending = slices.DeleteFunc(d.pending, func(p *pendingDrop) bool { return p.segment < before })
+	if before > m.First {
+		u.Store.Drop(before)
+		d.unexamined = d.unexaminedFrom(before)
+	}
+	u.searchPeers(wanted)
+	for next := before + wire.Segment(len(d.pending)); next < wanted && len(d.pending) < checkWindow; next++ {
+		d.pending = append(d.pending, &pendingDrop{segment: next, since: u.now})
+	}
+	for _, p := range d.pending {
+		u.checkWhenDue(p, wanted-p.segment > checkWindow)
+		if p.failed {
+			break // What comes after cannot be dropped before it.
+		}
+	}
+}
+
+func (u *Upkeep) mayDrop(segment wire.Segment) bool {
+	if segment < u.furthestKnown().Deleted || u.config.Node.IsRelay() { // Nothing relies on a relay's copy.
+		return true
+	}
+	p := u.pendingDrop(segment)
+	if p != nil && (p.busy || u.now < p.retryAt) || u.mayHoldMore(segment) || u.mustHashFirst(segment) {
+		return false
+	}
+	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0 && !u.mayInherit(segment)
+}
+
+// mustHashFirst reports whether this replica has all of a segment that has yet to be given a hash. Once that copy is gone, nothing
+// would show an edit of the object. It does not wait for the segment's turn, which can be days away.
+func (u *Upkeep) mustHashFirst(segment wire.Segment) bool {
+	return u.furthestKnown().AwaitsHash(segment) && slices.Equal(u.held(segment), store.Ranges{store.WholeSegment(segment)})
+}
+
+func (u *Upkeep) pendingDrop(segment wire.Segment) *pendingDrop {
+	for _, p := range u.dropping.pending {
+		if p.segment == segment {
+			return p
+		}
+	}
+	return nil
+}
+
+func (d *dropping) unexaminedFrom(segment wire.Segment) []wire.Segment {
+	at, _ := slices.BinarySearch(d.unexamined, segment)
+	return d.unexamined[at:]
+}
+
+// examineRest is for a filler that has found no frame on its own disk. If none lies further on in the file either, the
+// segment need not be filled before it is dropped.
+func (u *Upkeep) examineRest(w *filler) {
+	d, segment := &u.dropping, w.rest.From.Segment()
+	if segment >= u.droppable() || !u.mayHoldMore(segment) {
+		return
+	}
+	holdings, rest := u.holdings(), store.Range{From: w.rest.From, To: (segment + 1).Start()}
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
+		return holdings.NextFrame(devices.Disk, rest)
+	}, func(next wire.Position, err error) {
+		w.busy = false
+		if at, found := slices.BinarySearch(d.unexamined, segment); found && err == nil && next == rest.To {
+			d.unexamined = slices.Delete(d.unexamined, at, at+1)
+		}
+	})
+}
+
+// mayHoldMore reports whether the fill has yet to look on this disk for a part of a segment that is listed as missing.
+func (u *Upkeep) mayHoldMore(segment wire.Segment) bool {
+	_, found := slices.BinarySearch(u.dropping.unexamined, segment)
+	return found && u.missing().Overlaps(store.WholeSegment(segment))
+}
+
+// nextWorthFilling passes over the segments that only wait to be dropped, but for those that may be needed to mend the archive.
+func (u *Upkeep) nextWorthFilling(from wire.Segment) wire.Segment {
+	next := max(from, u.droppable())
+	if onDisk := u.dropping.unexaminedFrom(from); len(onDisk) > 0 {
+		next = min(next, onDisk[0])
+	}
+	for _, p := range u.dropping.pending {
+		if p.failed && p.segment >= from {
+			return min(next, p.segment)
+		}
+		// The archive may be down. The replica then keeps what its peers must keep, and need not wait to be whole.
+		if p.failed && u.passing.isHeldElsewhere(from) {
+			return from
+		}
+	}
+	return next
+}
+
+// held is the parts of a segment that are not missing here.
+func (u *Upkeep) held(segment wire.Segment) store.Ranges {
+	held := store.Ranges{store.WholeSegment(segment)}
+	for _, gap := range u.lacking() {
+		held = held.Without(gap)
+	}
+	return held
+}
+
+func (u *Upkeep) notGivenUp(segment wire.Segment) store.Ranges {
+	rest := store.Ranges{store.WholeSegment(segment)}
+	for _, span := range u.State.GivenUp {
+		rest = rest.Without(store.Range(span))
+	}
+	return rest
+}
+
+// checkWhenDue leaves the reading to the replica whose turn it is, unless that takes too long or there is a backlog.
+func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
+	d := &u.dropping
+	if p.busy || d.running >= maxChecks || u.now < p.retryAt || u.now < p.passedUntil {
+		return
+	}
+	vouched := slices.ContainsFunc(d.vouched, func(v vouch) bool { return v.segment == p.segment && u.now < v.until })
+	isDue := backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment)
+	inherits := u.mayInherit(p.segment) && !u.mayHoldMore(p.segment)
+	switch {
+	case inherits && !u.passing.isHeldElsewhere(p.segment): // The search will tell.
+	case !u.config.HasArchive:
+		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
+		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
+	case u.furthestKnown().ArchiveID == 0:
+	case inherits:
+		u.check(p, u.notGivenUp(p.segment))
+	case len(u.held(p.segment)) == 0 || u.mayHoldMore(p.segment):
+	case u.mustHashFirst(p.segment):
+		if isDue {
+			u.hashEarly(p)
+		}
+	case vouched && !p.failed:
+		u.check(p, nil)
+	case isDue:
+		u.check(p, u.held(p.segment))
+	}
+}
+
+func (u *Upkeep) isOwnTurn(segment wire.Segment) bool {
+	replicas := append(u.Node.InTouch(), u.config.Node)
+	slices.Sort(replicas)
+	return replicas[int(segment)%len(replicas)] == u.config.Node
+}
+
+func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
+	d, known := &u.dropping, u.furthestKnown()
+	reader := store.ArchiveReader{History: known.History, Hashes: known.Hashes, Cache: u.archiving.hashCache}
+	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
+	// A segment that was passed over has no hash, and can be checked only against this replica's own copy.
+	isWhole, upload := slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}), u.uploadOf(p.segment)
+	compares := isWhole && !u.mayInherit(p.segment) && upload.Mending && !known.Hashes.Covers(p.segment)
+	p.busy = true
+	d.running++
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {
+		if compares {
+			return struct{}{}, upload.MatchOwnCopy(devices)
+		}
+		return struct{}{}, check.Run(devices.Archive, &reader)
+	}, func(_ struct{}, err error) {
+		d.running--
+		p.busy, p.failed = false, err != nil
+		u.keepHashObjects(reader.Fetched)
+		if err != nil {
+			u.putOffDrop(p, err)
+			return
+		}
+		p.passedUntil = u.now + checkLife*u.config.Retry
+		if isWhole {
+			for _, id := range u.Node.InTouch() {
+				u.Node.Send(id, &wire.ArchiveChecked{Segment: p.segment})
+			}
+		}
+	})
+}
+
+// hashEarly tells the leader the hash of this replica's copy. The usual check follows once the log has recorded that.
+func (u *Upkeep) hashEarly(p *pendingDrop) {
+	d := &u.dropping
+	p.busy = true
+	d.running++
+	store.Start(u.Jobs, store.JobArchive, u.uploadOf(p.segment).HashEarly, func(rehash *wire.Rehash, err error) {
+		d.running--
+		if p.busy, p.failed = false, err != nil; p.failed {
+			u.putOffDrop(p, err)
+			return
+		}
+		p.retryAt = u.now + u.config.Retry
+		if leader := u.Node.Leader(); leader != 0 {
+			u.tell(leader, rehash)
+		}
+	})
+}
+
+func (u *Upkeep) putOffDrop(p *pendingDrop, err error) {
+	p.retryAt = u.now + 2*u.config.Retry
+	if errors.Is(err, store.ErrOwnCopy) {
+		u.reportDamage(p.segment.Start())
+	} else {
+		u.reportArchiveTrouble(p.segment, err)
+	}
+}
+
+func (u *Upkeep) receiveChecked(from wire.NodeID, segment wire.Segment) {
+	const remembered = 16 * checkWindow
+	if d := &u.dropping; !from.IsRelay() {
+		d.vouched = append(d.vouched[max(0, len(d.vouched)-remembered):], vouch{segment, u.now + checkLife*u.config.Retry})
+	}
+}
+
+func (u *Upkeep) reportArchiveTrouble(segment wire.Segment, err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		u.reportArchiveDamage(segment)
+	} else {
+		u.Board.Warn(notice.ArchiveFailed, "could not check segment %d in the archive: %v", segment, err)
+	}
+}

@@ -1,0 +1,383 @@
+package upkeep
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// fillers work at once, each on its own segment, so that reading, sending and writing overlap.
+	fillers = 3
+	// maxFillers includes those that are stuck because nobody in reach has their segment. They must not hold up the rest.
+	maxFillers = 32
+	// fillChunks is the size of one step, in chunks.
+	fillChunks = 2
+	// Filling is paced so that it leaves the disk and network to live traffic, and yet outruns that traffic: it may use
+	// a fixed number of chunks a second, and a multiple of what the log grows by.
+	fillChunksPerSecond, fillPerLiveByte = 200, 3
+	// The link may not carry that much. A follower that lost the live tail would need another snapshot and have another
+	// gap, so while the tail comes late, filling slows to this.
+	strainedChunksPerSecond = 25
+	// A segment that has been refused to a reader for readerPatience retries is filled out of turn.
+	readerPatience = 8
+)
+
+type filling struct {
+	fillers     []*filler
+	allowance   int64 // Bytes that may be fetched now.
+	allowanceAt time.Duration
+	grown       int64 // What the log has grown by since then.
+	hadGap      bool
+	serving     int
+	patience    fetchPatience
+	refusal     *refusal
+}
+
+// refusal is a read that met a gap. Its client tries other replicas, but each of them may be filling in too.
+type refusal struct {
+	segment wire.Segment
+	at      time.Duration
+}
+
+// filler works through one missing range of one segment. It stays with a source for as long as that yields frames, and
+// then tries the next, so copies that are each damaged in different places still add up to a whole one.
+type filler struct {
+	rest     store.Range
+	sources  []source // The first is in use.
+	busy     bool     // A job is running.
+	asked    bool     // A peer has been asked.
+	stuck    bool     // Every source has failed since it last made progress.
+	failures int      // How many times they all have.
+	// isForReader says that it was hired out of turn.
+	isForReader bool
+	// unfoundTo is where the log can be found again, or 0 if that has not been measured.
+	unfoundTo wire.Position
+	// searchedArchive says that the archive was searched for that.
+	searchedArchive bool
+
+	askedAt  time.Duration
+	resumeAt time.Duration
+	archive  *store.ArchiveReader // Set while a job reads the archive.
+	doubt    doubt
+}
+
+// source is a peer, or with the ID 0, the archive. The replica's own ID stands for its own disk.
+type source = wire.NodeID
+
+const (
+	archiveSource source = 0
+	// lastResort stands for a frame on the replica's own disk that is in doubt. See doubt.go.
+	lastResort source = math.MaxUint32
+)
+
+// reportDamage lists the rest of a segment as missing, from a frame boundary on.
+func (u *Upkeep) reportDamage(from wire.Position) {
+	if u.isGivenUp(from) {
+		return
+	}
+	damaged := store.Range{From: from, To: min((from.Segment() + 1).Start(), u.settled())}
+	if from.Segment() < u.Store.Manifest().First || from >= damaged.To || u.missing().Overlaps(store.Range{From: from, To: from + 1}) {
+		return
+	}
+	u.Board.Warn(notice.DamageFound, "segment %d is damaged at or after byte %d; repairing it", from.Segment(), from.Within())
+	u.Store.SetMissing(u.missing().With(damaged))
+	if damaged.To > u.Store.Manifest().Floor.End {
+		u.SaveHints() // The repair waits for the floor to rise.
+	}
+}
+
+// reportDamageUnlessGap is for what a job found. A gap reads just as damage does, and it may have been filled since the
+// job began, so what counts is whether it was missing then.
+func (u *Upkeep) reportDamageUnlessGap(from wire.Position, missingThen store.Ranges) {
+	if !missingThen.Overlaps(store.Range{From: from, To: from + 1}) {
+		u.reportDamage(from)
+	}
+}
+
+func (u *Upkeep) fill() {
+	f := &u.filling
+	u.forgetGivenUp()
+	if f.hadGap && !u.HasGap() {
+		u.Board.Info(notice.FillFinished, "this replica's copy is whole")
+	}
+	u.pace()
+	f.hadGap = u.HasGap()
+	f.fillers = slices.DeleteFunc(f.fillers, func(w *filler) bool {
+		return !w.busy && (!u.missing().Overlaps(w.rest) || u.isGivenUp(w.rest.From))
+	})
+	if !f.hadGap {
+		return
+	}
+	u.hireFillers()
+	u.hireForReader()
+	for _, w := range f.fillers {
+		if w.asked && u.now >= w.resumeAt {
+			f.patience.gaveUp(w.sources[0], w.rest.From)
+			u.nextSource(w)
+		}
+		if !w.busy && !w.asked && u.now >= w.resumeAt {
+			u.step(w)
+		}
+	}
+}
+
+func (u *Upkeep) pace() {
+	f, chunkBytes := &u.filling, int64(u.config.ChunkBytes)
+	perSecond, most := fillChunksPerSecond*chunkBytes, 16*fillChunks*chunkBytes
+	if u.Node.Strained() {
+		perSecond, most, f.grown = strainedChunksPerSecond*chunkBytes, 1, 0
+	}
+	earned := int64(min(u.now-f.allowanceAt, time.Second)/time.Microsecond)*perSecond/1e6 + fillPerLiveByte*f.grown
+	f.allowance, f.allowanceAt, f.grown = min(f.allowance+earned, most), u.now, 0
+}
+
+// hireFillers takes up only what is settled. A write of the live log that was queued before a snapshot could otherwise
+// land on top of a filled frame. It must also lie beneath the floor on disk: a filled frame has no stamp, and beyond the
+// floor the next start would take that for damage.
+func (u *Upkeep) hireFillers() {
+	f, vacancies := &u.filling, fillers
+	for _, w := range f.fillers {
+		if !w.stuck && !w.isForReader {
+			vacancies--
+		}
+	}
+	vacancies = min(vacancies, maxFillers-len(f.fillers))
+	for _, gap := range u.missing() {
+		for gap.To = min(gap.To, u.fillable()); gap.From < gap.To && vacancies > 0; {
+			if u.isGivenUp(gap.From) {
+				gap.From = u.State.GivenUp.Skip(gap.From)
+				continue
+			}
+			segment := gap.From.Segment()
+			if next := u.nextWorthFilling(segment); next > segment {
+				gap.From = next.Start()
+				continue
+			}
+			part := store.Range{From: gap.From, To: min(gap.To, (segment + 1).Start())}
+			if !slices.ContainsFunc(f.fillers, func(w *filler) bool { return w.rest.From.Segment() == segment }) {
+				f.fillers, vacancies = append(f.fillers, &filler{rest: part}), vacancies-1
+			}
+			gap.From = part.To
+		}
+	}
+}
+
+// noteRefusal keeps the oldest refusal that still stands.
+func (u *Upkeep) noteRefusal(segment wire.Segment) {
+	if f := &u.filling; f.refusal == nil || !u.missing().Overlaps(store.WholeSegment(f.refusal.segment)) {
+		f.refusal = &refusal{segment, u.now}
+	}
+}
+
+// hireForReader adds one filler to the usual ones, so that no reader can hold up the filling that the replica needs.
+func (u *Upkeep) hireForReader() {
+	f := &u.filling
+	if f.refusal == nil || u.now-f.refusal.at < readerPatience*u.config.Retry {
+		return
+	}
+	segment := f.refusal.segment
+	f.refusal = nil
+	isTaken := func(w *filler) bool { return w.rest.From.Segment() == segment || w.isForReader && !w.stuck }
+	if len(f.fillers) >= maxFillers || slices.ContainsFunc(f.fillers, isTaken) || u.nextWorthFilling(segment) > segment {
+		return
+	}
+	for _, gap := range u.missing() {
+		part := store.Range{From: max(gap.From, segment.Start()), To: min(gap.To, (segment + 1).Start(), u.fillable())}
+		if part.From < part.To && !u.isGivenUp(part.From) {
+			f.fillers = append(f.fillers, &filler{rest: part, isForReader: true})
+			return
+		}
+	}
+}
+
+func (u *Upkeep) fillable() wire.Position { return min(u.settled(), u.Store.Saved().Floor.End) }
+
+// sourcesFor lists where to look for a segment, sparing the leader if anything else will do.
+func (u *Upkeep) sourcesFor(segment wire.Segment) []source {
+	leader, peers := u.Node.Leader(), u.Node.InTouch()
+	others := slices.DeleteFunc(slices.Clone(peers), func(id wire.NodeID) bool { return id == leader })
+	turn := int(segment) % max(1, len(others))
+	sources := slices.Concat([]source{u.config.Node}, others[turn:], others[:turn])
+	if u.config.HasArchive && segment < u.State.Archived {
+		sources = append(sources, archiveSource)
+	}
+	if len(others) < len(peers) {
+		sources = append(sources, leader)
+	}
+	return sources
+}
+
+func (u *Upkeep) nextSource(w *filler) {
+	if w.sources[0] == u.config.Node && w.doubt.exists() {
+		w.sources = append(w.sources, lastResort)
+	} else if w.sources[0] == u.config.Node && len(w.sources) > 1 {
+		u.examineRest(w)
+	}
+	w.sources, w.asked, w.resumeAt = w.sources[1:], false, 0
+	if len(w.sources) == 0 {
+		w.stuck, w.resumeAt = true, u.now+u.config.Retry
+		w.failures++
+		u.measureLoss(w)
+	}
+}
+
+func (u *Upkeep) step(w *filler) {
+	if len(w.sources) == 0 {
+		w.sources = u.sourcesFor(w.rest.From.Segment())
+	}
+	history, rest, stepBytes := u.State.History, w.rest, fillChunks*u.config.ChunkBytes
+	switch from := w.sources[0]; {
+	case from == u.config.Node:
+		holdings := u.holdings()
+		u.startFilling(w, notice.FilledFromDisk, func(devices store.Devices) (result filled, err error) {
+			result.reached, result.doubted, err = store.Confirm(devices.Disk, holdings, rest, stepBytes)
+			return result, err
+		})
+	case from == lastResort:
+		u.takeDoubted(w)
+	case u.filling.allowance <= 0:
+	case from == archiveSource:
+		u.filling.allowance -= int64(stepBytes)
+		reader := u.archiveReader()
+		w.archive = &reader
+		u.startWriting(w, notice.FilledFromArchive, func(devices store.Devices) []wire.Frame {
+			frames, _ := reader.Medium(devices.Archive).Frames(history, rest, stepBytes) // Else try another source.
+			return frames
+		})
+	default:
+		w.asked, w.askedAt = true, u.now
+		w.resumeAt = u.now + u.filling.patience.limit(u.config.Retry)
+		u.Node.Send(from, &wire.Fetch{From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
+	}
+}
+
+// fillerAwaiting is the index of the filler whose Fetch this may answer, or -1.
+func (u *Upkeep) fillerAwaiting(from wire.NodeID, fetched *wire.Fetched) int {
+	return slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
+		return w.asked && w.sources[0] == from && w.rest.From == fetched.From
+	})
+}
+
+func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
+	at := u.fillerAwaiting(from, fetched)
+	if at < 0 {
+		u.filling.patience.answeredLate(from, fetched)
+		return
+	}
+	w, frames := u.filling.fillers[at], fetched.Frames
+	for i, next := 0, w.rest.From; i < len(frames); i++ {
+		if frames[i].Start() != next || next >= w.rest.To || !u.State.History.Holds(frames[i]) {
+			frames = frames[:i]
+			break
+		}
+		next = frames[i].End()
+		u.filling.allowance -= int64(frames[i].SlotBytes())
+	}
+	if len(frames) == 0 {
+		w.doubt.hear(from, fetched)
+		u.nextSource(w)
+		return
+	}
+	w.doubt.noteSearch(from)
+	u.filling.patience.answered(u.now-w.askedAt, u.config.Retry)
+	w.asked, w.resumeAt = false, 0
+	u.startWriting(w, notice.FilledFromPeer, func(store.Devices) []wire.Frame { return frames })
+}
+
+func (u *Upkeep) startWriting(w *filler, origin notice.Name, get func(store.Devices) []wire.Frame) {
+	assert.That(w.rest.To <= u.Store.Saved().Floor.End, "frames are filled in only beneath the floor")
+	from, key, fileBytes := w.rest.From, u.Store.Manifest().Key, u.config.FileBytes
+	u.startFilling(w, origin, func(devices store.Devices) (filled, error) {
+		frames := get(devices)
+		if len(frames) == 0 {
+			return filled{reached: from}, nil
+		}
+		return filled{reached: frames[len(frames)-1].End()}, store.Fill(devices.Disk, key, frames, fileBytes)
+	})
+}
+
+// filled is the outcome of one step.
+type filled struct {
+	reached wire.Position // The filler's range is now durable up to here.
+	doubted wire.Tip      // The frame that the disk has there, if the step looked and it is in doubt.
+}
+
+func (u *Upkeep) startFilling(w *filler, origin notice.Name, run func(store.Devices) (filled, error)) {
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, run, func(result filled, err error) {
+		reached, from := result.reached, w.sources[0]
+		w.busy = false
+		if w.archive != nil {
+			u.keepHashObjects(w.archive.Fetched)
+			w.archive = nil
+		}
+		switch {
+		case !u.Store.Check(err):
+			w.resumeAt = u.now + u.config.Retry
+		case reached == w.rest.From:
+			if from == u.config.Node {
+				w.doubt.turnTo(result.doubted)
+			}
+			u.nextSource(w)
+		default:
+			u.Board.Trace(origin)
+			u.Store.NoteFilled(store.Range{From: w.rest.From, To: reached})
+			w.rest.From, w.stuck = reached, false
+			w.failures, w.unfoundTo = 0, 0
+			w.doubt.turnTo(wire.Tip{})
+			if from == lastResort {
+				w.sources = nil // A peer may have the next frame.
+			}
+		}
+	})
+}
+
+// serveFetch gives a peer whatever passes its checks here, even from a range that is listed as missing, unless it is in doubt.
+func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
+	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
+	busy := u.filling.serving >= u.config.ServedFetches || to.IsRelay() && 2*u.filling.serving >= u.config.ServedFetches
+	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First {
+		u.Node.Send(to, &wire.Fetched{From: fetch.From, Searched: true, Doubted: u.unsettledAt(fetch.From)})
+		return
+	}
+	if busy {
+		u.Node.Send(to, &wire.Fetched{From: fetch.From})
+		return
+	}
+	u.filling.serving++
+	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
+	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) (answer *wire.Fetched, err error) {
+		answer = &wire.Fetched{From: fetch.From, Searched: true}
+		answer.Frames, answer.Doubted, err = holdings.Frames(devices.Disk, wanted, maxBytes)
+		return answer, err
+	}, func(answer *wire.Fetched, err error) {
+		u.filling.serving--
+		u.answerSearch(fetch, answer)
+		u.Node.Send(to, answer)
+		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
+		// scrub finds real damage soon enough.
+		at := endOf(answer.Frames, wanted.From)
+		if errors.Is(err, store.ErrDamaged) && !to.IsRelay() {
+			u.reportDamageUnlessGap(at, holdings.Missing)
+		}
+	})
+}
+
+func (u *Upkeep) holdings() store.Holdings {
+	m := u.Store.Manifest()
+	return store.Holdings{History: u.State.History, Key: m.Key, Missing: u.lacking(), Doubted: m.Doubted}
+}
+
+func endOf(frames []wire.Frame, start wire.Position) wire.Position {
+	if len(frames) == 0 {
+		return start
+	}
+	return frames[len(frames)-1].End()
+}

@@ -1,0 +1,107 @@
+package upkeep
+
+import (
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+const (
+	// complaintPause is how long the leader waits for the voters to agree before it says that they do not, in retries.
+	complaintPause = 30
+	// expectedSegments is how many of the latest archived segments are looked for in an archive that has no marker.
+	expectedSegments = 8
+)
+
+// adopting is how the log comes to name its archive. A config only says where to look, and an empty mount point or a
+// mistyped prefix takes uploads as readily as the real thing. So each voter reports the marker that it finds there, and the
+// leader records the one that a majority find. Nothing is uploaded to, or dropped on the word of, a place without it.
+type adopting struct {
+	looking bool
+	lookAt  time.Duration
+}
+
+// adoption is the leader's side, for one term.
+type adoption struct {
+	seen       map[wire.NodeID]wire.ArchiveID
+	proposed   bool
+	complainAt time.Duration
+}
+
+// needsArchiveID reports whether the log has a sealed segment, and has adopted no archive.
+func (u *Upkeep) needsArchiveID() bool {
+	return u.State.ArchiveID == 0 && u.State.Deleted < u.State.Mark.End.Segment()
+}
+
+func (u *Upkeep) lookForMarker() {
+	a := &u.adopting
+	if !u.config.HasArchive || !u.needsArchiveID() || a.looking || u.now < a.lookAt || u.Node.Leader() == 0 ||
+		!u.Node.Log().Membership().IsVoter(u.config.Node) {
+		return
+	}
+	a.looking = true
+	fresh, expected := wire.ArchiveID(u.Random.Uint64()|1), u.latestArchived()
+	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchiveID, error) {
+		return store.FindMarker(devices.Archive, fresh, expected)
+	}, func(id wire.ArchiveID, err error) {
+		a.looking, a.lookAt = false, u.now+u.config.Retry/2
+		if err != nil {
+			a.lookAt = u.now + 2*u.config.Retry
+			u.Board.Warn(notice.ArchiveFailed, "could not identify the archive: %v", err)
+			return
+		}
+		u.tell(u.Node.Leader(), &wire.ArchiveSeen{ID: id})
+	})
+}
+
+// latestArchived names the last few segments that this cluster archived under a release that had no markers.
+func (u *Upkeep) latestArchived() (names []string) {
+	history := u.State.History
+	own := history.ReignEnding(u.State.Mark.End).Cluster
+	for after := u.State.Archived; after > u.State.Deleted && len(names) < expectedSegments; after-- {
+		if history.ReignEnding(after.Start()).Cluster != own {
+			break
+		}
+		names = append(names, store.ArchiveName(history, after-1))
+	}
+	return names
+}
+
+func (u *Upkeep) receiveSeen(from wire.NodeID, id wire.ArchiveID) {
+	u.forgetEarlierTerms()
+	if u.Node.Log().Membership().IsVoter(from) {
+		u.adoption.seen[from] = id
+	}
+}
+
+// adoptArchive is the command that names the archive, once a majority of the voters have found the same one.
+func (u *Upkeep) adoptArchive() []wire.Command {
+	a := &u.adoption
+	if a.proposed || !u.needsArchiveID() || len(a.seen) == 0 {
+		return nil
+	}
+	voters, finders := u.State.Membership.Voters(), map[wire.ArchiveID]int{}
+	for _, voter := range voters {
+		id := a.seen[voter]
+		if finders[id]++; id != 0 && finders[id] > len(voters)/2 {
+			a.proposed = true
+			return []wire.Command{&wire.AdoptArchive{ID: id}}
+		}
+	}
+	if u.complaintDue(&a.complainAt) {
+		u.Board.Warn(notice.ArchiveFailed, "nothing is archived, since no majority of the voters has found the same archive: "+
+			"give them all one [archive], and see that it is mounted")
+	}
+	return nil
+}
+
+// complaintDue is true once in each complaintPause, from one pause after it is first asked.
+func (u *Upkeep) complaintDue(at *time.Duration) bool {
+	due := *at != 0 && u.now >= *at
+	if due || *at == 0 {
+		*at = u.now + complaintPause*u.config.Retry
+	}
+	return due
+}

@@ -1,0 +1,96 @@
+package upkeep
+
+import (
+	"errors"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// After a disaster a part of the log may be whole nowhere. Every replica then has a gap for ever, so none can be rebuilt or
+// replaced, and nothing after it is archived. No replica can tell that from a copy that is only out of reach. So each says
+// what it has failed to find, and the operator decides whether to give that up.
+
+// searchRounds is how often every source must fail before a replica says that it cannot find a frame.
+const searchRounds = 5
+
+// Unfound is the parts of the log that this replica has looked for everywhere, in vain.
+func (u *Upkeep) Unfound() (spans wire.Spans) {
+	for _, w := range u.filling.fillers {
+		if w.unfoundTo > w.rest.From && !u.hasSkippedArchive(w) {
+			spans = append(spans, wire.Span{From: w.rest.From, To: w.unfoundTo})
+		}
+	}
+	return spans
+}
+
+// hasSkippedArchive reports whether a filler's segment has turned out to be archived since its loss was measured.
+func (u *Upkeep) hasSkippedArchive(w *filler) bool {
+	return w.rest.From.Segment() < u.State.Archived && !w.searchedArchive
+}
+
+// measureLoss finds how far a stuck filler's loss reaches: to the next whole frame on the disk or in the archive. An archive
+// that does not answer may have it all, so then nothing is said.
+func (u *Upkeep) measureLoss(w *filler) {
+	rest, holdings, reader, id := w.rest, u.holdings(), u.archiveReader(), u.State.ArchiveID
+	archived := rest.From.Segment() < u.State.Archived
+	if w.doubt.exists() {
+		u.reportDoubt(w) // It may be the last copy, so it is no loss, and must not be given up.
+		return
+	}
+	if w.unfoundTo != 0 && u.hasSkippedArchive(w) {
+		w.failures, w.unfoundTo = 0, 0 // There is one more source, so the search begins again.
+	}
+	// A cluster that was forced without its forebear's archive, and has adopted none, has no archive to wait for.
+	hasNoArchive := !u.config.HasArchive && id == 0
+	if w.failures < searchRounds || w.unfoundTo != 0 || archived && !hasNoArchive && (!u.config.HasArchive || id == 0) {
+		return
+	}
+	w.busy = true
+	store.Start(u.Jobs, store.JobFill, func(devices store.Devices) (wire.Position, error) {
+		var err error
+		if rest.To, err = holdings.NextFrame(devices.Disk, rest); err != nil || !archived || hasNoArchive {
+			return rest.To, err
+		}
+		read := identified(devices.Archive, id, reader.Medium(devices.Archive))
+		if frames, err := read.Frames(holdings.History, rest, 1); len(frames) > 0 || !errors.Is(err, store.ErrDamaged) {
+			return 0, err
+		}
+		return reader.NextFrame(devices.Archive, rest)
+	}, func(to wire.Position, err error) {
+		w.busy, w.failures = false, 0
+		if err != nil || to == 0 {
+			return
+		}
+		w.unfoundTo, w.searchedArchive = to, archived
+		if archived && hasNoArchive {
+			u.Board.Warn(notice.FillStuck, "the log from %v to %v is on no replica in reach. It was archived, but the config has no "+
+				"[archive]. Add that if the archive still exists, or if no copy is left, see `tideline give-up`", w.rest.From, to)
+			return
+		}
+		u.Board.Warn(notice.FillStuck, "the log from %v to %v is neither on a replica in reach nor in the archive. Bring back "+
+			"a copy, or if none is left, see `tideline give-up`", w.rest.From, to)
+	})
+}
+
+// forgetGivenUp stops waiting for what was given up. A gap after the checkpoint stays listed, since it forces a new one.
+func (u *Upkeep) forgetGivenUp() {
+	for _, span := range u.State.GivenUp {
+		lost := store.Range{From: span.From, To: min(span.To, u.Store.Manifest().Checkpoint.Mark.End)}
+		if u.missing().Overlaps(lost) {
+			u.Store.SetMissing(u.missing().Without(lost))
+		}
+	}
+}
+
+func (u *Upkeep) isGivenUp(at wire.Position) bool { return u.State.GivenUp.Overlaps(at, at+1) }
+
+// lacking is all that the disk should not be expected to hold.
+func (u *Upkeep) lacking() store.Ranges {
+	lacking := u.missing()
+	for _, span := range u.State.GivenUp {
+		lacking = lacking.With(store.Range(span))
+	}
+	return lacking
+}

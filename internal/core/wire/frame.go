@@ -1,0 +1,268 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/base/prefetch"
+)
+
+// Frame is one entry of the Raft log: a run of commands, sealed by the leader and never changed again. The same
+// bytes go to every peer and every disk. Its numbers are little-endian.
+//
+//	0     4        8         9       10     12        16        24     32
+//	+-----+--------+---------+-------+------+---------+---------+------+
+//	| CRC | length | version | flags | link | entries | cluster | term |
+//	+-----+--------+---------+-------+------+---------+---------+------+
+//	32              40      48       56            64     72
+//	+---------------+-------+--------+-------------+------+----------
+//	| previous term | start | commit | first index | time | commands
+//	+---------------+-------+--------+-------------+------+----------
+//
+// The link is made from the previous frame's CRC. So two logs that have parted seal no equal frame later, and a frame in common
+// shows that the log before it is common too. Nothing needs to read it. Releases up to e42393b wrote 0.
+//
+// The CRC covers everything after itself. In a segment a frame takes a slot of whole blocks, beginning at its start
+// position: StampBytes for the local disk's own use, the frame, and zeros. No write ever touches an earlier slot.
+type Frame []byte
+
+const (
+	// FrameVersion is the version of the frame format and of the commands inside it.
+	FrameVersion = 1
+	// FrameHeaderBytes is the size of a frame with no commands.
+	FrameHeaderBytes = 72
+	// BlockBytes is the unit of disk writes.
+	BlockBytes = 4096
+	// StampBytes is the room before a frame in its slot.
+	StampBytes = 24
+)
+
+const (
+	frameLengthAt       = 4
+	frameVersionAt      = 8
+	frameFlagsAt        = 9
+	frameLinkAt         = 10
+	frameEntriesAt      = 12
+	frameClusterAt      = 16
+	frameTermAt         = 24
+	framePreviousTermAt = 32
+	frameStartAt        = 40
+	frameCommitAt       = 48
+	frameFirstIndexAt   = 56
+	frameTimeAt         = 64
+
+	flagEndsSegment = 1 << 0
+	flagMembership  = 1 << 1
+	flagRuns        = 1 << 2
+)
+
+// FrameHeader is what the leader decides about a frame besides its commands.
+type FrameHeader struct {
+	Cluster     ClusterID
+	Term        Term
+	After       Mark     // The log that the frame extends.
+	AfterDigest uint32   // Of the frame that ends there, or 0 if that is not known.
+	Commit      Position // The leader's commit position when it sealed the frame.
+	FirstIndex  Index
+	Entries     int
+	Time        int64 // Milliseconds since 1970, by the leader's clock.
+	EndsSegment bool  // The next frame starts a new segment.
+}
+
+// SealFrame makes a frame from a header and commands.
+func SealFrame(header FrameHeader, commands []Command) Frame {
+	size := FrameHeaderBytes
+	for _, command := range commands {
+		size += EstimateSize(command)
+	}
+	c := Codec{data: make([]byte, FrameHeaderBytes, size)}
+	for i := range commands {
+		codeCommand(&c, &commands[i])
+		if commands[i].commandTag() == tagRuns {
+			c.data[frameFlagsAt] |= flagRuns
+		}
+	}
+	f := Frame(c.data)
+	assert.That(len(f) <= MaxFrameBytes, "a frame is small enough for every follower to take it")
+	binary.LittleEndian.PutUint32(f[frameLengthAt:], uint32(len(f)))
+	f[frameVersionAt] = FrameVersion
+	if header.EndsSegment {
+		f[frameFlagsAt] |= flagEndsSegment
+	}
+	if len(commands) > 0 && commands[0].commandTag() == tagMembership {
+		f[frameFlagsAt] |= flagMembership
+	}
+	binary.LittleEndian.PutUint16(f[frameLinkAt:], linkTo(header.AfterDigest))
+	binary.LittleEndian.PutUint32(f[frameEntriesAt:], uint32(header.Entries))
+	binary.LittleEndian.PutUint64(f[frameClusterAt:], uint64(header.Cluster))
+	binary.LittleEndian.PutUint64(f[frameTermAt:], uint64(header.Term))
+	binary.LittleEndian.PutUint64(f[framePreviousTermAt:], uint64(header.After.Term))
+	binary.LittleEndian.PutUint64(f[frameStartAt:], uint64(header.After.End))
+	binary.LittleEndian.PutUint64(f[frameCommitAt:], uint64(header.Commit))
+	binary.LittleEndian.PutUint64(f[frameFirstIndexAt:], uint64(header.FirstIndex))
+	binary.LittleEndian.PutUint64(f[frameTimeAt:], uint64(header.Time))
+	binary.LittleEndian.PutUint32(f, Checksum(f[frameLengthAt:]))
+	return f
+}
+
+// linkTo folds a digest into the two bytes that earlier releases left zero, and never read. It is 0 only if that is not known.
+func linkTo(digest uint32) uint16 {
+	if digest == 0 {
+		return 0
+	}
+	return uint16(digest%math.MaxUint16) + 1
+}
+
+// FrameLength reads the length that a frame claims, before anything is verified. It is 0 if the claim is absurd.
+func FrameLength(data []byte) int {
+	if len(data) < FrameHeaderBytes {
+		return 0
+	}
+	length := binary.LittleEndian.Uint32(data[frameLengthAt:])
+	if length < FrameHeaderBytes || length > MaxMessageBytes {
+		return 0
+	}
+	return int(length)
+}
+
+// ParseFrame verifies the frame at the start of data. Bytes after it are ignored.
+func ParseFrame(data []byte) (Frame, error) {
+	length := FrameLength(data)
+	if length == 0 || length > len(data) {
+		return nil, fmt.Errorf("%w: no whole frame", ErrMalformed)
+	}
+	f := Frame(data[:length:length])
+	switch {
+	case f.Digest() != Checksum(f[frameLengthAt:]):
+		return nil, fmt.Errorf("%w: the frame's checksum does not match", ErrMalformed)
+	case f[frameVersionAt] != FrameVersion:
+		return nil, &VersionError{Format: "frame", Found: uint32(f[frameVersionAt]), Known: FrameVersion}
+	}
+	return f, nil
+}
+
+func (f Frame) number(at int) uint64 { return binary.LittleEndian.Uint64(f[at:]) }
+
+// Digest is the frame's CRC.
+func (f Frame) Digest() uint32 { return binary.LittleEndian.Uint32(f) }
+
+// Cluster is the history that the frame was sealed in.
+func (f Frame) Cluster() ClusterID { return ClusterID(f.number(frameClusterAt)) }
+
+// Term is the term of the leader that sealed the frame.
+func (f Frame) Term() Term { return Term(f.number(frameTermAt)) }
+
+// Start is where the frame's slot begins.
+func (f Frame) Start() Position { return Position(f.number(frameStartAt)) }
+
+// Address is where the frame's own first byte lies.
+func (f Frame) Address() Position { return f.Start() + StampBytes }
+
+// SlotBytes is the room that the frame takes in its segment.
+func (f Frame) SlotBytes() int { return WholeBlocks(StampBytes + len(f)) }
+
+// End is where the next frame's slot begins.
+func (f Frame) End() Position { return f.endWithLength(len(f)) }
+
+// endWithLength needs only the frame's header.
+func (f Frame) endWithLength(length int) Position {
+	if f[frameFlagsAt]&flagEndsSegment != 0 {
+		return (f.Start().Segment() + 1).Start()
+	}
+	return f.Start() + Position(WholeBlocks(StampBytes+length))
+}
+
+// After is the log that the frame extends.
+func (f Frame) After() Mark { return Mark{Term: Term(f.number(framePreviousTermAt)), End: f.Start()} }
+
+// Mark is the log that ends with the frame.
+func (f Frame) Mark() Mark { return Mark{Term: f.Term(), End: f.End()} }
+
+// Tip is the frame's mark and its digest.
+func (f Frame) Tip() Tip { return Tip{Mark: f.Mark(), Digest: f.Digest()} }
+
+// Commit is a position at or before Start that was committed when the frame was sealed.
+func (f Frame) Commit() Position { return Position(f.number(frameCommitAt)) }
+
+// FirstIndex is the index of the frame's first entry, or of the next one if it has none.
+func (f Frame) FirstIndex() Index { return Index(f.number(frameFirstIndexAt)) }
+
+// Entries is the number of entries in the frame.
+func (f Frame) Entries() int { return int(binary.LittleEndian.Uint32(f[frameEntriesAt:])) }
+
+// EndIndex is the index after the frame's last entry.
+func (f Frame) EndIndex() Index { return f.FirstIndex() + Index(f.Entries()) }
+
+// Time is when the frame was sealed, in milliseconds since 1970.
+func (f Frame) Time() int64 { return int64(f.number(frameTimeAt)) }
+
+// Membership is the new membership that the frame announces as its first command, or nil.
+func (f Frame) Membership() *Membership {
+	if f[frameFlagsAt]&flagMembership == 0 {
+		return nil
+	}
+	var command Command
+	codeCommand(&Codec{data: f, at: FrameHeaderBytes, decoding: true}, &command)
+	membership, _ := command.(*Membership)
+	return membership
+}
+
+// Commands calls visit for each command in order. An *Append is only valid during its call.
+func (f Frame) Commands(visit func(Command)) error {
+	c := Codec{data: f, at: FrameHeaderBytes, decoding: true}
+	var reused Append // Appends are nearly all of the log, so they do not each get an allocation.
+	for c.remaining() > 0 {
+		var command Command = &reused
+		if tag := f[c.at]; tag == tagAppend || tag == tagAppendV1 {
+			from := c.at
+			reused.v1 = tag == tagAppendV1
+			reused.Digest = 0
+			c.at++
+			reused.Fields(&c)
+			f.foresee(c.at, c.at-from)
+		} else {
+			codeCommand(&c, &command)
+		}
+		if c.failed {
+			return fmt.Errorf("%w: a command in the frame at %v", ErrMalformed, f.Start())
+		}
+		visit(command)
+	}
+	return nil
+}
+
+// foresee prefetches the start of the next command, and of a later one on the guess that their sizes are alike.
+func (f Frame) foresee(next, size int) {
+	const guessAhead, headBytes = 4, 96
+	prefetch.Bytes(f[next:], headBytes)
+	prefetch.Bytes(f[min(len(f), next+guessAhead*size-headBytes/3):], headBytes+headBytes/3)
+}
+
+// Batches calls visit for each batch of entries in the frame, in the log's order.
+func (f Frame) Batches(visit func(Delivery)) error {
+	index := f.FirstIndex()
+	return f.Commands(func(command Command) {
+		if saved, ok := command.(*Append); ok {
+			for _, part := range saved.Batches {
+				visit(Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
+				index += Index(part.Batch.Count())
+			}
+		}
+	})
+}
+
+// WholeBlocks rounds a size up to a multiple of BlockBytes.
+func WholeBlocks(size int) int { return (size + BlockBytes - 1) / BlockBytes * BlockBytes }
+
+// VersionError reports well-formed bytes in a version of a format that this program does not know.
+type VersionError struct {
+	Format       string
+	Found, Known uint32
+}
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("found version %d of the %s format, but this program knows only version %d: "+
+		"use the release of tideline that wrote it", e.Found, e.Format, e.Known)
+}

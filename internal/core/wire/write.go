@@ -1,0 +1,217 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"tideline/internal/core/base/compression"
+)
+
+// Route is the start of every request that only the leader can decide. Any node takes one, and always answers it.
+type Route struct {
+	ID RequestID
+}
+
+// Write is a request that only the leader can decide. A Result answers it.
+type Write interface {
+	Message
+	Routing() *Route
+}
+
+// Routing gives access to the route of any Write.
+func (r *Route) Routing() *Route { return r }
+
+// AppendRequest asks to save some batches together, if all of its conditions hold. The leader decides the requests
+// of one connection in the order they were sent.
+type AppendRequest struct {
+	Route
+	Append
+	Conditions []Condition
+	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
+	// carry a Producer, which then does the work of a client ID.
+	ToTopic bool
+	// Persistence is what the Kafka door has seen of a producer.
+	Persistence Persistence
+
+	checked       bool
+	expandedBytes int // Of the records in compressed batches.
+	refusal       *Result
+	memory        []byte // See Refill.
+}
+
+// Condition requires that a stream's next offset is exactly this.
+type Condition struct {
+	Stream     string
+	NextOffset Offset
+}
+
+// ClientAction is what a ClientRequest does.
+type ClientAction uint8
+
+const (
+	// OpenID asks the log for a fresh client ID.
+	OpenID ClientAction = iota
+	// RetireID ends a client ID for ever. Retiring it again succeeds.
+	RetireID
+	// LastSequence asks, linearizably, for the last sequence number saved under a client ID; 0 if none.
+	LastSequence
+)
+
+// ClientRequest manages a client ID.
+type ClientRequest struct {
+	Route
+	Action ClientAction
+	Client string // Empty with OpenID.
+	Owner  string // The user who asks, if there is security. The session sets it.
+}
+
+// Check returns the refusal that the request has earned by its form alone, or nil. It reads every byte, and
+// remembers its verdict, so that a connection's own thread can call it first and spare the replica's. It also sets the
+// Digest, whatever the sender put there.
+func (r *AppendRequest) Check() *Result {
+	if !r.checked {
+		r.checked = true
+		if code, err := r.check(); err != nil {
+			r.refusal = &Result{ID: r.ID, Code: code, Detail: err.Error()}
+		}
+	}
+	return r.refusal
+}
+
+// DropContents frees the memory of a request that Check has refused.
+func (r *AppendRequest) DropContents() {
+	r.Batches = nil
+	r.Conditions = nil
+	r.memory = nil
+}
+
+// ExpandedBytes is how much Check had to decompress. It is 0 before Check, and if no batch is compressed.
+func (r *AppendRequest) ExpandedBytes() int { return r.expandedBytes }
+
+func (r *AppendRequest) check() (Code, error) {
+	if err := r.checkNames(); err != nil {
+		return Invalid, err
+	}
+	var total, largest, expanded, mostHeaders int
+	numbered := r.Client != ""
+	var contents contentDigest
+	for _, part := range r.Batches {
+		if !part.Batch.Intact() {
+			return Invalid, fmt.Errorf("the batch for stream %q has a wrong length or checksum", part.Stream)
+		}
+		mark, marked := part.Batch.Producer()
+		if marked && (!r.ToTopic || mark.Epoch > math.MaxInt16 || mark.Sequence > math.MaxInt32) {
+			return Invalid, fmt.Errorf("the batch for stream %q has a producer's mark that is not allowed", part.Stream)
+		}
+		numbered = numbered || marked
+		stream := streamDigest(part.Stream)
+		maxTime := int64(math.MinInt64)
+		unreadable := false
+		records, err := part.Batch.expandNew()
+		if err == nil {
+			expanded += records.Size()
+			err = records.Scan(func(record RawRecord) {
+				mostHeaders = max(mostHeaders, record.HeaderCount)
+				if numbered && mostHeaders <= MaxHeaders {
+					contents.addRecord(stream, &record)
+				}
+				total += record.Size()
+				expanded += HeaderCost * record.HeaderCount
+				largest = max(largest, record.Size())
+				maxTime = max(maxTime, record.Time)
+				unreadable = unreadable || record.unreadable
+			})
+		}
+		if part.Batch.Compressed() {
+			r.expandedBytes += records.Size()
+		}
+		switch {
+		case mostHeaders > MaxHeaders:
+			return TooLarge, fmt.Errorf("an entry has %d headers, and the limit is %d", mostHeaders, MaxHeaders)
+		case errors.Is(err, compression.ErrTooLarge) || expanded > MaxEncodedAppendBytes:
+			return TooLarge, fmt.Errorf("the append expands to more than %d bytes, with its framing and %d for each header",
+				MaxEncodedAppendBytes, HeaderCost)
+		case err != nil:
+			return Invalid, err
+		case unreadable:
+			return Invalid, errors.New("an entry has a header whose name is not UTF-8, or a varint of over five bytes")
+		case r.ToTopic && maxTime != part.Batch.MaxTime():
+			part.Batch.setMaxTime(maxTime) // Some Kafka clients leave this to the broker, and seeking by time needs it.
+		}
+	}
+	r.Digest = 0
+	if numbered {
+		r.Digest = contents.sum()
+	}
+	switch encoded := EstimateSize(&r.Append); {
+	case largest > MaxEntryBytes:
+		return TooLarge, fmt.Errorf("an entry has %d bytes, and the limit is %d", largest, MaxEntryBytes)
+	case total > MaxAppendBytes:
+		return TooLarge, fmt.Errorf("the append has %d bytes, and the limit is %d", total, MaxAppendBytes)
+	case encoded > MaxEncodedAppendBytes:
+		return TooLarge, fmt.Errorf("the append has too many entries: it takes %d bytes with framing, and the limit is %d",
+			encoded, MaxEncodedAppendBytes)
+	}
+	return OK, nil
+}
+
+func (r *AppendRequest) checkNames() error {
+	switch {
+	case len(r.Batches) == 0:
+		return fmt.Errorf("an append needs at least one entry")
+	case r.ToTopic && (len(r.Batches) > 1 || r.Client != ""):
+		return fmt.Errorf("an append to a topic has one batch and no client ID")
+	case r.Owner != "" && CheckOwner(r.Owner) != nil:
+		return fmt.Errorf("the append's owner is not a user")
+	case len(r.Conditions) > MaxStreamsPerRead:
+		return fmt.Errorf("an append has at most %d conditions", MaxStreamsPerRead)
+	case (r.Client == "") != (r.Sequence == 0):
+		return fmt.Errorf("a client ID and a sequence number go together, and sequence numbers start at 1")
+	case r.Client != "":
+		if err := CheckName(r.Client); err != nil {
+			return fmt.Errorf("client ID: %w", err)
+		}
+	}
+	for _, part := range r.Batches {
+		if err := CheckName(part.Stream); err != nil {
+			return fmt.Errorf("stream: %w", err)
+		}
+	}
+	for _, condition := range r.Conditions {
+		if err := CheckName(condition.Stream); err != nil {
+			return fmt.Errorf("condition: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *Route) code(c *Codec) {
+	Uint(c, &r.ID)
+}
+
+func (r *AppendRequest) Fields(c *Codec) {
+	r.code(c)
+	r.Append.Fields(c)
+	// The batches keep the whole message in memory. The session overwrites the owner, so a long one would be charged to nobody.
+	c.Require(len(r.Owner) <= MaxNameBytes)
+	List(c, &r.Conditions)
+	c.Bool(&r.ToTopic)
+	if r.ToTopic {
+		r.Persistence.code(c)
+	} else if c.decoding {
+		r.Persistence = Persistence{}
+	}
+}
+
+func (condition *Condition) Fields(c *Codec) {
+	c.Text(&condition.Stream)
+	Uint(c, &condition.NextOffset)
+}
+
+func (r *ClientRequest) Fields(c *Codec) {
+	r.code(c)
+	Uint(c, &r.Action)
+	c.Text(&r.Client)
+	c.Text(&r.Owner)
+}

@@ -1,0 +1,152 @@
+package compact
+
+import "tideline/internal/core/wire"
+
+// Sender compresses the frames that a node sends to its followers or relays.
+type Sender struct {
+	frames cache[wire.Mark, *wire.CompactFrame]
+	newest wire.Mark
+	sent   map[wire.NodeID]sentTo
+}
+
+// sentTo is how far frames have been sent to one run of a node.
+type sentTo struct {
+	boot     wire.Boot
+	until    wire.Mark
+	repaired wire.Mark // The latest frame that it has been sent a repair of.
+
+	// A node that cannot get its repairs loses a timeout on each compact frame. So if frames must be sent again time after
+	// time, ever more of the next ones go whole.
+	resending  bool
+	wholeLeft  int
+	nextWholes int
+
+	// A node that missed the proxies' copies would wait for them, and then for a repair, with each window of its backlog.
+	repairsInARow int       // Of frames that follow one another.
+	backlogEnd    wire.Mark // Frames up to here go whole.
+
+	// strain rises by two for each small frame that is repaired, and falls by one for each frame that may go compact.
+	strain int
+}
+
+// A small frame saves little by going compact, and a wait for its repair costs as much as any other's. Once most have long needed
+// one, as when the node cannot hear a busy proxy, the next frames go whole. A log with a small window would otherwise crawl.
+const smallFrameBytes, mostStrain = wire.BlockBytes, 24
+
+// repairsOfABacklog is how many frames in a row must be repaired before the rest of a backlog is taken to need that too.
+const repairsOfABacklog = 3
+
+// After the first time that frames are sent again, this many go whole the next time, and then twice as many, up to a limit.
+const leastWholeFrames, mostWholeFrames = 16, 256
+
+// mayCompress takes note of a frame that is being sent, and reports whether it may go compact.
+func (s *sentTo) mayCompress(frame wire.Mark) bool {
+	if frame.Compare(s.until) <= 0 {
+		// Raft is sending it again, perhaps because its compact form could not be expanded.
+		if !s.resending {
+			s.wholeLeft = s.nextWholes
+			s.nextWholes = min(max(2*s.nextWholes, leastWholeFrames), mostWholeFrames)
+		}
+		s.resending = true
+		return false
+	}
+	s.resending = false
+	s.until = frame
+	if frame.Compare(s.backlogEnd) <= 0 {
+		return false
+	}
+	if s.wholeLeft > 0 {
+		s.wholeLeft--
+		return false
+	}
+	s.nextWholes = max(s.nextWholes-1, 0)
+	s.strain = max(s.strain-1, 0)
+	return true
+}
+
+// NewSender makes a sender that can compress the latest frames, up to this many bytes of them.
+func NewSender(cacheBytes int) *Sender {
+	return &Sender{frames: newCache[wire.Mark, *wire.CompactFrame](cacheBytes), sent: make(map[wire.NodeID]sentTo)}
+}
+
+// Remember keeps the compact form of a frame that this node has sealed or expanded.
+func (s *Sender) Remember(frame *wire.CompactFrame) {
+	s.newest = frame.Whole.Mark()
+	s.frames.add(s.newest, frame, len(frame.Whole)+frame.Size())
+}
+
+// Compress replaces the frames in a Replicate with their compact forms, where that is likely to work.
+func (s *Sender) Compress(envelope *wire.Envelope) {
+	if _, isBeacon := envelope.Body.(*wire.Beacon); isBeacon {
+		s.sent[envelope.To] = s.sentSoFar(envelope) // A relay gets bundles long before it takes this node as its source.
+	}
+	message, isReplicate := envelope.Body.(*wire.Replicate)
+	if !isReplicate || len(message.Frames) == 0 {
+		return
+	}
+	sent := s.sentSoFar(envelope)
+	compacted, smaller := make([]wire.CompactFrame, len(message.Frames)), false
+	for i, frame := range message.Frames {
+		compacted[i] = wire.CompactFrame{Literal: frame, Whole: frame}
+		if !sent.mayCompress(frame.Mark()) {
+			continue
+		}
+		if known := s.find(frame); known != nil {
+			compacted[i] = *known
+			smaller = true
+		}
+	}
+	s.sent[envelope.To] = sent
+	if smaller {
+		message.Frames = nil
+		message.Compact = compacted
+	}
+}
+
+// sentSoFar takes it that a run which is met for the first time has none of the bundles of the frames so far.
+func (s *Sender) sentSoFar(envelope *wire.Envelope) sentTo {
+	if sent := s.sent[envelope.To]; sent.boot == envelope.ToBoot {
+		return sent
+	}
+	return sentTo{boot: envelope.ToBoot, until: s.newest, repaired: s.newest, resending: true}
+}
+
+// find compares addresses, so that it cannot confuse two frames that a fork has given the same mark.
+func (s *Sender) find(frame wire.Frame) *wire.CompactFrame {
+	known, found := s.frames.get(frame.Mark())
+	if !found || &known.Whole[0] != &frame[0] {
+		return nil
+	}
+	return known
+}
+
+// Repair answers a request from one run of a node, or returns nil.
+//
+// A request is tiny and its answer may be megabytes. So a node gets a repair only of a frame that it was sent, and only
+// once. A receiver asks in the log's order, so one mark is enough to remember that.
+func (s *Sender) Repair(node wire.NodeID, boot wire.Boot, request *wire.RepairRequest) *wire.Repair {
+	sent := s.sent[node]
+	wasSent := sent.boot == boot && request.Frame.Compare(sent.until) <= 0
+	if !wasSent || request.Frame.Compare(sent.repaired) <= 0 {
+		return nil
+	}
+	known, found := s.frames.get(request.Frame)
+	if !found || len(request.Missing) > len(known.Bundles) {
+		return nil
+	}
+	if known.Whole.Start() != sent.repaired.End {
+		sent.repairsInARow = 0
+	}
+	sent.repairsInARow++
+	if sent.repairsInARow >= repairsOfABacklog {
+		sent.backlogEnd = s.newest
+	}
+	if isLevel := sent.until == s.newest; isLevel && len(known.Whole) <= smallFrameBytes {
+		if sent.strain += 2; sent.strain >= mostStrain {
+			sent.strain, sent.wholeLeft = 0, mostWholeFrames
+		}
+	}
+	sent.repaired = request.Frame
+	s.sent[node] = sent
+	return &wire.Repair{Frame: *inline(known, request.Missing)}
+}

@@ -1,0 +1,49 @@
+package socket
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"tideline/internal/core/wire"
+)
+
+// Credentials are what a client needs at a native door that has security.
+type Credentials struct {
+	TLS            *tls.Config // Nil where there is none.
+	User, Password string
+}
+
+// Dialer opens a connection to an address.
+type Dialer = func(ctx context.Context, address string) (net.Conn, error)
+
+// DialTCP is a client's ordinary Dialer.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// Over adds TLS and a login to a dialer. The password leaves only once the replica has proved itself.
+func (c Credentials) Over(dial Dialer) Dialer {
+	if c.TLS == nil {
+		return dial
+	}
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		settings := c.TLS.Clone()
+		if settings.ServerName == "" {
+			settings.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		secured := tls.Client(connection, settings)
+		if err = secured.HandshakeContext(ctx); err == nil && c.User != "" {
+			err = Write(secured, &wire.Login{User: c.User, Password: c.Password})
+		}
+		if err != nil {
+			connection.Close()
+			return nil, err
+		}
+		return secured, nil
+	}
+}

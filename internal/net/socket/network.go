@@ -1,0 +1,105 @@
+// Package socket moves wire messages over connections, in batches and with little memory for an idle connection.
+package socket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+
+	"tideline/internal/net/poll"
+)
+
+// Network makes every connection of a replica. Injected faults are a Network that wraps another.
+type Network interface {
+	Listen(address string) (net.Listener, error)
+	// Dial connects to another replica.
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// deadAfter is how long bytes sent to a replica may go unacknowledged by its kernel before the connection is given
+// up. Left to itself TCP doubles its pause between tries, and may stay silent for minutes after a partition heals.
+const deadAfter = time.Second
+
+// TCP is the real network.
+type TCP struct {
+	// Pollers, if set, watch the connections that are accepted.
+	Pollers *poll.Group
+	// Direct applies poll.Direct to the connections that are accepted, as it always is to those that are dialled.
+	Direct bool
+}
+
+// Listen explains a busy port.
+func (t TCP) Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("cannot listen on %s: %w: stop the program that has the port, or choose another",
+			address, syscall.EADDRINUSE)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case t.Pollers != nil:
+		return adaptingListener{listener, t.Pollers.Adopt}, nil
+	case t.Direct:
+		return adaptingListener{listener, poll.Direct}, nil
+	}
+	return listener, nil
+}
+
+type adaptingListener struct {
+	net.Listener
+	adapt func(net.Conn) net.Conn
+}
+
+func (l adaptingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.adapt(connection), nil
+}
+
+// Dial makes a connection that breaks soon after the path does.
+func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		var err error
+		controlErr := raw.Control(func(descriptor uintptr) { err = limitSilence(int(descriptor), deadAfter) })
+		return errors.Join(controlErr, err)
+	}}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return poll.Direct(connection), nil
+}
+
+// Accept serves each connection on a goroutine of its own, and closes it afterwards. When the context ends it closes
+// the listener and the connections, and returns.
+func Accept(ctx context.Context, listener net.Listener, log *slog.Logger, serve func(net.Conn)) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	for failing := false; ; {
+		connection, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			// Most likely the process is out of descriptors, which passes as other connections close.
+			if !failing {
+				log.Warn("cannot accept connections", "address", listener.Addr(), "error", err)
+			}
+			failing = true
+			time.Sleep(20 * time.Millisecond)
+			continue
+		}
+		failing = false
+		go func() {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { connection.Close() })()
+			serve(connection)
+		}()
+	}
+}

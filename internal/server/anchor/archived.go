@@ -1,0 +1,110 @@
+package anchor
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"time"
+
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// A copy of the anchor in the archive outlives the rollback of a whole machine. It is only a help: the archive may be down,
+// and promise 5 cannot wait for it.
+//
+// Whoever can write to the archive must not be able to make every disk count as lost for good. So the copy is signed with the
+// anchor's ID, which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be forged. But it
+// may also be from a later anchor than this machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor).
+
+// seal is the record without its secrets, followed by its signature.
+func seal(r record) []byte {
+	signer := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(nil, r.anchor.ID))
+	r.anchor.ID, r.anchor.ProofKey = 0, wire.ProofKey{}
+	data := r.encode()
+	signer.Write(data)
+	return signer.Sum(data)
+}
+
+// Recall brings Found up to the archive's copy, if that is further along and comes in time. A copy that another anchor signed
+// goes to Other instead.
+func (f *File) Recall(archive store.Archive, log *slog.Logger) {
+	owner := f.current().owner
+	data, err := briefly(func() ([]byte, error) { return archive.Get(store.AnchorName(owner), 0, wire.BlockBytes) })
+	if errors.Is(err, store.ErrNotFound) {
+		return
+	} else if err != nil {
+		log.Warn("starting without the archive's copy of the anchor", "error", err)
+		return
+	}
+	copied, whole := decode(data, owner)
+	if !whole {
+		return
+	}
+	signed := copied
+	signed.anchor.ID = f.Found.ID
+	if f.Found.ID == 0 || !hmac.Equal(data, seal(signed)) {
+		f.Other = copied.anchor
+		return
+	}
+	f.Found = f.Found.Recalling(copied.anchor)
+}
+
+// Mirror copies the anchor to the archive as it changes, and once more when the context ends. It leaves the copy alone until
+// this run is admitted, since Recall may have missed a better one.
+func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logger) {
+	mirrored := f.current().anchor
+	for failing := false; ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-time.After(timing.AnchorArchivePause):
+		}
+		latest := f.current()
+		if latest.anchor.Reached == mirrored.Reached && latest.anchor.Removed == mirrored.Removed {
+			continue
+		}
+		err := putUntil(ctx, archive, latest)
+		if err == nil {
+			mirrored = latest.anchor
+		} else if !failing {
+			log.Warn("the anchor could not be copied to the archive", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// putUntil waits for the archive until the context ends, and then briefly.
+func putUntil(ctx context.Context, archive store.Archive, r record) error {
+	done := make(chan error, 1)
+	go func() { done <- archive.Put(store.AnchorName(r.owner), seal(r)) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		_, err := briefly(func() ([]byte, error) { return nil, <-done })
+		return err
+	}
+}
+
+// briefly gives up on a call to the archive long before the archive itself would.
+func briefly(call func() ([]byte, error)) ([]byte, error) {
+	type result struct {
+		data []byte
+		err  error
+	}
+	done := make(chan result, 1)
+	go func() {
+		data, err := call()
+		done <- result{data, err}
+	}()
+	select {
+	case r := <-done:
+		return r.data, r.err
+	case <-time.After(timing.AnchorArchiveWait):
+		return nil, errors.New("the archive did not answer in time")
+	}
+}

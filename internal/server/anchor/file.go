@@ -1,0 +1,271 @@
+// Package anchor keeps a replica's store.Anchor off its data disk: in a file, and in the archive if there is one.
+package anchor
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+)
+
+// The file has three blocks, each with one record, and the highest serial number counts. Blocks 0 and 1 are written in
+// turn and synced, so a power cut leaves one of them whole. Block 2 is written more often, for the sake of a process that
+// is killed on a machine that stays up. Each record is, in little-endian:
+//
+//	0            8     12       16
+//	+------------+-----+--------+--------+------+-----+
+//	| "TIDEANC1" | CRC | length | fields | vote | CRC |
+//	+------------+-----+--------+--------+------+-----+
+//
+// The first CRC covers the length and the fields. The term of the latest vote lies beyond the length, where earlier releases
+// neither write nor look. The second CRC covers all before it, so a vote counts only behind the record that it was written with.
+const (
+	magic       = "TIDEANC1"
+	headerBytes = 16
+	quickBlock  = 2
+	fileBytes   = 3 * wire.BlockBytes
+)
+
+type record struct {
+	serial uint64
+	owner  store.Owner
+	anchor store.Anchor
+}
+
+func (r *record) Fields(c *wire.Codec) {
+	wire.Uint(c, &r.serial)
+	wire.Uint(c, &r.owner.Cluster)
+	wire.Uint(c, &r.owner.Node)
+	r.anchor.Fields(c)
+}
+
+func (r *record) encode() []byte {
+	data := wire.Marshal(make([]byte, headerBytes, 128), r)
+	copy(data, magic)
+	binary.LittleEndian.PutUint32(data[12:], uint32(len(data)))
+	binary.LittleEndian.PutUint32(data[8:], wire.Checksum(data[12:]))
+	return data
+}
+
+// encodeWithVote is for the file. The archive's copy has no vote.
+func (r *record) encodeWithVote() []byte {
+	data := binary.LittleEndian.AppendUint64(r.encode(), uint64(r.anchor.Voted))
+	return binary.LittleEndian.AppendUint32(data, wire.Checksum(data))
+}
+
+// decodeVote returns the term behind a record of some length, or 0 if there is none.
+func decodeVote(data []byte, length int) wire.Term {
+	end := length + 8
+	if end+4 > len(data) || binary.LittleEndian.Uint32(data[end:]) != wire.Checksum(data[:end]) {
+		return 0
+	}
+	return wire.Term(binary.LittleEndian.Uint64(data[length:]))
+}
+
+// decode reports whether the data begin with a whole record of this owner.
+func decode(data []byte, owner store.Owner) (r record, whole bool) {
+	if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
+		return r, false
+	}
+	length := int64(binary.LittleEndian.Uint32(data[12:]))
+	if length < headerBytes || length > int64(len(data)) || binary.LittleEndian.Uint32(data[8:]) != wire.Checksum(data[12:length]) {
+		return r, false
+	}
+	err := wire.Unmarshal(data[headerBytes:length], &r)
+	r.anchor.Voted = decodeVote(data, int(length))
+	return r, err == nil && r.owner == owner
+}
+
+// File is a replica's anchor file, locked.
+type File struct {
+	// Found is what the file held when it was opened. It is zero if that was nothing whole, or another replica's.
+	Found store.Anchor
+	// Other is the archive's copy of some other anchor of this replica, or zero. See Recall.
+	Other store.Anchor
+
+	file      *os.File
+	syncData  func(*os.File) error
+	nextBlock int64 // Of the two that are synced, the one that holds the older record.
+
+	mutex   sync.Mutex
+	latest  record
+	bells   []chan struct{} // Of the goroutines that write it.
+	flushed wire.Mark       // The last frame that Hold was given.
+	voted   wire.Term       // The last vote.
+
+	syncing      chan struct{} // Holds a token for the whole of a synced write.
+	syncedSerial uint64
+}
+
+// Open reads the configured replica's anchor file. If there is none it makes a blank one, so that later writes need no room.
+func Open(settings config.Config) (*File, error) {
+	path, err := Path(settings)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{latest: record{owner: store.Owner{Cluster: settings.Cluster, Node: settings.ID}}, syncData: disk.SyncData}
+	f.syncing = make(chan struct{}, 1)
+	if err := f.open(path); err != nil {
+		f.file.Close()
+		return nil, fmt.Errorf("the anchor %s cannot be used: %w. Set anchor_file to a file that is this replica's alone, "+
+			"if possible on another device than data_dir", path, err)
+	}
+	return f, nil
+}
+
+func (f *File) open(path string) (err error) {
+	if err = disk.MakeDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if f.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	if err = syscall.Flock(int(f.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another process may be using it: %w", err)
+	}
+	data, err := io.ReadAll(io.LimitReader(f.file, fileBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(data) == fileBytes {
+		f.parse(data)
+		return nil
+	}
+	// A file of ours that was cut short counts as missing. Anything else is somebody's file, named by mistake.
+	isOurs := bytes.HasPrefix(data, []byte(magic)) || len(bytes.Trim(data, "\x00")) == 0
+	if len(data) > fileBytes || !isOurs {
+		return errors.New("it is some other file")
+	}
+	if _, err = f.file.WriteAt(make([]byte, fileBytes), 0); err != nil {
+		return err
+	}
+	return errors.Join(f.file.Sync(), disk.SyncPath(filepath.Dir(path)))
+}
+
+func (f *File) parse(data []byte) {
+	var serials [3]uint64
+	for block := range serials {
+		r, whole := decode(data[block*wire.BlockBytes:][:wire.BlockBytes], f.latest.owner)
+		if !whole {
+			continue
+		}
+		serials[block] = r.serial
+		if r.serial > f.latest.serial {
+			f.latest = r
+		}
+	}
+	if serials[1] < serials[0] {
+		f.nextBlock = 1
+	}
+	f.Found = f.latest.anchor
+}
+
+// Set gives the anchor that is to be written next. It never waits for a device.
+func (f *File) Set(anchor store.Anchor) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.set(anchor)
+}
+
+func (f *File) set(anchor store.Anchor) {
+	if anchor = anchor.Holding(f.flushed).Voting(f.voted); anchor == f.latest.anchor {
+		return
+	}
+	f.latest.serial++
+	f.latest.anchor = anchor
+	for _, bell := range f.bells {
+		ring(bell)
+	}
+}
+
+func (f *File) current() record {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.latest
+}
+
+// Save makes an anchor durable now. It is for when Keep is not running.
+func (f *File) Save(anchor store.Anchor) error {
+	f.Set(anchor)
+	return f.Sync()
+}
+
+// Sync is Save of the latest anchor that was set.
+func (f *File) Sync() error {
+	f.syncing <- struct{}{}
+	defer func() { <-f.syncing }()
+	r := f.current()
+	if r.serial == f.syncedSerial {
+		return nil
+	}
+	if err := f.writeSynced(r); err != nil {
+		return err
+	}
+	f.syncedSerial = r.serial
+	return nil
+}
+
+// Hold is store.Devices.Anchor. While the device is hung or full its wait lasts, and the log stands still as on a hung disk.
+func (f *File) Hold(frame wire.Mark, voted wire.Term) (wait func() error) {
+	f.mutex.Lock()
+	frame, voted = cmp.Or(frame, f.flushed), cmp.Or(voted, f.voted)
+	isNews := frame != f.flushed || voted != f.voted
+	f.flushed, f.voted = frame, voted
+	f.set(f.latest.anchor)
+	f.mutex.Unlock()
+	if !isNews {
+		return func() error { return nil }
+	}
+	done := make(chan error, 1)
+	go func() {
+		err := f.Sync()
+		for ; lacksRoom(err); err = f.Sync() {
+			time.Sleep(timing.AnchorSyncPause)
+		}
+		if err != nil {
+			err = fmt.Errorf("the anchor %s could not be saved: %w", f.Name(), err)
+		}
+		done <- err
+	}()
+	return func() error { return <-done }
+}
+
+func lacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (f *File) writeQuickly() error {
+	r := f.current()
+	_, err := f.file.WriteAt(r.encodeWithVote(), quickBlock*wire.BlockBytes)
+	return err
+}
+
+func (f *File) writeSynced(r record) error {
+	if _, err := f.file.WriteAt(r.encodeWithVote(), f.nextBlock*wire.BlockBytes); err != nil {
+		return err
+	}
+	if err := f.syncData(f.file); err != nil {
+		return err
+	}
+	f.nextBlock = 1 - f.nextBlock
+	return nil
+}
+
+// Name is the file's path.
+func (f *File) Name() string { return f.file.Name() }
+
+// Close gives up the lock.
+func (f *File) Close() error { return f.file.Close() }

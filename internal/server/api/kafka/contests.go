@@ -1,0 +1,51 @@
+package kafka
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"tideline/internal/core/kafka/broker"
+)
+
+// contestsKept is how many of a user's latest waits are sure to be remembered. Twice as many may be.
+const contestsKept = 4096
+
+// contests is one user's broker.Contests. It keeps hashes, so that a long name costs no more than a short one.
+type contests struct {
+	seed         maphash.Seed
+	mutex        sync.Mutex
+	newer, older map[uint64]broker.Wait
+}
+
+func (d *door) contestsOf(user string) *contests {
+	kept, _ := d.contests.LoadOrStore(user, &contests{seed: maphash.MakeSeed()})
+	return kept.(*contests)
+}
+
+func (c *contests) Recall(number broker.Number) (wait broker.Wait, found bool) {
+	key := maphash.Comparable(c.seed, number)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if wait, found = c.newer[key]; !found {
+		wait, found = c.older[key]
+	}
+	return wait, found
+}
+
+func (c *contests) Remember(number broker.Number, wait broker.Wait) {
+	key := maphash.Comparable(c.seed, number)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.newer == nil || len(c.newer) == contestsKept {
+		c.newer, c.older = make(map[uint64]broker.Wait), c.newer
+	}
+	c.newer[key] = wait
+}
+
+func (c *contests) Forget(number broker.Number) {
+	key := maphash.Comparable(c.seed, number)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.newer, key)
+	delete(c.older, key)
+}

@@ -1,0 +1,167 @@
+package kafka
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/net/poll"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/session"
+)
+
+const (
+	// A request that may cost more than largeBytes to decode sets its connection apart. It must arrive within
+	// arrivalTimeout, because others may be waiting for its memory. While nobody is short of that, bytes that keep
+	// coming renew the time.
+	largeBytes     = 64 << 10
+	arrivalTimeout = 30 * time.Second
+)
+
+// intake is the reading side of a connection.
+type intake struct {
+	*connection
+	reader *socket.Reader
+	// deferred is a request that turned out, once decoded, to be too laborious for a poller.
+	deferred *protocol.Request
+	timed    bool // The request that is arriving has a deadline.
+}
+
+// trickled is called while a request is slow to arrive.
+func (in *intake) trickled() {
+	if in.timed && in.reader.HasAmpleMemory() {
+		in.session.UnlessEnded(func() { in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
+	}
+}
+
+func (in *intake) run() error {
+	in.reader.OnTrickle(in.trickled)
+	for {
+		var err error
+		if !in.apart.Load() {
+			poll.LendReads(in.socket, func() bool {
+				err = in.takeSmall()
+				return errors.Is(err, poll.ErrWouldBlock)
+			})
+		}
+		switch {
+		case err != nil:
+		case in.deferred != nil:
+			err = in.takeDeferred()
+		default:
+			err = in.takeAny()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// peek waits for the start of the next request, and returns its length and what decoding it may cost.
+func (in *intake) peek() (length, cost int, err error) {
+	prefix, err := in.reader.Peek(protocol.PrefixBytes)
+	if err != nil {
+		return 0, 0, err
+	}
+	length, err = protocol.RequestLength(prefix)
+	return length, protocol.DecodeCost(prefix, length), err
+}
+
+// batchesCost waits for all of the next request. If that is a produce, it returns what the batches will be charged
+// beyond their bytes, which can be a hundred times the request's length. One batch is too little to ask about.
+func (in *intake) batchesCost(length int) (int, error) {
+	data, err := in.reader.Peek(length)
+	if err != nil {
+		return 0, err
+	}
+	batches := protocol.CountBatches(data[:length])
+	return max(batches-1, 0) * session.KafkaBatchBytes, nil
+}
+
+// takeSmall takes requests on a poller's thread. It returns nil at the first that it must not take.
+func (in *intake) takeSmall() error {
+	for in.deferred == nil && !in.apart.Load() {
+		length, cost, err := in.peek()
+		if err != nil || cost > largeBytes || !in.hasRoom(false) || !in.session.Admits(cost) {
+			return err
+		}
+		if !in.reader.Reserve(length) {
+			return nil
+		}
+		batchesCost, err := in.batchesCost(length)
+		if err != nil || batchesCost > 0 && !in.session.Admits(cost+batchesCost) {
+			return err
+		}
+		if err := in.decode(length); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeAny waits for the next request and for room for it.
+func (in *intake) takeAny() error {
+	length, cost, err := in.peek()
+	if err != nil {
+		return err
+	}
+	if !in.hasRoom(true) || !in.session.Wait(cost) {
+		return net.ErrClosed
+	}
+	if cost > largeBytes {
+		in.setApart()
+	}
+	in.timed = cost > largeBytes || !in.reader.Reserve(length)
+	if in.timed {
+		in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout))
+		defer in.liftDeadline()
+	}
+	err = in.reader.Await(length)
+	in.timed = false
+	if err != nil {
+		return err
+	}
+	batchesCost, err := in.batchesCost(length)
+	if err != nil {
+		return err
+	}
+	cost += batchesCost
+	if !in.session.Wait(cost) || !in.session.Work(cost, func() { err = in.decode(length) }) {
+		return net.ErrClosed
+	}
+	return err
+}
+
+// decode gives the next request to the conversation, or defers it.
+func (in *intake) decode(length int) error {
+	data, err := in.reader.Take(length)
+	if err != nil {
+		return err
+	}
+	request, err := protocol.Decode(data)
+	if err != nil {
+		return err
+	}
+	if !in.apart.Load() && broker.Laborious(request) {
+		in.deferred = new(request)
+	} else {
+		in.takeIn(request)
+	}
+	return nil
+}
+
+func (in *intake) takeDeferred() error {
+	request := *in.deferred
+	in.deferred = nil
+	in.setApart()
+	if !in.session.Work(request.Bytes, func() { in.takeIn(request) }) {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+func (in *intake) takeIn(request protocol.Request) {
+	in.interject(func(now time.Duration) { in.conversation.FromClient(now, request) })
+}

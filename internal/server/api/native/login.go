@@ -1,0 +1,63 @@
+package native
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
+)
+
+var (
+	errNoTLS   = errors.New("this replica takes only TLS: give the client the cluster's authority, a user and a password")
+	errNoLogin = errors.New("this replica needs a user and a password")
+)
+
+// admit returns who has connected, or else nil, having told them why not.
+func admit(connection net.Conn, reader *socket.Reader, keyring *security.Keyring) *security.User {
+	user, err := identify(connection, reader, keyring)
+	if err == nil {
+		if err = gate.AdmitUser(connection, user.Name); err == nil {
+			return user
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil // It was only looking whether the port is open.
+	}
+	answerOn, code := connection, wire.Unauthenticated
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		answerOn, err = plain.Conn, errNoTLS
+	} else if err != errNoLogin && err != security.ErrStranger {
+		code = wire.Busy // Only a verdict on the credentials may make a client give up.
+	}
+	gate.Complain(connection, err)
+	socket.Write(answerOn, &wire.Result{Code: code, Detail: err.Error()})
+	socket.Linger(answerOn)
+	return nil
+}
+
+func identify(connection net.Conn, reader *socket.Reader, keyring *security.Keyring) (*security.User, error) {
+	if keyring == nil {
+		return security.Anyone, nil
+	}
+	length, err := reader.Length()
+	if err != nil {
+		return nil, err
+	}
+	if length > gate.LoginBytes {
+		return nil, errNoLogin
+	}
+	message, err := reader.Next()
+	if err != nil {
+		return nil, err
+	}
+	login, ok := message.(*wire.Login)
+	if !ok {
+		return nil, errNoLogin
+	}
+	return keyring.Authenticate(gate.Context(connection), login.User, login.Password)
+}

@@ -1,0 +1,153 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
+	"tideline/internal/server/security"
+)
+
+// MaxStrangers is lower than at other doors, because tiny headers take twenty times their size once parsed.
+const MaxStrangers = 256
+
+// audience is who may use a route.
+type audience uint8
+
+const (
+	probes        audience = iota // Anyone, even when the door is full.
+	anyone                        // For what reveals nothing of the log.
+	monitors                      // Any user, even when the door is full.
+	usersAndPeers                 // Any user, and the cluster's replicas and relays by their certificates.
+	users                         // What each may do is for the session to decide.
+	admins
+)
+
+// connectionKey finds a request's connection in its context.
+type connectionKey struct{}
+
+// arrive admits a connection at once where there is no security, and otherwise leaves that to its first request. One
+// that finds the door full stays a stranger, since it may be a health check.
+func (d *door) arrive(ctx context.Context, connection net.Conn) context.Context {
+	meter := new(headerMeter)
+	if d.Keyring == nil && gate.Admit(connection) == nil {
+		meter.payer = d.shareOf("")
+	}
+	d.meters.Store(connection, meter)
+	gate.Meter(connection, meter.count)
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// connection is nil for a request that did not come through a gate.
+func (v *visit) connection() net.Conn {
+	connection, _ := v.request.Context().Value(connectionKey{}).(net.Conn)
+	return connection
+}
+
+// admit is the one place where a request is authenticated.
+func (v *visit) admit(openTo audience) error {
+	// Otherwise any page that a user opens could make their browser append.
+	if err := v.origins.Check(v.request); err != nil {
+		return forbid("a page from another site may not change the log")
+	}
+	v.probe = openTo == probes
+	if v.Keyring == nil {
+		return v.admitWithoutSecurity(openTo)
+	}
+	if openTo == usersAndPeers && v.Keyring.IsPeer(v.request.TLS, v.IsRemoved) {
+		v.user = security.Peer
+		return v.enter(openTo)
+	}
+	if _, _, given := v.request.BasicAuth(); openTo <= anyone && !given {
+		v.closeAfterwards() // The gate would soon close a stranger's connection, perhaps in the middle of its next request.
+		v.user = security.Nobody
+		return nil
+	}
+	if err := v.logIn(); err != nil {
+		v.closeAfterwards()
+		return err
+	}
+	if err := v.enter(openTo); err != nil {
+		return err
+	}
+	if openTo == admins && !v.user.Admin.CoverEverything() {
+		return refuse(wire.Denied, "user %q has no right to administer the cluster", v.user.Name)
+	}
+	return nil
+}
+
+// admitWithoutSecurity takes everybody who can reach the port for a user, and whoever is on this machine for an admin.
+func (v *visit) admitWithoutSecurity(openTo audience) error {
+	if openTo != probes && !v.isOwnHost(v.request.Host) {
+		return forbid("this replica does not go by that name: use its address, or add the name to http_hosts")
+	}
+	if sender, _ := netip.ParseAddrPort(v.request.RemoteAddr); openTo == admins && !sender.Addr().IsLoopback() {
+		return forbid("this is for admins: ask from the replica's own machine")
+	}
+	v.user = security.Anyone
+	return v.enter(openTo)
+}
+
+// isOwnHost stops DNS rebinding, by which a page points its own site's name at this replica and so passes for the same
+// origin. With security the certificate and the password stop that.
+func (d *door) isOwnHost(hostAndPort string) bool {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+		return true
+	}
+	same := func(name string) bool { return strings.EqualFold(name, host) }
+	return same("localhost") || slices.ContainsFunc(d.Hosts, same)
+}
+
+// enter gives the connection one of its user's places at the gate. Without one it may only see how the replica is.
+func (v *visit) enter(openTo audience) error {
+	connection := v.connection()
+	if connection == nil {
+		return nil
+	}
+	err := gate.AdmitUser(connection, v.user.Name)
+	if err == nil {
+		v.watchAccount(connection)
+		return nil
+	}
+	v.closeAfterwards()
+	if openTo == probes || openTo == monitors {
+		return nil
+	}
+	gate.Complain(connection, err)
+	return refuse(wire.Busy, "%v", err)
+}
+
+func (v *visit) closeAfterwards() { v.response.Header().Set("Connection", "close") }
+
+func (v *visit) logIn() (err error) {
+	name, password, given := v.request.BasicAuth()
+	if !given {
+		return v.challenge("this replica needs a user and a password, by HTTP's Basic scheme")
+	}
+	v.user, err = v.Keyring.Authenticate(gate.Context(v.connection()), name, password)
+	if err == nil {
+		return nil
+	}
+	gate.Complain(v.connection(), err)
+	if errors.Is(err, security.ErrStranger) {
+		return v.challenge(err.Error())
+	}
+	return refuse(wire.Busy, "%v", err)
+}
+
+func (v *visit) challenge(detail string) error {
+	v.response.Header().Set("WWW-Authenticate", `Basic realm="Tideline", charset="UTF-8"`)
+	return refuse(wire.Unauthenticated, "%s", detail)
+}
+
+func forbid(detail string) error {
+	return &problem{status: http.StatusForbidden, Outcome: refused, Reason: "forbidden", Detail: detail}
+}

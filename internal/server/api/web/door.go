@@ -1,0 +1,172 @@
+// Package web is the HTTP door: the log's API, and the places where an operator looks at a replica. docs/http.md says
+// what clients get, and openapi.yaml says it exactly.
+//
+//	request ── admit ── handler ── caller.Caller ── session ── replica
+//
+// Each request is a short-lived client of this replica alone. Package caller decides, as it does for the Go client,
+// when to try again and whether a failure is refused or unknown. A follower passes writes on to the leader.
+//
+// Every request passes through admit, which says who sent it. Whatever it does to the log then goes through the session
+// that visit.open starts, which enforces that user's rights.
+package web
+
+import (
+	"context"
+	_ "embed"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/server/monitor"
+	"tideline/internal/server/security"
+	"tideline/internal/server/session"
+)
+
+const (
+	// maxVisits bounds the requests in progress. Each may hold a small body, or one window of entries.
+	maxVisits      = 4096
+	maxHeaderBytes = 512 << 10 // Enough for a read that names as many streams as it may.
+
+	headerTimeout = 10 * time.Second
+	// transferTimeout is how long a client has to send each transferBytes of a body, or to take one part of a response.
+	// So a slow link gets as long as it needs, but a request cannot keep its place by sending a byte now and then.
+	transferTimeout = 30 * time.Second
+	transferBytes   = 16 << 10
+)
+
+//go:embed openapi.yaml
+var description []byte
+
+// Options join the door to its replica.
+type Options struct {
+	Cluster   wire.ClusterID
+	Node      wire.NodeID
+	Keyring   *security.Keyring      // Nil without security.
+	Hosts     []string               // Without security, the names that a request may call the replica, besides localhost and addresses.
+	Idle      time.Duration          // How long a connection may wait between requests, or 0 for ever.
+	IsRemoved func(wire.NodeID) bool // Whether a replica has left the cluster. It is needed only with security.
+	Hub       *session.Hub
+	Monitor   *monitor.Monitor
+	Log       *slog.Logger
+}
+
+// door is what all requests share.
+type door struct {
+	Options
+	visits  tally
+	memory  tally
+	origins *http.CrossOriginProtection
+	shares  sync.Map // From a user's name to its *share.
+	meters  sync.Map // From a connection to its *headerMeter.
+	watches sync.Map // Of each connection that a user has logged in on, its *accountWatch.
+	remotes sync.Map // From a member to its *Remote.
+}
+
+// route is one operation. Its handler returns an error only if it has not begun to answer.
+type route struct {
+	pattern string
+	openTo  audience
+	handle  func(*visit) error
+}
+
+func routes() []route {
+	return []route{
+		{"POST /v1/append", users, (*visit).appendMany},
+		{"POST /v1/append/{stream}", users, (*visit).appendRaw},
+		{"POST /v1/clients", users, (*visit).issueClient},
+		{"GET /v1/clients/{id}", users, (*visit).lastSequence},
+		{"DELETE /v1/clients/{id}", users, (*visit).retireClient},
+		{"GET /v1/read", users, (*visit).read},
+		{"GET /v1/follow", users, (*visit).follow},
+		{"GET /v1/end", users, (*visit).end},
+		{"GET /v1/hash", users, (*visit).hash},
+		{"GET /v1/status", users, (*visit).status},
+		{"GET /v1/openapi.yaml", anyone, (*visit).describe},
+		{"GET /healthz", probes, (*visit).health},
+		{"GET /readyz", probes, (*visit).readiness},
+		{"GET /metrics", monitors, (*visit).metrics},
+		{"GET /debug/pprof/{name...}", admins, (*visit).profile},
+		{"GET /{$}", users, (*visit).asset},
+		{"GET /live/{name}", users, (*visit).asset},
+		{"GET /live/data/replica", usersAndPeers, (*visit).liveReplica},
+		{"GET /live/data/cluster", users, (*visit).liveCluster},
+		{"GET /live/data/catalog", users, (*visit).liveCatalog},
+	}
+}
+
+// Serve serves the clients of a gate until the context ends.
+func Serve(ctx context.Context, listener net.Listener, options Options) {
+	d := newDoor(options)
+	server := &http.Server{
+		Handler:           d.handler(),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       d.arrive,
+		ConnState:         d.noteState,
+		ErrorLog:          slog.NewLogLogger(options.Log.Handler(), slog.LevelDebug), // Or any stranger could fill the log.
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       options.Idle,
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	server.Serve(listener)
+}
+
+// NewHandler is the door without a server or a gate before it. It cannot have security.
+func NewHandler(options Options) http.Handler { return newDoor(options).handler() }
+
+func newDoor(options Options) *door {
+	return &door{Options: options, origins: http.NewCrossOriginProtection()}
+}
+
+func (d *door) handler() http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range routes() {
+		mux.HandleFunc(route.pattern, func(response http.ResponseWriter, request *http.Request) {
+			d.serve(route, response, request)
+		})
+	}
+	return mux
+}
+
+func (d *door) serve(route route, response http.ResponseWriter, request *http.Request) {
+	v := newVisit(d, response, request)
+	defer v.releaseMemory()
+	err := v.admit(route.openTo)
+	if err == nil {
+		err = v.handle(route)
+	}
+	if err != nil {
+		v.fail(err)
+	}
+}
+
+// handle charges the user for a request, and serves it. Health checks and metrics are brief and take no place, so they
+// are answered whatever else is in progress.
+func (v *visit) handle(route route) error {
+	v.share = v.shareOf(v.user.Name)
+	if meter, found := v.meters.Load(v.connection()); found {
+		meter.(*headerMeter).reset(true, v.share)
+	}
+	if err := v.hold(headerBytes(v.request)); err != nil {
+		return err
+	}
+	if route.openTo == probes || route.openTo == monitors {
+		return route.handle(v)
+	}
+	if !v.share.visits.take(1) {
+		return refuse(wire.Busy, "this replica serves %d requests at once, and with security at most %d for one user: try another",
+			maxVisits, userVisits)
+	}
+	defer v.share.visits.release(1)
+	err := route.handle(v)
+	if err != nil && v.pause > 0 {
+		v.releaseMemory()
+		time.Sleep(v.pause)
+	}
+	return err
+}
+
+func (v *visit) describe() error { return v.send(http.StatusOK, "application/yaml", description) }

@@ -1,0 +1,119 @@
+package web
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+const (
+	// keepAliveEvery shows proxies and clients that a quiet stream is alive.
+	keepAliveEvery = 5 * time.Second
+	// reconnectAfter is how long an EventSource is told to wait. Its default would spend 3 of the promised 5 seconds.
+	reconnectAfter = 250 * time.Millisecond
+)
+
+// eventStream is a read without end, as server-sent events. An event's ID is the history and the index to go on from,
+// so it resumes on any replica, and is refused by a cluster that was restored and may have other entries there.
+type eventStream struct {
+	*visit
+	part     bytes.Buffer
+	start    dateLine
+	begun    bool
+	torn     bool // An event has been begun and not finished.
+	pushedAt time.Time
+	ledAt    time.Time // When the replica last knew of a leader.
+}
+
+func (v *visit) follow() error {
+	request := v.readRequest()
+	request.Until = wire.Forever
+	if id := v.request.Header.Get("Last-Event-ID"); id != "" {
+		v.resume(request, id)
+	}
+	s := &eventStream{visit: v, start: dateLineOf(request), ledAt: time.Now()}
+	e := exchange{entries: s.add, pulse: s.pulse}
+	e.Request = request
+	err := v.carry(&e)
+	if !s.begun {
+		return err
+	}
+	if s.torn {
+		panic(http.ErrAbortHandler) // A client drops an event that the connection cuts short.
+	}
+	s.part.WriteString("event: problem\ndata: ")
+	appendJSON(&s.part, problemOf(err))
+	s.part.WriteString("\n")
+	s.flush()
+	return nil
+}
+
+func (v *visit) resume(request *wire.ReadRequest, id string) {
+	var seen wire.ClusterID
+	cluster, index, _ := strings.Cut(id, ":")
+	from, err := asNumber(index)
+	if err != nil || seen.UnmarshalText([]byte(cluster)) != nil || seen == 0 {
+		v.note(fmt.Errorf("Last-Event-ID is a cluster ID, a colon and an index, unlike %q", id))
+	}
+	if v.expected == 0 || seen != v.Cluster {
+		v.expected = seen
+	}
+	request.Origin, request.From = wire.FromIndex, from
+}
+
+func (s *eventStream) add(entries *wire.Entries) error {
+	if !s.begun {
+		s.begun = true
+		s.response.Header().Set("X-Accel-Buffering", "no")
+		s.begin(http.StatusOK, "text/event-stream")
+		// An ID without data lets a client that is cut off before its first entry resume without a gap.
+		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.Cluster, entries.From)
+	}
+	err := s.unpack(entries, func(entry *rawEntry) error {
+		if s.start.holdsBack(entry) {
+			return nil
+		}
+		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.Cluster, entry.index+1)
+		s.torn = true
+		if err := s.writeEntry(&s.part, entry); err != nil {
+			return err
+		}
+		s.part.WriteString("\n")
+		s.torn = false
+		return s.pushIfFull(&s.part)
+	})
+	if err != nil {
+		return err
+	}
+	return s.flush()
+}
+
+// pulse ends the stream of a replica that is cut off or stalled. Its silence would look like a log that nobody writes to.
+func (s *eventStream) pulse(pong *wire.Pong) error {
+	switch {
+	case pong.Stalled:
+		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind: resume on another")
+	case pong.Leader != 0:
+		s.ledAt = time.Now()
+	case s.begun && time.Since(s.ledAt) > s.timeout:
+		return refuse(wire.Unavailable, "this replica has had no leader for %v: resume on another", s.timeout)
+	}
+	if !s.begun || time.Since(s.pushedAt) < keepAliveEvery {
+		return nil
+	}
+	s.part.WriteString(":\n\n")
+	return s.flush()
+}
+
+func (s *eventStream) flush() error {
+	s.pushedAt = time.Now()
+	err := s.push(&s.part)
+	if s.part.Cap() > freeBytes {
+		s.part = bytes.Buffer{} // Or every follower would keep room for its largest entry.
+	}
+	return err
+}

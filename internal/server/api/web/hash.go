@@ -1,0 +1,79 @@
+package web
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// Hash stands for the entries in [From, Until) of one replica's copy.
+type Hash struct {
+	Node   wire.NodeID `json:"node"`
+	From   wire.Index  `json:"from"`
+	Until  wire.Index  `json:"until"`
+	SHA256 string      `json:"sha256"`
+}
+
+// hash reads the entries as any reader would, and hashes them here, off the replica's goroutine.
+func (v *visit) hash() error {
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(orZero(optional(v, "until", asNumber)))}
+	if from := optional(v, "from", asNumber); from != nil {
+		request.Origin, request.From = wire.FromIndex, *from
+	}
+	if request.Until == 0 {
+		v.note(errors.New("until is required, and is at least 1"))
+	}
+	reply, sum, movedAt := Hash{Node: v.Node, From: wire.Forever}, sha256.New(), time.Now()
+	encoded := bufio.NewWriter(sum)
+	var e exchange
+	e.Request = request
+	e.entries = func(entries *wire.Entries) error {
+		reply.From, reply.Until, movedAt = min(reply.From, entries.From), entries.Next, time.Now()
+		return v.unpack(entries, func(entry *rawEntry) error {
+			writeCanonical(encoded, entry)
+			return nil
+		})
+	}
+	e.pulse = func(*wire.Pong) error {
+		if time.Since(movedAt) > v.timeout {
+			return refuse(wire.Unavailable, "this replica has had no entry from %d on to give for %v",
+				max(reply.Until, wire.Index(request.From)), v.timeout)
+		}
+		return nil
+	}
+	if err := v.carry(&e); err != nil {
+		return err
+	}
+	encoded.Flush()
+	reply.SHA256 = hex.EncodeToString(sum.Sum(nil))
+	return v.reply(reply)
+}
+
+// writeCanonical writes all that a reader can see of an entry, so that no two entries give the same bytes.
+func writeCanonical(out *bufio.Writer, entry *rawEntry) {
+	number := func(value uint64) { out.Write(binary.BigEndian.AppendUint64(out.AvailableBuffer(), value)) }
+	nullable := func(data []byte) {
+		if data == nil {
+			number(^uint64(0))
+		} else {
+			number(uint64(len(data)))
+		}
+		out.Write(data)
+	}
+	number(uint64(entry.index))
+	number(uint64(entry.offset))
+	number(uint64(entry.Time))
+	nullable([]byte(entry.stream))
+	nullable(entry.Key)
+	nullable(entry.Value)
+	number(uint64(entry.HeaderCount))
+	for name, value := range entry.Headers() {
+		nullable(name)
+		nullable(value)
+	}
+}

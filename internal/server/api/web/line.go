@@ -1,0 +1,190 @@
+package web
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/security"
+	"tideline/internal/server/session"
+)
+
+// windowBytes is how far a read may run ahead of its client.
+const windowBytes = 256 << 10
+
+// line is a session whose replies arrive on a channel, so that they can be awaited along with a timer.
+type line struct {
+	session *session.Session
+	replies chan []wire.Message // Closed when the session has ended.
+	hangUp  context.CancelFunc
+}
+
+// open is the only way from a request to the replica.
+func (v *visit) open() *line {
+	ctx, cancel := context.WithCancel(v.request.Context())
+	l := &line{replies: make(chan []wire.Message), hangUp: cancel}
+	if v.probe {
+		l.session = v.Hub.OpenInternal("health")
+	} else {
+		l.session = v.Hub.Open(v.user, v.interruptPush)
+	}
+	context.AfterFunc(ctx, func() { l.session.End(nil) })
+	go func() {
+		defer close(l.replies)
+		for replies := l.session.Receive(nil); len(replies) > 0; replies = l.session.Receive(nil) {
+			// The nil is taken only when the request is done with the replies. Until then they count toward the hub's
+			// limits, which is what bounds the memory of clients that have stopped reading.
+			for _, next := range [...][]wire.Message{replies, nil} {
+				select {
+				case l.replies <- next:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}
+	}()
+	return l
+}
+
+// submit sends a copy, because the replica takes a message over and a later try needs the original.
+func (l *line) submit(message wire.Message) {
+	encoded := wire.Encode(nil, message)
+	copied, err := wire.Decode(encoded)
+	assert.That(err == nil, "a request that has passed its checks can be encoded")
+	// Only writes wait for room. A read's next message could be waiting for the very replies that it has in hand.
+	if _, isWrite := copied.(wire.Write); !isWrite || l.session.Wait(len(encoded)) {
+		l.session.Submit(copied)
+	}
+}
+
+func (l *line) close() {
+	if l != nil {
+		l.hangUp()
+		l.session.Close()
+	}
+}
+
+// ask puts one question to this replica, once. It is for what describes the replica rather than the log.
+func ask[Reply wire.Message](v *visit, request wire.Message) (none Reply, err error) {
+	l := v.open()
+	defer l.close()
+	defer time.AfterFunc(v.timeout, l.hangUp).Stop()
+	l.submit(&wire.Hello{Version: wire.ProtocolVersion, Cluster: v.expected})
+	l.submit(request)
+	for replies := range l.replies {
+		for _, reply := range replies {
+			switch reply := reply.(type) {
+			case Reply:
+				return reply, nil
+			case *wire.Result:
+				return none, refusalOf(reply)
+			}
+		}
+	}
+	return none, refuse(wire.Unavailable, "the replica has not answered for %v", v.timeout)
+}
+
+// exchange drives a caller through one call. An error from either function ends it.
+type exchange struct {
+	caller.Config
+	caller.Call
+	entries func(*wire.Entries) error // For a read.
+	pulse   func(*wire.Pong) error    // Optional. While a read is open it is called at least every few seconds.
+
+	user   *security.User
+	caller *caller.Caller
+	began  time.Time
+	link   caller.Link
+	line   *line
+}
+
+func (e *exchange) now() time.Duration { return time.Since(e.began) }
+
+// carry returns nil once the call has succeeded.
+func (v *visit) carry(e *exchange) error {
+	if err := v.understood(); err != nil {
+		return err
+	}
+	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected, windowBytes
+	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
+	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
+	e.caller.Submit(0, &e.Call)
+	defer func() {
+		e.line.close()
+		v.session = nil
+	}()
+	alarm := time.NewTimer(caller.Never)
+	defer alarm.Stop()
+	for {
+		effects := e.caller.Flush(e.now())
+		wakeAt := effects.WakeAt
+		e.connect(v, effects)
+		for _, delivery := range effects.Deliveries {
+			if err := e.entries(delivery.Entries); err != nil {
+				return err
+			}
+			if e.caller.Consumed(&e.Call, len(delivery.Entries.Data)) {
+				wakeAt = 0
+			}
+		}
+		if slices.Contains(effects.Closes, e.link) { // Only now, since the deliveries were charged to the session.
+			e.line.close()
+			e.line = nil
+		}
+		if len(effects.Done) > 0 {
+			return failureOf(&e.Outcome)
+		}
+		alarm.Reset(wakeAt - e.now())
+		if err := e.await(v.request.Context(), alarm.C); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *exchange) connect(v *visit, effects *caller.Effects) {
+	for _, dial := range effects.Dials {
+		e.line.close()
+		e.link, e.line = dial.Link, v.open()
+		v.session = e.line.session
+	}
+	for _, send := range effects.Sends {
+		if send.Link == e.link && e.line != nil {
+			e.line.submit(send.Message)
+		}
+	}
+}
+
+// await tells the caller of the next thing that happens.
+func (e *exchange) await(ctx context.Context, alarm <-chan time.Time) error {
+	var incoming chan []wire.Message
+	if e.line != nil {
+		incoming = e.line.replies
+	}
+	select {
+	case <-alarm:
+	case <-ctx.Done():
+		e.caller.Cancel(e.now(), &e.Call)
+	case replies, open := <-incoming:
+		if !open {
+			e.line.close()
+			e.line = nil
+			e.caller.Closed(e.now(), e.link, "its session ended")
+		}
+		if e.user.Changed() {
+			e.caller.Cancel(e.now(), &e.Call) // Every new session of this request would end at once.
+		}
+		for _, reply := range replies {
+			e.caller.Received(e.now(), e.link, reply)
+			if pong, ok := reply.(*wire.Pong); ok && e.pulse != nil {
+				if err := e.pulse(pong); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

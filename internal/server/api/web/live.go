@@ -1,0 +1,196 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"embed"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/server/monitor"
+	"tideline/internal/server/session"
+)
+
+// The live page is in the folder live. What it fetches from /live/data is its own affair, and no part of the API.
+//
+//go:embed live
+var assets embed.FS
+
+const (
+	// pagePolicy lets the page load nothing from elsewhere. It may only knock on other replicas, to find a living one.
+	pagePolicy = "default-src 'self'; img-src 'self' data:; connect-src *; frame-ancestors 'none'"
+	// replicaPatience is how long the page waits for each replica before it shows it as unreachable.
+	replicaPatience = time.Second
+	// These keep the page from costing the replica's goroutine more as the log grows.
+	shownGroups, shownTopics = 100, 1024
+)
+
+func (v *visit) asset() error {
+	v.response.Header().Set("Content-Security-Policy", pagePolicy)
+	return v.leaveTo(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(response, request, assets, "live/"+cmp.Or(request.PathValue("name"), "index.html"))
+	}))
+}
+
+// report is what the page shows of one replica.
+type report struct {
+	Status *statusReply    `json:"status"`
+	At     int64           `json:"at"`
+	Waits  []uint64        `json:"waits"`
+	Events []monitor.Event `json:"events"`
+}
+
+func (v *visit) ownReport() (*report, error) {
+	status, err := v.ownStatus()
+	if err != nil {
+		return nil, err
+	}
+	tally := v.Hub.Tally()
+	return &report{statusOf(status), time.Now().UnixMilli(), tally.Waits[:], v.Monitor.Diary()}, nil
+}
+
+func (v *visit) liveReplica() error {
+	own, err := v.ownReport()
+	if err != nil {
+		return err
+	}
+	return v.reply(own)
+}
+
+type overview struct {
+	Self       wire.NodeID     `json:"self"`
+	WaitBounds []time.Duration `json:"wait_bounds"`
+	Replicas   []overviewRow   `json:"replicas"`
+}
+
+type overviewRow struct {
+	member
+	Report *report `json:"report"` // Nil if the replica did not answer.
+}
+
+// liveCluster asks the other replicas, since the browser may have a tunnel to only this one. It shows them this
+// replica's certificate, and never the user's password.
+func (v *visit) liveCluster() error {
+	own, err := v.ownReport()
+	if err != nil {
+		return err
+	}
+	members := slices.Concat(own.Status.Members, own.Status.Relays)
+	if !slices.ContainsFunc(members, func(m member) bool { return m.ID == v.Node }) {
+		members = append(members, member{ID: v.Node}) // An empty disk knows of no members yet.
+	}
+	ctx, cancel := context.WithTimeout(v.request.Context(), replicaPatience)
+	defer cancel()
+	rows := make([]overviewRow, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		rows[i] = overviewRow{member: m}
+		asking.Go(func() {
+			if theirs := new(report); m.ID == v.Node {
+				rows[i].Report = own
+			} else if v.remote(m).Get(ctx, Login{}, "/live/data/replica", theirs) == nil {
+				rows[i].Report = theirs
+			}
+		})
+	}
+	asking.Wait()
+	return v.reply(overview{v.Node, session.WaitBounds[:], rows})
+}
+
+type catalogReply struct {
+	Streams    map[string]wire.Offset `json:"streams"`
+	Groups     []groupLag             `json:"groups"`
+	GroupCount int                    `json:"group_count"`
+}
+
+// groupLag is how many entries lie beyond a group's committed offsets.
+type groupLag struct {
+	Name   string   `json:"name"`
+	Topics []string `json:"topics"`
+	Lag    *uint64  `json:"lag"` // Nil if its topics were too many to ask about, or are hidden.
+}
+
+// maxGroupPages bounds what one refresh of the page looks at: some 16 MiB of groups.
+const maxGroupPages = 16
+
+func (v *visit) liveCatalog() error {
+	first, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListStreams: true, ListGroups: true})
+	if err != nil {
+		return err
+	}
+	if err := v.hold(first.Size()); err != nil {
+		return err
+	}
+	for next, pages := first.Next, 1; next != 0 && pages < maxGroupPages; pages++ {
+		page, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, ListGroups: true, From: next})
+		if err != nil {
+			return err
+		}
+		if err := v.hold(page.Size()); err != nil {
+			return err
+		}
+		first.Groups = append(first.Groups, page.Groups...)
+		next = page.Next
+	}
+	reply := catalogReply{Streams: map[string]wire.Offset{}, Groups: []groupLag{}, GroupCount: len(first.Groups)}
+	for _, stream := range first.Topics {
+		if stream.Has(0) {
+			reply.Streams[stream.Name] = stream.Ends[0]
+		}
+	}
+	topics, err := v.topicsOf(first.Groups)
+	if err != nil {
+		return err
+	}
+	for _, group := range first.Groups {
+		reply.Groups = append(reply.Groups, lagOf(group, topics))
+	}
+	slices.SortFunc(reply.Groups, func(a, b groupLag) int {
+		return cmp.Or(cmp.Compare(orZero(b.Lag), orZero(a.Lag)), cmp.Compare(a.Name, b.Name))
+	})
+	reply.Groups = reply.Groups[:min(len(reply.Groups), shownGroups)]
+	return v.reply(reply)
+}
+
+func (v *visit) topicsOf(groups []wire.GroupView) (map[string]wire.TopicView, error) {
+	topics := map[string]wire.TopicView{}
+	for _, group := range groups {
+		for _, bookmark := range group.Bookmarks {
+			if len(topics) < shownTopics {
+				topics[bookmark.Topic] = wire.TopicView{}
+			}
+		}
+	}
+	catalog, err := ask[*wire.Catalog](v, &wire.CatalogRequest{ID: 1, Topics: slices.Collect(maps.Keys(topics))})
+	if err != nil {
+		return nil, err
+	}
+	if err := v.hold(catalog.Size()); err != nil {
+		return nil, err
+	}
+	for _, topic := range catalog.Topics {
+		topics[topic.Name] = topic
+	}
+	return topics, nil
+}
+
+func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
+	row, lag, known := groupLag{Name: group.Name, Topics: []string{}}, uint64(0), !group.Censored
+	for _, bookmark := range group.Bookmarks {
+		topic, asked := topics[bookmark.Topic]
+		known = known && asked && !topic.Denied
+		if partition := int(bookmark.Partition); topic.Has(partition) {
+			end := topic.Ends[partition]
+			lag += uint64(end - min(end, max(wire.Offset(bookmark.Offset), topic.Start(partition))))
+			row.Topics = append(row.Topics, bookmark.Topic)
+		}
+	}
+	if row.Topics = slices.Compact(row.Topics); known {
+		row.Lag = &lag
+	}
+	return row
+}

@@ -1,0 +1,63 @@
+package web
+
+import (
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"tideline/internal/core/wire"
+)
+
+// health fails only if restarting the process could help: the replica's goroutine does not answer.
+func (v *visit) health() error {
+	if _, err := ask[*wire.Pong](v, &wire.Ping{ID: 1}); err != nil {
+		return err
+	}
+	return v.send(http.StatusOK, "text/plain", []byte("alive\n"))
+}
+
+// readiness says whether to send clients here.
+func (v *visit) readiness() error {
+	pong, err := ask[*wire.Pong](v, &wire.Ping{ID: 1})
+	switch {
+	case err != nil:
+		return err
+	case !pong.Reading && !v.Node.IsGateway():
+		return refuse(wire.Unavailable, "this replica has not caught up since it started")
+	case pong.Leader == 0:
+		return refuse(wire.Unavailable, "this replica is not in touch with a leader")
+	case pong.Stalled:
+		return refuse(wire.Unavailable, "this replica has stopped copying the log, or is far behind")
+	}
+	return v.send(http.StatusOK, "text/plain", []byte("ready\n"))
+}
+
+func (v *visit) metrics() error {
+	status, err := v.ownStatus()
+	if err != nil {
+		return err
+	}
+	var expiry time.Time
+	if v.Keyring != nil {
+		expiry = v.Keyring.Expiry()
+	}
+	return v.leaveTo(promhttp.HandlerFor(v.Monitor.Metrics(status, v.Hub.Tally(), expiry), promhttp.HandlerOpts{}))
+}
+
+func (v *visit) profile() error {
+	switch v.request.PathValue("name") {
+	case "profile":
+		return v.leaveTo(http.HandlerFunc(pprof.Profile))
+	case "trace":
+		return v.leaveTo(http.HandlerFunc(pprof.Trace))
+	}
+	return v.leaveTo(http.HandlerFunc(pprof.Index))
+}
+
+func (v *visit) leaveTo(handler http.Handler) error {
+	v.control.SetWriteDeadline(time.Now().Add(longestTimeout))
+	handler.ServeHTTP(v.response, v.request)
+	return nil
+}

@@ -1,0 +1,112 @@
+package web
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"tideline/internal/core/caller"
+	"tideline/internal/core/wire"
+)
+
+// The three ways that a request ends.
+const (
+	saved   = "saved"
+	refused = "refused"
+	unknown = "unknown"
+)
+
+// problem is the body of every failure.
+type problem struct {
+	status  int
+	Outcome string `json:"outcome"`
+	Reason  string `json:"reason"`
+	Detail  string `json:"detail"`
+
+	Stream       string         `json:"stream,omitempty"`
+	NextOffset   *wire.Offset   `json:"next_offset,omitempty"`
+	LastSequence *wire.Sequence `json:"last_sequence,omitempty"`
+	End          *wire.Index    `json:"end,omitempty"`
+}
+
+func (p *problem) Error() string { return p.Outcome + ": " + p.Detail }
+
+// refusalStatuses leaves out the refusals that pass, which are 503. None is 504, which is kept for unknown.
+var refusalStatuses = map[wire.Code]int{
+	wire.Invalid:          http.StatusBadRequest,
+	wire.NotIssued:        http.StatusBadRequest,
+	wire.Unauthenticated:  http.StatusUnauthorized,
+	wire.Denied:           http.StatusForbidden,
+	wire.OverQuota:        http.StatusForbidden,
+	wire.SequenceGap:      http.StatusConflict,
+	wire.SequenceConflict: http.StatusConflict,
+	wire.WrongCluster:     http.StatusConflict,
+	wire.ClientRetired:    http.StatusGone,
+	wire.Gone:             http.StatusGone,
+	wire.ConditionFailed:  http.StatusPreconditionFailed,
+	wire.TooLarge:         http.StatusRequestEntityTooLarge,
+	wire.BeyondEnd:        http.StatusRequestedRangeNotSatisfiable,
+	wire.DiskFull:         http.StatusInsufficientStorage,
+}
+
+func refuse(code wire.Code, format string, args ...any) *problem {
+	return refusalOf(&wire.Result{Code: code, Detail: fmt.Sprintf(format, args...)})
+}
+
+func refusalOf(result *wire.Result) *problem {
+	p := &problem{
+		status:  cmp.Or(refusalStatuses[result.Code], http.StatusServiceUnavailable),
+		Outcome: refused, Reason: strings.ReplaceAll(result.Code.String(), " ", "_"), Detail: result.Detail,
+	}
+	switch result.Code {
+	case wire.ConditionFailed:
+		p.Stream, p.NextOffset = result.Stream, &result.Offset
+	case wire.SequenceGap:
+		p.LastSequence = &result.Sequence
+	case wire.BeyondEnd:
+		p.End = &result.Index
+	}
+	return p
+}
+
+// failureOf is nil for a call that succeeded. An unknown outcome never shows the reason that its last try was
+// refused for, so that testing for a reason cannot mistake it for a refusal.
+func failureOf(outcome *caller.Outcome) error {
+	switch outcome.Verdict {
+	case caller.Succeeded:
+		return nil
+	case caller.Refused:
+		return refusalOf(outcome.Result)
+	}
+	p := inDoubt(outcome.Result.Detail)
+	if code := outcome.Result.Code; code == wire.Unchecked || code == wire.ClientRetired && outcome.Sequence != 0 {
+		p.Reason = wire.Unchecked.String() // No retry can settle it.
+		p.Detail = "the append may be in the log, and only a read can tell: " + outcome.Result.Detail
+	}
+	return p
+}
+
+func inDoubt(detail string) *problem {
+	return &problem{
+		status: http.StatusGatewayTimeout, Outcome: unknown, Reason: unknown,
+		Detail: "the request may have taken effect, or may yet: " + detail,
+	}
+}
+
+// problemOf never calls an error a refusal unless it is known to be one.
+func problemOf(err error) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	return inDoubt(err.Error())
+}
+
+func (v *visit) fail(err error) {
+	p := problemOf(err)
+	if p.status == http.StatusServiceUnavailable {
+		v.response.Header().Set("Retry-After", "1")
+	}
+	v.replyWith(p.status, p)
+}

@@ -1,0 +1,165 @@
+package web
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// errEnough ends a read that has all that its client asked for.
+var errEnough = errors.New("the read has enough")
+
+// readRequest takes the parameters that say what to read, and from where.
+func (v *visit) readRequest() *wire.ReadRequest {
+	request := &wire.ReadRequest{
+		Streams: v.all("stream"), Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag)),
+	}
+	startAt := func(origin wire.Origin, from *uint64) {
+		if from == nil {
+			return
+		}
+		if request.Origin != wire.FromOldest {
+			v.note(errors.New("give only one of from, from_offset, from_time and from_end"))
+		}
+		request.Origin, request.From = origin, *from
+	}
+	startAt(wire.FromIndex, optional(v, "from", asNumber))
+	startAt(wire.FromOffset, optional(v, "from_offset", asNumber))
+	startAt(wire.FromTime, optional(v, "from_time", asMilliseconds))
+	if orZero(optional(v, "from_end", asFlag)) {
+		startAt(wire.FromEnd, new(uint64))
+	}
+	return request
+}
+
+// dateLine holds back the entries before the first that is dated so late. The replica starts with the whole append that has it.
+type dateLine struct{ at int64 }
+
+func dateLineOf(request *wire.ReadRequest) dateLine {
+	if request.Origin != wire.FromTime {
+		return dateLine{math.MinInt64}
+	}
+	return dateLine{int64(request.From)}
+}
+
+func (d *dateLine) holdsBack(entry *rawEntry) bool {
+	if entry.Time >= d.at {
+		d.at = math.MinInt64
+	}
+	return entry.Time < d.at
+}
+
+func asMilliseconds(text string) (uint64, error) {
+	if moment, err := time.Parse(time.RFC3339, text); err == nil {
+		return uint64(max(moment.UnixMilli(), 0)), nil
+	}
+	return strconv.ParseUint(text, 10, 63)
+}
+
+func asBound(number *uint64) uint64 {
+	if number == nil {
+		return math.MaxUint64
+	}
+	return *number
+}
+
+// listing is the answer to a read. It is sent as the entries arrive, so its length costs no memory.
+type listing struct {
+	*visit
+	plain bool
+	start dateLine
+	until wire.Index
+	left  uint64 // How many more entries the client wants.
+
+	part      bytes.Buffer
+	begun     bool
+	separator string
+	next, end wire.Index
+}
+
+func (v *visit) read() error {
+	l := &listing{
+		visit: v, plain: orZero(optional(v, "text", asFlag)),
+		until: wire.Index(asBound(optional(v, "until", asNumber))), left: asBound(optional(v, "limit", asNumber)),
+	}
+	if l.plain && !v.request.ProtoAtLeast(1, 1) {
+		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
+		return refuse(wire.Invalid, "text needs HTTP/1.1, in every proxy too, since over HTTP/1.0 a part of it would look like the whole")
+	}
+	e := exchange{entries: l.add}
+	request := v.readRequest()
+	e.Request, l.start = request, dateLineOf(request)
+	switch err := v.carry(&e); {
+	case err != nil && !l.begun:
+		return err
+	case err != nil && err != errEnough:
+		// The status has gone. Only a broken connection keeps the client from taking a part for the whole.
+		panic(http.ErrAbortHandler)
+	case !l.plain:
+		fmt.Fprintf(&l.part, `],"next":%d,"end":%d}`+"\n", l.next, l.end)
+	}
+	v.push(&l.part)
+	return nil
+}
+
+func (l *listing) add(entries *wire.Entries) error {
+	if !l.begun && l.plain {
+		l.begin(http.StatusOK, "text/plain; charset=utf-8")
+	} else if !l.begun {
+		l.begin(http.StatusOK, "application/json")
+		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.Cluster)
+	}
+	l.begun, l.end = true, entries.Until
+	l.next = max(entries.From, min(entries.Next, l.until))
+	err := l.unpack(entries, func(entry *rawEntry) error {
+		if l.left == 0 || entry.index >= l.until {
+			l.next = min(l.next, entry.index)
+			return errEnough
+		}
+		if l.start.holdsBack(entry) {
+			return nil
+		}
+		l.left--
+		if l.plain {
+			l.part.Write(entry.Value)
+			l.part.WriteByte('\n')
+			return l.pushIfFull(&l.part)
+		}
+		l.part.WriteString(l.separator)
+		l.separator = ","
+		if err := l.writeEntry(&l.part, entry); err != nil {
+			return err
+		}
+		return l.pushIfFull(&l.part)
+	})
+	if err == nil && (l.left == 0 || entries.Next >= l.until) {
+		return errEnough
+	}
+	return err
+}
+
+type endReply struct {
+	End         wire.Index             `json:"end"`
+	NextOffsets map[string]wire.Offset `json:"next_offsets"`
+}
+
+func (v *visit) end() error {
+	var e exchange
+	streams := v.all("stream")
+	e.Request = &wire.EndRequest{Streams: streams, Linearizable: true}
+	if err := v.carry(&e); err != nil {
+		return err
+	}
+	end := e.Outcome.Reply.(*wire.End)
+	reply := endReply{end.Index, map[string]wire.Offset{}}
+	for i, stream := range streams {
+		reply.NextOffsets[stream] = end.Offsets[i]
+	}
+	return v.reply(reply)
+}

@@ -1,0 +1,63 @@
+package web
+
+import "tideline/internal/core/wire"
+
+// statusReply is one replica's view of itself and of the cluster.
+type statusReply struct {
+	Cluster  wire.ClusterID `json:"cluster"`
+	ID       wire.NodeID    `json:"id"`
+	Role     string         `json:"role"`
+	Standing string         `json:"standing"`
+	Term     wire.Term      `json:"term"`
+	Leader   wire.NodeID    `json:"leader"`
+	Members  []member       `json:"members"`
+	Relays   []member       `json:"relays"`
+	Source   wire.NodeID    `json:"source"`
+
+	Entries      wire.Index   `json:"entries"`
+	Streams      uint64       `json:"streams"`
+	Clients      uint64       `json:"clients"`
+	MissingBytes uint64       `json:"missing_bytes"`
+	FirstLocal   wire.Segment `json:"first_local_segment"`
+	Archived     wire.Segment `json:"archived_segments"`
+	DiskFull     bool         `json:"disk_full"`
+	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
+}
+
+type member struct {
+	ID    wire.NodeID `json:"id"`
+	Addr  string      `json:"addr"`
+	Kafka string      `json:"kafka"`
+	HTTP  string      `json:"http"`
+	Voter bool        `json:"voter"`
+}
+
+func (v *visit) ownStatus() (*wire.Status, error) {
+	return ask[*wire.Status](v, &wire.StatusRequest{ID: 1})
+}
+
+func (v *visit) status() error {
+	s, err := v.ownStatus()
+	if err != nil {
+		return err
+	}
+	return v.reply(statusOf(s))
+}
+
+func statusOf(s *wire.Status) *statusReply {
+	return &statusReply{
+		Cluster: s.Cluster, ID: s.Node, Role: s.Role.String(), Standing: s.Standing.String(), Term: s.Term,
+		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source,
+		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
+		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
+		Unconfirmed: s.Unconfirmed,
+	}
+}
+
+func membersOf(described []wire.Member) []member {
+	members := []member{}
+	for _, m := range described {
+		members = append(members, member{m.ID, m.Addr, m.Kafka, m.HTTP, !m.Learner && !m.ID.IsRelay()})
+	}
+	return members
+}

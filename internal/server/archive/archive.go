@@ -1,0 +1,39 @@
+// Package archive is store.Archive on a shared directory or in an S3-compatible store.
+//
+// Neither keeps a cache. A replica drops a segment on the strength of reading back its archived copy, so a read must
+// show what the archive really holds.
+package archive
+
+import (
+	"time"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+)
+
+// Open returns the configured archive, or nil if there is none. It does not touch the archive, which may be down.
+func Open(settings config.Archive, objects disk.Objects) (store.Archive, error) {
+	switch {
+	case settings.S3 != nil:
+		return openBucket(*settings.S3, defaultPatience)
+	case settings.Dir != "":
+		return withTimeouts(directory{root: settings.Dir, objects: objects}, defaultPatience), nil
+	}
+	return nil, nil
+}
+
+// patience is how long a call that moves no data may take.
+type patience time.Duration
+
+const (
+	defaultPatience = patience(15 * time.Second)
+	// bytesPerPatience is the least progress that a transfer must make in that time.
+	bytesPerPatience = 16 << 20
+	// largestRead bounds the time for a read that asks for more than any object holds.
+	largestRead = 1 << 30
+)
+
+func (p patience) toMove(bytes int) time.Duration {
+	return time.Duration(p) * time.Duration(1+min(bytes, largestRead)/bytesPerPatience)
+}

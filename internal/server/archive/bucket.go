@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/config"
+)
+
+// bucket is an archive in an S3-compatible store.
+type bucket struct {
+	client   minio.Core
+	name     string
+	prefix   string // Empty, or ending in a slash.
+	patience patience
+}
+
+func openBucket(settings config.S3, patience patience) (store.Archive, error) {
+	endpoint, err := url.Parse(settings.Endpoint)
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("archive.s3.endpoint must be like https://host or http://host:port, not %q",
+			settings.Endpoint)
+	}
+	keys := credentials.NewStaticV4(settings.AccessKey, settings.SecretKey, "")
+	if settings.AccessKey == "" {
+		keys = credentials.NewChainCredentials([]credentials.Provider{
+			new(credentials.EnvAWS),
+			new(credentials.FileAWSCredentials),
+			&credentials.IAM{Client: &http.Client{Timeout: patience.toMove(0)}},
+		})
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      keys,
+		Secure:     endpoint.Scheme == "https",
+		Region:     settings.Region,
+		MaxRetries: 3, // The replica tries again by itself, and a reader would rather try another replica.
+	})
+	if err != nil {
+		return nil, fmt.Errorf("[archive.s3]: %w", err)
+	}
+	prefix := strings.TrimPrefix(strings.Trim(settings.Prefix, "/")+"/", "/")
+	return &bucket{client: *client, name: settings.Bucket, prefix: prefix, patience: patience}, nil
+}
+
+func (b *bucket) Put(name string, parts ...[]byte) error {
+	data := slices.Concat(parts...)
+	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(len(data)))
+	defer cancel()
+	// One request, because an upload in parts that is interrupted leaves them behind.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return b.explain(name, err)
+}
+
+// Sync has nothing to do: an object is durable before it can be read.
+func (b *bucket) Sync(string) error { return nil }
+
+func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(length))
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(min(max(length, 1), 1<<50))-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil // The offset is at or beyond the end.
+	}
+	if err != nil {
+		return nil, b.explain(name, err)
+	}
+	defer body.Close()
+	data := bytes.NewBuffer(make([]byte, 0, max(min(info.Size, int64(length), largestRead), 0)+bytes.MinRead))
+	if _, err := data.ReadFrom(io.LimitReader(body, int64(length))); err != nil {
+		return nil, b.explain(name, err)
+	}
+	return data.Bytes(), nil
+}
+
+// List has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
+func (b *bucket) List(prefix string) ([]string, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	limit := b.patience.toMove(0)
+	silence := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	var names []string
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
+	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if object.Err != nil {
+			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
+		}
+		silence.Reset(limit)
+		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+	}
+	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
+	if err := context.Cause(ctx); err != nil {
+		return nil, b.explain(prefix, err)
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+func (b *bucket) explain(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = store.ErrNotFound
+	}
+	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)
+}

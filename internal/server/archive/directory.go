@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/disk"
+)
+
+// partialPrefix starts the name of an object that is still being written, or whose writer died.
+const partialPrefix = ".partial-"
+
+// syncFolder is a variable so that a test can make it fail.
+var syncFolder = disk.SyncPath
+
+// directory is an archive on a file system that all replicas share.
+type directory struct {
+	root    string
+	objects disk.Objects
+}
+
+// checkMounted never creates the root. If it is missing then most likely the shared file system is not mounted, and a
+// copy made in its place would be on this machine alone.
+func (d directory) checkMounted() error {
+	if _, err := os.Stat(d.root); err != nil {
+		return fmt.Errorf("the archive's directory must be created or mounted: %v", err)
+	}
+	return nil
+}
+
+func (d directory) locate(name string) (string, error) {
+	if !filepath.IsLocal(name) {
+		return "", fmt.Errorf("%q is not a name within the archive", name)
+	}
+	return filepath.Join(d.root, name), nil
+}
+
+func (d directory) Put(name string, parts ...[]byte) error {
+	target, err := d.locate(name)
+	if err = cmp.Or(err, d.checkMounted()); err != nil {
+		return err
+	}
+	parent := filepath.Dir(target)
+	if err := os.MkdirAll(parent, disk.SharedDirectory); err != nil {
+		return err
+	}
+	partial := filepath.Join(parent, partialPrefix+rand.Text())
+	defer os.Remove(partial)
+	if err := d.objects.Write(partial, parts); err != nil {
+		return disk.Classify(err)
+	}
+	if err := os.WriteFile(doubtOf(target), nil, 0o660); err != nil {
+		return disk.Classify(err)
+	}
+	if err := os.Rename(partial, target); err != nil {
+		return err
+	}
+	if err := d.syncFolders(name); err != nil {
+		return err
+	}
+	if err := os.Remove(doubtOf(target)); !errors.Is(err, fs.ErrNotExist) { // Another replica may have put it too.
+		return err
+	}
+	return nil
+}
+
+// doubtOf names a file that exists from just before an object gets its name until that name is durable. A sync that has
+// failed may succeed the next time and write nothing, so whoever finds this file must put the object again.
+func doubtOf(target string) string {
+	return filepath.Join(filepath.Dir(target), partialPrefix+filepath.Base(target)+".unsynced")
+}
+
+// Sync need not sync the content, since an object gets its name only after that.
+func (d directory) Sync(name string) error {
+	target, err := d.locate(name)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(doubtOf(target)); err == nil {
+		return fmt.Errorf("%w: the name of %s was never made durable", store.ErrDamaged, target)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.syncFolders(name)
+}
+
+// syncFolders syncs all of them every time. Another replica may have made a parent and died before syncing it.
+func (d directory) syncFolders(name string) (err error) {
+	for name != "." && err == nil {
+		name = filepath.Dir(name)
+		err = syncFolder(filepath.Join(d.root, name))
+	}
+	return err
+}
+
+func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
+	target, err := d.locate(name)
+	if err != nil {
+		return nil, err
+	}
+	data, err := d.objects.Read(target, offset, length)
+	if err != nil {
+		err = cmp.Or(d.checkMounted(), err)
+	}
+	return data, classifyRead(err)
+}
+
+// classifyRead knows how a bad sector shows, and a failed checksum in a file system that has them.
+func classifyRead(err error) error {
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
+	}
+	return disk.Classify(err)
+}
+
+func (d directory) List(prefix string) ([]string, error) {
+	names, err := d.listUnsorted(prefix, func() {})
+	slices.Sort(names)
+	return names, err
+}
+
+func (d directory) listUnsorted(prefix string, advanced func()) ([]string, error) {
+	top := path.Dir(prefix + "x")
+	_, err := d.locate(top)
+	if err = cmp.Or(err, d.checkMounted()); err != nil {
+		return nil, err
+	}
+	var names []string
+	err = d.walk(top, func(name string) {
+		advanced()
+		if strings.HasPrefix(name, prefix) && !strings.HasPrefix(path.Base(name), partialPrefix) {
+			names = append(names, name)
+		}
+	})
+	return names, err
+}
+
+// walk visits the files beneath a folder. Unlike fs.WalkDir it does so while it reads the folder, which may take minutes.
+func (d directory) walk(folder string, visit func(name string)) error {
+	const namesPerRead = 1024
+	handle, err := os.Open(filepath.Join(d.root, folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer handle.Close()
+	for {
+		entries, err := handle.ReadDir(namesPerRead)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			name := path.Join(folder, entry.Name())
+			if !entry.IsDir() {
+				visit(name)
+			} else if err := d.walk(name, visit); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,341 @@
+// Package config is the file that describes one replica or relay. docs/configuration.md explains each key.
+package config
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"tideline/internal/core/base/timing"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/wire"
+)
+
+// Config is one replica's configuration file.
+type Config struct {
+	Cluster wire.ClusterID `toml:"cluster"`
+	// Forebears stops the replicas of dead clusters that this one's log does not name, since a restore kept nothing that they
+	// wrote. It is unset because the log names all others. Set it as the restore says. There is no gain to measure. See
+	// journal/L65-a-forebear-that-left-no-frame.md.
+	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
+	Member
+	// Bind is the host to listen on, where that is not the one that others dial.
+	Bind    string `toml:"bind,omitempty"`
+	DataDir string `toml:"data_dir"`
+	// PIDFile lets a script find the process. It is unset because systemd needs none. Set it if your supervisor does. There
+	// is no gain to measure. No journal entry covers it.
+	PIDFile string `toml:"pid_file,omitempty"`
+	// AnchorFile belongs on a device that is never restored together with DataDir. Package anchor has the default.
+	AnchorFile string `toml:"anchor_file,omitempty"`
+	// Dir is the directory that the configuration was loaded from, if any.
+	Dir string `toml:"-"`
+
+	// Follow is the source that a relay prefers. Unset, the relay chooses, which needs no upkeep. Set it so that a distant
+	// site fetches the log once. The gain was not measured. See journal/relays.md.
+	Follow wire.NodeID `toml:"follow,omitempty"`
+
+	// StrictRecovery waits where a rolled-back machine could lose acknowledged entries: without it the audit of 5eae501 lost
+	// 5,379 (docs/audit.md). It is off because that wait breaks promise 5. Turn it on, on every replica, if machines may be
+	// restored whole and a loss is worse than an outage. See journal/L13-unwitnessed-rollback.md.
+	StrictRecovery bool `toml:"strict_recovery"`
+	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
+	ProofKeyGeneration uint32 `toml:"proof_key_generation,omitempty"`
+	// RoundTripMS is the least round trip that the timers allow for. Elections measure it too, and follow a longer one.
+	// At 0 they suit one data centre, where a larger value only slows a failover. Set it between distant sites. Its gain over
+	// the measured round trip alone was not measured, and no journal entry covers the key: see docs/leadership.md.
+	RoundTripMS int64 `toml:"round_trip_ms,omitempty"`
+	// RetainMB bounds the disk, and lets files be reused: in a trial a sync's p99 was 0.8 to 2.5 ms on used blocks in ten
+	// runs of eleven, and 2.4 to 120 ms on new ones, though a second VM showed no gain. It is off because it needs an archive
+	// or DeleteOld. Set it if the log will outgrow the disk. See journal/used-blocks.md and journal/full-disk.md.
+	RetainMB int64 `toml:"retain_mb"`
+	// DeleteOld bounds the disk without an archive. It is off because it destroys acknowledged entries. Turn it on, on every
+	// voter, if nobody needs those beyond RetainMB. The gain was not measured. See journal/L3-deletion-needs-consent.md.
+	DeleteOld bool  `toml:"delete_old"`
+	SegmentMB int64 `toml:"segment_mb,omitempty"`
+	DirectIO  bool  `toml:"direct_io"`
+	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
+	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
+	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
+	Prewarm      bool `toml:"prewarm"`
+	CreateTopics bool `toml:"create_topics"`
+	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
+	TopicPartitions int `toml:"topic_partitions,omitempty"`
+
+	// Insecure allows a replica without Security to listen beyond loopback.
+	// That saves making certificates, and the cost of TLS: about a fifth more processor time, on the former write path. It
+	// is off because whoever reaches a port can then ruin the log. Turn it on only in a closed network for tests. No journal
+	// entry is about the key; journal/measurements-before-proxies.md has the figure.
+	Insecure bool `toml:"insecure,omitempty"`
+	// HTTPHosts are more names by which HTTP clients may call a replica without Security.
+	// There are none by default, since each is a name that DNS rebinding could use. List a load balancer's. There is no gain
+	// to measure. See journal/12-open-host-and-modes.md.
+	HTTPHosts []string `toml:"http_hosts,omitempty"`
+	// Security gives TLS, logins, rights and quotas for each user. It is off because it needs certificates and users. Turn it
+	// on beyond loopback, as `tideline init` does. The gain was not measured. See journal/security.md.
+	Security *Security `toml:"security,omitempty"`
+	Limits   Limits    `toml:"limits"`
+	Quotas   Quotas    `toml:"quotas,omitempty"`
+
+	// Archive keeps dropped segments readable, and lets a cluster that has lost every disk be restored. It is off because it
+	// needs storage that all replicas share. Set it in production, on another device than the log's. The gain was not
+	// measured. See journal/disaster-recovery.md, and journal/used-blocks.md for the cost of sharing a device.
+	Archive Archive `toml:"archive,omitempty"`
+	Testing Testing `toml:"testing,omitempty"`
+	// Members are the founders, for the found command. Afterwards they are only where to start looking for the cluster.
+	Members []Member `toml:"members"`
+}
+
+// Member is a replica and the addresses, as host:port, at which others find it.
+type Member struct {
+	ID   wire.NodeID `toml:"id"`
+	Addr string      `toml:"addr"`
+	Peer string      `toml:"peer"`
+	// Kafka opens the door for Kafka's clients. It is off because it needs a port, and that protocol carries only some of the
+	// promises. Set it on every replica if you have such clients. The gain was not measured. See journal/kafka-door.md.
+	Kafka string `toml:"kafka,omitempty"`
+	// HTTP opens the HTTP door, the metrics and the live page. It is off because it needs a port. Set it for HTTP clients,
+	// and on any replica that you monitor. The gain was not measured. See journal/http-door.md and journal/seeing-it.md.
+	HTTP string `toml:"http,omitempty"`
+}
+
+// Archive is where old segments go: a directory that all replicas share, a bucket, or nowhere.
+type Archive struct {
+	Dir string `toml:"dir,omitempty"`
+	S3  *S3    `toml:"s3,omitempty"`
+}
+
+// S3 is a bucket in any S3-compatible store.
+type S3 struct {
+	Endpoint string `toml:"endpoint"` // An http or https URL.
+	Region   string `toml:"region,omitempty"`
+	Bucket   string `toml:"bucket"`
+	Prefix   string `toml:"prefix,omitempty"`
+	// Without keys, credentials come from the environment, the AWS credentials file or the machine's role.
+	AccessKey string `toml:"access_key,omitempty"`
+	SecretKey string `toml:"secret_key,omitempty"`
+}
+
+// Testing holds what has no place in production.
+type Testing struct {
+	// FaultAddr is a loopback address at which anyone may cut the replica off or break its disk.
+	// That is why it is off. Set it only in a test or a benchmark that makes faults, which then needs no root. The gain was
+	// not measured. No journal entry covers it.
+	FaultAddr string `toml:"fault_addr,omitempty"`
+	// SlowNetwork lets those faults slow the network too. Every connection then has goroutines in place of a poller.
+	// That costs speed, so turn it on only in a test of slow links. The gain was not measured. No journal entry covers it.
+	SlowNetwork bool `toml:"slow_network,omitempty"`
+}
+
+const (
+	mebibyte         = 1 << 20
+	largestSegmentMB = 1024
+	largestRetainMB  = 1 << 40
+)
+
+// Default is a configuration in which only the keys that have no default are missing.
+func Default() Config {
+	return Config{DirectIO: true, CreateTopics: true, Limits: Limits{Connections: 20_000, IdleSeconds: 600}}
+}
+
+// The ID of a cluster that starts from a seed begins with these four digits. That is how the found command knows to
+// refuse an operator who has left the seed out, and would otherwise found the cluster with an empty log.
+const seededPrefix, prefixShift = 0x5eed, 48
+
+// NewClusterID draws the ID of a new history.
+func NewClusterID() (id wire.ClusterID) {
+	for id == 0 || IsSeeded(id) {
+		var random [8]byte
+		rand.Read(random[:])
+		id = wire.ClusterID(binary.LittleEndian.Uint64(random[:]))
+	}
+	return id
+}
+
+// NewSeededID draws the ID of a history that carries on from a dead one.
+// What carries on from a rehearsal is one too, since it has the live cluster's history as well.
+func NewSeededID(dead wire.ClusterID) (id wire.ClusterID) {
+	if dead.IsRehearsal() {
+		return NewRehearsalID()
+	}
+	for id == 0 || id.IsRehearsal() {
+		id = seededPrefix<<prefixShift | NewClusterID()%(1<<prefixShift)
+	}
+	return id
+}
+
+// NewRehearsalID draws the ID of a copy of a cluster that lives on.
+func NewRehearsalID() wire.ClusterID { return wire.RehearsalPrefix | NewClusterID()%(1<<32) }
+
+// IsSuccessor reports whether an ID has the form of one that takes a dead cluster's place.
+func IsSuccessor(id wire.ClusterID) bool { return IsSeeded(id) && !id.IsRehearsal() }
+
+// IsSeeded reports whether the ID has the form of NewSeededID's.
+func IsSeeded(id wire.ClusterID) bool { return id>>prefixShift == seededPrefix }
+
+// Wire is the member as the protocol describes it.
+func (m Member) Wire() wire.Member {
+	return wire.Member{ID: m.ID, Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP}
+}
+
+// WireMembers is Members as the protocol describes them.
+func (c Config) WireMembers() []wire.Member {
+	members := make([]wire.Member, len(c.Members))
+	for i, member := range c.Members {
+		members[i] = member.Wire()
+	}
+	return members
+}
+
+// Listening is where to listen so as to be found at the address.
+func (c Config) Listening(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && c.Bind != "" {
+		return net.JoinHostPort(c.Bind, port)
+	}
+	return address
+}
+
+// Replica is the part of the configuration that the pure core needs.
+func (c Config) Replica() replica.Config {
+	config := replica.Config{
+		Cluster:            c.Cluster,
+		Forebears:          c.Forebears,
+		Node:               c.ID,
+		Self:               c.Wire(),
+		Follow:             c.Follow,
+		StrictRecovery:     c.StrictRecovery,
+		ProofKeyGeneration: c.ProofKeyGeneration,
+		HasArchive:         c.Archive != Archive{},
+		RetainBytes:        c.RetainMB * mebibyte,
+		Format:             c.Prewarm && !c.ID.IsGateway(),
+		DeleteOld:          c.DeleteOld,
+		Quotas:             c.Quotas.resolve(),
+		Limits:             replica.DefaultLimits(),
+		Timing:             replica.DefaultTiming(),
+	}
+	config.Timing.Timers = timing.For(time.Duration(c.RoundTripMS) * time.Millisecond)
+	for _, member := range c.Members {
+		if member.ID != c.ID {
+			config.Seeds = append(config.Seeds, member.ID)
+		}
+	}
+	switch {
+	case c.SegmentMB > 0:
+		config.Limits.SegmentBytes = int(c.SegmentMB * mebibyte)
+	case c.RetainMB > 0:
+		// Segments are dropped whole, so they must be small beside what is kept.
+		config.Limits.SegmentBytes = int(min(max(c.RetainMB/8, 1)*mebibyte, int64(config.Limits.SegmentBytes)))
+	}
+	return config
+}
+
+// Check says what is wrong with the configuration, if anything.
+func (c Config) Check() error {
+	switch {
+	case c.Cluster == 0:
+		return fmt.Errorf("the key cluster is missing: give every replica of a new cluster the same random ID, such as %q",
+			NewClusterID())
+	case len(c.Forebears) > 0 && (!IsSeeded(c.Cluster) || slices.Contains(c.Forebears, c.Cluster)):
+		return errors.New("forebears is for a cluster that began from a seed, and lists other clusters, which are dead")
+	case c.DataDir == "":
+		return errors.New("the key data_dir is missing")
+	case c.Follow != 0 && (!c.ID.IsRelay() || c.Follow >= c.ID):
+		return fmt.Errorf("follow is for a relay, whose id is from %d, and names a replica or a relay with a lower id",
+			wire.FirstRelay)
+	case c.ID.IsGateway() && c.Kafka != "":
+		return fmt.Errorf("an id from %d makes this a gateway, which keeps no log and so cannot answer Kafka's clients: "+
+			"remove the key kafka, or give a relay an id from %d", wire.FirstGateway, wire.FirstRelay)
+	case c.RoundTripMS < 0 || c.RoundTripMS > timing.MaxRoundTrip.Milliseconds():
+		return fmt.Errorf("round_trip_ms is from 0 to %d, not %d", timing.MaxRoundTrip.Milliseconds(), c.RoundTripMS)
+	case c.RetainMB < 0 || c.RetainMB > largestRetainMB:
+		return fmt.Errorf("retain_mb cannot be %d: use 0 to keep everything", c.RetainMB)
+	case c.SegmentMB < 0 || c.SegmentMB > largestSegmentMB:
+		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
+	case c.TopicPartitions < 0 || c.TopicPartitions > wire.MaxPartitions:
+		return fmt.Errorf("topic_partitions is from 1 to %d, not %d", wire.MaxPartitions, c.TopicPartitions)
+	case c.DeleteOld && c.RetainMB == 0:
+		return errors.New("delete_old needs retain_mb, to say what is old")
+	case c.RetainMB > 0 && !c.DeleteOld && c.Archive == Archive{}:
+		return errors.New("retain_mb needs an [archive] to move older entries to, or delete_old = true to lose them")
+	}
+	return errors.Join(c.Member.check(), c.checkMembers(), c.Archive.check(), c.Testing.check(),
+		c.checkSecurity(), c.Limits.check(), c.Quotas.check())
+}
+
+func (c Config) checkMembers() error {
+	if len(c.Members) == 0 || len(c.Members) > wire.MaxMembers {
+		return fmt.Errorf("list from 1 to %d replicas as [[members]], not %d", wire.MaxMembers, len(c.Members))
+	}
+	for i, member := range c.Members {
+		if err := member.check(); err != nil {
+			return fmt.Errorf("[[members]] number %d: %w", i+1, err)
+		}
+		if member.ID.IsRelay() {
+			return fmt.Errorf("[[members]] number %d has a relay's id: list only replicas", i+1)
+		}
+		if member.ID == c.ID && member != c.Member {
+			return fmt.Errorf("[[members]] gives replica %d other addresses than the top of the file does", c.ID)
+		}
+		for _, earlier := range c.Members[:i] {
+			if earlier.ID == member.ID || earlier.Addr == member.Addr || earlier.Peer == member.Peer {
+				return fmt.Errorf("[[members]] number %d repeats the id or an address of replica %d", i+1, earlier.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func (m Member) check() error {
+	if m.ID == 0 {
+		return errors.New("the key id is missing: replicas are numbered from 1")
+	}
+	problems := []error{checkAddress("addr", m.Addr), checkAddress("peer", m.Peer)}
+	if m.Kafka != "" {
+		problems = append(problems, checkAddress("kafka", m.Kafka))
+	}
+	if m.HTTP != "" {
+		problems = append(problems, checkAddress("http", m.HTTP))
+	}
+	return errors.Join(problems...)
+}
+
+func checkAddress(key, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 {
+		return fmt.Errorf("the key %s needs a host:port, not %q", key, address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s = %q must be an address that others can dial: use bind to listen more widely", key, address)
+	}
+	return nil
+}
+
+func (a Archive) check() error {
+	switch {
+	case a.S3 == nil:
+		return nil
+	case a.Dir != "":
+		return errors.New("the archive is either archive.dir or [archive.s3], not both")
+	case a.S3.Endpoint == "" || a.S3.Bucket == "":
+		return errors.New("[archive.s3] needs an endpoint and a bucket")
+	case (a.S3.AccessKey == "") != (a.S3.SecretKey == ""):
+		return errors.New("[archive.s3] needs both access_key and secret_key, or neither")
+	}
+	return nil
+}
+
+func (t Testing) check() error {
+	if t.FaultAddr == "" {
+		return nil
+	}
+	if address, err := netip.ParseAddrPort(t.FaultAddr); err != nil || !address.Addr().IsLoopback() {
+		return fmt.Errorf("testing.fault_addr must be a loopback address and port, not %q", t.FaultAddr)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package config
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// Security names the files that turn on TLS and users at every port. A replica notices when they change.
+type Security struct {
+	CA    string `toml:"ca"`
+	Cert  string `toml:"cert"`
+	Key   string `toml:"key"`
+	Users string `toml:"users"`
+	// Names are more hosts for the certify command to put in the certificate, such as a load balancer's.
+	Names []string `toml:"names,omitempty"`
+	// Forebears are the dead clusters that this one carries on from. The certify command puts them in the certificate,
+	// whose key can then stop no other cluster.
+	// It is empty because a new cluster has none. Set it to what restore or force-restart prints. There is no gain to
+	// measure. See journal/S2-false-successor.md.
+	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
+}
+
+// Limits apply to each door by itself.
+type Limits struct {
+	Connections int `toml:"connections"`
+	IdleSeconds int `toml:"idle_seconds"`
+}
+
+// Idle is IdleSeconds.
+func (l Limits) Idle() time.Duration { return time.Duration(l.IdleSeconds) * time.Second }
+
+// Hosts are the hosts of the member's addresses.
+func (m Member) Hosts() (hosts []string) {
+	for _, address := range []string{m.Addr, m.Peer, m.Kafka, m.HTTP} {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (c Config) checkSecurity() error {
+	switch s := c.Security; {
+	case s == nil && !c.Insecure && !c.listensOnlyOnLoopback():
+		return errors.New("this replica would listen beyond loopback, where anyone could read, write and ruin the log: " +
+			"give it [security], as 'tideline init' does, or accept that with insecure = true")
+	case s == nil:
+		return nil
+	case c.Insecure:
+		return errors.New("insecure = true contradicts [security]: remove one of them")
+	case s.CA == "" || s.Cert == "" || s.Key == "" || s.Users == "":
+		return errors.New("[security] needs all of ca, cert, key and users: 'tideline init' makes them")
+	}
+	return nil
+}
+
+// IsLoopback trusts no name but localhost, since what another resolves to can change.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+func (c Config) listensOnlyOnLoopback() bool {
+	hosts := c.Hosts()
+	if c.Bind != "" {
+		hosts = []string{c.Bind}
+	}
+	return !slices.ContainsFunc(hosts, func(host string) bool { return !IsLoopback(host) })
+}
+
+func (l Limits) check() error {
+	const year = 365 * 24 * 60 * 60
+	if l.Connections < 1 || l.IdleSeconds < 0 || l.IdleSeconds > year {
+		return errors.New("limits.connections is at least 1, and limits.idle_seconds is up to a year, or 0 for no limit")
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// Objects reads and writes whole files outside a replica's directory, bypassing the cache where it can.
+type Objects struct {
+	logDevice uint64
+	lane      Lane
+}
+
+// ObjectsBeside is for files that yield to the log in a directory, if they turn out to be on its device. They then
+// move in small steps, each through the lane.
+func ObjectsBeside(logDirectory string, lane Lane) Objects {
+	info, _ := os.Stat(logDirectory)
+	return Objects{deviceOf(info), lane}
+}
+
+func deviceOf(info fs.FileInfo) uint64 {
+	if info == nil {
+		return 0
+	}
+	return uint64(info.Sys().(*syscall.Stat_t).Dev)
+}
+
+// Write makes a new file whose content is durable.
+func (o Objects) Write(path string, data store.Parts) error {
+	var f file
+	if err := f.open(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, sharedFile, true); err != nil {
+		return err
+	}
+	return errors.Join(o.fill(&f, data), f.handle.Close())
+}
+
+func (o Objects) fill(f *file, data store.Parts) error {
+	at, steps := int64(0), o.stride(f, o.lane.uploads())
+	for step := range data.Steps(steps.next) {
+		size := step.Bytes()
+		padded := append(step, make([]byte, wire.WholeBlocks(size)-size))
+		if err := steps.lane.pass(func() error { return f.write(at, padded) }); err != nil {
+			return err
+		}
+		at += int64(size)
+	}
+	if err := f.handle.Truncate(at); err != nil {
+		return err
+	}
+	return f.sync()
+}
+
+// Read is short at the end of the file.
+func (o Objects) Read(path string, offset int64, length int) ([]byte, error) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	f := file{handle: handle}
+	_ = f.control("bypass the cache of", bypassCache) // Otherwise the read goes through it.
+	return f.read(offset, length, o.stride(&f, o.lane.reads()))
+}
+
+func (o Objects) stride(f *file, gentle stride) stride {
+	if info, _ := f.handle.Stat(); deviceOf(info) == o.logDevice {
+		return gentle
+	}
+	return fullSpeed
+}

@@ -1,0 +1,65 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/core/storage/store"
+)
+
+var errSync = errors.New("sync failed: injected input/output error")
+
+// Disk subjects a disk to the injector's faults.
+func (i *Injector) Disk(healthy store.Disk) store.Disk { return &disk{Disk: healthy, injector: i} }
+
+type disk struct {
+	store.Disk
+	injector *Injector
+	failed   atomic.Bool
+}
+
+func (d *disk) Allocate(name string, size int64) error {
+	if err := d.checkRoom(name, size); err != nil {
+		return err
+	}
+	return d.Disk.Allocate(name, size)
+}
+
+func (d *disk) Write(name string, offset int64, parts ...[]byte) error {
+	end := offset
+	for _, part := range parts {
+		end += int64(len(part))
+	}
+	if err := d.checkRoom(name, end); err != nil {
+		return err
+	}
+	return d.Disk.Write(name, offset, parts...)
+}
+
+// checkRoom lets a full disk go on using the room that files already have.
+func (d *disk) checkRoom(name string, size int64) error {
+	if set, _ := d.injector.current(); !set.DiskFull || size == 0 {
+		return nil
+	}
+	if last, _ := d.Read(name, size-1, 1); len(last) == 0 {
+		return fmt.Errorf("%s: %w (injected)", name, store.ErrNoSpace)
+	}
+	return nil
+}
+
+func (d *disk) Sync(name string) error { return d.spoil(d.Disk.Sync(name)) }
+func (d *disk) SyncDirectory() error   { return d.spoil(d.Disk.SyncDirectory()) }
+
+func (d *disk) spoil(outcome error) error {
+	set, _ := d.injector.current()
+	time.Sleep(set.SyncDelay)
+	if set.SyncFails {
+		d.failed.Store(true)
+	}
+	if d.failed.Load() {
+		return errSync
+	}
+	return outcome
+}

@@ -1,0 +1,174 @@
+// Package host runs a replica on a real machine. It decides nothing about the log: it turns what sockets, disks and
+// clocks do into events, and carries out the replica's effects. It stays thin because the simulator cannot see it.
+//
+//	client ─── door ─── session ──┐               ┌── jobs ── disk, archive
+//	                              ├─ inbox ─ loop ┤
+//	replica ─────────── peer ─────┘               └── peer; courier ── session
+//
+// The loop runs the replica in turns, which never block. One goroutine at a time takes a turn: usually the one that brought
+// an event (turns.go). Decoding, verifying and encoding are done by each connection's goroutines, or for a quiet client by a
+// poller. Each job has a goroutine too, and the courier has one for crowds of replies. Between them are queues bounded in bytes.
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/api/kafka"
+	"tideline/internal/server/api/native"
+	"tideline/internal/server/api/web"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+	"tideline/internal/server/peer"
+	"tideline/internal/server/session"
+)
+
+const (
+	// shutdownLimit is how long the replica has to hand over and finish its writes. To stop sooner is only a crash.
+	shutdownLimit = 5 * time.Second
+	// partingTime lets the messages of a replica that has halted leave before their connections close.
+	partingTime = 50 * time.Millisecond
+)
+
+// Found prepares the configured directory as one of a new cluster's first members.
+func Found(settings config.Config) error {
+	if err := checkArchiveUnused(settings); err != nil {
+		return fmt.Errorf("%s was left as it is: %w", settings.DataDir, err)
+	}
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := replica.Found(directory, settings.Cluster, settings.ID, settings.WireMembers()); err != nil {
+		return fmt.Errorf("%s: %w", settings.DataDir, err)
+	}
+	return reserveCheckpoint(directory, settings)
+}
+
+func reserveCheckpoint(founded store.Disk, settings config.Config) error {
+	if err := store.ReserveCheckpoint(founded); err != nil {
+		return fmt.Errorf("%s is founded, but has no room reserved for its next checkpoint: %w", settings.DataDir, err)
+	}
+	return nil
+}
+
+// Serve runs a replica until it halts. When the context ends it asks the replica to shut down. It returns nil if the
+// replica shut down or was removed from the cluster.
+func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error {
+	machine, err := openMachine(settings, log)
+	if err != nil {
+		return err
+	}
+	defer machine.close()
+	replicaConfig := settings.Replica()
+	replicaConfig.Secret = rand.Text()
+	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
+	replicaConfig.RationShortLog = !settings.ID.IsGateway()
+	replicaConfig.Relays = machine.relays.read(log)
+	if replicaConfig.Forebears, err = allForebears(settings); err != nil {
+		return err
+	}
+	core, err := machine.openReplica(settings, replicaConfig, log)
+	if errors.Is(err, replica.ErrRemoved) {
+		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())
+		return nil
+	} else if err != nil {
+		return err
+	}
+	log.Info("serving", "cluster", settings.Cluster, "node", settings.ID, "addr", settings.Addr, "peer", settings.Peer,
+		"secure", machine.keyring != nil, "forebears", core.Forebears())
+
+	if settings.Insecure {
+		log.Warn("insecure = true: anyone who can reach this replica can read, write and ruin the log")
+	}
+
+	// Connections outlive ctx, because a replica needs them to shut down well.
+	serving, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stop(nil)
+	owner, err := newLoop(core, machine)
+	if err != nil {
+		return err
+	}
+	connect(serving, owner, machine, settings, log)
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(shutdownLimit, func() { stop(fmt.Errorf("gave up shutting down after %v", shutdownLimit)) })
+		owner.inbox.urgent.Put(0, replica.Shutdown{})
+	})()
+
+	go machine.relays.keep(serving, log)
+	finishAnchor := machine.keepAnchor(serving, stop, log)
+	halt := owner.run(serving)
+	if err := finishAnchor(); err != nil {
+		log.Warn("the last anchor could not be saved", "error", err)
+	}
+	owner.notices.close()
+	time.Sleep(partingTime)
+	if errors.Is(halt, replica.ErrShutDown) || errors.Is(halt, replica.ErrRemoved) {
+		log.Info("stopped", "reason", halt)
+		return nil
+	}
+	return halt
+}
+
+// connect puts the replica's doors and peers around it.
+func connect(ctx context.Context, owner *loop, machine *machine, settings config.Config, log *slog.Logger) {
+	inbox := owner.inbox
+	hub := session.NewHub(sessionLimits(settings.Quotas), inbox.clients)
+	hub.Urgent = inbox.urgent
+	hub.Keyring = machine.keyring
+	hub.OnRelay = settings.ID.IsRelay()
+	mesh := peer.NewMesh(ctx, peer.Options{
+		Cluster:     settings.Cluster,
+		Node:        settings.ID,
+		Address:     settings.Peer,
+		Configured:  settings.WireMembers(),
+		Forebears:   owner.replica.Forebears(),
+		WindowBytes: settings.Replica().Limits.WindowBytes,
+		Network:     machine.network,
+		Keyring:     machine.keyring,
+		Urgent:      inbox.urgent,
+		Data:        inbox.data,
+		Arrived:     owner.turns.attend,
+		Log:         log,
+	})
+	mesh.Learn(settings.WireMembers())
+	mesh.Follow(0, owner.replica.Removed())
+	owner.mesh = mesh
+	owner.courier = startCourier(ctx, hub)
+	owner.notices = startNoticeLog(log, owner.monitor)
+
+	if machine.keyring != nil {
+		go machine.keyring.Watch(ctx, log)
+	}
+	go mesh.Serve(machine.peers)
+	go native.Serve(ctx, machine.clients, machine.keyring, hub, log)
+	if machine.kafka != nil {
+		brokers := broker.Config{Node: settings.ID, CreateTopics: settings.CreateTopics, TopicPartitions: settings.TopicPartitions}
+		brokers.MayBeProxied = settings.Bind != "" && machine.keyring == nil // A login is a first answer already.
+		if settings.DeleteOld {
+			brokers.DeleteBeyondBytes = settings.Replica().RetainBytes
+		}
+		go kafka.Serve(ctx, machine.kafka, machine.keyring, hub, kafka.Config{Broker: brokers, GroupBytes: settings.Quotas.GroupMemoryMB << 20}, log)
+	}
+	if machine.web != nil {
+		go web.Serve(ctx, machine.web, web.Options{
+			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
+			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...), IsRemoved: mesh.IsRemoved,
+		})
+	}
+}
+
+func freshSeed() [2]uint64 {
+	var random [16]byte
+	rand.Read(random[:])
+	return [2]uint64{binary.LittleEndian.Uint64(random[:]), binary.LittleEndian.Uint64(random[8:])}
+}

@@ -1,0 +1,202 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"tideline/internal/core/base/prefetch"
+	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/poll"
+	"tideline/internal/net/queue"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/anchor"
+	"tideline/internal/server/monitor"
+	"tideline/internal/server/peer"
+	"tideline/internal/server/session"
+	"tideline/internal/server/watchdog"
+)
+
+// inbox is where events wait for the replica, most pressing first.
+type inbox struct {
+	bell    queue.Bell
+	urgent  *queue.Queue[replica.Event] // Control envelopes, finished jobs and the like.
+	data    *queue.Queue[replica.Event] // The other envelopes.
+	clients *session.Inbox
+}
+
+func newInbox() inbox {
+	bell := queue.NewBell()
+	return inbox{
+		bell:    bell,
+		urgent:  queue.New[replica.Event](1<<20, bell),
+		data:    queue.New[replica.Event](8<<20, bell),
+		clients: session.NewInbox(bell),
+	}
+}
+
+func (i inbox) shut() {
+	i.urgent.Shut()
+	i.data.Shut()
+	i.clients.Shut()
+}
+
+// loop runs the replica, one turn at a time. A turn takes in the waiting events and starts their effects. It never blocks.
+type loop struct {
+	turns     turns
+	inbox     inbox
+	devices   devices
+	anchor    *anchor.File
+	relays    *relayFile
+	mesh      *peer.Mesh
+	fallbacks *watchdog.Fallbacks
+	monitor   *monitor.Monitor
+	began     time.Time
+	halted    chan error
+
+	// Only a turn may use the rest.
+	replica               *replica.Replica
+	courier               *courier
+	notices               *noticeLog
+	alarm                 *poll.Alarm
+	alarmAt               time.Duration
+	hasHalted             bool
+	urgent, data, clients []replica.Event // What was last taken from the inbox.
+}
+
+func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
+	l := &loop{
+		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
+		anchor: machine.anchor, relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
+	}
+	l.turns.turn = l.turn
+	l.turns.bell = l.inbox.bell
+	var err error
+	l.alarm, err = poll.NewAlarm(l.turns.attend)
+	return l, err
+}
+
+// run takes the turns that nobody else does. It returns why the replica halted, or why the context ended.
+func (l *loop) run(ctx context.Context) error {
+	defer l.inbox.shut()
+	defer l.alarm.Close()
+	defer l.turns.stop()
+	for {
+		more := l.turns.try()
+		if more && ctx.Err() == nil {
+			continue
+		}
+		select {
+		case <-l.inbox.bell:
+		case halt := <-l.halted:
+			return halt
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (l *loop) now() replica.Now {
+	now := time.Now()
+	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
+}
+
+func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
+	if l.hasHalted {
+		return nil, false
+	}
+	l.clients = l.inbox.clients.Take(l.clients)
+	l.step(l.clients)
+	l.urgent = l.inbox.urgent.Take(l.urgent)
+	l.data = l.inbox.data.Take(l.data)
+	l.step(l.urgent)
+	l.step(l.data)
+	l.replica.NoteUnsent(l.mesh.EvictedBytes(l.replica.Log().CacheStart()))
+	effects := l.replica.Flush(l.now())
+	unflushed = l.carryOut(effects)
+	if effects.Halt != nil {
+		l.hasHalted = true
+		l.halted <- effects.Halt
+		return unflushed, false
+	}
+	now := l.now().Steady
+	if effects.WakeAt <= now {
+		return unflushed, true
+	}
+	l.setAlarm(now, effects.WakeAt)
+	return unflushed, false
+}
+
+func (l *loop) setAlarm(now, wakeAt time.Duration) {
+	// Under load nearly every turn would move the alarm a little later. To let it ring early costs less.
+	const earliness = time.Millisecond
+	goodEnough := l.alarmAt > now && l.alarmAt <= wakeAt && wakeAt-l.alarmAt < earliness
+	if !goodEnough {
+		l.alarmAt = wakeAt
+		l.alarm.Set(wakeAt - now)
+	}
+}
+
+func (l *loop) step(events []replica.Event) {
+	now := l.now()
+	for at, event := range events {
+		foresee(events[at:])
+		l.replica.Step(now, event)
+	}
+}
+
+// foresee prefetches what the replica will look at in appends that are a little further on.
+func foresee(events []replica.Event) {
+	const foresight = 4
+	if request := appendAt(events, 2*foresight); request != nil {
+		prefetch.Value(request)
+	}
+	if request := appendAt(events, foresight); request != nil && len(request.Batches) > 0 {
+		prefetch.Value(&request.Batches[0])
+	}
+}
+
+func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
+	if at < len(events) {
+		fromClient, _ := events[at].(replica.FromClient)
+		request, _ = fromClient.Message.(*wire.AppendRequest)
+	}
+	return request
+}
+
+// carryOut starts with what appends are waiting for: the disk and the peers.
+func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
+	for _, job := range effects.Jobs {
+		go l.runJob(job)
+	}
+	if l.anchor != nil {
+		l.anchor.Set(effects.Anchor)
+	}
+	if effects.Relays != nil {
+		l.relays.set(effects.Relays)
+	}
+	if effects.Members != nil {
+		l.mesh.Learn(effects.Members)
+		l.fallbacks.Learn(effects.Members)
+	}
+	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
+	unflushed := l.mesh.Enqueue(effects.ToPeers...)
+	if len(effects.ToClients) > 0 {
+		l.courier.send(effects.ToClients)
+	}
+	socket.Recycle(effects.Spent)
+	for _, posted := range effects.Notices {
+		l.notices.post(posted)
+	}
+	return unflushed
+}
+
+func (l *loop) runJob(job *store.Job) {
+	began := time.Now()
+	job.Run(l.devices.forJob(job.Kind))
+	if job.Kind == store.JobFlush {
+		l.monitor.TimeLogWrite(time.Since(began))
+	}
+	l.inbox.urgent.PutAndCall(l.turns.attend, 0, replica.JobDone{Job: job})
+}

@@ -1,0 +1,177 @@
+package host
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+
+	"tideline/internal/net/gate"
+	"tideline/internal/net/poll"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/anchor"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+	"tideline/internal/server/fault"
+	"tideline/internal/server/security"
+	"tideline/internal/server/watchdog"
+)
+
+// pollers serve the native door. More than a few would each find too little to do in a round.
+var pollers = poll.NewGroup(6)
+
+// machine is what a replica holds of the operating system.
+type machine struct {
+	devices        devices
+	anchor         *anchor.File // Nil on a relay.
+	relays         *relayFile
+	network        socket.Network
+	crowds         socket.Network // The same network, for the port that has thousands of connections.
+	kafkaCrowds    socket.Network // And for the other such port.
+	fallbacks      *watchdog.Fallbacks
+	keyring        *security.Keyring // Nil without security.
+	clients, peers net.Listener
+	kafka, web     net.Listener // Nil if the replica has no such door.
+	undo           []func() error
+}
+
+func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
+	polled := socket.TCP{Pollers: pollers}
+	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings), relays: newRelayFile(settings)}
+	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
+	if err := m.acquire(settings, log); err != nil {
+		m.close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// acquire locks the directory first, so that a second process for one replica disturbs nothing of the first.
+func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	m.undo = append(m.undo, directory.Close)
+	if !settings.ID.IsRelay() {
+		if m.anchor, err = anchor.Open(settings); err != nil {
+			return err
+		}
+		m.undo = append(m.undo, m.anchor.Close)
+	}
+	if m.devices, err = openDevices(directory, settings); err != nil {
+		return err
+	}
+	if m.anchor != nil {
+		m.devices.prompt.Anchor = m.anchor.Hold
+	}
+	if m.keyring, err = security.Open(settings); err != nil {
+		return err
+	}
+	if m.keyring != nil {
+		m.devices.archiving.Signer = m.keyring
+	}
+	if address := settings.Testing.FaultAddr; address != "" {
+		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
+		if err := m.exposeToFaults(settings.Testing, log); err != nil {
+			return err
+		}
+	}
+	return m.openPorts(settings, log)
+}
+
+func (m *machine) openPorts(settings config.Config, log *slog.Logger) error {
+	files, err := budgetFiles()
+	if err != nil {
+		return err
+	}
+	if files.clients < settings.Limits.Connections {
+		log.Warn("the limit on open files allows fewer connections than limits.connections", "at_all_doors_together", files.clients)
+	}
+	// One user leaves two fifths of the files to others, as at each door.
+	users := gate.NewUserQuota(min(settings.NodeConnectionsPerUser(), files.clients*3/5))
+	users.Total = files.clients
+	door := gate.Options{
+		TLS: m.keyring.ForDoors(), Connections: settings.Limits.Connections, Idle: settings.Limits.Idle(), Log: log,
+		PerUser: settings.ConnectionsPerUser(), Users: users, Strangers: files.strangers,
+	}
+	peers := gate.Options{TLS: m.keyring.ForPeers(), Connections: files.peers, Strangers: files.strangers, Log: log}
+	for _, member := range settings.Members {
+		host, _, _ := net.SplitHostPort(member.Peer)
+		peers.Members = append(peers.Members, host)
+	}
+	if m.clients, err = m.guard(m.crowds, settings.Listening(settings.Addr), door); err != nil {
+		return err
+	}
+	if m.peers, err = m.guard(m.network, settings.Listening(settings.Peer), peers); err != nil {
+		return err
+	}
+	if settings.Kafka != "" {
+		if m.kafka, err = m.guard(m.kafkaCrowds, settings.Listening(settings.Kafka), door); err != nil {
+			return err
+		}
+	}
+	if settings.HTTP != "" {
+		// That door times its idle connections itself, since it knows which are waiting for a slow answer.
+		door.Strangers, door.Idle = files.webStrangers, 0
+		if m.web, err = m.guard(m.network, settings.Listening(settings.HTTP), door); err != nil {
+			return err
+		}
+	}
+	return m.writePID(settings.PIDFile)
+}
+
+func (m *machine) guard(network socket.Network, address string, options gate.Options) (net.Listener, error) {
+	listener, err := m.listen(network, address)
+	if err != nil {
+		return nil, err
+	}
+	return gate.Guard(listener, options), nil
+}
+
+func (m *machine) listen(network socket.Network, address string) (net.Listener, error) {
+	listener, err := network.Listen(address)
+	if err == nil {
+		m.undo = append(m.undo, listener.Close)
+	}
+	return listener, err
+}
+
+func (m *machine) exposeToFaults(testing config.Testing, log *slog.Logger) error {
+	listener, err := m.listen(m.network, testing.FaultAddr)
+	if err != nil {
+		return err
+	}
+	injector := new(fault.Injector)
+	if testing.SlowNetwork {
+		m.network = injector.SlowNetwork(m.network)
+		m.crowds = m.network
+		m.kafkaCrowds = injector.SlowNetwork(watchdog.Network{Log: log, Fallbacks: m.fallbacks})
+	}
+	m.network = injector.Network(m.network)
+	m.devices.wrapDisk(injector.Disk)
+	m.crowds = injector.Network(m.crowds)
+	m.kafkaCrowds = injector.KafkaNetwork(injector.Network(m.kafkaCrowds))
+	go http.Serve(listener, injector)
+	return nil
+}
+
+// writePID replaces the file in one step, so that a script never reads half of it.
+func (m *machine) writePID(path string) error {
+	if path == "" {
+		return nil
+	}
+	if err := os.WriteFile(path+".new", fmt.Appendln(nil, os.Getpid()), 0o644); err != nil {
+		return err
+	}
+	m.undo = append(m.undo, func() error { return os.Remove(path) })
+	return os.Rename(path+".new", path)
+}
+
+func (m *machine) close() {
+	for _, undo := range slices.Backward(m.undo) {
+		undo()
+	}
+}

@@ -1,0 +1,175 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/archive"
+	"tideline/internal/server/config"
+	"tideline/internal/server/disk"
+	"tideline/internal/server/security"
+)
+
+// Inspect is rescue.Inspect on a directory that no replica is using.
+func Inspect(path string, visit func(frame wire.Frame, committed bool) error) (*rescue.Report, error) {
+	directory, err := openExisting(path)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return rescue.Inspect(directory, visit)
+}
+
+// ReadSetAside returns the frames in a file that a replica has set aside. The replica may be running.
+func ReadSetAside(file string) ([]wire.Frame, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	return store.ParseSetAside(data)
+}
+
+func openExisting(path string) (*disk.Disk, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	return disk.OpenToRead(path)
+}
+
+func checkArchiveUnused(settings config.Config) error {
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err != nil || shared == nil {
+		return err
+	}
+	return store.CheckArchiveUnused(shared, settings.Cluster)
+}
+
+// Rescue is the options of a restore or a forced restart. Beside their flags, cmd/tideline/restore.go says what each gains, why it
+// is off, when to turn it on, and where the journal has it.
+type Rescue struct {
+	ReadArchive    bool // Check every archived segment.
+	DespiteDamage  bool
+	TrustUnchecked bool // See rescue.Wreck.
+}
+
+// SalvageArchive is rescue.FromArchive for the configured cluster.
+func SalvageArchive(settings config.Config, options Rescue) (*rescue.Salvage, error) {
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err != nil {
+		return nil, err
+	}
+	if shared == nil {
+		return nil, errors.New("the config has no [archive] to restore from")
+	}
+	salvage, err := rescue.FromArchive(shared, settings.Cluster)
+	if err == nil && options.ReadArchive {
+		err = salvage.ReadArchive(shared)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return salvage, checkSignatures(salvage, settings)
+}
+
+// checkSignatures goes by the operator's config alone. What the archive says of its own signing could be forged.
+func checkSignatures(salvage *rescue.Salvage, settings config.Config) error {
+	if settings.Security == nil || !salvage.TakesArchivesWord() {
+		return nil
+	}
+	authorities, err := security.ReadAuthorities(settings.Security.CA)
+	if err != nil {
+		return fmt.Errorf("the authority is needed to check the archive's signatures: %w", err)
+	}
+	return salvage.CheckSignatures(authorities.Verify)
+}
+
+// SalvageSurvivors is rescue.FromSurvivors for the configured replica and other directories. None may be in use.
+func SalvageSurvivors(settings config.Config, options Rescue, others []string, setAside func(wire.Frame)) (*rescue.Salvage, error) {
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err != nil {
+		return nil, err
+	}
+	wreck := rescue.Wreck{
+		Cluster: settings.Cluster, Archive: shared, SetAside: setAside,
+		RefillArchive: options.DespiteDamage, TrustUnchecked: options.TrustUnchecked,
+	}
+	for _, path := range append([]string{settings.DataDir}, others...) {
+		directory, err := openExisting(path)
+		if err != nil {
+			return nil, err
+		}
+		defer directory.Close()
+		wreck.Disks = append(wreck.Disks, directory)
+	}
+	salvage, err := rescue.FromSurvivors(wreck)
+	if err == nil && options.ReadArchive && shared != nil {
+		err = salvage.ReadArchive(shared)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return salvage, checkSignatures(salvage, settings)
+}
+
+// Plant prepares the configured directory as a first member of the cluster in a seed's file.
+func Plant(settings config.Config, path string, trustUnchecked bool, warnings io.Writer) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	seed, err := rescue.DecodeSeed(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := security.CheckForebear(settings, seed.Dead); err != nil && settings.Cluster == seed.Cluster {
+		return err
+	}
+	// A replica that has lost its disk and its anchor would otherwise vote as if it had never served.
+	used := fmt.Sprintf("%s.used-%v-%d", path, seed.Cluster, settings.ID)
+	if _, err := os.Stat(used); err == nil {
+		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
+			"lost its disk. Founding it again could start a second log. If the new cluster has never served, delete %s", settings.ID, used)
+	}
+	if seed.Archive, err = archive.Open(settings.Archive, disk.Objects{}); err != nil {
+		return err
+	}
+	seed.RefuseUnchecked = !trustUnchecked
+	// An archive that does not answer must not hold up a rescue.
+	young, archiveErr := seed.YoungForebears()
+	for _, dead := range young {
+		// Anyone who can write to the archive can leave a note there, so only the operator can put one in a certificate.
+		if err := security.CheckForebear(settings, dead); err != nil && settings.Cluster == seed.Cluster {
+			return fmt.Errorf("%w. The archive's %s/%v-after-* says that it carried on from this log: if that is false, remove it",
+				err, store.AnchorsFolder, dead)
+		}
+	}
+	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := seed.Plant(directory, store.Owner{Cluster: settings.Cluster, Node: settings.ID}, settings.WireMembers()); err != nil {
+		return err
+	}
+	// The seed may be where nothing can be written, and that must not hold up a rescue.
+	if os.WriteFile(used, nil, 0o600) == nil {
+		disk.SyncPath(filepath.Dir(used))
+	}
+	if err := saveForebears(settings, young); err != nil {
+		return err
+	}
+	if archiveErr == nil {
+		archiveErr = seed.NoteDescent(young...)
+	}
+	if archiveErr != nil {
+		fmt.Fprintf(warnings, "The archive could not be used: %v. So if the command that made the seed printed a line with "+
+			"forebears, be sure to add it to the config.\n", archiveErr)
+	}
+	return reserveCheckpoint(directory, settings)
+}

@@ -1,0 +1,45 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tideline/internal/net/queue"
+	"tideline/internal/server/peer"
+)
+
+// turns decides which goroutine runs the replica's next turn. Whoever brings an event runs the turn itself if none is
+// running, since to wake a thread costs more than most turns do. It runs only one, and leaves any more to the loop's own
+// goroutine. Nobody ever waits for a turn to end.
+type turns struct {
+	turn func() (unflushed peer.Unflushed, hasWorkLeft bool)
+	bell queue.Bell // Wakes the loop's own goroutine.
+
+	running sync.Mutex
+	wanted  atomic.Bool // Something has happened since the latest turn began.
+}
+
+// attend sees to it that a turn begins after this call does.
+func (t *turns) attend() {
+	more := t.try()
+	if more {
+		t.bell.Ring()
+	}
+}
+
+// try runs a turn, and reports whether the caller must see to another. If a turn is running already, that duty falls to the
+// goroutine which runs it.
+func (t *turns) try() (more bool) {
+	t.wanted.Store(true)
+	if !t.running.TryLock() {
+		return false
+	}
+	t.wanted.Store(false)
+	unflushed, hasWorkLeft := t.turn()
+	t.running.Unlock()
+	unflushed.Flush() // The next turn need not wait for these system calls.
+	return hasWorkLeft || t.wanted.Load()
+}
+
+// stop waits for the turn that is running, and prevents any more.
+func (t *turns) stop() { t.running.Lock() }

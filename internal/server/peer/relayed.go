@@ -1,0 +1,59 @@
+package peer
+
+import (
+	"io"
+
+	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
+	"tideline/internal/net/socket"
+	"tideline/internal/server/security"
+)
+
+// A relay is trusted less than a replica: there are many, and they stand nearer to the clients. It may pass on only the
+// writes of users who have logged in there, and only what those users may do. It proves each login with a wire.Voucher.
+
+// vouch sends a relay's vouchers if there are new ones. It must be called after taking envelopes from the queue and before
+// writing them, since a user logs in before making any write.
+func (l *link) vouch(connection io.Writer, vouchedFor *uint64) error {
+	keyring := l.mesh.Keyring
+	carriesWrites := l.lane == wire.DataLane && !l.node.IsRelay()
+	if keyring == nil || !carriesWrites || keyring.Logins() == *vouchedFor {
+		return nil
+	}
+	*vouchedFor = keyring.Logins()
+	return socket.Write(connection, keyring.Vouchers()...)
+}
+
+// vouchedBy is nil for a peer whose writes are taken as they come.
+func (m *Mesh) vouchedBy(node wire.NodeID) *security.Vouched {
+	if m.Keyring == nil || !node.IsRelay() {
+		return nil
+	}
+	return m.Keyring.NewVouched()
+}
+
+// judgeRelayed marks the writes in a relay's envelope that the replica must refuse.
+func judgeRelayed(envelope *wire.Envelope, vouched *security.Vouched) {
+	forward, ok := envelope.Body.(*wire.Forward)
+	if !ok {
+		return
+	}
+	writes := forward.Open(envelope.From).Writes
+	for i := range writes {
+		writes[i].Refusal = refusalOfRelayed(writes[i].Request, vouched)
+	}
+}
+
+// refusalOfRelayed says Unavailable where an honest client would do well to try another node.
+func refusalOfRelayed(write wire.Write, vouched *security.Vouched) *wire.Result {
+	author, named := access.Author(write)
+	if !named {
+		return refuse(wire.Unavailable, "a relay cannot pass that request on: send it to a replica")
+	}
+	user := vouched.User(author)
+	if user == nil {
+		return refuse(wire.Unavailable, "the relay cannot show that user %.64q has logged in there: "+
+			"do all nodes have the same file of users?", author)
+	}
+	return user.JudgeRelayed(author, write)
+}

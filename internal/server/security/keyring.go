@@ -1,0 +1,187 @@
+// Package security says who is at the other end of a connection. docs/security.md is the operator's view of it.
+//
+// There are two kinds of proof, and neither can pass for the other. A replica has a certificate from the cluster's
+// authority, which names its cluster and its ID. A client has a user's name and password, of which the replicas keep
+// only SCRAM verifiers. What a user may then do is for package access to say.
+//
+// A [Keyring] is one replica's copy of all this, kept up to date with its files.
+package security
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"tideline/internal/server/config"
+)
+
+const (
+	watchEvery = time.Second
+	// A certificate that will expire within warnBefore is warned of once a day.
+	warnBefore = 30 * 24 * time.Hour
+)
+
+// Keyring holds a replica's certificate, the authorities that it trusts, and the users.
+type Keyring struct {
+	self    Identity
+	files   config.Security
+	current atomic.Pointer[contents]
+
+	logins atomic.Uint64 // See Logins.
+
+	pepper  []byte        // Random, and only ever in memory.
+	hashing chan struct{} // Bounds the cores that wrong passwords can take from the log.
+}
+
+// texts are the files as they were read.
+type texts struct{ authorities, certificate, key, users string }
+
+// contents are never changed in place.
+type contents struct {
+	texts       texts
+	authorities *x509.CertPool
+	certificate tls.Certificate
+	users       map[string]*User
+	usersDigest uint32
+}
+
+// Open reads a replica's files. It returns nil if the replica has no security.
+func Open(settings config.Config) (*Keyring, error) {
+	if settings.Security == nil {
+		return nil, nil
+	}
+	k := &Keyring{
+		self: Identity{settings.Cluster, settings.ID}, files: *settings.Security,
+		pepper: randomBytes(32), hashing: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/8)),
+	}
+	k.current.Store(new(contents))
+	read, err := k.read()
+	if err == nil {
+		err = k.adopt(read)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("[security]: %w", err)
+	}
+	return k, nil
+}
+
+// read gives the last content of a file that cannot be read, so that it holds up no change to the others.
+func (k *Keyring) read() (read texts, err error) {
+	read = k.current.Load().texts
+	paths := []string{k.files.CA, k.files.Cert, k.files.Key, k.files.Users}
+	for i, text := range []*string{&read.authorities, &read.certificate, &read.key, &read.users} {
+		if content, readErr := os.ReadFile(paths[i]); readErr == nil {
+			*text = string(content)
+		} else {
+			err = errors.Join(err, readErr)
+		}
+	}
+	return read, err
+}
+
+// adopt takes the users and the certificates apart from each other, so that a certificate that has expired cannot keep
+// a user from being removed.
+func (k *Keyring) adopt(read texts) error {
+	old := k.current.Load()
+	next := *old
+	next.texts = read
+	accounts, usersErr := parseAccounts([]byte(read.users))
+	if usersErr == nil {
+		next.users = succeed(old.users, accounts)
+		digest := sha256.Sum256([]byte(read.users))
+		next.usersDigest = binary.BigEndian.Uint32(digest[:])
+	} else {
+		usersErr = fmt.Errorf("%s: %w", k.files.Users, usersErr)
+	}
+	authorities, certificate, certificateErr := k.parseCertificates(read)
+	if certificateErr == nil {
+		next.authorities, next.certificate = authorities, certificate
+	}
+	k.current.Store(&next)
+	for name, user := range old.users {
+		if next.users[name] != user {
+			user.end()
+		}
+	}
+	return errors.Join(usersErr, certificateErr)
+}
+
+func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate, error) {
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM([]byte(read.authorities)) {
+		return nil, tls.Certificate{}, fmt.Errorf("%s holds no certificate", k.files.CA)
+	}
+	certificate, err := tls.X509KeyPair([]byte(read.certificate), []byte(read.key))
+	if err == nil {
+		var chain []*x509.Certificate
+		if chain, err = x509.ParseCertificates(bytes.Join(certificate.Certificate, nil)); err == nil {
+			// A replica is its peers' client too.
+			err = cmp.Or(k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth), k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth))
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("%s: %w: 'tideline certify' makes a new certificate", k.files.Cert, err)
+	}
+	return authorities, certificate, err
+}
+
+// Watch takes in changes to the files until the context ends. A change counts once two looks in a row agree, so that
+// a file is not taken while it is being copied. What is wrong with a file is logged, and its last good content stays.
+func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
+	var last texts
+	var unreadable, wrong bool
+	var warnedAt time.Time
+	for ticks := time.Tick(watchEvery); ; {
+		read, err := k.read()
+		if err != nil && !unreadable {
+			log.Error("cannot read a security file, so its last content stays in use", "error", err)
+		}
+		unreadable = err != nil
+		// What was wrong is tried again, since a certificate that came early becomes right without changing.
+		if changed := read != k.current.Load().texts; read == last && (changed || wrong) {
+			wrong = !k.reload(read, changed, log)
+		}
+		last = read
+		if expiry := k.Expiry(); time.Until(expiry) < warnBefore && time.Since(warnedAt) > 24*time.Hour {
+			warnedAt = time.Now()
+			log.Warn("this replica's certificate is running out: renew it with 'tideline certify'", "expires", expiry)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *Keyring) reload(read texts, changed bool, log *slog.Logger) (good bool) {
+	err := k.adopt(read)
+	if err == nil {
+		log.Info("reloaded the security files", "users", len(k.current.Load().users), "certificate_expires", k.Expiry())
+	} else if changed {
+		log.Error("a security file is wrong, so its last good content stays in use", "error", err)
+	}
+	return err == nil
+}
+
+// UsersDigest identifies the file of users that is in use, so that nodes can be compared. Without security it is 0.
+func (k *Keyring) UsersDigest() uint32 {
+	if k == nil {
+		return 0
+	}
+	return k.current.Load().usersDigest
+}
+
+// Expiry is when the replica's certificate runs out.
+func (k *Keyring) Expiry() time.Time { return k.current.Load().certificate.Leaf.NotAfter }

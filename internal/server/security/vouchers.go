@@ -1,0 +1,83 @@
+package security
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/sha512"
+
+	"tideline/internal/core/wire"
+)
+
+// noteLogin keeps the ClientKey that a user has just proved, so that a relay can vouch for the user. A replica has no use for it.
+func (k *Keyring) noteLogin(user *User, clientKey []byte) {
+	if !k.self.Node.IsRelay() {
+		return
+	}
+	if user.clientKey.CompareAndSwap(nil, &clientKey) {
+		k.logins.Add(1)
+	}
+}
+
+// Logins rises whenever Vouchers has something new.
+func (k *Keyring) Logins() uint64 { return k.logins.Load() }
+
+// Vouchers has one for each user who has logged in at this relay.
+func (k *Keyring) Vouchers() (vouchers []*wire.Voucher) {
+	for name, user := range k.current.Load().users {
+		if key := user.clientKey.Load(); key != nil {
+			vouchers = append(vouchers, &wire.Voucher{User: name, Key: *key})
+		}
+	}
+	return vouchers
+}
+
+// maxVouchers bounds what one relay's connection can make a replica keep.
+const maxVouchers = 1 << 14
+
+// Vouched is the users that a relay has vouched for on one connection. Only one goroutine may use it.
+type Vouched struct {
+	keyring *Keyring
+	claims  map[string]*claim
+}
+
+// claim is checked when it is used, since the relay may have had a new file of users before this replica.
+type claim struct {
+	key  []byte
+	user *User // Nil until the key has been found good.
+}
+
+// NewVouched makes the record for a connection.
+func (k *Keyring) NewVouched() *Vouched { return &Vouched{keyring: k, claims: map[string]*claim{}} }
+
+// Add takes note of a voucher, unless it is malformed or there are too many.
+func (v *Vouched) Add(voucher *wire.Voucher) {
+	wellFormed := wire.CheckOwner(voucher.User) == nil && len(voucher.Key) <= sha512.Size
+	hasRoom := len(v.claims) < maxVouchers || v.claims[voucher.User] != nil
+	if wellFormed && hasRoom {
+		v.claims[voucher.User] = &claim{key: bytes.Clone(voucher.Key)}
+	}
+}
+
+// User is the account of someone who has logged in at the relay with its present password, or nil.
+func (v *Vouched) User(name string) *User {
+	claimed := v.claims[name]
+	if claimed == nil {
+		return nil
+	}
+	if claimed.user != nil && !claimed.user.Changed() {
+		return claimed.user
+	}
+	claimed.user = nil
+	if user := v.keyring.current.Load().users[name]; user != nil && user.hasClientKey(claimed.key) {
+		claimed.user = user
+	}
+	return claimed.user
+}
+
+func (a *Account) hasClientKey(key []byte) bool {
+	if len(key) == sha256.Size {
+		return hmac.Equal(Scram256.storedKey(key), a.Scram256.StoredKey)
+	}
+	return hmac.Equal(Scram512.storedKey(key), a.Scram512.StoredKey)
+}

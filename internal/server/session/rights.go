@@ -1,0 +1,70 @@
+package session
+
+import (
+	"tideline/internal/core/access"
+	"tideline/internal/core/wire"
+	"tideline/internal/server/security"
+)
+
+// permitted answers the requests that the user may not make, and returns the others with their IDs made the user's.
+func (s *Session) permitted(messages []wire.Message) []wire.Message {
+	if s.user == security.Anyone {
+		s.allowed = s.allowed[:0]
+		for _, message := range messages {
+			s.allowed = append(s.allowed, access.Own("", message))
+		}
+		return s.allowed
+	}
+	if s.user.Changed() {
+		s.revoke() // A session that was opened just after the change would otherwise have a moment to act.
+	}
+	s.allowed = s.allowed[:0]
+	for _, message := range messages {
+		if refusal := s.user.Judge(s.user.Name, message); refusal != nil {
+			s.refuse(refusal)
+		} else {
+			s.allowed = append(s.allowed, access.Own(s.user.Name, message))
+		}
+	}
+	return s.allowed
+}
+
+func (s *Session) revoke() {
+	s.End(&wire.Result{Code: wire.Unavailable, Detail: "the user's account has changed: connect again"})
+}
+
+// refuse does not go through deliver, or a refused request could free the charge of a write that has the same ID.
+func (s *Session) refuse(refusal *wire.Result) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.ended {
+		s.enqueue(refusal)
+	}
+	if refusal.ID == 0 {
+		s.end()
+	}
+}
+
+func (s *Session) censored(replies []wire.Message) []wire.Message {
+	if s.user == security.Anyone {
+		return replies
+	}
+	for _, reply := range replies {
+		switch reply := reply.(type) {
+		case *wire.Catalog:
+			s.user.Censor(reply)
+		case *wire.Status:
+			reply.UsersDigest = s.hub.Keyring.UsersDigest()
+		}
+	}
+	return replies
+}
+
+// MayUseGroup judges a request that goes to the coordinator of Kafka's groups, which has a session of its own.
+func (s *Session) MayUseGroup(name string) bool { return s.user.Groups.Cover(name) }
+
+// MaySeeTopic judges what that coordinator answers.
+func (s *Session) MaySeeTopic(name string) bool { return s.user.SeesTopic(name) }
+
+// User is the name of the session's user, or "" without security.
+func (s *Session) User() string { return s.user.Name }

@@ -1,0 +1,56 @@
+package session
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+// WaitBounds are the upper bounds of a Tally's buckets: two to each doubling, from an eighth of a millisecond to 16 s.
+var WaitBounds = func() (bounds [35]time.Duration) {
+	for i := range bounds {
+		bounds[i] = time.Duration(125*math.Pow(2, float64(i)/2)) * time.Microsecond
+	}
+	return bounds
+}()
+
+// Tally counts the results of appends where they leave for their clients, through any door, so one that was passed on
+// to the leader counts once. It is plain numbers under the hub's lock, which Deliver holds anyway, so that counting every
+// append costs no further lock and one reading of the clock for each turn.
+type Tally struct {
+	Sessions                int
+	Saved, Refused, Unknown uint64
+	// Waits counts saved appends by the time from Submit to their result. The last bucket has no upper bound.
+	Waits  [len(WaitBounds) + 1]uint64
+	Waited time.Duration
+}
+
+var born = time.Now().Add(-1)
+
+// clock is never 0.
+func clock() time.Duration { return time.Since(born) }
+
+func (t *Tally) count(write pending, code wire.Code, now time.Duration) {
+	switch {
+	case write.since == 0:
+	case code.Saved():
+		bucket, _ := slices.BinarySearch(WaitBounds[:], now-write.since)
+		t.Waits[bucket]++
+		t.Saved, t.Waited = t.Saved+1, t.Waited+now-write.since
+	case code == wire.Unknown || code == wire.Unchecked:
+		t.Unknown++
+	default:
+		t.Refused++
+	}
+}
+
+// Tally is the counts since the replica started.
+func (h *Hub) Tally() Tally {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	tally := h.tally
+	tally.Sessions = len(h.sessions)
+	return tally
+}
