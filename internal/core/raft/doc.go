@@ -8,7 +8,7 @@
 // index) pair. A leader sends frames while its own disk writes them. Every copy, the leader's too, counts only once
 // Storage says that it is durable. The leader replicates from memory alone: a follower that has fallen out of the
 // cache gets a snapshot from a peer of its own choosing (snapshot.go), which brings it to the live tail. Package
-// compact shrinks the frames on their way, which this package never sees.
+// frameref shrinks the frames on their way, which this package never sees.
 //
 // # Leaders that are no use
 //

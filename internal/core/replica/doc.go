@@ -12,5 +12,5 @@
 //	store     starts the next write to the disk, while raft sends the same frames to the followers
 //
 // A node that does not lead forwards its clients' writes (proxy.go), and frames travel without the bytes that the
-// proxies have already sent to every node (compact.go).
+// proxies have already sent to every node (frameref.go).
 package replica

@@ -11,7 +11,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
-	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
 )
 
@@ -130,7 +130,7 @@ func (r *Replica) openDataPath() {
 		NonceBits:        limits.NonceBits,
 	}, r.deliver)
 
-	receiving := compact.Config{
+	receiving := frameref.Config{
 		CacheBytes:           limits.BundleCacheBytes,
 		QueueBytes:           2 * limits.WindowBytes,
 		RepairBytes:          limits.UsualFlightBytes,
@@ -142,6 +142,6 @@ func (r *Replica) openDataPath() {
 		receiving.RepairDelay = receiving.CommittedRepairDelay // A relay is sent only committed frames.
 	}
 	// A frame that is not yet committed must stay there to be repaired, and is held both whole and compact.
-	r.compressor = compact.NewSender(max(upkeep.CacheStretch*limits.CacheBytes, 2*limits.UncommittedBytes))
-	r.expander = compact.NewReceiver(receiving, r.compressor, r.node, &r.board)
+	r.compressor = frameref.NewSender(max(upkeep.CacheStretch*limits.CacheBytes, 2*limits.UncommittedBytes))
+	r.expander = frameref.NewReceiver(receiving, r.compressor, r.node, &r.board)
 }

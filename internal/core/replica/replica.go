@@ -14,7 +14,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
 	"tideline/internal/core/wire"
-	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
 )
 
@@ -57,8 +57,8 @@ type Replica struct {
 	upkeep *upkeep.Upkeep
 	anchor store.Anchor
 
-	compressor *compact.Sender
-	expander   *compact.Receiver
+	compressor *frameref.Sender
+	expander   *frameref.Receiver
 
 	// The parts count time from the replica's first call, which came at origin on the driver's clock.
 	origin  time.Duration

@@ -6,8 +6,8 @@ import (
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
-	"tideline/internal/core/write/compact"
 	"tideline/internal/core/write/flow"
+	"tideline/internal/core/write/frameref"
 	"tideline/internal/core/write/proxy"
 )
 
@@ -33,9 +33,9 @@ type writes struct {
 	repeatsAt wire.Position // The commit at which they were last looked up.
 	spare     []*round
 	spent     []*wire.AppendRequest
-	sources   []compact.Source // Scratch space.
-	decidedAt time.Duration    // When a write was last decided.
-	ledUntil  time.Duration    // When its last term of leading ended.
+	sources   []frameref.Source // Scratch space.
+	decidedAt time.Duration     // When a write was last decided.
+	ledUntil  time.Duration     // When its last term of leading ended.
 
 	expireAt  time.Duration
 	choresAt  time.Duration

@@ -3,7 +3,7 @@ package state
 import "tideline/internal/core/wire"
 
 // beginnings says by when each row was there, if its producer may have had an earlier one. A connection that is younger than a
-// row carries no batch from before it. Like tombstones these are in no snapshot, and no frame's applying reads them.
+// row carries no batch from before it. Like expired rows these are in no snapshot, and no frame's applying reads them.
 type beginnings struct {
 	newer, older map[string]wire.Position
 	// The latest position in each generation, and a bound for every row that is in neither.
@@ -11,7 +11,7 @@ type beginnings struct {
 }
 
 func (b *beginnings) add(key string, by wire.Position) {
-	if b.newer == nil || len(b.newer) == tombstonesPerGeneration {
+	if b.newer == nil || len(b.newer) == expiredRowsPerGeneration {
 		b.newer, b.older = make(map[string]wire.Position), b.newer
 		b.olderBy, b.othersBy = b.newerBy, max(b.othersBy, b.olderBy)
 	}

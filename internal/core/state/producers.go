@@ -253,7 +253,7 @@ func (s *State) forgetProducer(command *wire.ForgetProducer) {
 	row := s.producers.get(key)
 	s.accounts.list[row.account].forgotten.add(command.ID, row, s.clock.date)
 	s.accounts.refund(row.account, producerCharge(key))
-	s.tombstones.add(key, row)
+	s.expiredRows.add(key, row)
 	s.producers.remove(key)
 	s.Forgotten = max(s.Forgotten, command.ID)
 }

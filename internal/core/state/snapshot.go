@@ -69,7 +69,7 @@ func Decode(data []byte) (*State, error) {
 	if version < 4 {
 		s.inherit(false)
 	}
-	s.tombstones.missingID, s.beginnings.othersBy = s.Forgotten, s.Mark.End
+	s.expiredRows.missingID, s.beginnings.othersBy = s.Forgotten, s.Mark.End
 	return s, nil
 }
 

@@ -65,7 +65,7 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
-	tombstones      tombstones
+	expiredRows     expiredRows
 	beginnings      beginnings
 
 	Spending Spending

@@ -182,7 +182,7 @@ type Replicate struct {
 	Commit      Position
 	Proof       CommitProof // The sender's latest.
 	Frames      []Frame
-	// Compact takes the place of Frames on the way. Package compact restores them before Raft sees the message.
+	// Compact takes the place of Frames on the way. Package frameref restores them before Raft sees the message.
 	Compact []CompactFrame
 }
 

@@ -7,7 +7,7 @@ import (
 	"tideline/internal/sim/chance"
 )
 
-// The episodes in this file aim at the way that writes take through proxies: see packages proxy and compact.
+// The episodes in this file aim at the way that writes take through proxies: see packages proxy and frameref.
 
 const bundleMessages = "Forward Forwarded BundleCopy BundleCopy RepairRequest Repair"
 

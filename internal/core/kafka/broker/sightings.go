@@ -3,7 +3,7 @@ package broker
 import "tideline/internal/core/wire"
 
 // sightings tells a live client's batch from the late copy of one that it sent before it was forgotten and started its epoch again.
-// The log cannot, if the batch is dated long ago and the leader lacks the old row's tombstone. So it asks whether the connection
+// The log cannot, if the batch is dated long ago and the leader lacks the expired row. So it asks whether the connection
 // has seen the present row, and a client sends no batch from before its new start once it has.
 //
 // Any of three things shows that. An earlier batch on this connection was saved in that row. Or the connection is younger than the row,

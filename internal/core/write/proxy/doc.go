@@ -6,7 +6,7 @@
 //	              └───── BundleCopy ──> every other node
 //
 // This spreads the cost of thousands of connections over all nodes. Because every node also gets a copy of a large
-// bundle, the leader need not send those bytes on (see package compact).
+// bundle, the leader need not send those bytes on (see package frameref).
 //
 // # A proxy always answers
 //

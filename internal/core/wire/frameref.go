@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// The types in this file let a node send a frame without the bytes that the receiver already has. Package compact
+// The types in this file let a node send a frame without the bytes that the receiver already has. Package frameref
 // explains how they are used.
 
 // CompactFrame is a frame with some stretches replaced by references to bundles.

@@ -1,4 +1,4 @@
-// Package compact keeps the log's payload off the leader's network.
+// Package frameref keeps the log's payload off the leader's network.
 //
 // A proxy sends each large bundle of writes to every node (see package proxy). So by the time that the leader has put
 // those writes in a frame, the other nodes already hold nearly all of its bytes. The leader then sends a
@@ -21,4 +21,4 @@
 // receiver asks for a repair, which has those bytes inline. So a slow or dead proxy costs one round trip to the leader.
 // If the repair does not come either, the receiver drops the message. Raft then sends it again, and a frame that is sent
 // for a second time always goes whole.
-package compact
+package frameref

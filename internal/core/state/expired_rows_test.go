@@ -50,12 +50,12 @@ func TestAForgottenProducerMayBackdateInANewEpoch(t *testing.T) {
 	l.expect(wire.OK, batchOf(1, 1, "dated long ago", 0))
 }
 
-func TestOnlyTheLatestTombstonesAreKept(t *testing.T) {
-	var kept tombstones
-	for i := range 2*tombstonesPerGeneration + 1 {
+func TestOnlyTheLatestExpiredRowsAreKept(t *testing.T) {
+	var kept expiredRows
+	for i := range 2*expiredRowsPerGeneration + 1 {
 		kept.add(fmt.Sprint(i), &producer{})
 	}
-	if count := len(kept.newer) + len(kept.older); count != tombstonesPerGeneration+1 {
+	if count := len(kept.newer) + len(kept.older); count != expiredRowsPerGeneration+1 {
 		t.Errorf("%d are kept", count)
 	}
 }
@@ -67,18 +67,18 @@ func sighted(end wire.Offset, request *wire.AppendRequest) *wire.AppendRequest {
 }
 
 func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t *testing.T) {
-	for name, loseTombstone := range map[string]func(*leader) *leader{
+	for name, loseExpiredRow := range map[string]func(*leader) *leader{
 		"it has restarted": (*leader).succeeded,
 		"it has forgotten many more": func(l *leader) *leader {
 			l.commit()
-			for i := range 2 * tombstonesPerGeneration {
-				l.state.tombstones.add(producerKey(0, "", fmt.Sprint(i)), &producer{})
+			for i := range 2 * expiredRowsPerGeneration {
+				l.state.expiredRows.add(producerKey(0, "", fmt.Sprint(i)), &producer{})
 			}
 			return l
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := loseTombstone(expiring(t))
+			l := loseExpiredRow(expiring(t))
 			opened := l.expect(wire.OK, fromFranz(0, "new 0", 100)).Offset + 1
 			for inOldRow := range opened {
 				if asked := l.expect(wire.Busy, sighted(inOldRow, fromFranz(1, "old 1", 1))); asked.Offset != opened {
@@ -93,7 +93,7 @@ func TestALateCopyIsNotSavedByALeaderThatRestartedSinceItsProducerWasForgotten(t
 	}
 }
 
-func TestALeaderThatHasEveryTombstoneAsksForNoSighting(t *testing.T) {
+func TestALeaderThatHasEveryExpiredRowAsksForNoSighting(t *testing.T) {
 	l := expiring(t)
 	l.commit()
 	l.expect(wire.OK, batchOf(1, 0, "new", 100))
@@ -120,7 +120,7 @@ func (l *leader) forgetting() {
 	l.commit()
 }
 
-func TestAShortRowDoesNotEraseTheTombstoneOfALongerOne(t *testing.T) {
+func TestAShortRowDoesNotEraseTheExpiredRowOfALongerOne(t *testing.T) {
 	l := producing(t, 8)
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "second 0", 100))
@@ -131,7 +131,7 @@ func TestAShortRowDoesNotEraseTheTombstoneOfALongerOne(t *testing.T) {
 }
 
 // Not every client raises its epoch after a failure. One that gives the number to its next batch must not fail for ever.
-func TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
+func TestAnExpiredRowDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	l := producing(t, 8)
 	l.forgetting()
 	l.expect(wire.OK, fromFranz(0, "new 0", 100))
@@ -147,8 +147,8 @@ func TestATombstoneDoesNotStopAProducerThatKeepsItsEpoch(t *testing.T) {
 	l.expect(wire.OK, persisting(batchOf(0, 1, "the sixth", 1), vouched))
 }
 
-// A tombstone reaches back 2^30 numbers, and the second row's lie further than that behind the end of the first.
-func TestAVeryLongRowDoesNotHideTheTombstoneOfAShortOne(t *testing.T) {
+// An expired row reaches back 2^30 numbers, and the second row's lie further than that behind the end of the first.
+func TestAVeryLongRowDoesNotHideTheExpiredRowOfAShortOne(t *testing.T) {
 	l := producing(t, 8)
 	l.state.producers.edit(producerKey(1, "", wire.PartitionStream("t", 0))).next = 1<<30 + 100
 	l.forgetting()
@@ -162,16 +162,16 @@ func TestAVeryLongRowDoesNotHideTheTombstoneOfAShortOne(t *testing.T) {
 
 func TestARowWhoseBeginningIsDroppedIsNotTakenForOlder(t *testing.T) {
 	var kept beginnings
-	const rows = 3*tombstonesPerGeneration + 1
+	const rows = 3*expiredRowsPerGeneration + 1
 	for i := range wire.Position(rows) {
 		kept.add(fmt.Sprint(int64(i)), i)
 	}
 	for i := range wire.Position(rows) {
-		if by := kept.of(fmt.Sprint(int64(i))); by < i || by > i && i >= rows-tombstonesPerGeneration {
+		if by := kept.of(fmt.Sprint(int64(i))); by < i || by > i && i >= rows-expiredRowsPerGeneration {
 			t.Fatalf("the row that began at %d is said to have begun by %d", i, by)
 		}
 	}
-	if count := len(kept.newer) + len(kept.older); count != tombstonesPerGeneration+1 {
+	if count := len(kept.newer) + len(kept.older); count != expiredRowsPerGeneration+1 {
 		t.Errorf("%d are kept", count)
 	}
 }

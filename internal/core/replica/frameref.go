@@ -2,12 +2,12 @@ package replica
 
 import (
 	"tideline/internal/core/wire"
-	"tideline/internal/core/write/compact"
+	"tideline/internal/core/write/frameref"
 )
 
-// This file puts package compact between Raft and the network.
+// This file puts package frameref between Raft and the network.
 
-// intercept takes the envelopes that are package compact's, and reports whether it did.
+// intercept takes the envelopes that are package frameref's, and reports whether it did.
 func (r *Replica) intercept(envelope *wire.Envelope) bool {
 	if envelope.To != r.config.Node {
 		return false
@@ -59,12 +59,12 @@ func (r *Replica) compressSealed(frame wire.Frame, writes []decided) {
 			continue
 		}
 		for _, part := range saved.Batches {
-			sources = append(sources, compact.Source{Bundle: writes[i].bundle, At: part.At})
+			sources = append(sources, frameref.Source{Bundle: writes[i].bundle, At: part.At})
 		}
 		anyCopied = anyCopied || writes[i].bundle != nil
 	}
 	if anyCopied {
-		r.compressor.Remember(compact.Frame(frame, sources))
+		r.compressor.Remember(frameref.Frame(frame, sources))
 	}
 	clear(sources)
 	r.writes.sources = sources

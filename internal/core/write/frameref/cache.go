@@ -1,4 +1,4 @@
-package compact
+package frameref
 
 // cache holds the most recently added values, up to a total size.
 type cache[K comparable, V any] struct {

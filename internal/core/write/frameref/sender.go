@@ -1,4 +1,4 @@
-package compact
+package frameref
 
 import "tideline/internal/core/wire"
 

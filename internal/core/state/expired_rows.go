@@ -2,62 +2,62 @@ package state
 
 import "tideline/internal/core/wire"
 
-// tombstonesPerGeneration bounds the memory: between one and two generations are kept.
-const tombstonesPerGeneration = 1 << 13
+// expiredRowsPerGeneration bounds the memory: between one and two generations are kept.
+const expiredRowsPerGeneration = 1 << 13
 
-// tombstone is how far a forgotten row had come. Its producer may start the same epoch again at 0, as franz-go does after a purge.
+// expiredRow is how far a forgotten row had come. Its producer may start the same epoch again at 0, as franz-go does after a purge.
 // The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
-type tombstone struct {
+type expiredRow struct {
 	epoch  uint16
 	first  uint32 // It covers the numbers from this one, and before next.
 	next   uint32
 	newest int64
 }
 
-// tombstoneOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
-func tombstoneOf(row *producer) tombstone {
-	return tombstone{epoch: row.epoch, first: row.next - min(row.next, sequenceMask/2), next: row.next, newest: row.newest}
+// expiredRowOf reaches back over half of all numbers. Any lower one may instead lie ahead, after a wrap.
+func expiredRowOf(row *producer) expiredRow {
+	return expiredRow{epoch: row.epoch, first: row.next - min(row.next, sequenceMask/2), next: row.next, newest: row.newest}
 }
 
 // covers reports whether the row can have saved this batch.
-func (t tombstone) covers(mark wire.Producer, batch wire.Batch) bool {
+func (t expiredRow) covers(mark wire.Producer, batch wire.Batch) bool {
 	isBehind := t.first <= mark.Sequence && mark.Sequence < t.next
 	return mark.Epoch == t.epoch && isBehind && batch.MaxTime() <= t.newest
 }
 
-// tombstones has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
+// expiredRows has those of the rows that were forgotten last. They are in no snapshot, so replicas differ in them.
 // Only a leader's planning may read them, and never the applying of a frame.
-type tombstones struct {
-	newer, older map[string]tombstone
-	// The highest producer IDs in each generation, and among the tombstones that were dropped or never seen.
+type expiredRows struct {
+	newer, older map[string]expiredRow
+	// The highest producer IDs in each generation, and among the expired rows that were dropped or never seen.
 	newerID, olderID, missingID uint64
 }
 
-func (t *tombstones) add(key string, row *producer) {
-	if t.newer == nil || len(t.newer) == tombstonesPerGeneration {
-		t.newer, t.older = make(map[string]tombstone), t.newer
+func (t *expiredRows) add(key string, row *producer) {
+	if t.newer == nil || len(t.newer) == expiredRowsPerGeneration {
+		t.newer, t.older = make(map[string]expiredRow), t.newer
 		t.newerID, t.olderID, t.missingID = 0, t.newerID, max(t.missingID, t.olderID)
 	}
 	t.newerID = max(t.newerID, parseProducerKey(key).ID)
-	stone := tombstoneOf(row)
-	if earlier, found := t.newer[key]; found && earlier.epoch == stone.epoch {
+	expired := expiredRowOf(row)
+	if earlier, found := t.newer[key]; found && earlier.epoch == expired.epoch {
 		// The producer has been forgotten before, perhaps when it had come further.
-		stone.first = min(stone.first, earlier.first)
-		stone.next, stone.newest = max(stone.next, earlier.next), max(stone.newest, earlier.newest)
+		expired.first = min(expired.first, earlier.first)
+		expired.next, expired.newest = max(expired.next, earlier.next), max(expired.newest, earlier.newest)
 	}
-	t.newer[key] = stone
+	t.newer[key] = expired
 }
 
 // mayRepeatForgottenRow is asked of a batch that its producer's present row expects.
 func (s *State) mayRepeatForgottenRow(key string, mark wire.Producer, batch wire.Batch) bool {
 	// The stored row is the old one for as long as its expiry is only planned.
-	if row := s.producers.get(key); row != nil && tombstoneOf(row).covers(mark, batch) {
+	if row := s.producers.get(key); row != nil && expiredRowOf(row).covers(mark, batch) {
 		return true
 	}
-	return s.tombstones.newer[key].covers(mark, batch) || s.tombstones.older[key].covers(mark, batch)
+	return s.expiredRows.newer[key].covers(mark, batch) || s.expiredRows.older[key].covers(mark, batch)
 }
 
-// askForSighting stands in for a tombstone that may be missing. It puts off a batch that the producer's present row expects, if a
+// askForSighting stands in for an expired row that may be missing. It puts off a batch that the producer's present row expects, if a
 // forgotten row can have saved it, until the door shows that the client sent it after the present row began. Else it returns nil.
 //
 // A door of e42393b cannot show that, and to put its batches off would stop every old producer of late events.
@@ -65,7 +65,7 @@ func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) 
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
 	seen, canBeAsked := request.Persistence.Sighting(mark)
-	if !canBeAsked || mark.ID > p.state.tombstones.missingID || sender.hasBatchEndingAt(seen) {
+	if !canBeAsked || mark.ID > p.state.expiredRows.missingID || sender.hasBatchEndingAt(seen) {
 		return nil
 	}
 	time := part.Batch.MaxTime()
