@@ -5,7 +5,7 @@
 # share the machine with a sweep. Those that have no real time to keep are the exception: see side-by-side.
 .NOTPARALLEL:
 
-.PHONY: build test tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
+.PHONY: build test quick tools client-tools browser-tools deploy-tools lint unit race sweep clients browser deploy
 .PHONY: mutants mutant-replay mutant-seeds fuzz fuzzers cost forget-known-bugs promises side-by-side compile-real
 
 CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
@@ -24,6 +24,12 @@ build:
 test: export KNOWN_BUGS_SEEN := $(CURDIR)/bin/known-bugs.txt
 test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-real clients browser
 	@sort -u "$$KNOWN_BUGS_SEEN"
+
+# A few minutes, before each push: the rules, the short tests, 200 seeds, and one real cluster that loses its leader.
+quick: build lint
+	go test -short $(PURE)
+	bin/tideline sim --seeds 1..200
+	go test -run '^TestLeaderFailsUnderLoad$$' ./test
 
 forget-known-bugs:
 	@mkdir -p bin && : >bin/known-bugs.txt
