@@ -45,6 +45,7 @@ func TestArchivesKeepTheContract(t *testing.T) {
 			must(t, err)
 			checkReads(t, archive)
 			checkListing(t, archive)
+			checkCreate(t, archive)
 		})
 	}
 }
@@ -110,6 +111,8 @@ func TestSilentBucketIsDown(t *testing.T) {
 }
 
 type hung chan struct{}
+
+func (h hung) Create(string, []byte) error { return h.Put("") }
 
 func (h hung) Sync(string) error { return h.Put("") }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +46,20 @@ func (a *Archive) Put(name string, parts ...[]byte) error {
 	if failure == nil || a.random.IntN(2) == 0 {
 		a.objects[name] = data
 		delete(a.spoilt, name)
+	}
+	return failure
+}
+
+// Create implements store.Archive. One that fails may have taken effect.
+func (a *Archive) Create(name string, data []byte) error {
+	operation := Operation{Verb: Put, Name: name, Length: len(data)}
+	failure := a.before(operation)
+	defer a.after(operation)
+	if _, found := a.objects[name]; found {
+		return cmp.Or(failure, fmt.Errorf("%s: %w", name, store.ErrExists))
+	}
+	if failure == nil || a.random.IntN(2) == 0 {
+		a.objects[name] = slices.Clone(data)
 	}
 	return failure
 }

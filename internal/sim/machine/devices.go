@@ -130,6 +130,7 @@ func (m mountPoint) target() store.Archive {
 }
 
 func (m mountPoint) Put(name string, parts ...[]byte) error { return m.target().Put(name, parts...) }
+func (m mountPoint) Create(name string, data []byte) error  { return m.target().Create(name, data) }
 func (m mountPoint) Sync(name string) error                 { return m.target().Sync(name) }
 func (m mountPoint) List(prefix string) ([]string, error)   { return m.target().List(prefix) }
 

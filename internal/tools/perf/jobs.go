@@ -159,6 +159,13 @@ func (a *archive) Put(name string, parts ...[]byte) error {
 	return nil
 }
 
+func (a *archive) Create(name string, data []byte) error {
+	if _, found := a.objects[name]; found {
+		return store.ErrExists
+	}
+	return a.Put(name, data)
+}
+
 func (a *archive) Get(name string, offset int64, length int) ([]byte, error) {
 	object, found := a.objects[name]
 	length = max(min(length, object.size-int(offset)), 0)

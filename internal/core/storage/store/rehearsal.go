@@ -35,7 +35,18 @@ func mayWrite(archive Archive, name string) bool {
 
 func (a confinedArchive) Put(name string, parts ...[]byte) error {
 	if !mayWrite(a, name) {
-		return fmt.Errorf("%s is absent or different, and only the live cluster may write it, since this is a rehearsal", name)
+		return errConfined(name)
 	}
 	return a.Archive.Put(name, parts...)
+}
+
+func (a confinedArchive) Create(name string, data []byte) error {
+	if !mayWrite(a, name) {
+		return errConfined(name)
+	}
+	return a.Archive.Create(name, data)
+}
+
+func errConfined(name string) error {
+	return fmt.Errorf("%s is absent or different, and only the live cluster may write it, since this is a rehearsal", name)
 }

@@ -9,6 +9,7 @@ import (
 // Errors that a Disk or an Archive wraps so that the store can tell them from a broken device.
 var (
 	ErrNotFound = errors.New("no such file")
+	ErrExists   = errors.New("the object exists already")
 	ErrNoSpace  = errors.New("no space left on the disk")
 	// ErrUnreadable is a Read's or a Get's, when the device could not give some block of it. Writing that block may cure it.
 	ErrUnreadable = errors.New("the device cannot read it")
@@ -51,6 +52,9 @@ type Disk interface {
 type Archive interface {
 	// Put stores the parts as one object, durably and atomically, replacing any of that name.
 	Put(name string, parts ...[]byte) error
+	// Create is Put for a small object that must not replace any. Of all calls for one name at most one succeeds, and the others
+	// return ErrExists. So may the call that stored the object, if its request was repeated.
+	Create(name string, data []byte) error
 	// Sync makes an object durable that is there already. Whoever put it may have died just before its Put returned.
 	// It returns ErrDamaged if only another Put can make sure of that.
 	Sync(name string) error
