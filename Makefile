@@ -27,7 +27,7 @@ test: forget-known-bugs tools unit-timed race-timed side-by-side unit-real race-
 
 # A few minutes, before each push: the rules, the short tests, 200 seeds, and one real cluster that loses its leader.
 quick: build lint
-	go test -short $(PURE)
+	@go test -short $(PURE)
 	bin/tideline sim --seeds 1..200
 	go test -run '^TestLeaderFailsUnderLoad$$' ./test
 
@@ -55,6 +55,7 @@ lint:
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	go vet -tags browser,clients ./...
 	GOOS=darwin go vet ./...
+	go vet -C test/promises ./...
 	go tool staticcheck ./...
 
 # Every package is in exactly one of four groups, by how much of the machine it can share:
@@ -83,8 +84,9 @@ unit: $(UNIT)
 $(UNIT): unit-%:
 	go test -timeout 30m $(flags-$*) $(packages-$*)
 
-# Neither these nor their tests start a goroutine, so the race detector would only make them ten times as slow. `unit` runs them.
-ONE_GOROUTINE = tideline/internal/sim/explore tideline/internal/core/storage/rescue
+# Of the packages in virtual time only these start a goroutine. The race detector would just make the rest ten times as slow.
+WITH_GOROUTINES = $(addprefix tideline/,internal/sim/shrink internal/sim/sweep test/cost)
+ONE_GOROUTINE = $(filter-out $(WITH_GOROUTINES),$(packages-virtual))
 
 # The tests on real processes then run replicas that have the race detector too. By default it maps its records afresh
 # for each large buffer, and the page faults that follow took a third of a VM's working time.
