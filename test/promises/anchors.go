@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// The fields of an anchor's record. Each reads as a varint, and the key of the proofs may follow.
+// The fields of an anchor's record. Each reads as a varint, and the key of the proofs follows.
 const (
 	anchorSerial = iota
 	anchorCluster
@@ -30,7 +30,7 @@ const (
 	anchorFields
 )
 
-const anchorMagic = "TIDEANC1"
+const anchorMagic = "TIDEANC2"
 
 func parseAnchor(data []byte) (fields [anchorFields]uint64, rest []byte) {
 	if !bytes.HasPrefix(data, []byte(anchorMagic)) {
@@ -61,13 +61,14 @@ func (c *cluster) forge(change forgery, nodes ...*node) {
 	for _, n := range nodes {
 		data, err := os.ReadFile(c.anchorCopy(n))
 		must(err)
-		fields, _ := parseAnchor(data)
+		fields, rest := parseAnchor(data)
 		fields[anchorSerial] += 1e6
 		change(&fields)
 		var body []byte
 		for _, field := range fields {
 			body = binary.AppendUvarint(body, field)
 		}
+		body = append(body, rest...)
 		body = append(le.AppendUint32(nil, uint32(16+len(body))), body...)
 		forged := slices.Concat([]byte(anchorMagic), checksum(body), body)
 		mac := hmac.New(sha256.New, make([]byte, 8))
@@ -143,7 +144,7 @@ func (c *cluster) keyStaysInTheAnchors() {
 	anchor, err := os.ReadFile(c.replicas()[0].disk.mount + "/anchor")
 	must(err)
 	_, rest := parseAnchor(anchor)
-	if len(rest) < 17 || rest[0] != 16 {
+	if len(rest) < 17 || rest[0] != 16 || bytes.Equal(rest[1:17], make([]byte, 16)) {
 		panic(unstaged("the anchor has no key"))
 	}
 	key, places := rest[1:17], []string{"archive", "logs"}

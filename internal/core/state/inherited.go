@@ -51,15 +51,11 @@ func (p *Planner) mayBePostdated(producerID uint64, stream string, time int64) b
 	return exists && time <= head.End.Time
 }
 
-// Fields comes last in a state, and is left out if there was no upgrade.
 func (i *inherited) Fields(c *wire.Codec) {
-	if c.Decoding() && len(c.Rest()) == 0 || !c.Decoding() && i.until == 0 {
-		return
-	}
 	wire.Int(c, &i.until)
 	wire.Uint(c, &i.highestID)
 	wire.Int(c, &i.latest)
 	wire.Uint(c, &i.issued)
 	c.Bool(&i.settled)
-	c.Require(i.until > 0)
+	c.Require(i.until >= 0)
 }

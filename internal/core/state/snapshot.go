@@ -15,12 +15,8 @@ import (
 //	| CRC | version | summary | accounts | streams | clients | topics | producers | groups |
 //	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
 //
-// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file. A state that
-// came from an older version ends with what it inherited.
-const Version = 4
-
-// oldestVersion is the oldest that is still read.
-const oldestVersion = 2
+// The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
+const Version = 5
 
 const headerBytes = 8
 
@@ -63,7 +59,7 @@ func Decode(data []byte) (*State, error) {
 		return nil, &wire.VersionError{Format: "state", Found: version, Known: Version}
 	}
 	s := New(wire.Membership{})
-	if err := wire.Unmarshal(data[headerBytes:], decoded{s, version}); err != nil {
+	if err := wire.UnmarshalVersion(data[headerBytes:], version, decoded{s, version}); err != nil {
 		return nil, fmt.Errorf("%w: the state does not parse", err)
 	}
 	if version < 4 {
@@ -93,8 +89,8 @@ type decoded struct {
 
 func (s decoded) Fields(c *wire.Codec) {
 	s.code(c, s.version)
-	if s.version == 2 {
-		s.convertTables(c)
+	if s.version < Version {
+		s.migrateTables(c)
 		return
 	}
 	s.accounts.decode(c)
@@ -104,32 +100,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	s.topics.decode(c, func(row *topic) { requireAccount(row.account) })
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
-	if s.version >= 4 {
-		s.inherited.Fields(c)
-	}
-}
-
-// convertTables reads the tables of version 2, which had no accounts. Only issued IDs and producers name their users.
-func (s decoded) convertTables(c *wire.Codec) {
-	s.streams.convert(c, (*index.Tree).Fields, func(name string, tree *index.Tree) {
-		s.surplusPointers += surplusPointers(tree)
-		s.accounts.charge(anonymous, streamCharge(name))
-	})
-	s.clients.convert(c, (*client).fieldsV2, func(id string, row *client) {
-		if wire.IsIssued(id) {
-			_, user := wire.SplitOwner(id)
-			row.account = s.accounts.open(user)
-		}
-		s.accounts.charge(row.account, row.charge(id))
-	})
-	s.topics.convert(c, (*topic).fieldsV2, func(name string, row *topic) {
-		s.accounts.charge(anonymous, topicCharge(name, row.Topic))
-	})
-	s.producers.convert(c, (*producer).fieldsV2, func(key string, row *producer) {
-		row.account = s.accounts.open(parseProducerKey(key).Owner)
-		s.accounts.charge(row.account, producerCharge(key))
-	})
-	s.groups.convert(c, (*group).fieldsV2, func(name string, row *group) { s.accounts.charge(anonymous, row.charge(name)) })
+	s.inherited.Fields(c)
 }
 
 func (s *Summary) code(c *wire.Codec, version uint32) {
@@ -156,6 +127,13 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 	wire.Uint(c, &s.Deleted)
 	wire.Uint(c, &s.Unconfirmed)
 	s.clock.code(c, version)
+	if version >= 5 {
+		s.fieldsOfVersion5(c)
+	}
+}
+
+// fieldsOfVersion5 are zero in the state of an older release.
+func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 }
 
 func (cl *client) Fields(c *wire.Codec) {
@@ -168,17 +146,6 @@ func (cl *client) commonFields(c *wire.Codec) {
 	wire.Uint(c, &cl.last)
 	c.Bool(&cl.retired)
 	wire.Int(c, &cl.usedAt)
-}
-
-// fieldsV2 decodes a row of version 2. Its digests covered the entries' times, so they cannot be compared with today's.
-func (cl *client) fieldsV2(c *wire.Codec) {
-	cl.commonFields(c)
-	wire.Each(c, &cl.results, func(c *wire.Codec, s *saved) {
-		*s = saved{}
-		wire.Uint(c, &s.index)
-		wire.Uint(c, &s.offset)
-		wire.Uint(c, new(uint32))
-	})
 }
 
 func (s *saved) Fields(c *wire.Codec) {

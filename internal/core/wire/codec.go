@@ -27,6 +27,7 @@ type Codec struct {
 	at       int
 	decoding bool
 	failed   bool
+	version  uint32 // Of the stored format that is being decoded, or 0 for the newest.
 	// maxElements, if not 0, bounds each list. An element can take twenty times more memory than it took bytes.
 	maxElements int
 }
@@ -39,11 +40,17 @@ func Marshal(buffer []byte, value Value) []byte {
 }
 
 // Unmarshal fills the value from data, all of which must be used.
-func Unmarshal(data []byte, value Value) error {
-	c := Codec{data: data, decoding: true}
+func Unmarshal(data []byte, value Value) error { return UnmarshalVersion(data, 0, value) }
+
+// UnmarshalVersion is Unmarshal of stored data, which may have an older version of its format.
+func UnmarshalVersion(data []byte, version uint32, value Value) error {
+	c := Codec{data: data, decoding: true, version: version}
 	value.Fields(&c)
 	return c.finish()
 }
+
+// Since reports whether the data has the fields that this version of its format added. What is being encoded always has.
+func (c *Codec) Since(version uint32) bool { return c.version == 0 || c.version >= version }
 
 // StartEncoding readies a codec to append to a buffer, for a caller that codes so many small values that it keeps its own.
 func (c *Codec) StartEncoding(buffer []byte) { *c = Codec{data: buffer} }

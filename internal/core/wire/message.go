@@ -23,7 +23,7 @@ type Message interface {
 const (
 	// ProtocolVersion is the version of all messages. A connection's first message states it. Raise it with
 	// any change to a message's fields.
-	ProtocolVersion = 7
+	ProtocolVersion = 8
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
 )

@@ -2,6 +2,7 @@ package anchor
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"os"
@@ -176,18 +177,20 @@ func TestAVoteIsInTheAnchorBeforeItsFlushEnds(t *testing.T) {
 	}
 }
 
-// Earlier releases write and read only the record.
-func TestAnAnchorPassesBetweenReleasesWithAndWithoutAVote(t *testing.T) {
+func TestARecordOfVersion1HasAVoteOnlyIfItWasWrittenWithOne(t *testing.T) {
 	owner := store.Owner{Cluster: 7, Node: 1}
-	later := record{serial: 1, owner: owner, anchor: at(5).Voting(7)}
-	earlier := record{serial: 1, owner: owner, anchor: at(5)}
-	block := make([]byte, wire.BlockBytes)
-	if copy(block, later.encodeWithVote()); !slices.Equal(block[:len(earlier.encode())], earlier.encode()) {
-		t.Error("a vote changes the record")
+	encode := func(serial uint64) []byte {
+		fields := []byte{byte(serial), 7, 1, 9, 0, 0, 0, 0, 0}
+		body := append(binary.LittleEndian.AppendUint32(nil, uint32(headerBytes+len(fields))), fields...)
+		return append(binary.LittleEndian.AppendUint32([]byte("TIDEANC1"), wire.Checksum(body)), body...)
 	}
-	earlier.serial++
-	copy(block, earlier.encode())
-	if found, whole := decode(block, owner); !whole || found != earlier {
+	block, voting := make([]byte, wire.BlockBytes), binary.LittleEndian.AppendUint64(encode(1), 7)
+	copy(block, binary.LittleEndian.AppendUint32(voting, wire.Checksum(voting)))
+	if found, whole := decode(block, owner); !whole || found.anchor != (store.Anchor{ID: 9, Voted: 7}) {
+		t.Errorf("a record with a vote reads as %+v", found)
+	}
+	copy(block, encode(2))
+	if found, whole := decode(block, owner); !whole || found.anchor != (store.Anchor{ID: 9}) {
 		t.Errorf("a record that was written over one with a vote reads as %+v", found)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"tideline/internal/core/base/timing"
@@ -21,13 +22,21 @@ import (
 // anchor's ID, which it leaves out, and which only the machine knows. A copy that this anchor did not sign may be forged. But it
 // may also be from a later anchor than this machine's image knows of, so the disk is held against it too (store.CheckOtherAnchor).
 
-// seal is the record without its secrets, followed by its signature.
+// seal is the record without its secrets or its vote, followed by its signature.
 func seal(r record) []byte {
-	signer := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(nil, r.anchor.ID))
-	r.anchor.ID, r.anchor.ProofKey = 0, wire.ProofKey{}
-	data := r.encode()
+	id := r.anchor.ID
+	r.anchor.ID, r.anchor.ProofKey, r.anchor.KeyGeneration, r.anchor.Voted = 0, wire.ProofKey{}, 0, 0
+	return sign(r.encode(), id)
+}
+
+func sign(data []byte, anchorID uint64) []byte {
+	signer := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(nil, anchorID))
 	signer.Write(data)
-	return signer.Sum(data)
+	return signer.Sum(slices.Clip(data))
+}
+
+func isSignedBy(sealed []byte, anchorID uint64) bool {
+	return anchorID != 0 && hmac.Equal(sealed, sign(sealed[:max(0, len(sealed)-sha256.Size)], anchorID))
 }
 
 // Recall brings Found up to the archive's copy, if that is further along and comes in time. A copy that another anchor signed
@@ -45,9 +54,7 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 	if !whole {
 		return
 	}
-	signed := copied
-	signed.anchor.ID = f.Found.ID
-	if f.Found.ID == 0 || !hmac.Equal(data, seal(signed)) {
+	if !isSignedBy(data, f.Found.ID) {
 		f.Other = copied.anchor
 		return
 	}

@@ -26,14 +26,13 @@ import (
 // is killed on a machine that stays up. Each record is, in little-endian:
 //
 //	0            8     12       16
-//	+------------+-----+--------+--------+------+-----+
-//	| "TIDEANC1" | CRC | length | fields | vote | CRC |
-//	+------------+-----+--------+--------+------+-----+
+//	+------------+-----+--------+--------+
+//	| "TIDEANC2" | CRC | length | fields |
+//	+------------+-----+--------+--------+
 //
-// The first CRC covers the length and the fields. The term of the latest vote lies beyond the length, where earlier releases
-// neither write nor look. The second CRC covers all before it, so a vote counts only behind the record that it was written with.
+// The CRC covers the length and the fields.
 const (
-	magic       = "TIDEANC1"
+	magic       = "TIDEANC2"
 	headerBytes = 16
 	quickBlock  = 2
 	fileBytes   = 3 * wire.BlockBytes
@@ -60,34 +59,25 @@ func (r *record) encode() []byte {
 	return data
 }
 
-// encodeWithVote is for the file. The archive's copy has no vote.
-func (r *record) encodeWithVote() []byte {
-	data := binary.LittleEndian.AppendUint64(r.encode(), uint64(r.anchor.Voted))
-	return binary.LittleEndian.AppendUint32(data, wire.Checksum(data))
-}
-
-// decodeVote returns the term behind a record of some length, or 0 if there is none.
-func decodeVote(data []byte, length int) wire.Term {
-	end := length + 8
-	if end+4 > len(data) || binary.LittleEndian.Uint32(data[end:]) != wire.Checksum(data[:end]) {
-		return 0
-	}
-	return wire.Term(binary.LittleEndian.Uint64(data[length:]))
-}
-
 // decode reports whether the data begin with a whole record of this owner.
 func decode(data []byte, owner store.Owner) (r record, whole bool) {
-	if len(data) < headerBytes || !bytes.HasPrefix(data, []byte(magic)) {
+	if len(data) < headerBytes || !hasMagic(data) {
 		return r, false
 	}
 	length := int64(binary.LittleEndian.Uint32(data[12:]))
 	if length < headerBytes || length > int64(len(data)) || binary.LittleEndian.Uint32(data[8:]) != wire.Checksum(data[12:length]) {
 		return r, false
 	}
-	err := wire.Unmarshal(data[headerBytes:length], &r)
-	r.anchor.Voted = decodeVote(data, int(length))
+	var err error
+	if isVersion1(data) {
+		r, err = decodeVersion1(data, int(length))
+	} else {
+		err = wire.Unmarshal(data[headerBytes:length], &r)
+	}
 	return r, err == nil && r.owner == owner
 }
+
+func hasMagic(data []byte) bool { return bytes.HasPrefix(data, []byte(magic)) || isVersion1(data) }
 
 // File is a replica's anchor file, locked.
 type File struct {
@@ -145,7 +135,7 @@ func (f *File) open(path string) (err error) {
 		return nil
 	}
 	// A file of ours that was cut short counts as missing. Anything else is somebody's file, named by mistake.
-	isOurs := bytes.HasPrefix(data, []byte(magic)) || len(bytes.Trim(data, "\x00")) == 0
+	isOurs := hasMagic(data) || len(bytes.Trim(data, "\x00")) == 0
 	if len(data) > fileBytes || !isOurs {
 		return errors.New("it is some other file")
 	}
@@ -249,12 +239,12 @@ func lacksRoom(err error) bool {
 
 func (f *File) writeQuickly() error {
 	r := f.current()
-	_, err := f.file.WriteAt(r.encodeWithVote(), quickBlock*wire.BlockBytes)
+	_, err := f.file.WriteAt(r.encode(), quickBlock*wire.BlockBytes)
 	return err
 }
 
 func (f *File) writeSynced(r record) error {
-	if _, err := f.file.WriteAt(r.encodeWithVote(), f.nextBlock*wire.BlockBytes); err != nil {
+	if _, err := f.file.WriteAt(r.encode(), f.nextBlock*wire.BlockBytes); err != nil {
 		return err
 	}
 	if err := f.syncData(f.file); err != nil {

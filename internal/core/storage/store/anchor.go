@@ -25,8 +25,7 @@ type Anchor struct {
 	// Held is the same for any run whose acknowledgements may count. Those of a restarted voter do as soon as it has elected
 	// the leader, and it may never hear of its admission. The driver also raises it for each flush: see Devices.Anchor.
 	Held wire.Mark
-	// Voted is the term of the replica's latest vote, which the driver records for each flush as it does Held. An older release
-	// must be able to read the anchor, so this is not among the Fields.
+	// Voted is the term of the replica's latest vote, which the driver records for each flush as it does Held.
 	Voted wire.Term
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
@@ -42,14 +41,9 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	a.Reached.Fields(c)
 	a.Held.Fields(c)
 	c.Bool(&a.Removed)
-	hasKey := !a.ProofKey.IsZero()
-	if c.Decoding() {
-		hasKey = len(c.Rest()) > 0
-	}
-	if hasKey {
-		a.ProofKey.Fields(c)
-		wire.Uint(c, &a.KeyGeneration)
-	}
+	a.ProofKey.Fields(c)
+	wire.Uint(c, &a.KeyGeneration)
+	wire.Uint(c, &a.Voted)
 }
 
 // Holding is the anchor with Held at least at a frame.

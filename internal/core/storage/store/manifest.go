@@ -22,10 +22,7 @@ import (
 //	+------------+-----+---------+--------+--------+-------
 //
 // The CRC covers the version, the length and the fields.
-const Version = 4
-
-// oldestVersion is the oldest that is still read. The first manifest that a start writes makes the directory a Version.
-const oldestVersion = 2
+const Version = 5
 
 // errForeignManifest is no damage, since the checksum is right. To pass over it would start an empty log over the directory.
 var errForeignManifest = errors.New("the manifest is whole, but its fields are not those that this program knows: " +
@@ -119,36 +116,34 @@ func (m *Manifest) Fields(c *wire.Codec) {
 	m.Checkpoint.Fields(c)
 	wire.Uint(c, &m.First)
 	wire.List(c, (*[]Range)(&m.Missing))
-	// Version 2 ends here.
-	hasNewest := m.CutFrom != wire.Mark{} || len(m.Doubted) > 0 || m.SureTo != 0 || m.Unnamed || m.MayBeOld || m.Unneeded
-	hasMore := m.Evidence.Commit.End != 0 || m.JoinedAt != 0 || m.KeyGeneration != 0 || m.Proof != "" || m.AnchorID != 0 ||
-		m.GenerationFile != 0 || m.Hard.Held != wire.Mark{} || hasNewest
-	if c.Decoding() {
-		hasMore = len(c.Rest()) > 0
+	if endsEarly(c) { // As version 2 does.
+		return
 	}
-	if hasMore {
-		m.Evidence.Fields(c)
-		wire.Uint(c, &m.JoinedAt)
-		new(wire.ProofKey).Fields(c) // Version 3 kept the key here. Backups have that one, so it is not used again.
-		m.Proof.Fields(c)
-		wire.List(c, (*[]Range)(&m.Skipped))
-		wire.Uint(c, &m.KeyGeneration)
-		wire.Uint(c, &m.AnchorID)
-		wire.Uint(c, &m.GenerationFile)
-		m.Hard.Held.Fields(c)
+	m.Evidence.Fields(c)
+	wire.Uint(c, &m.JoinedAt)
+	skipProofKey(c)
+	m.Proof.Fields(c)
+	wire.List(c, (*[]Range)(&m.Skipped))
+	wire.Uint(c, &m.KeyGeneration)
+	wire.Uint(c, &m.AnchorID)
+	wire.Uint(c, &m.GenerationFile)
+	m.Hard.Held.Fields(c)
+	if endsEarly(c) { // As version 3 does.
+		return
 	}
-	// Version 3 ends here.
-	if c.Decoding() {
-		hasNewest = len(c.Rest()) > 0
+	wire.List(c, (*[]Range)(&m.Doubted))
+	wire.Uint(c, &m.SureTo)
+	c.Bool(&m.Unnamed)
+	c.Bool(&m.MayBeOld)
+	c.Bool(&m.Unneeded)
+	m.CutFrom.Fields(c)
+	if c.Since(5) {
+		m.fieldsOfVersion5(c)
 	}
-	if hasNewest {
-		wire.List(c, (*[]Range)(&m.Doubted))
-		wire.Uint(c, &m.SureTo)
-		c.Bool(&m.Unnamed)
-		c.Bool(&m.MayBeOld)
-		c.Bool(&m.Unneeded)
-		m.CutFrom.Fields(c)
-	}
+}
+
+// fieldsOfVersion5 are zero in the manifest of an older release.
+func (m *Manifest) fieldsOfVersion5(c *wire.Codec) {
 }
 
 func (m *Manifest) block() []byte {
@@ -243,7 +238,7 @@ func parseManifest(block []byte) (*Manifest, error) {
 		return nil, &wire.VersionError{Format: "data directory", Found: version, Known: Version}
 	}
 	m := new(Manifest)
-	if wire.Unmarshal(block[manifestHeaderBytes:length], m) != nil {
+	if wire.UnmarshalVersion(block[manifestHeaderBytes:length], version, m) != nil {
 		return nil, errForeignManifest
 	}
 	return m, nil

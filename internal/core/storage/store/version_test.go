@@ -54,8 +54,13 @@ func version3(t *testing.T) *Manifest {
 	old := &Manifest{Floor: wire.Mark{Term: 4, End: 100}}
 	old.Hard.Term = 6
 	block := blockOf(old)
+	length := uint32(manifestHeaderBytes)
+	for wire.UnmarshalVersion(block[manifestHeaderBytes:length], 3, new(Manifest)) != nil {
+		length++ // Version 3 left out the later fields if all were zero.
+	}
 	binary.LittleEndian.PutUint32(block[12:], 3)
-	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:binary.LittleEndian.Uint32(block[16:])]))
+	binary.LittleEndian.PutUint32(block[16:], length)
+	binary.LittleEndian.PutUint32(block[8:], wire.Checksum(block[12:length]))
 	m, err := parseManifest(block)
 	if err != nil {
 		t.Fatal(err)
