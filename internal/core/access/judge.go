@@ -67,7 +67,7 @@ func (r *Rights) lacksToWrite(user string, write wire.Write) string {
 		return lacksToUse(user, request.Client)
 	case *wire.TopicRequest:
 		// An append makes a stream, so it is no more to make the topic that shows it.
-		plain := request.Action == wire.CreateTopic && request.Partitions == 1 && r.Append.Cover(request.Name)
+		plain := request.Action == wire.CreateTopic && request.Partitions == 1 && len(request.Changes) == 0 && r.Append.Cover(request.Name)
 		if !plain && !r.Admin.Cover(request.Name) {
 			return fmt.Sprintf("administer topic %.255q", request.Name)
 		}

@@ -57,7 +57,7 @@ type catalogBuilder struct {
 
 	slot      uint64         // The next that a listing looks at.
 	pageBytes int            // The size of a listing so far.
-	offsets   int            // How many starts and ends the named topics have.
+	offsets   int            // How many starts and ends the named topics have. Settings count by their size.
 	described map[string]int // Where each named topic first appears in the catalog.
 }
 
@@ -98,7 +98,7 @@ func (b *catalogBuilder) describeTopic() (work int) {
 		work = len(view.Ends)
 	}
 	catalog.Topics = append(catalog.Topics, view)
-	b.offsets += view.Offsets()
+	b.offsets += view.Offsets() + view.Settings.Size()/8
 	return topicWork + work
 }
 
@@ -116,7 +116,7 @@ func (b *catalogBuilder) listTopic() (work int) {
 	view := b.state.Topic(name)
 	if name != wire.WholeLogTopic && view.Partitions > 0 {
 		catalog.Topics = append(catalog.Topics, view)
-		b.pageBytes += len(name) + 8*view.Offsets()
+		b.pageBytes += len(name) + 8*view.Offsets() + view.Settings.Size()
 	}
 	return topicWork + len(view.Ends)
 }

@@ -73,7 +73,7 @@ func sizeOf(request wire.Write) int {
 	case *wire.ClientRequest:
 		size += rowWork + len(request.Client) + len(request.Owner)
 	case *wire.TopicRequest:
-		size += len(request.Name) + len(request.Owner) + topicWork(request)
+		size += request.TextBytes() + topicWork(request)
 	case *wire.MemberRequest:
 		size += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.GroupRequest:
@@ -226,6 +226,7 @@ func (r *Replica) advanceWrites() {
 		w.term, w.planner = r.node.Term(), state.NewPlanner(r.state, r.node.Term(), state.PlanLimits{
 			IndexFanout: limits.IndexFanout, LoosePointers: limits.LoosePostings, IssuedClients: limits.IssuedClients,
 			ClientIdleMillis: r.config.Timing.ClientIdle.Milliseconds(), Quotas: r.config.Quotas,
+			DeleteOld: r.config.DeleteOld,
 		}, &r.board)
 	}
 	w.offload.Advance(r.now, r.node.Log().Commit().End, w.planner != nil)

@@ -48,6 +48,10 @@ func (w *Placement) Continue(batches int) (decision Decision, isDecided bool) {
 
 func (w *Placement) chargeSlice(batches int) {
 	p := w.planner
+	if refusal := p.checkPolicies(w.request, w.uncharged[:batches]); refusal != nil {
+		w.uncharged, w.decision = nil, Decision{Result: *refusal}
+		return
+	}
 	for group := range slices.Chunk(w.uncharged[:batches], PrefetchGroup) {
 		p.prefetchStreams(group)
 		p.chargeNewStreams(group, w.newStreams, &w.charge)

@@ -44,6 +44,9 @@ type PlanLimits struct {
 	IssuedClients    int
 	ClientIdleMillis int64
 	Quotas           Quotas
+	// DeleteOld says that this replica is set to delete old segments, once they have reached LeastAgeMillis.
+	DeleteOld      bool
+	LeastAgeMillis int64
 }
 
 type plannedClient struct {
@@ -93,6 +96,9 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage
 	c, early := p.checkSequenceAndConditions(request, hasRoom)
 	if early != nil {
 		return *early
+	}
+	if refusal := p.checkPolicies(request, request.Batches); refusal != nil {
+		return Decision{Result: *refusal}
 	}
 	if c.isNew {
 		charge.add(clientCharge(request.Client))

@@ -97,7 +97,10 @@ func (s decoded) Fields(c *wire.Codec) {
 	requireAccount := func(id accountID) { c.Require(int(id) < len(s.accounts.list)) }
 	s.streams.decode(c, func(tree *index.Tree) { s.surplusPointers += surplusPointers(tree) })
 	s.clients.decode(c, func(row *client) { requireAccount(row.account) })
-	s.topics.decode(c, func(row *topic) { requireAccount(row.account) })
+	s.topics.decode(c, func(row *topic) {
+		requireAccount(row.account)
+		s.policies.count(row.policy, 1)
+	})
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
 	s.inherited.Fields(c)

@@ -65,6 +65,7 @@ type State struct {
 	arriving        []ownedBatch // Empty between frames.
 	surplusPointers int          // In all named streams. See rowPointers.
 	accounts        accounts
+	policies        policies
 	expiredRows     expiredRows
 	beginnings      beginnings
 

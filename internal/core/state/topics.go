@@ -3,13 +3,15 @@ package state
 import (
 	"fmt"
 
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
 // topic is the row of a topic that has been created, even if it has since been deleted.
 type topic struct {
 	wire.Topic
-	account accountID // Of the user who last created it.
+	account accountID          // Of the user who last created it.
+	policy  topicconfig.Policy // What its settings mean. It is not stored.
 }
 
 func (t *topic) Fields(c *wire.Codec) {
@@ -17,7 +19,11 @@ func (t *topic) Fields(c *wire.Codec) {
 	wire.Uint(c, &t.account)
 }
 
-func (t *topic) fieldsV2(c *wire.Codec) { t.Topic.Fields(c) }
+func (t *topic) fieldsV2(c *wire.Codec) {
+	if t.Topic.Fields(c); c.Decoding() {
+		t.policy = topicconfig.PolicyOf(t.Settings)
+	}
+}
 
 // plannedTopic is a topic as it will be once a command is applied.
 type plannedTopic struct {
@@ -74,11 +80,13 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	row, created := s.topics.create(command.Name)
 	if !created {
 		s.accounts.refund(row.account, topicCharge(command.Name, row.Topic))
+		s.policies.count(row.policy, -1)
 	}
 	if row.Partitions == 0 {
 		row.account = s.accounts.open(command.Owner)
 	}
-	row.Topic = command.Topic
+	row.Topic, row.policy = command.Topic, topicconfig.PolicyOf(command.Settings)
+	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
 	s.editStream(command.Name, command.Owner) // So that listing the streams finds an empty topic too.
 }
@@ -116,8 +124,17 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	copy(starts, topic.Starts)
 	var result wire.Result
 	switch request.Action {
-	case wire.CreateTopic, wire.GrowTopic:
+	case wire.GrowTopic:
 		topic.Partitions = request.Partitions
+	case wire.CreateTopic:
+		topic.Partitions = request.Partitions
+		fallthrough
+	case wire.ChangeSettings, wire.ReplaceSettings:
+		settings, refusal := p.changeSettings(topic.Settings, request)
+		if refusal != nil {
+			return Decision{Result: *refusal}
+		}
+		topic.Settings = settings
 	case wire.DeleteTopic:
 		for partition := range int(topic.Partitions) {
 			starts[partition] = end(partition)
@@ -165,7 +182,7 @@ func (p *Planner) topicGrowth(command *wire.SetTopic) reservation {
 
 func checkTopicRequest(request *wire.TopicRequest, topic wire.Topic) wire.Result {
 	switch action := request.Action; {
-	case !wire.IsTopicName(request.Name) || action > wire.TrimTopic:
+	case !wire.IsTopicName(request.Name) || action > wire.ReplaceSettings:
 		return refusal(wire.Invalid, "a request about a topic needs a topic's name and a known action")
 	case action == wire.CreateTopic && topic.Partitions > 0:
 		return refusal(wire.TopicExists, "topic %q already exists", request.Name)

@@ -82,7 +82,7 @@ func producerCharge(key string) usage {
 // topicCharge covers a start for each partition, so that to trim or delete a topic costs nothing more.
 func topicCharge(name string, topic wire.Topic) usage {
 	starts := max(len(topic.Starts), int(topic.Partitions))
-	return usage{partitionCount: int64(topic.Partitions), stateBytes: int64(topicRowBytes + len(name) + partitionBytes*starts)}
+	return usage{partitionCount: int64(topic.Partitions), stateBytes: int64(topicRowBytes + len(name) + partitionBytes*starts + topic.Settings.Size())}
 }
 
 func groupDataCharge(bytes int) usage {

@@ -50,7 +50,7 @@ func (catalog *Catalog) Size() int {
 		size += viewBytes + len(member.Addr) + len(member.Peer) + len(member.Kafka) + len(member.HTTP)
 	}
 	for i := range catalog.Topics {
-		size += viewBytes + len(catalog.Topics[i].Name) + 8*catalog.Topics[i].Offsets()
+		size += viewBytes + len(catalog.Topics[i].Name) + 8*catalog.Topics[i].Offsets() + catalog.Topics[i].Settings.Size()
 	}
 	for i := range catalog.Groups {
 		size += catalog.Groups[i].Size()

@@ -28,7 +28,7 @@ const (
 // These replace the V1 commands, which lack the user and the digest. Those are still read, but no longer written.
 const (
 	tagAppend = iota + 20
-	tagSetTopic
+	tagSetTopicV2
 	tagChangeGroup
 	tagRetireClient
 )
@@ -74,8 +74,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Deleted)
 		case tagSetTopic:
 			return new(SetTopic)
-		case tagSetTopicV1:
-			return &SetTopic{v1: true}
+		case tagSetTopicV1, tagSetTopicV2:
+			return &SetTopic{oldTag: tag}
 		case tagChangeGroup:
 			return new(ChangeGroup)
 		case tagChangeGroupV1:

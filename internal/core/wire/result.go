@@ -66,13 +66,15 @@ const (
 	Unchecked
 	// NotIssued refuses a client ID of the kind that the log hands out, if the log has yet to do so.
 	NotIssued
+	// BadSetting refuses a setting of a topic that does not exist, or a value that would not be honoured.
+	BadSetting
 )
 
 func (c Code) String() string {
 	return nameOf(c, "ok", "duplicate", "unknown", "not leader", "busy", "unavailable", "disk full", "sequence gap",
 		"client retired", "condition failed", "too large", "invalid", "beyond the end", "gone", "wrong cluster",
 		"wrong version", "unsafe", "no topic", "topic exists", "stale epoch", "unauthenticated", "denied", "superseded",
-		"sequence conflict", "over quota", "unchecked", "not issued")
+		"sequence conflict", "over quota", "unchecked", "not issued", "bad setting")
 }
 
 // Saved reports whether a write with this code is in the log.

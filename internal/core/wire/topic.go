@@ -51,7 +51,8 @@ type Topic struct {
 	Partitions uint32 // 0 if the topic was never created, or has been deleted.
 	// Starts hides each partition's entries before an offset. So a topic that is deleted and created again is empty,
 	// and an entry still has one offset, whichever door it is read through.
-	Starts []Offset
+	Starts   []Offset
+	Settings Settings
 }
 
 // Start is the first offset that the partition shows.
@@ -62,20 +63,22 @@ func (t Topic) Start(partition int) Offset {
 	return 0
 }
 
+const tagSetTopic = 104
+
 // SetTopic is the command that creates, changes or deletes a topic.
 type SetTopic struct {
 	Name string
 	Topic
 	Owner string // The user who asked, if there is security.
 
-	v1 bool // It was read from the log under the older tag, which has no owner.
+	oldTag uint8 // If it was read from the log under one. Neither has settings, and the first has no owner.
 }
 
 // TopicAction is what a TopicRequest does.
 type TopicAction uint8
 
 const (
-	// CreateTopic makes a topic of so many Partitions.
+	// CreateTopic makes a topic of so many Partitions, with Changes to the default settings.
 	CreateTopic TopicAction = iota
 	// GrowTopic raises the number of its Partitions.
 	GrowTopic
@@ -83,6 +86,10 @@ const (
 	DeleteTopic
 	// TrimTopic hides the entries of one Partition that come Before an offset. Result.Offset is the new start.
 	TrimTopic
+	// ChangeSettings makes Changes to the topic's settings.
+	ChangeSettings
+	// ReplaceSettings first resets them all.
+	ReplaceSettings
 )
 
 // ToEnd, as a TopicRequest's Before, hides all of a partition.
@@ -96,19 +103,40 @@ type TopicRequest struct {
 	Partitions uint32
 	Partition  uint32
 	Before     Offset
+	Changes    []SettingChange
 	DryRun     bool   // Answer as usual, but change nothing.
 	Owner      string // The user who asks, if there is security. The session sets it.
 }
 
+// TextBytes is about how much memory the request's names and values take.
+func (r *TopicRequest) TextBytes() int {
+	bytes := len(r.Name) + len(r.Owner)
+	for _, change := range r.Changes {
+		bytes += change.size()
+	}
+	return bytes
+}
+
 func (t *Topic) Fields(c *Codec) {
+	t.codePartitions(c)
+	if c.Since(5) {
+		List(c, (*[]Setting)(&t.Settings))
+	}
+}
+
+func (t *Topic) codePartitions(c *Codec) {
 	Uint(c, &t.Partitions)
 	Each(c, &t.Starts, Uint)
 }
 
 func (s *SetTopic) Fields(c *Codec) {
 	c.Text(&s.Name)
-	s.Topic.Fields(c)
-	if !s.v1 {
+	if s.oldTag == 0 {
+		s.Topic.Fields(c)
+	} else {
+		s.codePartitions(c)
+	}
+	if s.oldTag != tagSetTopicV1 {
 		c.Text(&s.Owner)
 	}
 }
@@ -120,6 +148,7 @@ func (r *TopicRequest) Fields(c *Codec) {
 	Uint(c, &r.Partitions)
 	Uint(c, &r.Partition)
 	Uint(c, &r.Before)
+	List(c, &r.Changes)
 	c.Bool(&r.DryRun)
 	c.Text(&r.Owner)
 }

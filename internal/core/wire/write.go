@@ -31,6 +31,8 @@ type AppendRequest struct {
 	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
 	// carry a Producer, which then does the work of a client ID.
 	ToTopic bool
+	// Keyless says that some record has no key. Check sets it, so that the leader need not look at the records.
+	Keyless bool
 	// Persistence is what the Kafka door has seen of a producer.
 	Persistence Persistence
 
@@ -95,6 +97,7 @@ func (r *AppendRequest) check() (Code, error) {
 	}
 	var total, largest, expanded, mostHeaders int
 	numbered := r.Client != ""
+	r.Keyless = false
 	var contents contentDigest
 	for _, part := range r.Batches {
 		if !part.Batch.Intact() {
@@ -120,6 +123,7 @@ func (r *AppendRequest) check() (Code, error) {
 				expanded += HeaderCost * record.HeaderCount
 				largest = max(largest, record.Size())
 				maxTime = max(maxTime, record.Time)
+				r.Keyless = r.Keyless || record.Key == nil
 				unreadable = unreadable || record.unreadable
 			})
 		}
@@ -196,7 +200,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	// The batches keep the whole message in memory. The session overwrites the owner, so a long one would be charged to nobody.
 	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
-	c.Bool(&r.ToTopic)
+	c.BoolPair(&r.ToTopic, &r.Keyless)
 	if r.ToTopic {
 		r.Persistence.code(c)
 	} else if c.decoding {

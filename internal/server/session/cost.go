@@ -44,7 +44,7 @@ func Cost(request wire.Message) int {
 	case *wire.ClientRequest:
 		bytes += len(request.Client)
 	case *wire.TopicRequest:
-		bytes += len(request.Name) + 2*wire.MaxPartitions // Its command has the start of every partition.
+		bytes += request.TextBytes() + 2*wire.MaxPartitions // Its command has the start of every partition.
 	case *wire.MemberRequest:
 		bytes += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.Ping:

@@ -255,6 +255,10 @@ func (c *Conversation) begin(x *exchange) {
 		c.trimTopics(x, request)
 	case *kmsg.DescribeConfigsRequest:
 		c.describeConfigs(x, request)
+	case *kmsg.AlterConfigsRequest:
+		c.alterConfigs(x, request)
+	case *kmsg.IncrementalAlterConfigsRequest:
+		c.alterConfigsIncrementally(x, request)
 	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
 		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
 	case *kmsg.SASLAuthenticateRequest:

@@ -4,71 +4,59 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
-// setting is true of every topic, or of every broker. To ask for another value of a binding one is refused, because a
-// client that relies on it would go wrong. Any other setting is ignored.
+// setting is one line of a description of a topic or a broker.
 type setting struct {
-	name, value string
-	kind        kmsg.ConfigType
-	binding     bool
+	topicconfig.Key
+	own string // Empty if the default holds.
 }
 
-const unlimited = "-1"
-
-// topicSettings says what is true. Under delete_old the log keeps its newest bytes whichever topics they belong to, so
-// others' traffic can push out a topic's entries however new and few they are. The size is then a limit that all topics
-// share, and no time at all is guaranteed.
-func (c *Conversation) topicSettings() []setting {
-	retentionBytes, retentionMillis := unlimited, unlimited
-	if c.deletesOld() {
-		retentionBytes = strconv.FormatInt(c.config.DeleteBeyondBytes, 10)
-		retentionMillis = "0"
+func (s setting) value() *string {
+	if s.own != "" {
+		return &s.own
 	}
-	return []setting{
-		{"cleanup.policy", "delete", kmsg.ConfigTypeList, true},
-		{"message.timestamp.type", "CreateTime", kmsg.ConfigTypeString, true},
-		{"compression.type", "producer", kmsg.ConfigTypeString, false},
-		{"max.message.bytes", strconv.Itoa(wire.MaxEntryBytes), kmsg.ConfigTypeInt, false},
-		{"retention.bytes", retentionBytes, kmsg.ConfigTypeLong, false},
-		{"retention.ms", retentionMillis, kmsg.ConfigTypeLong, false},
-		{"unclean.leader.election.enable", "false", kmsg.ConfigTypeBoolean, false},
-	}
+	return &s.Default
 }
 
-func (c *Conversation) deletesOld() bool { return c.config.DeleteBeyondBytes > 0 }
-
-func (c *Conversation) brokerSettings() []setting {
-	return []setting{
-		{"auto.create.topics.enable", strconv.FormatBool(c.config.CreateTopics), kmsg.ConfigTypeBoolean, false},
-		{"delete.topic.enable", "true", kmsg.ConfigTypeBoolean, false},
-		{"message.max.bytes", strconv.Itoa(wire.MaxEntryBytes), kmsg.ConfigTypeInt, false},
-		{"num.partitions", strconv.Itoa(c.config.TopicPartitions), kmsg.ConfigTypeInt, false},
+func (s setting) source() kmsg.ConfigSource {
+	if s.own != "" {
+		return kmsg.ConfigSourceDynamicTopicConfig
 	}
+	return kmsg.ConfigSourceDefaultConfig
 }
 
-// checkSettings refuses a new topic that asks for something which it would silently not get.
-func (c *Conversation) checkSettings(configs []kmsg.CreateTopicsRequestTopicConfig) error {
-	settings := c.topicSettings()
-	for _, config := range configs {
-		if config.Value == nil {
-			continue
+// topicSettings fills in the defaults. Under delete_old the log keeps its newest bytes whichever topics they belong to.
+// The size is then a limit that all topics share, and no time at all is guaranteed.
+func (c *Conversation) topicSettings(catalog *wire.Catalog, own wire.Settings) []setting {
+	return mapped(topicconfig.Keys(), func(key topicconfig.Key) setting {
+		switch deletesOld := c.config.DeleteBeyondBytes > 0; {
+		case key.Name == topicconfig.MinInSyncReplicas:
+			key.Default = strconv.Itoa(quorum(catalog))
+		case key.Name == topicconfig.RetentionBytes && deletesOld:
+			key.Default = strconv.FormatInt(c.config.DeleteBeyondBytes, 10)
+		case key.Name == topicconfig.RetentionMillis && deletesOld:
+			key.Default = "0"
 		}
-		if c.deletesOld() && config.Name == "retention.ms" && *config.Value == unlimited {
-			return fmt.Errorf("no topic is kept for ever: with delete_old, this cluster keeps only its newest %d bytes",
-				c.config.DeleteBeyondBytes)
-		}
-		for _, fixed := range settings {
-			if fixed.binding && config.Name == fixed.name && *config.Value != fixed.value {
-				return fmt.Errorf("in Tideline %s is always %s", fixed.name, fixed.value)
-			}
-		}
-	}
-	return nil
+		return setting{key, own.Get(key.Name)}
+	})
+}
+
+func (c *Conversation) brokerSettings(catalog *wire.Catalog) []setting {
+	return mapped([]topicconfig.Key{
+		{Name: "auto.create.topics.enable", Type: topicconfig.Boolean, Default: strconv.FormatBool(c.config.CreateTopics)},
+		{Name: "default.replication.factor", Type: topicconfig.Int, Default: strconv.Itoa(replicationFactor(catalog))},
+		{Name: "delete.topic.enable", Type: topicconfig.Boolean, Default: "true"},
+		{Name: "message.max.bytes", Type: topicconfig.Int, Default: strconv.Itoa(wire.MaxEntryBytes)},
+		{Name: "num.partitions", Type: topicconfig.Int, Default: strconv.Itoa(c.config.TopicPartitions)},
+	}, func(key topicconfig.Key) setting { return setting{Key: key} })
 }
 
 func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfigsRequest) {
@@ -77,25 +65,159 @@ func (c *Conversation) describeConfigs(x *exchange, request *kmsg.DescribeConfig
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
 		for i, asked := range request.Resources {
 			answer := kmsg.DescribeConfigsResponseResource{ResourceType: asked.ResourceType, ResourceName: asked.ResourceName}
+			isTopic := asked.ResourceType == kmsg.ConfigResourceTypeTopic
 			var settings []setting
 			switch {
 			case asked.ResourceType == kmsg.ConfigResourceTypeBroker:
-				settings = c.brokerSettings()
-			case asked.ResourceType != kmsg.ConfigResourceTypeTopic:
+				settings = c.brokerSettings(catalog)
+			case !isTopic:
+				answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("only topics and brokers have settings")
 			case catalog.Topics[i].Partitions == 0:
 				answer.ErrorCode = absent(&catalog.Topics[i])
 			default:
-				settings = c.topicSettings()
+				settings = c.topicSettings(catalog, catalog.Topics[i].Settings)
 			}
-			for _, fixed := range settings {
-				if len(asked.ConfigNames) == 0 || slices.Contains(asked.ConfigNames, fixed.name) {
-					answer.Configs = append(answer.Configs, kmsg.DescribeConfigsResponseResourceConfig{
-						Name: fixed.name, Value: &fixed.value, ConfigType: fixed.kind,
-						ReadOnly: true, IsDefault: true, Source: kmsg.ConfigSourceDefaultConfig,
-					})
-				}
+			for _, one := range chosen(settings, asked.ConfigNames) {
+				answer.Configs = append(answer.Configs, one.describe(!isTopic, request.IncludeSynonyms))
 			}
+			c.grow(x, settingBytes*len(answer.Configs))
 			response.Resources = append(response.Resources, answer)
 		}
+	})
+}
+
+// settingBytes is about what one setting takes in a response, built and then encoded.
+const settingBytes = 256
+
+// chosen picks the settings that were asked for by name. With no names it picks a topic's own, and the defaults that matter.
+func chosen(settings []setting, names []string) []setting {
+	return slices.DeleteFunc(settings, func(one setting) bool {
+		if len(names) > 0 {
+			return !slices.Contains(names, one.Name)
+		}
+		return one.own == "" && one.Minor
+	})
+}
+
+func (s setting) describe(readOnly, withSynonyms bool) kmsg.DescribeConfigsResponseResourceConfig {
+	described := kmsg.DescribeConfigsResponseResourceConfig{
+		Name: s.Name, Value: s.value(), ConfigType: kmsg.ConfigType(s.Type), ReadOnly: readOnly, IsDefault: s.own == "", Source: s.source(),
+	}
+	if withSynonyms {
+		described.ConfigSynonyms = []kmsg.DescribeConfigsResponseResourceConfigConfigSynonym{
+			{Name: s.Name, Value: described.Value, Source: described.Source},
+		}
+	}
+	return described
+}
+
+// alteration is one resource of a request that creates topics or changes settings.
+type alteration struct {
+	wire.TopicRequest
+	flaw flaw
+}
+
+// add takes in one setting. Kafka's requests can give a null for its value.
+func (a *alteration) add(op wire.SettingOp, name string, value *string) {
+	if value == nil && op != wire.ResetValue {
+		a.flaw = flaw{protocol.InvalidConfig, fmt.Sprintf("the setting %.80q has no value", name)}
+	}
+	a.Changes = append(a.Changes, wire.SettingChange{Op: op, Setting: wire.Setting{Name: name, Value: protocol.Text(value)}})
+}
+
+// checkQuorum refuses to promise that more replicas have each record than a commit waits for.
+func checkQuorum(catalog *wire.Catalog, changes []wire.SettingChange) flaw {
+	for _, change := range changes {
+		if change.Name != topicconfig.MinInSyncReplicas || change.Op != wire.SetValue {
+			continue
+		}
+		if wanted, _ := strconv.Atoi(strings.TrimSpace(change.Value)); wanted > quorum(catalog) {
+			return flaw{protocol.InvalidConfig, fmt.Sprintf("%s is at most %d, since a record is saved once a majority of the %d replicas has it",
+				change.Name, quorum(catalog), replicationFactor(catalog))}
+		}
+	}
+	return flaw{}
+}
+
+func newAlteration(action wire.TopicAction, kind kmsg.ConfigResourceType, name string, dryRun bool) *alteration {
+	a := &alteration{TopicRequest: wire.TopicRequest{Action: action, Name: name, DryRun: dryRun}}
+	if kind != kmsg.ConfigResourceTypeTopic {
+		a.flaw = flaw{protocol.InvalidRequest, "only a topic's settings can be changed: a broker's are in its config file"}
+	}
+	return a
+}
+
+func (c *Conversation) alterConfigs(x *exchange, request *kmsg.AlterConfigsRequest) {
+	response := x.response.(*kmsg.AlterConfigsResponse)
+	response.Resources = make([]kmsg.AlterConfigsResponseResource, len(request.Resources))
+	c.alter(x, mapped(request.Resources, func(asked kmsg.AlterConfigsRequestResource) *alteration {
+		a := newAlteration(wire.ReplaceSettings, asked.ResourceType, asked.ResourceName, request.ValidateOnly)
+		for _, config := range asked.Configs {
+			a.add(wire.SetValue, config.Name, config.Value)
+		}
+		return a
+	}), func(i int, code protocol.Code, detail *string) {
+		asked := request.Resources[i]
+		response.Resources[i] = kmsg.AlterConfigsResponseResource{
+			ResourceType: asked.ResourceType, ResourceName: asked.ResourceName, ErrorCode: code, ErrorMessage: detail,
+		}
+	})
+}
+
+func (c *Conversation) alterConfigsIncrementally(x *exchange, request *kmsg.IncrementalAlterConfigsRequest) {
+	response := x.response.(*kmsg.IncrementalAlterConfigsResponse)
+	response.Resources = make([]kmsg.IncrementalAlterConfigsResponseResource, len(request.Resources))
+	c.alter(x, mapped(request.Resources, func(asked kmsg.IncrementalAlterConfigsRequestResource) *alteration {
+		a := newAlteration(wire.ChangeSettings, asked.ResourceType, asked.ResourceName, request.ValidateOnly)
+		for _, config := range asked.Configs {
+			a.add(wire.SettingOp(config.Op), config.Name, config.Value)
+		}
+		return a
+	}), func(i int, code protocol.Code, detail *string) {
+		asked := request.Resources[i]
+		response.Resources[i] = kmsg.IncrementalAlterConfigsResponseResource{
+			ResourceType: asked.ResourceType, ResourceName: asked.ResourceName, ErrorCode: code, ErrorMessage: detail,
+		}
+	})
+}
+
+func (c *Conversation) alter(x *exchange, alterations []*alteration, answer func(i int, code protocol.Code, detail *string)) {
+	refuseRepeats(alterations)
+	c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) {
+		for i, a := range alterations {
+			c.submitAlteration(x, catalog, a, func(code protocol.Code, detail *string) { answer(i, code, detail) })
+		}
+	})
+}
+
+func refuseRepeats(alterations []*alteration) {
+	mentions := make(map[string]int)
+	for _, a := range alterations {
+		mentions[a.Name]++
+	}
+	for _, a := range alterations {
+		if mentions[a.Name] > 1 {
+			a.flaw = flaw{protocol.InvalidRequest, namedTwice}
+		}
+	}
+}
+
+// submitAlteration has the leader decide. One with a flaw becomes a dry run, since a client must first be told that it has no
+// right to the topic, or that the topic exists: tools create theirs at every start, and go on only after that answer.
+func (c *Conversation) submitAlteration(x *exchange, catalog *wire.Catalog, a *alteration, answer func(protocol.Code, *string)) {
+	if a.flaw.code == protocol.InvalidRequest {
+		answer(a.flaw.code, &a.flaw.detail)
+		return
+	}
+	if a.flaw.code == protocol.None {
+		a.flaw = checkQuorum(catalog, a.Changes)
+	}
+	request := a.TopicRequest // The replica takes it over.
+	request.DryRun = request.DryRun || a.flaw.code != protocol.None
+	c.changeTopic(x, &request, func(code protocol.Code, detail *string, _ wire.Offset) {
+		if code == protocol.None {
+			code, detail = a.flaw.code, protocol.Nullable(a.flaw.detail)
+		}
+		answer(code, detail)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
@@ -22,53 +23,68 @@ func (c *Conversation) changeTopic(x *exchange, request *wire.TopicRequest, then
 	})
 }
 
-// createTopics ignores the replication factor and the placement: every replica holds every topic.
 func (c *Conversation) createTopics(x *exchange, request *kmsg.CreateTopicsRequest) {
-	response, mentions := x.response.(*kmsg.CreateTopicsResponse), make(map[string]int)
+	response := x.response.(*kmsg.CreateTopicsResponse)
 	response.Topics = make([]kmsg.CreateTopicsResponseTopic, len(request.Topics))
-	for _, topic := range request.Topics {
-		mentions[topic.Topic]++
-	}
-	configs := mapped(c.topicSettings(), func(fixed setting) kmsg.CreateTopicsResponseTopicConfig {
-		return kmsg.CreateTopicsResponseTopicConfig{
-			Name: fixed.name, Value: &fixed.value, ReadOnly: true, Source: int8(kmsg.ConfigSourceDefaultConfig),
-		}
-	})
-	for i, topic := range request.Topics {
-		answer := &response.Topics[i]
-		answer.Default()
-		answer.Topic, answer.NumPartitions, answer.Configs = topic.Topic, topic.NumPartitions, configs
-		if topic.NumPartitions == -1 {
-			answer.NumPartitions = int32(cmp.Or(len(topic.ReplicaAssignment), c.config.TopicPartitions))
-		}
-		switch err := c.checkSettings(topic.Configs); {
-		case mentions[topic.Topic] > 1:
-			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new(namedTwice)
-		case err != nil:
-			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidConfig, new(err.Error())
-		default:
-			change := &wire.TopicRequest{Name: topic.Topic, Partitions: uint32(answer.NumPartitions), DryRun: request.ValidateOnly}
-			c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
-				answer.ErrorCode, answer.ErrorMessage = code, detail
+	c.consult(x, new(wire.CatalogRequest), func(catalog *wire.Catalog) {
+		creations := mapped(request.Topics, func(topic kmsg.CreateTopicsRequestTopic) *alteration {
+			a := newAlteration(wire.CreateTopic, kmsg.ConfigResourceTypeTopic, topic.Topic, request.ValidateOnly)
+			a.Partitions, a.flaw = uint32(topic.NumPartitions), checkReplication(catalog, &topic)
+			if topic.NumPartitions == -1 {
+				a.Partitions = uint32(cmp.Or(len(topic.ReplicaAssignment), c.config.TopicPartitions))
+			}
+			for _, config := range topic.Configs {
+				a.add(wire.SetValue, config.Name, config.Value)
+			}
+			return a
+		})
+		refuseRepeats(creations)
+		factor, defaults := int16(replicationFactor(catalog)), c.createdSettings(x, catalog, nil)
+		for i, a := range creations {
+			answer := &response.Topics[i]
+			answer.Default()
+			c.submitAlteration(x, catalog, a, func(code protocol.Code, detail *string) {
+				answer.Topic, answer.ErrorCode, answer.ErrorMessage = a.Name, code, detail
+				if code != protocol.None {
+					return
+				}
+				answer.NumPartitions, answer.ReplicationFactor, answer.Configs = int32(a.Partitions), factor, defaults
+				if len(a.Changes) > 0 {
+					answer.Configs = c.createdSettings(x, catalog, a.Changes)
+				}
 			})
 		}
-	}
+	})
+}
+
+func (c *Conversation) createdSettings(
+	x *exchange, catalog *wire.Catalog, accepted []wire.SettingChange,
+) []kmsg.CreateTopicsResponseTopicConfig {
+	own, _ := topicconfig.Change(nil, accepted)
+	settings := chosen(c.topicSettings(catalog, own), nil)
+	c.grow(x, settingBytes*len(settings))
+	return mapped(settings, func(one setting) kmsg.CreateTopicsResponseTopicConfig {
+		return kmsg.CreateTopicsResponseTopicConfig{Name: one.Name, Value: one.value(), Source: int8(one.source())}
+	})
 }
 
 func (c *Conversation) growTopics(x *exchange, request *kmsg.CreatePartitionsRequest) {
 	response := x.response.(*kmsg.CreatePartitionsResponse)
 	response.Topics = make([]kmsg.CreatePartitionsResponseTopic, len(request.Topics))
-	for i, topic := range request.Topics {
-		change := &wire.TopicRequest{
-			Action:     wire.GrowTopic,
-			Name:       topic.Topic,
-			Partitions: uint32(topic.Count),
-			DryRun:     request.ValidateOnly,
+	names := mapped(request.Topics, func(topic kmsg.CreatePartitionsRequestTopic) string { return topic.Topic })
+	c.consult(x, current(names), func(catalog *wire.Catalog) {
+		growths := make([]*alteration, len(names))
+		for i, topic := range request.Topics {
+			growths[i] = newAlteration(wire.GrowTopic, kmsg.ConfigResourceTypeTopic, topic.Topic, request.ValidateOnly)
+			growths[i].Partitions, growths[i].flaw = uint32(topic.Count), checkNewPartitions(catalog, &catalog.Topics[i], &topic)
 		}
-		c.changeTopic(x, change, func(code protocol.Code, detail *string, _ wire.Offset) {
-			response.Topics[i] = kmsg.CreatePartitionsResponseTopic{Topic: topic.Topic, ErrorCode: code, ErrorMessage: detail}
-		})
-	}
+		refuseRepeats(growths)
+		for i, a := range growths {
+			c.submitAlteration(x, catalog, a, func(code protocol.Code, detail *string) {
+				response.Topics[i] = kmsg.CreatePartitionsResponseTopic{Topic: a.Name, ErrorCode: code, ErrorMessage: detail}
+			})
+		}
+	})
 }
 
 func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsRequest) {
@@ -82,6 +98,10 @@ func (c *Conversation) deleteTopics(x *exchange, request *kmsg.DeleteTopicsReque
 		answer := &response.Topics[i]
 		if answer.Topic, answer.TopicID = topic.Topic, topic.TopicID; topic.Topic == nil {
 			answer.ErrorCode = protocol.UnknownTopicID
+			continue
+		}
+		if topic.TopicID != [16]byte{} {
+			answer.ErrorCode, answer.ErrorMessage = protocol.InvalidRequest, new("a topic is given by its name or by its ID, not both")
 			continue
 		}
 		// Two bytes can name a topic again, and would each time cost the leader a decision.
@@ -108,6 +128,9 @@ func (c *Conversation) trimTopics(x *exchange, request *kmsg.DeleteRecordsReques
 				Action: wire.TrimTopic, Name: topic.Topic, Partition: uint32(asked.Partition), Before: wire.Offset(asked.Offset),
 			}
 			c.changeTopic(x, change, func(code protocol.Code, _ *string, start wire.Offset) {
+				if code == protocol.NotController { // This request goes to the partition's leader.
+					code = protocol.NotLeaderOrFollower
+				}
 				parts[i] = kmsg.DeleteRecordsResponseTopicPartition{
 					Partition:    asked.Partition,
 					ErrorCode:    code,

@@ -38,6 +38,8 @@ const (
 	UnsupportedVersion                 Code = 35
 	TopicAlreadyExists                 Code = 36
 	InvalidPartitions                  Code = 37
+	InvalidReplicationFactor           Code = 38
+	InvalidReplicaAssignment           Code = 39
 	InvalidConfig                      Code = 40
 	NotController                      Code = 41
 	InvalidRequest                     Code = 42
@@ -46,6 +48,7 @@ const (
 	DuplicateSequenceNumber            Code = 46
 	InvalidProducerEpoch               Code = 47
 	TransactionalIDAuthorizationFailed Code = 53
+	KafkaStorageError                  Code = 56
 	SASLAuthenticationFailed           Code = 58
 	UnknownProducerID                  Code = 59
 	NonEmptyGroup                      Code = 68
@@ -113,7 +116,7 @@ func ReadCode(code wire.Code) Code {
 	return NotLeaderOrFollower
 }
 
-// TopicCode answers a request to change a topic.
+// TopicCode answers a request to change a topic. Only an outcome that is unknown gets RequestTimedOut.
 func TopicCode(code wire.Code) Code {
 	switch code {
 	case wire.OK:
@@ -130,7 +133,11 @@ func TopicCode(code wire.Code) Code {
 		return InvalidPartitions
 	case wire.BeyondEnd:
 		return OffsetOutOfRange
-	case wire.NotLeader:
+	case wire.BadSetting, wire.TooLarge:
+		return InvalidConfig
+	case wire.DiskFull:
+		return KafkaStorageError
+	case wire.NotLeader, wire.Busy, wire.Unavailable:
 		return NotController
 	}
 	return RequestTimedOut

@@ -70,9 +70,13 @@ func countItems(request kmsg.Request) int {
 	case *kmsg.FindCoordinatorRequest:
 		return len(r.CoordinatorKeys)
 	case *kmsg.CreateTopicsRequest:
-		return sumOf(r.Topics, func(t *kmsg.CreateTopicsRequestTopic) int { return len(t.Configs) })
+		return sumOf(r.Topics, func(t *kmsg.CreateTopicsRequestTopic) int { return len(t.Configs) + len(t.ReplicaAssignment) })
 	case *kmsg.CreatePartitionsRequest:
-		return len(r.Topics)
+		return sumOf(r.Topics, func(t *kmsg.CreatePartitionsRequestTopic) int { return len(t.Assignment) })
+	case *kmsg.AlterConfigsRequest:
+		return sumOf(r.Resources, func(t *kmsg.AlterConfigsRequestResource) int { return len(t.Configs) })
+	case *kmsg.IncrementalAlterConfigsRequest:
+		return sumOf(r.Resources, func(t *kmsg.IncrementalAlterConfigsRequestResource) int { return len(t.Configs) })
 	case *kmsg.DeleteTopicsRequest:
 		return len(r.Topics) + len(r.TopicNames)
 	case *kmsg.DeleteRecordsRequest:

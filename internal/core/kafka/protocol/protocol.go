@@ -44,6 +44,7 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.InitProducerID, 0, 5), api(kmsg.OffsetForLeaderEpoch, 0, 4), api(kmsg.DescribeConfigs, 0, 4),
 		api(kmsg.CreatePartitions, 0, 3), api(kmsg.DeleteGroups, 0, 2), api(kmsg.OffsetDelete, 0, 0),
 		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2), api(kmsg.DescribeCluster, 0, 2),
+		api(kmsg.AlterConfigs, 0, 2), api(kmsg.IncrementalAlterConfigs, 0, 1),
 	}
 }
 

@@ -87,6 +87,13 @@ func (u *Upkeep) deletable() wire.Segment {
 		}
 	}
 	if len(keepers) == 0 && u.ownConsent().Beyond > 0 {
+		if topics := u.State.TopicsOutliving(0); topics > 0 {
+			if u.complaintDue(&d.complainAt) {
+				u.Board.Warn(notice.DeletionRefused, "nothing is deleted: %d topics are compacted, or have a retention.ms that "+
+					"delete_old would cut short. Change their settings, or use an archive", topics)
+			}
+			return 0
+		}
 		d.complainAt = 0
 		return u.State.DeletableBefore(int64(kept), u.config.SegmentBytes, u.measured()...)
 	}

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"tideline/internal/core/topicconfig"
+	"tideline/internal/core/wire"
+)
+
+// policies counts the topics whose settings need anything done, so that a log with none pays nothing for them.
+type policies struct {
+	screening, expiring int
+	// outliving were promised more than age. They are counted from the first time that anyone asks.
+	outliving int
+	age       int64
+	asked     bool
+}
+
+func (p *policies) count(policy topicconfig.Policy, change int) {
+	if policy.ScreensAppends() {
+		p.screening += change
+	}
+	if policy.Expires() {
+		p.expiring += change
+	}
+	if p.asked && policy.PromisedMillis > p.age {
+		p.outliving += change
+	}
+}
+
+// TopicsOutliving is how many topics were told that their records last longer than so many milliseconds.
+func (s *State) TopicsOutliving(age int64) int {
+	p := &s.policies
+	if !p.asked || p.age != age {
+		p.asked, p.age, p.outliving = true, age, 0
+		for slot := range s.topics.used {
+			if s.topics.at(slot).value.policy.PromisedMillis > age {
+				p.outliving++
+			}
+		}
+	}
+	return p.outliving
+}
+
+// policy is a topic's, as it will be once all that is planned has been applied.
+func (p *Planner) policy(name string) topicconfig.Policy {
+	if planned, found := p.topics[name]; found {
+		return topicconfig.PolicyOf(planned.command.Settings)
+	}
+	if stored := p.state.topics.get(name); stored != nil {
+		return stored.policy
+	}
+	return topicconfig.PolicyOf(nil)
+}
+
+// checkPolicies returns the refusal of the first of these batches of a request that its topic's settings forbid, or nil.
+func (p *Planner) checkPolicies(request *wire.AppendRequest, batches []wire.StreamBatch) *wire.Result {
+	if p.state.policies.screening == 0 && len(p.topics) == 0 {
+		return nil
+	}
+	for _, part := range batches {
+		name, _, isPartition := wire.StreamPartition(part.Stream)
+		if !isPartition {
+			continue
+		}
+		policy := p.policy(name)
+		if int64(len(part.Batch)) > policy.MaxBatchBytes {
+			return new(refusal(wire.TooLarge, "the batch has %d bytes, and topic %q has max.message.bytes=%d",
+				len(part.Batch), name, policy.MaxBatchBytes))
+		}
+		if policy.Compacted && request.Keyless && (len(request.Batches) == 1 || hasKeylessRecord(part.Batch)) {
+			return new(refusal(wire.Invalid, "topic %q is compacted, so each of its records needs a key", name))
+		}
+	}
+	return nil
+}
+
+func hasKeylessRecord(batch wire.Batch) (found bool) {
+	_ = batch.Scan(func(record wire.RawRecord) { found = found || record.Key == nil }) // It has passed Check.
+	return found
+}
+
+// changeSettings returns what a request makes of a topic's settings, or its refusal.
+func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) (wire.Settings, *wire.Result) {
+	base := old
+	if request.Action == wire.ReplaceSettings {
+		base = nil
+	}
+	settings, err := topicconfig.Change(base, request.Changes)
+	if err != nil {
+		return nil, &wire.Result{Code: wire.BadSetting, Detail: err.Error()}
+	}
+	if topicconfig.PolicyOf(settings).Expires() {
+		return nil, new(refusal(wire.BadSetting, "retention.ms and retention.bytes can only be -1: records are kept for ever"))
+	}
+	// Such a promise stops all deletion, so one user could fill the disks with it. One that was made earlier may stay.
+	allowed := max(p.limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)
+	if (p.limits.DeleteOld || len(p.state.Consents) > 0) && topicconfig.PolicyOf(settings).PromisedMillis > allowed {
+		return nil, new(refusal(wire.BadSetting, "with delete_old this cluster is sure to keep a record for only %d ms, so no topic "+
+			"can be compacted or have a longer retention.ms: ask the operator for an archive", p.limits.LeastAgeMillis))
+	}
+	return settings, nil
+}

@@ -1,0 +1,51 @@
+package topicconfig
+
+import (
+	"strings"
+	"testing"
+
+	"tideline/internal/core/wire"
+)
+
+func set(text string) (changes []wire.SettingChange) {
+	for pair := range strings.SplitSeq(text, ";") {
+		name, value, _ := strings.Cut(pair, "=")
+		changes = append(changes, wire.SettingChange{Setting: wire.Setting{Name: name, Value: value}})
+	}
+	return changes
+}
+
+// Tools copy a description into a new topic.
+func TestEveryDefaultCanBeSet(t *testing.T) {
+	for _, key := range Keys() {
+		if _, err := Change(nil, set(key.Name+"="+key.Default)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestARefusalNamesTheSetting(t *testing.T) {
+	for _, text := range []string{
+		"retention.ms=-2", "retention.ms=", "retention.ms=1;retention.ms=2", "retention.bytes=1e9", "cleanup.policy=", "cleanup.policy=none",
+		"segment.bytes=4294967296", "min.cleanable.dirty.ratio=NaN", "preallocate=1", "compression.type=zstd", "retention=1",
+	} {
+		name, _, _ := strings.Cut(text, "=")
+		if _, err := Change(nil, set(text)); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s gave %v", text, err)
+		}
+	}
+}
+
+func TestPolicies(t *testing.T) {
+	for text, want := range map[string]Policy{
+		"segment.ms=1":                                  {false, Unlimited, Unlimited, Unlimited, 0},
+		"retention.ms=-1;retention.bytes=0":             {false, Unlimited, Unlimited, 0, Unlimited},
+		"cleanup.policy=compact ;retention.ms=5":        {true, Unlimited, Unlimited, Unlimited, Unlimited},
+		"cleanup.policy=compact,compact;retention.ms=5": {true, Unlimited, Unlimited, Unlimited, Unlimited},
+		"cleanup.policy=delete, compact;retention.ms=5": {true, Unlimited, 5, Unlimited, 5},
+	} {
+		if settings, err := Change(nil, set(text)); err != nil || PolicyOf(settings) != want {
+			t.Errorf("%s gave %+v, %v", text, PolicyOf(settings), err)
+		}
+	}
+}
