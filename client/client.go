@@ -37,9 +37,8 @@ type Config struct {
 	AvoidRelays bool
 	// Dial opens connections, beneath any TLS. It must return once its context ends. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	// Cluster, as Status gives it, is the only cluster to accept. By default that is the first live one that answers.
-	// It is unset because a client need not know the ID. Set it if the addresses could ever lead to another cluster. There is
-	// no gain to measure. See journal/L11-founded-again.md.
+	// Cluster is the only log to accept, as Status.Log gives it. By default that is the first live one that answers. Set it if you
+	// store indexes, or the addresses could ever lead elsewhere. Status.Cluster accepts any log that was founded under that ID.
 	Cluster string
 	// Timeout limits a call whose context has no deadline, and the time that a read which does not Follow may spend
 	// without a replica that can serve it. The default is DefaultTimeout.
@@ -131,8 +130,8 @@ func New(config Config) (*Client, error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
-	var cluster wire.ClusterID
-	if err := cluster.UnmarshalText([]byte(cmp.Or(config.Cluster, "0"))); err != nil {
+	var log wire.LogIdentity
+	if err := log.UnmarshalText([]byte(cmp.Or(config.Cluster, "0"))); err != nil {
 		return nil, err
 	}
 	c := &Client{
@@ -145,7 +144,8 @@ func New(config Config) (*Client, error) {
 		wakeAt:      caller.Never,
 		caller: caller.New(caller.Config{
 			Seeds:         slices.Clone(config.Addrs),
-			Cluster:       cluster,
+			Cluster:       log.Cluster,
+			Founding:      log.Founding,
 			ClientID:      config.ClientID,
 			Keep:          config.Remember,
 			BufferBytes:   config.BufferBytes,

@@ -17,6 +17,7 @@ const statusPatience = time.Second
 // ReplicaStatus is one replica's view of itself and of the cluster.
 type ReplicaStatus struct {
 	Cluster  string
+	Log      string // See Status.
 	ID       int
 	Role     string // "leader", "follower", "candidate", "learner" or "relay".
 	Standing string // How far its disk is trusted: "proven", "unproven" or "lost".
@@ -53,6 +54,7 @@ func (c *Client) ReplicaStatus(ctx context.Context, id int) (*ReplicaStatus, err
 
 func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	status := &ReplicaStatus{
+		Log:     s.Log().String(),
 		Cluster: s.Cluster.String(), ID: int(s.Node), Role: s.Role.String(), Standing: s.Standing.String(),
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
@@ -79,6 +81,7 @@ func membersOf(described []wire.Member) (members []Member) {
 // Status is the whole cluster, as far as it could be reached.
 type Status struct {
 	Cluster string
+	Log     string // The cluster's ID, and the identity that its founders drew, once they have.
 	Leader  int    // Zero if no replica that answered knows of one.
 	Nodes   []Node // The members in order of ID, and then the relays.
 }
@@ -110,7 +113,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 			}
 		}
 	}
-	status := Status{Cluster: best.Cluster, Leader: best.Leader}
+	status := Status{Cluster: best.Cluster, Log: best.Log, Leader: best.Leader}
 	for _, member := range slices.Concat(best.Members, best.Relays) {
 		node := answers[member.ID]
 		node.Member = member

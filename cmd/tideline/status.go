@@ -135,6 +135,7 @@ func megabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(byte
 
 type statusJSON struct {
 	Cluster string     `json:"cluster"`
+	Log     string     `json:"log"`
 	Leader  int        `json:"leader"`
 	Nodes   []nodeJSON `json:"nodes"`
 }
@@ -170,7 +171,7 @@ type reportJSON struct {
 }
 
 func statusAsJSON(status client.Status) statusJSON {
-	object := statusJSON{Cluster: status.Cluster, Leader: status.Leader, Nodes: []nodeJSON{}}
+	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}}
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,

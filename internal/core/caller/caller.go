@@ -14,6 +14,7 @@ import (
 type Config struct {
 	Seeds       []string       // Addresses of some replicas. The rest are learned.
 	Cluster     wire.ClusterID // The only cluster to accept. Zero accepts the first live one met, and then no other.
+	Founding    wire.Founding  // The same for the logs that were founded under that ID.
 	ClientID    string         // Empty asks the log for one, and for another if that one is spent.
 	Keep        int            // The least number of latest results that the log should remember.
 	BufferBytes int            // Appends that may be unsettled at once: see HasRoom.
@@ -133,6 +134,7 @@ func New(config Config, seed [2]uint64) *Caller {
 	config.WindowBytes = cmp.Or(config.WindowBytes, DefaultWindowBytes)
 	c := &Caller{config: config, random: rand.New(rand.NewPCG(seed[0], seed[1])), nextExpiry: Never, searchedAt: longAgo}
 	c.appends.client, c.binding.final = config.ClientID, config.Cluster != 0
+	c.binding.founding = config.Founding
 	c.fixedWindow = fixedWindow
 	c.patientUntil = longAgo
 	c.lag = lagWatch{least: Never, formerLeast: Never}

@@ -30,6 +30,7 @@ func (f *Feed) Catalog(reader *Reader, cluster wire.ClusterID, self wire.NodeID,
 			b := &catalogBuilder{Feed: f, self: self, request: request, slot: request.From}
 			b.catalog = &wire.Catalog{
 				ID: request.ID, Cluster: cluster, Term: term, Leader: leader, Listing: request.ListTopics || request.ListStreams,
+				Founding: f.node.Founding(),
 			}
 			return b.step
 		}

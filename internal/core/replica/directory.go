@@ -52,6 +52,9 @@ func (r *Replica) welcome(connection Connection) {
 // Leader is the replica that is known to lead, or 0.
 func (r *Replica) Leader() wire.NodeID { return r.node.Leader() }
 
+// Founding is that of this replica's log, or 0 if it does not know yet.
+func (r *Replica) Founding() wire.Founding { return r.node.Founding() }
+
 // Removed lists the replicas whose removal is known to be committed. The list never changes.
 func (r *Replica) Removed() []wire.NodeID { return r.node.Removed() }
 

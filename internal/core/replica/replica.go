@@ -312,7 +312,7 @@ func (r *Replica) Status() *wire.Status {
 func (r *Replica) Describe(status *wire.Status) {
 	streams, clients := r.state.Counts()
 	*status = wire.Status{
-		Cluster: r.config.Cluster, Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
+		Cluster: r.config.Cluster, Founding: r.node.Founding(), Node: r.config.Node, Role: r.node.Role(), Standing: r.node.Standing(),
 		Term: r.node.Term(), Leader: r.node.Leader(), Members: r.node.Members(),
 		Relays:  r.node.Relays(),
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),

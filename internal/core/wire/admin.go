@@ -7,6 +7,7 @@ type StatusRequest struct{ ID RequestID }
 type Status struct {
 	ID       RequestID
 	Cluster  ClusterID
+	Founding Founding
 	Node     NodeID
 	Role     Role
 	Standing Standing
@@ -59,6 +60,7 @@ func (r *StatusRequest) Fields(c *Codec) { Uint(c, &r.ID) }
 func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.ID)
 	Uint(c, &s.Cluster)
+	Uint(c, &s.Founding)
 	Uint(c, &s.Node)
 	Uint(c, &s.Role)
 	Uint(c, &s.Standing)

@@ -26,16 +26,17 @@ type CatalogRequest struct {
 // Catalog answers a CatalogRequest. A large one is put together over some milliseconds: the figures of each topic and
 // of each group are from one instant, and none is from before the Term and the Leader were noted.
 type Catalog struct {
-	ID      RequestID
-	Cluster ClusterID
-	Term    Term
-	Leader  NodeID
-	Stalled bool     // As in a Pong, so the ends below are stale.
-	Members []Member // And after them, the relays.
-	Alive   []NodeID // This replica, those that it is in touch with, and the relays.
-	Lapsed  []NodeID // Replicas that it was in touch with until a few seconds ago.
-	Readers []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
-	Trimmed bool     // The retention rule has deleted entries, so a partition may begin later than its start.
+	ID       RequestID
+	Cluster  ClusterID
+	Founding Founding
+	Term     Term
+	Leader   NodeID
+	Stalled  bool     // As in a Pong, so the ends below are stale.
+	Members  []Member // And after them, the relays.
+	Alive    []NodeID // This replica, those that it is in touch with, and the relays.
+	Lapsed   []NodeID // Replicas that it was in touch with until a few seconds ago.
+	Readers  []NodeID // Followers and relays that are fit to take readers, each as often as its weight. Only the leader knows them.
+	Trimmed  bool     // The retention rule has deleted entries, so a partition may begin later than its start.
 
 	Listing bool        // It answers ListTopics.
 	Topics  []TopicView // One for each that was named, in order, whether it exists or not.
@@ -111,6 +112,7 @@ func (catalog *Catalog) Fields(c *Codec) {
 	List(c, &catalog.Topics)
 	Uint(c, &catalog.Next)
 	List(c, &catalog.Groups)
+	Uint(c, &catalog.Founding)
 }
 
 func (v *TopicView) Fields(c *Codec) {

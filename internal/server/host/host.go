@@ -163,6 +163,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		go web.Serve(ctx, machine.web, web.Options{
 			Cluster: settings.Cluster, Node: settings.ID, Keyring: machine.keyring, Hub: hub, Monitor: owner.monitor, Log: log,
 			Idle: settings.Limits.Idle(), Hosts: append(settings.Hosts(), settings.HTTPHosts...), IsRemoved: mesh.IsRemoved,
+			Founding: &owner.founding,
 		})
 	}
 }

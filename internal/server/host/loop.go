@@ -44,6 +44,8 @@ func (i inbox) shut() {
 
 // loop runs the replica, one turn at a time. A turn takes in the waiting events and starts their effects. It never blocks.
 type loop struct {
+	identity
+
 	turns     turns
 	inbox     inbox
 	devices   devices
@@ -181,6 +183,7 @@ func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
 		l.fallbacks.Learn(effects.Members)
 	}
 	l.mesh.Follow(l.replica.Leader(), l.replica.Removed())
+	l.publishIdentity()
 	unflushed := l.mesh.Enqueue(effects.ToPeers...)
 	if len(effects.ToClients) > 0 {
 		l.courier.send(effects.ToClients)

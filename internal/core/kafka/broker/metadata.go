@@ -101,7 +101,10 @@ func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader
 // describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
 func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
 	response := x.response.(*kmsg.MetadataResponse)
-	response.ClusterID, response.Brokers = new(catalog.Cluster.String()), nil
+	response.Brokers = nil
+	if catalog.Founding != 0 { // Half of the identity would look like another cluster's.
+		response.ClusterID = new(catalog.Log().String())
+	}
 	each := kmsg.MetadataResponseTopicPartition{
 		ErrorCode:   protocol.LeaderNotAvailable,
 		Leader:      -1,
@@ -175,7 +178,7 @@ func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeCluste
 		return
 	}
 	c.consult(x, current(nil), func(catalog *wire.Catalog) {
-		response.ClusterID, response.ControllerID = catalog.Cluster.String(), int32(catalog.Leader)
+		response.ClusterID, response.ControllerID = catalog.Log().String(), int32(catalog.Leader)
 		for _, member := range catalog.Members {
 			if broker, found := findBroker(catalog, member.ID); found {
 				response.Brokers = append(response.Brokers,

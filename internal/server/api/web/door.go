@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -43,6 +44,7 @@ var description []byte
 // Options join the door to its replica.
 type Options struct {
 	Cluster   wire.ClusterID
+	Founding  *atomic.Uint64 // The wire.Founding of the log, once the replica knows it.
 	Node      wire.NodeID
 	Keyring   *security.Keyring      // Nil without security.
 	Hosts     []string               // Without security, the names that a request may call the replica, besides localhost and addresses.

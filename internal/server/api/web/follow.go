@@ -53,13 +53,13 @@ func (v *visit) follow() error {
 }
 
 func (v *visit) resume(request *wire.ReadRequest, id string) {
-	var seen wire.ClusterID
+	var seen wire.LogIdentity
 	cluster, index, _ := strings.Cut(id, ":")
 	from, err := asNumber(index)
-	if err != nil || seen.UnmarshalText([]byte(cluster)) != nil || seen == 0 {
+	if err != nil || seen.UnmarshalText([]byte(cluster)) != nil || seen.Cluster == 0 {
 		v.note(fmt.Errorf("Last-Event-ID is a cluster ID, a colon and an index, unlike %q", id))
 	}
-	if v.expected == 0 || seen != v.Cluster {
+	if seen.Contradicts(v.stated) || v.expected.Founding == 0 && !v.expected.Contradicts(v.stated) {
 		v.expected = seen
 	}
 	request.Origin, request.From = wire.FromIndex, from
@@ -71,13 +71,13 @@ func (s *eventStream) add(entries *wire.Entries) error {
 		s.response.Header().Set("X-Accel-Buffering", "no")
 		s.begin(http.StatusOK, "text/event-stream")
 		// An ID without data lets a client that is cut off before its first entry resume without a gap.
-		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.Cluster, entries.From)
+		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.statedText, entries.From)
 	}
 	err := s.unpack(entries, func(entry *rawEntry) error {
 		if s.start.holdsBack(entry) {
 			return nil
 		}
-		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.Cluster, entry.index+1)
+		fmt.Fprintf(&s.part, "id: %v:%d\ndata: ", s.statedText, entry.index+1)
 		s.torn = true
 		if err := s.writeEntry(&s.part, entry); err != nil {
 			return err

@@ -70,10 +70,13 @@ func (l *line) close() {
 
 // ask puts one question to this replica, once. It is for what describes the replica rather than the log.
 func ask[Reply wire.Message](v *visit, request wire.Message) (none Reply, err error) {
+	if v.expected.Founding.Contradicts(v.stated.Founding) {
+		return none, refuse(wire.WrongCluster, "the client knows log %v, but this is log %v", v.expected, v.stated)
+	}
 	l := v.open()
 	defer l.close()
 	defer time.AfterFunc(v.timeout, l.hangUp).Stop()
-	l.submit(&wire.Hello{Version: wire.ProtocolVersion, Cluster: v.expected})
+	l.submit(&wire.Hello{Version: wire.ProtocolVersion, Cluster: v.expected.Cluster})
 	l.submit(request)
 	for replies := range l.replies {
 		for _, reply := range replies {
@@ -109,7 +112,8 @@ func (v *visit) carry(e *exchange) error {
 	if err := v.understood(); err != nil {
 		return err
 	}
-	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected, windowBytes
+	e.Seeds, e.OnlySeed, e.Cluster, e.WindowBytes = []string{"this replica"}, true, v.expected.Cluster, windowBytes
+	e.Founding = v.expected.Founding
 	e.Node, e.Timeout, e.user = v.Node, v.timeout, v.user
 	e.caller, e.began = caller.New(e.Config, [2]uint64{rand.Uint64(), rand.Uint64()}), time.Now()
 	e.caller.Submit(0, &e.Call)
@@ -120,6 +124,7 @@ func (v *visit) carry(e *exchange) error {
 	alarm := time.NewTimer(caller.Never)
 	defer alarm.Stop()
 	for {
+		v.stateIdentity()
 		effects := e.caller.Flush(e.now())
 		wakeAt := effects.WakeAt
 		e.connect(v, effects)

@@ -113,7 +113,7 @@ func (l *listing) add(entries *wire.Entries) error {
 		l.begin(http.StatusOK, "text/plain; charset=utf-8")
 	} else if !l.begun {
 		l.begin(http.StatusOK, "application/json")
-		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.Cluster)
+		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.statedText)
 	}
 	l.begun, l.end = true, entries.Until
 	l.next = max(entries.From, min(entries.Next, l.until))

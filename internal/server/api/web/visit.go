@@ -38,7 +38,10 @@ type visit struct {
 	unread  url.Values // The parameters that no handler has asked for.
 	mistake error      // The first thing that was wrong with those that one did.
 
-	expected wire.ClusterID // The history that the client has seen, or 0.
+	stated     wire.LogIdentity // What the answer says that it is from.
+	statedText string
+
+	expected wire.LogIdentity // The history that the client has seen, or 0.
 	timeout  time.Duration
 	share    *share        // Set once the user is known.
 	held     int           // Of the door's memory.
@@ -51,7 +54,7 @@ type visit struct {
 
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {
 	v := &visit{door: d, request: request, response: response, control: http.NewResponseController(response)}
-	response.Header().Set(clusterHeader, d.Cluster.String())
+	v.stateIdentity()
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
 	if request.ContentLength != 0 {

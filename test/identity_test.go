@@ -1,0 +1,79 @@
+package test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/client"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
+	"tideline/internal/tools/local/localtest"
+)
+
+// With no archive, no anchor and no peer, nothing can know that the config has been used.
+func TestNoClientTakesALogFromACopiedConfigForTheFirst(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	node := c.Node(1)
+	call := func(method, path, header, value string) *http.Response {
+		request, err := http.NewRequest(method, "http://"+node.Config.HTTP+path, nil)
+		must(t, err)
+		if header != "" {
+			request.Header.Set(header, value)
+		}
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		must(t, response.Body.Close())
+		return response
+	}
+	identity := func() string {
+		c.command("entry\n", "append", "--stream", "s").done()
+		status, err := c.client(client.Config{}).Status(patient(t))
+		must(t, err)
+		kafka, err := kgo.NewClient(kgo.SeedBrokers(node.Config.Kafka))
+		must(t, err)
+		defer kafka.Close()
+		metadata, err := kmsg.NewPtrMetadataRequest().RequestWith(patient(t), kafka)
+		must(t, err)
+		if web := call("GET", "/v1/status", "", "").Header.Get("Tideline-Cluster"); web != status.Log || *metadata.ClusterID != status.Log {
+			t.Fatalf("the log is %s to Go, %s to HTTP and %s to Kafka", status.Log, web, *metadata.ClusterID)
+		}
+		return status.Log
+	}
+	first := identity()
+
+	c.Kill()
+	must(t, errors.Join(node.Wipe(), os.RemoveAll(node.Config.AnchorFile)))
+	node.Config.Archive, node.Config.RetainMB = config.Archive{}, 0
+	must(t, node.Config.Save(node.ConfigPath))
+	run(t, "", "found", "--config", node.ConfigPath).done()
+	c.start(node)
+	second := identity()
+	if second == first {
+		t.Fatalf("both logs are %s", first)
+	}
+
+	for id, want := range map[string]int{first: 409, second: 200, node.Config.Cluster.String(): 200, second + "x": 400} {
+		for _, request := range [][4]string{
+			{"POST", "/v1/append/s", "Tideline-Cluster", id},
+			{"GET", "/v1/status", "Tideline-Cluster", id},
+			{"GET", "/v1/follow", "Last-Event-ID", id + ":0"},
+		} {
+			if got := call(request[0], request[1], request[2], request[3]).StatusCode; got != want {
+				t.Errorf("%q gave %d, not %d", request, got, want)
+			}
+		}
+	}
+	pinned := c.client(client.Config{Cluster: first})
+	if _, err := pinned.Append(patient(t), client.Record{Stream: "s"}); !errors.Is(err, client.ErrWrongCluster) {
+		t.Errorf("a new Go client of the first log got %v", err)
+	}
+	if end, err := c.client(client.Config{Cluster: second}).End(patient(t)); err != nil || end.Index != 3 {
+		t.Errorf("the second log should have 3 entries, and ends at %+v: %v", end, err)
+	}
+}
