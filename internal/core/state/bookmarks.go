@@ -80,7 +80,7 @@ func mergeBookmarks(old, changes []wire.Bookmark) []wire.Bookmark {
 		if replaces {
 			old = old[1:]
 		}
-		if change.Offset >= 0 {
+		if !change.IsEmpty() {
 			merged = append(merged, change)
 		}
 	}

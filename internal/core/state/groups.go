@@ -103,7 +103,7 @@ func (s *State) changeGroup(change *wire.ChangeGroup) {
 		s.groups.remove(change.Name)
 		return
 	}
-	s.accounts.charge(g.account, g.change(change.Group))
+	s.accounts.charge(g.account, g.change(change.Changes()))
 }
 
 // Group decides a coordinator's request. What a group may do is for the coordinator to judge.

@@ -97,7 +97,7 @@ func emptyGroupCharge(name string) usage {
 
 // bookmarkCharge is nothing for a bookmark that only removes another.
 func bookmarkCharge(bookmark wire.Bookmark) usage {
-	if bookmark.Offset < 0 {
+	if bookmark.IsEmpty() {
 		return usage{}
 	}
 	charge := groupDataCharge(bookmarkRowBytes + len(bookmark.Topic) + len(bookmark.Note))

@@ -29,13 +29,16 @@ const (
 const (
 	tagAppend = iota + 20
 	tagSetTopicV2
-	tagChangeGroup
+	tagChangeGroupV2
 	tagRetireClient
 )
 
 const tagArchivedSegment = 32
 
 const tagRuns = 40
+
+// tagChangeGroup replaces tagChangeGroupV2, in which every negative offset removes its bookmark.
+const tagChangeGroup = 112
 
 func codeCommand(c *Codec, command *Command) {
 	tagged(c, command, Command.commandTag, func(tag uint8) Command {
@@ -79,7 +82,9 @@ func codeCommand(c *Codec, command *Command) {
 		case tagChangeGroup:
 			return new(ChangeGroup)
 		case tagChangeGroupV1:
-			return &ChangeGroup{v1: true}
+			return &ChangeGroup{v1: true, negativesRemove: true}
+		case tagChangeGroupV2:
+			return &ChangeGroup{negativesRemove: true}
 		case tagForgetProducer:
 			return new(ForgetProducer)
 		case tagDoubtProducer:

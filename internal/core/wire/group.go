@@ -1,6 +1,9 @@
 package wire
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// MaxGroups bounds the consumer groups that the log remembers.
@@ -20,10 +23,16 @@ type Group struct {
 type Bookmark struct {
 	Topic     string
 	Partition uint32
-	Offset    int64 // Negative to remove the bookmark.
+	Offset    int64 // It may be negative: clients commit -2 for "the earliest". See IsEmpty.
 	Epoch     int64 // This and Note mean something only to the client.
 	Note      string
 }
+
+// NoOffset is what a client is told of a partition that has no bookmark.
+const NoOffset = -1
+
+// IsEmpty reports whether the bookmark says no more than its absence would. To save such a one removes the partition's.
+func (b Bookmark) IsEmpty() bool { return b.Offset == NoOffset && b.Note == "" }
 
 // Compare orders bookmarks by their partitions.
 func (b Bookmark) Compare(other Bookmark) int {
@@ -38,6 +47,22 @@ type ChangeGroup struct {
 	Owner string // The user who is charged if this creates the group. The coordinator sets it.
 
 	v1 bool // It was read from the log under the older tag, which has no owner.
+	// negativesRemove says that it was read under a tag for which any negative offset removes its bookmark.
+	negativesRemove bool
+}
+
+// Changes is the roster and bookmarks to apply, in today's meaning whichever tag the command had.
+func (g *ChangeGroup) Changes() Group {
+	if !g.negativesRemove {
+		return g.Group
+	}
+	changes := Group{Roster: g.Roster, Bookmarks: slices.Clone(g.Bookmarks)}
+	for i, old := range changes.Bookmarks {
+		if old.Offset < 0 {
+			changes.Bookmarks[i] = Bookmark{Topic: old.Topic, Partition: old.Partition, Offset: NoOffset}
+		}
+	}
+	return changes
 }
 
 // GroupRequest is a coordinator's request to change a group. It is refused as NotLeader in any other term than the

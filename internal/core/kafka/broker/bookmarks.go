@@ -159,7 +159,7 @@ func chooseBookmarks(
 	given := make([]bool, len(saved)) // Or a small request could ask for one long note without end.
 	for _, topic := range asked {
 		for _, number := range topic.Partitions {
-			bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: -1, Epoch: -1}
+			bookmark := wire.Bookmark{Topic: topic.Topic, Partition: uint32(number), Offset: wire.NoOffset, Epoch: -1}
 			if at, found := slices.BinarySearchFunc(saved, bookmark, wire.Bookmark.Compare); !found {
 				add(bookmark)
 			} else if !given[at] {

@@ -64,7 +64,7 @@ func (c *Coordinator) deleteBookmarks(call Call, request *kmsg.OffsetDeleteReque
 			if parts[i].Partition = part.Partition; inUse {
 				parts[i].ErrorCode = protocol.GroupSubscribedToTopic
 			} else {
-				batch.add(&parts[i].ErrorCode, wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition), Offset: -1})
+				batch.add(&parts[i].ErrorCode, wire.Bookmark{Topic: topic.Topic, Partition: uint32(part.Partition), Offset: wire.NoOffset})
 			}
 		}
 	}
