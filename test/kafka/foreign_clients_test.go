@@ -125,7 +125,7 @@ func TestClientKafkasOwnTools(t *testing.T) {
 	tool(groups, "", "--describe --group billing", `billing\s+orders\s+2\s+0\s+\d+`)
 	tool(groups, "", "--delete --group billing", "was successful")
 	tool(topics, "", "--delete --topic orders")
-	if out := tool(topics, "", "--list"); out != "_all\n" {
+	if out := tool(topics, "", "--list"); out != "\n" {
 		t.Fatalf("after the deletion the topics are %q", out)
 	}
 }

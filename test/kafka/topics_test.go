@@ -135,7 +135,7 @@ func TestDeletingATopicHidesItAndRewritesNothing(t *testing.T) {
 	localtest.Must(t, c.Stop())
 	localtest.Must(t, c.Start())
 	c.leader()
-	if names := localtest.Get(c.admin().ListTopics(c.ctx))(t).Names(); len(names) != 0 {
+	if names := localtest.Get(c.admin().ListTopicsWithInternal(c.ctx))(t).Names(); len(names) != 0 {
 		t.Fatalf("the topics are %v", names)
 	}
 	c.createTopic("orders", 2)

@@ -103,11 +103,10 @@ func (b *catalogBuilder) describeTopic() (work int) {
 	return topicWork + work
 }
 
+// listTopic leaves out the topic of the whole log, which is served only by name. Some clients match their patterns against
+// internal topics too, and would get every record twice.
 func (b *catalogBuilder) listTopic() (work int) {
 	catalog := b.catalog
-	if b.slot == 0 {
-		catalog.Topics = append(catalog.Topics, b.state.Topic(wire.WholeLogTopic))
-	}
 	name, found := b.state.StreamAt(b.slot)
 	if !found || b.endPageIfFull() {
 		b.topicsDone = true

@@ -27,7 +27,7 @@ func TestAFloodOfListingsIsSpreadOverTurnsAndDelaysNoShortQuery(t *testing.T) {
 		t.Errorf("one turn described %d topics", topicsPerTurn)
 	}
 	for _, reply := range greedy.replies {
-		if catalog := reply.(*wire.Catalog); len(catalog.Topics) != 1+len(streams) || catalog.Next != 0 {
+		if catalog := reply.(*wire.Catalog); len(catalog.Topics) != len(streams) || catalog.Next != 0 {
 			t.Fatalf("a listing has %d topics, and goes on at %d", len(catalog.Topics), catalog.Next)
 		}
 	}

@@ -132,7 +132,6 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 	}
 	for _, view := range catalog.Topics {
 		topic := kmsg.NewMetadataResponseTopic()
-		// Being internal keeps the whole log out of subscriptions by pattern.
 		topic.Topic, topic.IsInternal = new(view.Name), view.Name == wire.WholeLogTopic
 		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, 0, view.Partitions)
 		c.grow(x, partitionBytes*int(view.Partitions))
