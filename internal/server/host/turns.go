@@ -1,8 +1,12 @@
 package host
 
 import (
+	"fmt"
+	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tideline/internal/net/queue"
 	"tideline/internal/server/peer"
@@ -34,6 +38,7 @@ func (t *turns) try() (more bool) {
 	if !t.running.TryLock() {
 		return false
 	}
+	defer exitOnPanic()
 	t.wanted.Store(false)
 	unflushed, hasWorkLeft := t.turn()
 	t.running.Unlock()
@@ -43,3 +48,17 @@ func (t *turns) try() (more bool) {
 
 // stop waits for the turn that is running, and prevents any more.
 func (t *turns) stop() { t.running.Lock() }
+
+// exitOnPanic ends the process where an assertion fails. The panic must not unwind the goroutine that happens to have the
+// turn: its deferred calls may wait for that very turn to end, or recover, and either would leave a replica that holds
+// its ports and does nothing.
+func exitOnPanic() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	const panicExitCode = 2                                        // As the runtime's.
+	time.AfterFunc(time.Second, func() { os.Exit(panicExitCode) }) // Standard error may have stalled.
+	fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", cause, debug.Stack())
+	os.Exit(panicExitCode)
+}

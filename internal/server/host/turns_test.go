@@ -1,7 +1,12 @@
 package host
 
 import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
+	"time"
 
 	"tideline/internal/net/queue"
 	"tideline/internal/server/peer"
@@ -31,6 +36,27 @@ func TestEveryEventGetsATurnAndOnlyABacklogWakesTheLoop(t *testing.T) {
 		subject.attend()
 		if taken != 1 {
 			t.Errorf("%s: a turn ran after the loop had stopped", name)
+		}
+	}
+}
+
+func TestAFailedAssertionEndsTheProcessWhoeverHasTheTurn(t *testing.T) {
+	const variable = "TIDELINE_TEST_TURN_TAKER"
+	subject := &turns{turn: func() (peer.Unflushed, bool) { panic("an invariant is broken") }}
+	deferredBy := map[string]func(){"the loop": subject.stop, "a handler that recovers": func() { _ = recover() }}
+	if deferred := deferredBy[os.Getenv(variable)]; deferred != nil {
+		defer deferred()
+		subject.attend()
+		return
+	}
+	for taker := range deferredBy {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		child := exec.CommandContext(ctx, os.Args[0], "-test.timeout=1m", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), variable+"="+taker)
+		output, err := child.CombinedOutput()
+		cancel()
+		if child.ProcessState.ExitCode() != 2 || !strings.Contains(string(output), "panic: an invariant is broken") {
+			t.Errorf("%s: the process ended with %v:\n%s", taker, err, output)
 		}
 	}
 }
