@@ -172,6 +172,7 @@ func TestOffsetsAreFoundByTime(t *testing.T) {
 func fetchFrom(topic string, offset int64) *kmsg.FetchRequest {
 	return &kmsg.FetchRequest{
 		Version:       11,
+		Rack:          "any",
 		MaxWaitMillis: 100,
 		MinBytes:      1,
 		MaxBytes:      1 << 20,

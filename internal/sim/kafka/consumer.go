@@ -250,7 +250,7 @@ func (c *consumer) fetch() {
 	if c.appetite == 0 {
 		c.appetite = c.drawAppetite()
 	}
-	request := &kmsg.FetchRequest{Version: 11, MaxWaitMillis: 100, MinBytes: 1, MaxBytes: c.appetite}
+	request := &kmsg.FetchRequest{Version: 11, Rack: "any", MaxWaitMillis: 100, MinBytes: 1, MaxBytes: c.appetite}
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: topic}}
 	for _, partition := range c.owned {
 		request.Topics[0].Partitions = append(request.Topics[0].Partitions, kmsg.FetchRequestTopicPartition{

@@ -292,7 +292,7 @@ func TestRelaysThatTakeTheWritesPassMostConsumersOnToFollowers(t *testing.T) {
 	sentTo := map[int32]int{}
 	for range 240 {
 		client := node.connect()
-		response := client.ask(&kmsg.FetchRequest{Version: 11, Topics: []kmsg.FetchRequestTopic{{
+		response := client.ask(&kmsg.FetchRequest{Version: 12, Topics: []kmsg.FetchRequestTopic{{
 			Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1 << 20}},
 		}}})
 		if fetched, answered := response.(*protocol.Fetched); answered {
@@ -313,7 +313,7 @@ func TestAConsumerBehindRetentionIsNotSentToAFollower(t *testing.T) {
 	client := node.connect()
 	for range 5 {
 		client.now += 2 * steerEvery
-		response := client.ask(&kmsg.FetchRequest{Version: 11, Topics: []kmsg.FetchRequestTopic{{
+		response := client.ask(&kmsg.FetchRequest{Version: 12, Topics: []kmsg.FetchRequestTopic{{
 			Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1 << 20}},
 		}}})
 		if part := response.(*protocol.Fetched).Topics[0].Partitions[0]; part.Code != protocol.OffsetOutOfRange || part.ReadFrom >= 0 {
@@ -354,5 +354,22 @@ func TestTheStartOfAnEmptiedPartitionPassesNoLaterRecord(t *testing.T) {
 	node.end = 8
 	if part := client.ask(request).(*protocol.Fetched).Topics[0].Partitions[0]; part.Code != protocol.OffsetOutOfRange || part.Start != 5 {
 		t.Errorf("offsets 5 to 7 are retained, and the answer is %+v", part)
+	}
+}
+
+func TestAConsumerOfVersion11IsSentOnOnlyIfItNamesItsRack(t *testing.T) {
+	node := newFakeNode(t, 1, 0)
+	node.catalog.Readers = []wire.NodeID{2}
+	for rack, want := range map[string]int32{"": -1, "north": 2} {
+		client := node.connect()
+		response := client.ask(&kmsg.FetchRequest{Version: 11, Rack: rack, Topics: []kmsg.FetchRequestTopic{{
+			Topic: "t", Partitions: []kmsg.FetchRequestTopicPartition{{PartitionMaxBytes: 1 << 20}},
+		}}})
+		if client.now += openingWait; response == nil {
+			response = client.settle()
+		}
+		if got := response.(*protocol.Fetched).Topics[0].Partitions[0].ReadFrom; got != want {
+			t.Errorf("with rack %q the preferred replica is %d", rack, got)
+		}
 	}
 }

@@ -240,6 +240,7 @@ func (r *Consumer) spread() {
 			}
 			from = &source{link: link, request: kmsg.FetchRequest{
 				Version: 11, ReplicaID: -1, MinBytes: 1, MaxBytes: r.maxBytes, SessionEpoch: -1,
+				Rack: "any", // So that it is sent on, as today's clients are.
 			}}
 			from.answer = func(body []byte) { r.arrive(responses, fetched{from, body}) }
 			sources[broker] = from
