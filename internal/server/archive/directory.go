@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"tideline/internal/core/storage/store"
 	"tideline/internal/server/disk"
@@ -113,15 +112,7 @@ func (d directory) Get(name string, offset int64, length int) ([]byte, error) {
 	if err != nil {
 		err = cmp.Or(d.checkMounted(), err)
 	}
-	return data, classifyRead(err)
-}
-
-// classifyRead knows how a bad sector shows, and a failed checksum in a file system that has them.
-func classifyRead(err error) error {
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
-		return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
-	}
-	return disk.Classify(err)
+	return data, disk.Classify(disk.ClassifyRead(err))
 }
 
 func (d directory) List(prefix string) ([]string, error) {

@@ -140,10 +140,8 @@ func (d *Disk) Read(name string, offset int64, length int) ([]byte, error) {
 
 func (d *Disk) read(name string, offset int64, length int, steps stride) (data []byte, err error) {
 	err = d.files.use(name, 0, func(f *file) error {
-		if data, err = f.read(offset, length, steps); errors.Is(err, syscall.EIO) {
-			return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
-		}
-		return err
+		data, err = f.read(offset, length, steps)
+		return ClassifyRead(err)
 	})
 	return data, err
 }
@@ -272,6 +270,18 @@ func Classify(err error) error {
 		return fmt.Errorf("%w: %w", store.ErrNotFound, err)
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
 		return fmt.Errorf("%w: %w", store.ErrNoSpace, err)
+	}
+	return err
+}
+
+// ClassifyRead wraps an error in store.ErrUnreadable if it shows that the bytes are lost. Through the page cache a bad sector is EIO.
+// Direct I/O passes on the block layer's own verdict: ENODATA for a medium error, and EILSEQ for a failed integrity check.
+// EBADMSG is a file system's failed checksum.
+func ClassifyRead(err error) error {
+	for _, lost := range []error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG} {
+		if errors.Is(err, lost) {
+			return fmt.Errorf("%w: %w", store.ErrUnreadable, err)
+		}
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"tideline/internal/core/storage/store"
@@ -22,5 +23,16 @@ func TestAnInputOutputErrorIsUnreadable(t *testing.T) {
 	defer d.Close()
 	if _, err := d.Read("bad", 0, 1); !errors.Is(err, store.ErrUnreadable) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryWayThatLinuxReportsABadSectorIsUnreadable(t *testing.T) {
+	for number, want := range map[syscall.Errno]bool{
+		syscall.EIO: true, syscall.ENODATA: true, syscall.EILSEQ: true, syscall.EBADMSG: true,
+		syscall.ENOMEM: false, syscall.EINVAL: false,
+	} {
+		if err := ClassifyRead(&os.PathError{Op: "read", Err: errors.Join(number)}); errors.Is(err, store.ErrUnreadable) != want {
+			t.Errorf("%v became %v", number, err)
+		}
 	}
 }
