@@ -70,6 +70,9 @@ func (l *line) close() {
 
 // ask puts one question to this replica, once. It is for what describes the replica rather than the log.
 func ask[Reply wire.Message](v *visit, request wire.Message) (none Reply, err error) {
+	if v.mistake != nil {
+		return none, v.understood()
+	}
 	if v.expected.Founding.Contradicts(v.stated.Founding) {
 		return none, refuse(wire.WrongCluster, "the client knows log %v, but this is log %v", v.expected, v.stated)
 	}
