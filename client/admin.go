@@ -25,6 +25,9 @@ func (c *Client) Retire(ctx context.Context, clientID string) error {
 
 // Handover moves leadership to a replica, or with 0 to one that the leader chooses, and returns the new leader.
 func (c *Client) Handover(ctx context.Context, to int) (leader int, err error) {
+	if err := checkNodeIDs(to); err != nil {
+		return 0, err
+	}
 	call := &caller.Call{Request: &wire.HandoverRequest{To: wire.NodeID(to)}}
 	if err := c.do(ctx, call); err != nil {
 		return 0, err
@@ -58,6 +61,9 @@ const MayForkIfOldDisksReturn ChangeOption = 1
 // AddMember returns once the replica has joined as a learner. The leader gives it a vote when it has caught up, which
 // Status shows. Repeating the call does no harm.
 func (c *Client) AddMember(ctx context.Context, m Member, options ...ChangeOption) error {
+	if err := checkNodeIDs(m.ID, m.Replaces); err != nil {
+		return err
+	}
 	learner := wire.Member{
 		ID: wire.NodeID(m.ID), Addr: m.Addr, Peer: m.Peer, Kafka: m.Kafka, HTTP: m.HTTP,
 		Learner: true, Replaces: wire.NodeID(m.Replaces),
@@ -67,6 +73,9 @@ func (c *Client) AddMember(ctx context.Context, m Member, options ...ChangeOptio
 
 // RemoveMember removes a replica for good. Its ID can never be used again.
 func (c *Client) RemoveMember(ctx context.Context, id int, options ...ChangeOption) error {
+	if err := checkNodeIDs(id); err != nil {
+		return err
+	}
 	return c.changeMembers(ctx, &wire.MemberRequest{Remove: wire.NodeID(id)}, options)
 }
 

@@ -11,11 +11,26 @@ import (
 
 // Record is an entry that has yet to be saved. A nil key or value is kept distinct from an empty one.
 type Record struct {
+	// Stream names one stream. A record with a Key is refused if that is only the first of a topic's partitions.
 	Stream  string
 	Key     []byte
 	Value   []byte
 	Headers []Header
 	Time    time.Time // Kept to the millisecond. Zero means now.
+
+	// Topic takes the place of Stream. A record with a Key goes to the partition that Kafka's Java client would choose, and
+	// one without to any. A topic that does not exist is made with one partition.
+	Topic string
+	// Partition, unless it is nil, chooses the partition of Topic, whatever the key.
+	Partition *int
+}
+
+func (r *Record) address() wire.Address { return wire.AddressOf(r.Stream, r.Topic, r.Partition) }
+
+// PartitionStream names the stream that holds a topic's partition: "orders" for partition 0, and then "orders#1".
+// Conditions, End and entries speak of streams.
+func PartitionStream(topic string, partition int) string {
+	return wire.PartitionStream(topic, partition)
 }
 
 // Header is a named value attached to an entry.
@@ -48,6 +63,8 @@ type Condition struct {
 type Receipt struct {
 	Index  uint64 // Of the first record, in the whole log. The others follow it without a gap.
 	Offset uint64 // Of the first record, in its stream.
+	// Stream is that stream, if the cluster chose the partition. It is empty in a Repeat: the entry at Index has it.
+	Stream string
 	// Repeat says that the log already held the append when the answered try arrived. It was saved by an earlier call,
 	// by another process with the same client ID, or by an earlier try of this call whose answer was lost.
 	Repeat bool
@@ -99,7 +116,10 @@ func receiptOf(outcome *caller.Outcome) Receipt {
 // encode copies the records into the submission, with one wire batch for each run of them in the same stream.
 func (s *submission) encode(b *Batch) {
 	now, runs := time.Now().UnixMilli(), 0
-	endsRun := func(i int) bool { return i+1 == len(b.Records) || b.Records[i+1].Stream != b.Records[i].Stream }
+	endsRun := func(i int) bool {
+		to := b.Records[i].address()
+		return i+1 == len(b.Records) || b.Records[i+1].address() != to || !to.SharesBatch(b.Records[i].Key, b.Records[i+1].Key)
+	}
 	for i := range b.Records {
 		if s.records = append(s.records, b.Records[i].encode(now)); endsRun(i) {
 			runs++
@@ -110,7 +130,7 @@ func (s *submission) encode(b *Batch) {
 	for i := range b.Records {
 		if endsRun(i) {
 			batch := wire.NewBatchIn(free, s.records[first:i+1])
-			request.Batches = append(request.Batches, wire.StreamBatch{Stream: b.Records[i].Stream, Batch: batch})
+			request.AddBatch(b.Records[i].address(), batch)
 			free, first = batch[len(batch):], i+1
 		}
 	}

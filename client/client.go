@@ -87,6 +87,8 @@ func (config *Config) check() error {
 	case min(config.BufferBytes, config.ReadAheadBytes) < 0 ||
 		max(config.BufferBytes, config.ReadAheadBytes) > maxBufferBytes:
 		return errors.New("a client's buffers must be between 0 and 1 GiB")
+	case config.Remember < 0 || config.Remember > MaxRemember:
+		return fmt.Errorf("the log remembers between 0 and %d of a client's appends, not %d", MaxRemember, config.Remember)
 	case wire.IsIssued(config.ClientID):
 		return fmt.Errorf("only the log hands out client IDs that start with %q", wire.IssuedPrefix)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"tideline/internal/core/caller"
@@ -29,6 +30,7 @@ var (
 	ErrInvalid         = errors.New("the request is invalid")
 	ErrBeyondEnd       = errors.New("the read starts beyond the end") // See Error.End.
 	ErrGone            = errors.New("the entries have been deleted")
+	ErrNoTopic         = errors.New("there is no such topic or partition")
 	ErrWrongCluster    = errors.New("the cluster is not the one that this client expects")
 	ErrWrongVersion    = errors.New("the cluster speaks another version of the protocol")
 	ErrUnsafe          = errors.New("the cluster cannot do that safely now")
@@ -113,12 +115,23 @@ var reasons = map[wire.Code]error{
 	wire.Invalid:          ErrInvalid,
 	wire.NotIssued:        ErrInvalid,
 	wire.BeyondEnd:        ErrBeyondEnd,
+	wire.NoTopic:          ErrNoTopic,
 	wire.Gone:             ErrGone,
 	wire.WrongCluster:     ErrWrongCluster,
 	wire.WrongVersion:     ErrWrongVersion,
 	wire.Unauthenticated:  ErrUnauthenticated,
 	wire.Denied:           ErrDenied,
 	wire.Unsafe:           ErrUnsafe,
+}
+
+// checkNodeIDs refuses a number that would be taken for another node's.
+func checkNodeIDs(ids ...int) error {
+	for _, id := range ids {
+		if id < 0 || int(wire.NodeID(id)) != id {
+			return &Error{Detail: fmt.Sprintf("no node can have the ID %d", id), reason: ErrInvalid}
+		}
+	}
+	return nil
 }
 
 // failure is nil for a call that succeeded. The context explains a cancellation.

@@ -22,8 +22,15 @@ type Entry struct {
 
 // Query says what to read. The zero Query reads the whole log, from its oldest entry to its present end.
 type Query struct {
-	Streams []string // None means all. Entries always come in the log's order.
-	From    Start
+	// Streams and Topics say what to read, and with neither that is everything. Entries always come in the log's order.
+	// A stream that is only the first of a topic's partitions is refused with ErrInvalid, even in the middle of a read.
+	Streams []string
+	// Topics are read with all their partitions, and any that are added meanwhile. One that does not exist is ErrNoTopic,
+	// except that a read which follows without end waits for it.
+	Topics []string
+	// Partitions, if there are any, are the only ones to read of each topic.
+	Partitions []int
+	From       Start
 	// Follow waits for new entries instead of stopping at the end, and outlasts any outage.
 	// That saves polling, by an amount that was not measured. It is off because such a read does not end by itself. Turn it
 	// on for a consumer. See journal/read-path.md.
@@ -51,10 +58,10 @@ type Start struct {
 // AtIndex starts at a place in the whole log.
 func AtIndex(index uint64) Start { return Start{true, wire.FromIndex, index} }
 
-// AtOffset starts at a place in a stream. The query must name exactly one.
+// AtOffset starts at a place in a stream. The query must name exactly one, or one partition.
 func AtOffset(offset uint64) Start { return Start{true, wire.FromOffset, offset} }
 
-// AtTime starts with the first append by which some entry's time had reached t. The query names one stream, or none.
+// AtTime starts with the first append by which some entry's time had reached t. The query names one stream or topic, or none.
 // With none, an entry that is dated more than an hour after it was saved counts as of when it was saved.
 func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(max(t.UnixMilli(), 0))} }
 
@@ -62,10 +69,8 @@ func AtTime(t time.Time) Start { return Start{true, wire.FromTime, uint64(max(t.
 func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
 
 func (q *Query) encode() *wire.ReadRequest {
-	request := &wire.ReadRequest{
-		Streams: slices.Clone(q.Streams), Origin: wire.FromOldest, Until: wire.Index(q.Until),
-		Linearizable: q.Linearizable,
-	}
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable}
+	request.Select(q.Streams, q.Topics, q.Partitions)
 	if q.From.given {
 		request.Origin, request.From = q.From.origin, q.From.from
 	}
@@ -102,12 +107,20 @@ type Reader struct {
 	owed     int    // That message's size, which is given back as credit once its entries are taken.
 	position uint64 // Where that message ends.
 	damage   error
+	// awaitedTime is that of AtTime until a batch has reached it, and otherwise 0.
+	awaitedTime int64
 }
 
 // Open begins a read, and returns once its starting point is fixed: a read from AtEnd will then miss nothing that is
 // appended afterwards. The context limits only the opening. The reader must be closed.
 func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
+	if err := checkNodeIDs(query.Node); err != nil {
+		return nil, err
+	}
 	r := &Reader{client: c, ready: make(chan struct{}, 1)}
+	if query.From.origin == wire.FromTime {
+		r.awaitedTime = int64(query.From.from)
+	}
 	r.call = caller.Call{Request: query.encode(), Node: wire.NodeID(query.Node), Tag: r}
 	if !query.Follow {
 		r.call.Timeout = c.timeout
@@ -250,7 +263,7 @@ func (r *Reader) hold(message *wire.Entries) {
 
 // unpack appends a message's entries to an empty list, and moves the reader past it unless it is damaged.
 func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
-	err := caller.Unpack(message, func(entry caller.Entry) {
+	err := caller.Unpack(r.skipEarly(message), func(entry caller.Entry) {
 		record := Record{Stream: entry.Stream, Key: entry.Key, Value: entry.Value, Time: time.UnixMilli(entry.Time)}
 		for _, header := range entry.Headers {
 			record.Headers = append(record.Headers, Header(header))
@@ -265,13 +278,29 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 	return entries
 }
 
+// skipEarly leaves out the batches before the first that has reached the read's time. A read from a time that has yet to come
+// starts at the end of the log, and is sent all that follows.
+func (r *Reader) skipEarly(message *wire.Entries) *wire.Entries {
+	if r.awaitedTime == 0 {
+		return message
+	}
+	rest := *message
+	rest.From = rest.Next
+	_ = message.Deliveries(func(delivery wire.Delivery) { // Unpacking meets any damage again.
+		if r.awaitedTime != 0 && delivery.Batch.MaxTime() >= r.awaitedTime {
+			rest.From, r.awaitedTime = max(message.From, delivery.Index), 0
+		}
+	})
+	return &rest
+}
+
 // End is where the log and some of its streams ended at one instant.
 type End struct {
 	Index   uint64   // The number of entries in the log.
 	Offsets []uint64 // The number in each stream that was asked about, which is also its next offset.
 }
 
-// End asks where the log and the given streams end. The answer is linearizable.
+// End asks where the log and the given streams end. The answer is linearizable. For a topic, see Client.Topic.
 func (c *Client) End(ctx context.Context, streams ...string) (End, error) {
 	call := &caller.Call{Request: &wire.EndRequest{Streams: slices.Clone(streams), Linearizable: true}}
 	if err := c.do(ctx, call); err != nil {

@@ -86,10 +86,10 @@ func (s *submission) recycle() {
 		return
 	}
 	s.memory.Return()
-	batches := s.request.Batches
+	batches, targets := s.request.Batches, s.request.Targets
 	clear(batches)
 	*s = submission{records: s.records[:0]}
-	s.request.Batches = batches[:0]
+	s.request.Batches, s.request.Targets = batches[:0], targets[:0]
 	spareSubmissions.Put(s)
 }
 

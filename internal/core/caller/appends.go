@@ -80,7 +80,7 @@ func (c *Caller) submitAppend(call *Call) {
 func (c *Caller) checkAppend(request *wire.AppendRequest) *wire.Result {
 	a, wanted := &c.appends, byCaller
 	probe := &a.probe
-	*probe = wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions}
+	*probe = wire.AppendRequest{Append: wire.Append{Batches: request.Batches}, Conditions: request.Conditions, Targets: request.Targets}
 	defer func() { *probe = wire.AppendRequest{} }()
 	if request.Sequence != 0 {
 		wanted, probe.Client, probe.Sequence = byUser, c.config.ClientID, request.Sequence
@@ -163,6 +163,7 @@ func (c *Caller) sendAppends() {
 			request = new(wire.AppendRequest)
 		}
 		request.Append, request.Conditions = original.Append, original.Conditions
+		request.Targets = original.Targets
 		request.Client, request.Sequence, request.Keep = a.client, call.write.sequence, uint16(keep)
 		c.sendTry(call, request)
 	}

@@ -8,8 +8,8 @@ import (
 
 // Call is one thing that a user asked for. The driver fills in the first four fields and submits it, once.
 type Call struct {
-	// Request is a *wire.AppendRequest, ClientRequest, HandoverRequest, MemberRequest, ReadRequest, EndRequest or
-	// StatusRequest. It is never changed: each try is a copy with its own ID, route, credit and numbering. An append
+	// Request is a *wire.AppendRequest, ClientRequest, HandoverRequest, MemberRequest, ReadRequest, EndRequest,
+	// CatalogRequest or StatusRequest. It is never changed: each try is a copy with its own ID, route, credit and numbering. An append
 	// that sets Sequence keeps that number, which needs Config.ClientID.
 	Request wire.Message
 	// Timeout limits the call, unless it is zero. For a read it limits only each spell without a replica that can serve it.
@@ -69,7 +69,7 @@ type Outcome struct {
 	// Result is the answer to a write. For any call that failed it is never nil, and holds the refusal or else the
 	// latest obstacle.
 	Result *wire.Result
-	// Reply is the *wire.End or *wire.Status that was asked for.
+	// Reply is the *wire.End, *wire.Catalog or *wire.Status that was asked for.
 	Reply wire.Message
 	// Client and Sequence identify an append, unless it was refused and its number has been freed.
 	Client   string

@@ -212,6 +212,8 @@ func (c *Caller) Received(now time.Duration, link Link, message wire.Message) {
 		c.entriesArrived(p, message)
 	case *wire.End:
 		c.queryAnswered(p, message.ID, message)
+	case *wire.Catalog:
+		c.queryAnswered(p, message.ID, message)
 	case *wire.Status:
 		c.queryAnswered(p, message.ID, message)
 	default:

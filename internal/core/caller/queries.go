@@ -155,6 +155,10 @@ func (c *Caller) ask(call *Call, p *peer) {
 		c.send(p, c.nextRead(q, *request))
 	case *wire.EndRequest:
 		c.send(p, &wire.EndRequest{ID: q.id, Streams: request.Streams, Linearizable: request.Linearizable})
+	case *wire.CatalogRequest:
+		try := *request
+		try.ID = q.id
+		c.send(p, &try)
 	case *wire.StatusRequest:
 		c.send(p, &wire.StatusRequest{ID: q.id})
 	default:

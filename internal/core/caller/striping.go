@@ -142,7 +142,8 @@ func (c *Caller) openStripe(whole *Call) {
 	// A stripe should fit within its first credit, with some to spare.
 	indexes := q.meter.indexesFor(q.stripeWindow() * 2 / 3)
 	until := s.end + min(indexes, q.until-s.end)
-	request := &wire.ReadRequest{Streams: whole.Request.(*wire.ReadRequest).Streams, Stripe: true}
+	asked := whole.Request.(*wire.ReadRequest)
+	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true}
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),

@@ -226,6 +226,9 @@ func (f *Feed) serveFromMemory(r *read) (bytes, work int) {
 func (f *Feed) plan(r *read, chunks int) *pull {
 	p := f.newPull(r.cursor, int(min(r.credit, int64(chunks*f.config.ChunkBytes))))
 	p.leastCost = p.budget / (chunks * maxChunkBatches)
+	if p.refusal = f.trackTopics(r); p.refusal != nil {
+		return p
+	}
 	stillActive := r.active[:0]
 	for _, s := range r.active {
 		tree := f.state.Stream(s.stream)
@@ -248,6 +251,10 @@ func (f *Feed) newPull(at cursor, budget int) *pull {
 }
 
 func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
+	if refused, ok := err.(refusal); ok {
+		f.fail(r, refused.Result)
+		return
+	}
 	if err != nil {
 		code := wire.Unavailable
 		if errors.Is(err, errGone) {

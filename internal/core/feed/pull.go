@@ -39,6 +39,7 @@ type pull struct {
 	floor    wire.Position
 	budget   int
 	standIns map[wire.Position]index.StandIn
+	refusal  *wire.Result // If it is set, the pull only fails.
 	// leastCost is what the smallest batch takes from the budget.
 	leastCost int
 	// work counts the pointers and batches that it has looked at.
@@ -106,6 +107,9 @@ func (p *pull) prefetchIndex(source index.Source) {
 
 // look reads only the index.
 func (p *pull) look(source index.Source) (whole parcel, err error) {
+	if p.refusal != nil {
+		return whole, refusal{p.refusal}
+	}
 	if whole.from, err = p.locate(source); err == nil {
 		whole.matches, whole.next, err = p.gather(source, whole.from)
 	}

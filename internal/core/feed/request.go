@@ -3,6 +3,7 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -127,13 +128,13 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		},
 	}
 	r.mayBeEarly = request.ReadBack != nil && f.archives.IsFilling()
-	r.subscriptions = newSubscriptions(r, request.Streams)
+	r.subscriptions = newSubscriptions(r, addressesOf(request))
 	reader.add(r)
 	f.recount(reader)
 	// A start that seems beyond the end may only be beyond this replica's copy, so find out before refusing it. So may a
 	// time, and a read that began at the end of a stale copy would be given entries from long before it.
 	unreached := r.origin == wire.FromTime && f.state.Stream(r.firstStream()).End.Time < int64(r.from)
-	f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached, func(refusal *wire.Result) {
+	f.whenCurrent(reader, request.Linearizable || f.beyondEnd(r) || unreached || f.lacksPartition(r), func(refusal *wire.Result) {
 		switch {
 		case r.closed:
 		case refusal != nil:
@@ -175,8 +176,13 @@ func (reader *Reader) check(request *wire.ReadRequest) error {
 		return errors.New("the read has an unknown origin")
 	case request.Origin == wire.FromOffset && streams != 1:
 		return errors.New("a read from an offset names exactly one stream")
+	case request.Origin == wire.FromOffset && slices.Contains(request.Addressing, wire.AsTopic):
+		return errors.New("each partition has its own offsets, so a read of a topic from an offset names one")
 	case request.Origin == wire.FromTime && streams > 1:
-		return errors.New("a read from a time names at most one stream")
+		return errors.New("a read from a time names at most one stream or topic")
+	}
+	if err := request.CheckAddresses(); err != nil {
+		return err
 	}
 	return checkStreams(request.Streams)
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -13,23 +14,32 @@ type subscription struct {
 	read   *read
 	stream string // The empty name stands for any entry.
 
+	addressing    wire.Addressing
+	lastPartition int // With wire.AsTopic, the highest that the read is subscribed to.
+
 	parked         bool
 	previous, next *subscription // Its neighbours on the waitlist.
 }
 
-// newSubscriptions sorts the streams. None means the whole log.
-func newSubscriptions(r *read, streams []string) []subscription {
-	slices.Sort(streams)
-	streams = slices.Compact(streams)
-	subscriptions := make([]subscription, 0, len(streams)+1)
-	for _, stream := range streams {
-		subscriptions = append(subscriptions, subscription{read: r, stream: stream})
-	}
+// newSubscriptions takes a read's names. None means the whole log.
+func newSubscriptions(r *read, addresses []wire.Address) []subscription {
+	subscriptions := addSubscriptions(r, make([]subscription, 0, len(addresses)+1), addresses)
 	// A read with an end must see that end pass, whichever stream's entry brings it.
 	if r.wholeLog || r.until != wire.Forever {
 		subscriptions = append(subscriptions, subscription{read: r})
 	}
 	return subscriptions
+}
+
+// addSubscriptions sorts them by stream. Of those for one stream it keeps the widest addressing, so that a topic is read whole.
+func addSubscriptions(r *read, subscriptions []subscription, addresses []wire.Address) []subscription {
+	for _, address := range addresses {
+		subscriptions = append(subscriptions, subscription{read: r, stream: address.Name, addressing: address.Addressing})
+	}
+	slices.SortFunc(subscriptions, func(a, b subscription) int {
+		return cmp.Or(cmp.Compare(a.stream, b.stream), cmp.Compare(b.addressing, a.addressing))
+	})
+	return slices.CompactFunc(subscriptions, func(a, b subscription) bool { return a.stream == b.stream })
 }
 
 // Grew notes that a stream has new committed entries.
@@ -88,12 +98,16 @@ func (f *Feed) unpark(s *subscription) {
 	s.parked, s.previous, s.next = false, nil, nil
 }
 
-// subscribe makes all of a new read's subscriptions active, and adds it to the list of reads.
-func (f *Feed) subscribe(r *read) {
+func (r *read) makeAllActive() {
 	r.active = make([]*subscription, len(r.subscriptions))
 	for i := range r.subscriptions {
 		r.active[i] = &r.subscriptions[i]
 	}
+}
+
+// subscribe makes all of a new read's subscriptions active, and adds it to the list of reads.
+func (f *Feed) subscribe(r *read) {
+	r.makeAllActive()
 	r.older = f.newest
 	if r.older != nil {
 		r.older.newer = r
@@ -101,13 +115,17 @@ func (f *Feed) subscribe(r *read) {
 	f.newest = r
 }
 
-// unsubscribe undoes subscribe. The read may never have begun.
-func (f *Feed) unsubscribe(r *read) {
+func (f *Feed) unparkAll(r *read) {
 	for i := range r.subscriptions {
 		if s := &r.subscriptions[i]; s.parked {
 			f.unpark(s)
 		}
 	}
+}
+
+// unsubscribe undoes subscribe. The read may never have begun.
+func (f *Feed) unsubscribe(r *read) {
+	f.unparkAll(r)
 	r.subscriptions, r.active = nil, nil
 	if r.older != nil {
 		r.older.newer = r.newer

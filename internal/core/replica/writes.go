@@ -89,7 +89,8 @@ func batchWork(request *wire.AppendRequest) int {
 	work := 0
 	for i := 1; i < len(request.Batches); i++ {
 		work += perBatch
-		if request.Batches[i].Stream != request.Batches[i-1].Stream {
+		mayScatter := i < len(request.Targets) && request.Targets[i].Addressing == wire.AsTopic
+		if mayScatter || request.Batches[i].Stream != request.Batches[i-1].Stream {
 			work += rowWork
 		}
 	}

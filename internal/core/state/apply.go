@@ -99,6 +99,9 @@ func (s *State) applyCommand(command wire.Command, grew func(stream string)) {
 	if !isAppend {
 		s.addBatches(s.applying.frame, grew)
 		s.applyHousekeeping(s.applying.frame, command)
+		if topic, isTopic := command.(*wire.SetTopic); isTopic {
+			grew(topic.Name) // Its readers must look for new partitions.
+		}
 		return
 	}
 	s.remember(saving, s.applying.next, s.clock.age)

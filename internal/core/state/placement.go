@@ -12,7 +12,7 @@ type Placement struct {
 	planner *Planner
 	request *wire.AppendRequest
 
-	// The first pass over the batches finds what the append costs its user.
+	// The first pass over the batches finds their streams, and what the append costs its user.
 	uncharged  []wire.StreamBatch
 	charge     usage
 	newStreams map[string]bool
@@ -48,6 +48,12 @@ func (w *Placement) Continue(batches int) (decision Decision, isDecided bool) {
 
 func (w *Placement) chargeSlice(batches int) {
 	p := w.planner
+	if targets := w.request.Targets; len(targets) > 0 {
+		if refusal := p.route(w.uncharged, targets[len(targets)-len(w.uncharged):][:batches]); refusal != nil {
+			w.uncharged, w.decision = nil, Decision{Result: *refusal}
+			return
+		}
+	}
 	if refusal := p.checkPolicies(w.request, w.uncharged[:batches]); refusal != nil {
 		w.uncharged, w.decision = nil, Decision{Result: *refusal}
 		return

@@ -97,6 +97,9 @@ func (p *Planner) append(request *wire.AppendRequest, hasRoom bool, charge usage
 	if early != nil {
 		return *early
 	}
+	if refusal := p.route(request.Batches, request.Targets); refusal != nil {
+		return Decision{Result: *refusal}
+	}
 	if refusal := p.checkPolicies(request, request.Batches); refusal != nil {
 		return Decision{Result: *refusal}
 	}
@@ -129,6 +132,8 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 	if request.Client != "" {
 		c = p.client(request.Client)
 		switch {
+		case c.retired && wire.IsIdempotencyID(request.Client):
+			return c, &Decision{Result: refusal(wire.Busy, "the idempotency key is expiring, and will then count as new")}
 		case c.retired:
 			return c, new(p.refuseEnded(request.Client, c))
 		case request.Sequence <= c.last:
@@ -154,6 +159,9 @@ func (p *Planner) checkSequenceAndConditions(request *wire.AppendRequest, hasRoo
 // finishAppend follows the placing of all of an append's batches.
 func (p *Planner) finishAppend(request *wire.AppendRequest, client spot[clientHead, wire.Sequence], decision *Decision) {
 	decision.Result.Offset = request.Batches[0].Batch.Offset()
+	if len(request.Targets) > 0 && request.Targets[0].Addressing == wire.AsTopic {
+		decision.Result.Stream = request.Batches[0].Stream
+	}
 	p.entries += wire.Index(decision.Entries)
 	if request.Client != "" {
 		p.sequences.set(client, request.Sequence)
@@ -188,6 +196,9 @@ func (p *Planner) place(part wire.StreamBatch, stream spot[index.Head, wire.Offs
 func (p *Planner) Client(request *wire.ClientRequest, hasRoom bool) Decision {
 	if err := wire.CheckOwner(request.Owner); request.Owner != "" && err != nil {
 		return Decision{Result: wire.Result{Code: wire.Invalid, Detail: err.Error()}}
+	}
+	if request.Action == wire.OpenID && request.Client != "" {
+		return Decision{Result: refusal(wire.Invalid, "the log chooses the client ID that it hands out")}
 	}
 	if request.Action == wire.OpenID {
 		return p.openClient(request.Owner, hasRoom)
@@ -267,8 +278,9 @@ func (p *Planner) client(id string) plannedClient {
 	if at.exists {
 		c.last, c.retired = max(c.last, at.row.last), at.row.retired
 	} else {
-		c.retired = wire.IsIssued(id) && !p.opening[id]
-		c.isNew = !wire.IsIssued(id) && at.planned == 0
+		needsOpening := wire.IsIssued(id) && !wire.IsIdempotencyID(id)
+		c.retired = needsOpening && !p.opening[id]
+		c.isNew = !needsOpening && at.planned == 0
 	}
 	c.retired = c.retired || p.retiring[id]
 	return c

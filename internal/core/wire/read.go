@@ -14,7 +14,7 @@ const (
 	FromOffset
 	// FromTime starts at the first batch by which an entry's time had reached From, in milliseconds since 1970.
 	// If none has, it starts at the end, which the replica first confirms as for a linearizable read. The read must name
-	// one stream, or none. In a read of the whole log, a batch that is dated more than MaxTimeAhead after it was saved
+	// one stream or topic, or none. In a read of the whole log, a batch that is dated more than MaxTimeAhead after it was saved
 	// counts as of when it was saved. If retention has deleted that batch, the read is refused as Gone.
 	FromTime
 	// FromOldest starts at the oldest entry that has not been deleted. From is ignored.
@@ -32,8 +32,10 @@ const MaxStripes = 32
 type ReadRequest struct {
 	ID      RequestID
 	Streams []string // None means the whole log.
-	Origin  Origin
-	From    uint64
+	// Addressing has one for each of Streams, or none if all are AsStream.
+	Addressing []Addressing
+	Origin     Origin
+	From       uint64
 	// Until is the index to stop before. Zero means the end of the log when the read begins.
 	Until Index
 	// Linearizable begins the read only once the replica has every append acknowledged before the request was sent.
@@ -209,6 +211,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
 	c.Bool(&r.Stripe)
+	Each(c, &r.Addressing, Uint)
 }
 
 func (credit *Credit) Fields(c *Codec) {

@@ -97,8 +97,8 @@ type Result struct {
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
 	Client   string   // A newly issued client ID.
 	Digest   Digest   // With Unchecked and ClientRetired, of a Kafka producer's batch. See Persistence.Doubted.
-	Stream   string
-	Detail   string // For people: what happened and what to do.
+	Stream   string   // With success, unless it is a Repeat: the partition that the leader chose for the first entry, if it did.
+	Detail   string   // For people: what happened and what to do.
 
 	Leader     NodeID // With NotLeader, Unknown and a handover, if known.
 	LeaderAddr string

@@ -28,6 +28,8 @@ type AppendRequest struct {
 	Route
 	Append
 	Conditions []Condition
+	// Targets has one for each batch, or none if all are AsStream. The leader replaces a topic's name with a partition's.
+	Targets []Target
 	// ToTopic marks what a Kafka client produced: one batch, for a partition that must exist. Only such a batch may
 	// carry a Producer, which then does the work of a client ID.
 	ToTopic bool
@@ -85,6 +87,7 @@ func (r *AppendRequest) Check() *Result {
 func (r *AppendRequest) DropContents() {
 	r.Batches = nil
 	r.Conditions = nil
+	r.Targets = nil
 	r.memory = nil
 }
 
@@ -99,7 +102,7 @@ func (r *AppendRequest) check() (Code, error) {
 	numbered := r.Client != ""
 	r.Keyless = false
 	var contents contentDigest
-	for _, part := range r.Batches {
+	for i, part := range r.Batches {
 		if !part.Batch.Intact() {
 			return Invalid, fmt.Errorf("the batch for stream %q has a wrong length or checksum", part.Stream)
 		}
@@ -110,7 +113,7 @@ func (r *AppendRequest) check() (Code, error) {
 		numbered = numbered || marked
 		stream := streamDigest(part.Stream)
 		maxTime := int64(math.MinInt64)
-		unreadable := false
+		unreadable, isFirst, keysAgree := false, true, true
 		records, err := part.Batch.expandNew()
 		if err == nil {
 			expanded += records.Size()
@@ -125,6 +128,10 @@ func (r *AppendRequest) check() (Code, error) {
 				maxTime = max(maxTime, record.Time)
 				r.Keyless = r.Keyless || record.Key == nil
 				unreadable = unreadable || record.unreadable
+				if len(r.Targets) > 0 {
+					keysAgree = keysAgree && r.Targets[i].addKey(record.Key, isFirst)
+					isFirst = false
+				}
 			})
 		}
 		if part.Batch.Compressed() {
@@ -138,6 +145,8 @@ func (r *AppendRequest) check() (Code, error) {
 				MaxEncodedAppendBytes, HeaderCost)
 		case err != nil:
 			return Invalid, err
+		case !keysAgree:
+			return Invalid, fmt.Errorf("the records of a batch for topic %q must have one key", part.Stream)
 		case unreadable:
 			return Invalid, errors.New("an entry has a header whose name is not UTF-8, or a varint of over five bytes")
 		case r.ToTopic && maxTime != part.Batch.MaxTime():
@@ -170,6 +179,8 @@ func (r *AppendRequest) checkNames() error {
 		return fmt.Errorf("the append's owner is not a user")
 	case len(r.Conditions) > MaxStreamsPerRead:
 		return fmt.Errorf("an append has at most %d conditions", MaxStreamsPerRead)
+	case r.Keep > MaxKeep:
+		return fmt.Errorf("the log remembers at most %d of a client's appends", MaxKeep)
 	case (r.Client == "") != (r.Sequence == 0):
 		return fmt.Errorf("a client ID and a sequence number go together, and sequence numbers start at 1")
 	case r.Client != "":
@@ -177,10 +188,8 @@ func (r *AppendRequest) checkNames() error {
 			return fmt.Errorf("client ID: %w", err)
 		}
 	}
-	for _, part := range r.Batches {
-		if err := CheckName(part.Stream); err != nil {
-			return fmt.Errorf("stream: %w", err)
-		}
+	if err := r.checkAddresses(); err != nil {
+		return err
 	}
 	for _, condition := range r.Conditions {
 		if err := CheckName(condition.Stream); err != nil {
@@ -200,6 +209,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	// The batches keep the whole message in memory. The session overwrites the owner, so a long one would be charged to nobody.
 	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
+	List(c, &r.Targets)
 	c.BoolPair(&r.ToTopic, &r.Keyless)
 	if r.ToTopic {
 		r.Persistence.code(c)

@@ -1,0 +1,98 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/wire"
+)
+
+// A read of a topic subscribes to partition 0, whose stream has the topic's name. The state reports any change to a topic as
+// growth of that stream. So before each pull the read finds the partitions that the topic has in the very state that it is
+// about to be served from, and cannot pass over an entry of a new one.
+
+// refusal is an error that ends a read with a result of its own.
+type refusal struct{ *wire.Result }
+
+func (r refusal) Error() string { return r.Detail }
+
+// addressesOf pairs a read's names with what they stand for.
+func addressesOf(request *wire.ReadRequest) []wire.Address {
+	addresses := make([]wire.Address, len(request.Streams))
+	for i, name := range request.Streams {
+		addresses[i].Name = name
+		if len(request.Addressing) > 0 {
+			addresses[i].Addressing = request.Addressing[i]
+		}
+	}
+	return addresses
+}
+
+// trackTopics subscribes a read to its topics' new partitions, or returns the reason that it cannot go on.
+func (f *Feed) trackTopics(r *read) *wire.Result {
+	var added []wire.Address
+	for _, s := range r.active {
+		if s.addressing == wire.AsStream {
+			continue
+		}
+		topic, partition := s.stream, 0
+		if s.addressing == wire.AsPartition {
+			topic, partition, _ = wire.StreamPartition(topic)
+		}
+		switch partitions := f.state.Partitions(topic); {
+		case s.addressing == wire.AsBareName && partitions > 1:
+			return state.RefuseBareName(topic, partitions)
+		case s.addressing == wire.AsBareName:
+		case partitions == 0 && r.until == wire.Forever: // A consumer may start before its producer.
+		case partitions == 0:
+			return &wire.Result{Code: wire.NoTopic, Detail: fmt.Sprintf("there is no topic %q", topic)}
+		case partition >= partitions:
+			return state.RefusePartition(topic, partition)
+		case s.addressing == wire.AsTopic:
+			for ; s.lastPartition+1 < partitions && len(added) <= wire.MaxStreamsPerRead; s.lastPartition++ {
+				added = append(added, wire.Address{Name: wire.PartitionStream(topic, s.lastPartition+1)})
+			}
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	return f.widen(r, added)
+}
+
+// lacksPartition reports whether a new read names a topic or a partition that this replica does not know, or not yet.
+func (f *Feed) lacksPartition(r *read) bool {
+	return slices.ContainsFunc(r.subscriptions, func(s subscription) bool {
+		if s.addressing != wire.AsTopic && s.addressing != wire.AsPartition {
+			return false
+		}
+		topic, partition, _ := wire.StreamPartition(s.stream)
+		return partition >= f.state.Partitions(topic)
+	})
+}
+
+// widen adds streams to a read, and makes all of its subscriptions active.
+func (f *Feed) widen(r *read, added []wire.Address) *wire.Result {
+	streams, bytes := len(added), 0
+	for _, s := range r.subscriptions {
+		if s.stream != "" {
+			streams++
+		}
+	}
+	if streams > wire.MaxStreamsPerRead {
+		return &wire.Result{Code: wire.TooLarge, Detail: fmt.Sprintf(
+			"a read has at most %d streams and partitions: read these topics apart", wire.MaxStreamsPerRead)}
+	}
+	for _, address := range added {
+		bytes += subscriptionBytes + len(address.Name)
+	}
+	if refusal := f.reserve(r.reader, bytes); refusal != nil {
+		return refusal
+	}
+	r.bytes += bytes
+	f.unparkAll(r) // The waitlists point into the slice that is about to move.
+	r.subscriptions = addSubscriptions(r, r.subscriptions, added)
+	r.makeAllActive()
+	return nil
+}
