@@ -106,6 +106,7 @@ func receiptOf(outcome *caller.Outcome) Receipt {
 	return Receipt{
 		Index:    uint64(outcome.Result.Index),
 		Offset:   uint64(outcome.Result.Offset),
+		Stream:   outcome.Result.Stream,
 		Repeat:   outcome.Result.Repeat,
 		Retried:  outcome.Retried,
 		ClientID: outcome.Client,

@@ -2,11 +2,11 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -17,12 +17,13 @@ import (
 
 func newAppendCommand() *cobra.Command {
 	var cluster connection
-	var stream string
-	var firstSequence uint64
+	var records recordFlags
+	var firstSequence, nextOffset uint64
 	command := &cobra.Command{
-		Use:   "append --addr A,B --stream S",
+		Use:   "append --addr A,B (--stream S | --topic T)",
 		Short: "Append each line of standard input, and print its index",
 		Long: `Append each line of standard input as one entry, in order, and print each one's index once it is saved.
+A byte order mark and each line's LF or CRLF are left out. With --if-next-offset the whole input is one append.
 
 The first line that fails stops the input. The exit code is 4 if the outcome of any line is unknown, and otherwise 3
 if any was refused. Should a line be saved after one that was not, "refused" or "unknown" keeps that one's place.
@@ -37,8 +38,13 @@ With --client-id alone the lines are numbered from the ID's next number, and a f
   tideline append --addr 127.0.0.1:7100 --stream orders --client-id import-2027 --seq 1 < orders.jsonl`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := wire.CheckName(stream); err != nil {
-				return usageErrorf("--stream: %w", err)
+			model, err := records.model(command.Flags().Changed)
+			if err != nil {
+				return err
+			}
+			address, isConditional := wire.AddressOf(model.Stream, model.Topic, model.Partition), command.Flags().Changed("if-next-offset")
+			if isConditional && address.Addressing == wire.AsTopic {
+				return usageErrorf("each partition has its own offsets, so --if-next-offset needs --partition")
 			}
 			if command.Flags().Changed("seq") {
 				if firstSequence == 0 || cluster.config.ClientID == "" {
@@ -49,18 +55,24 @@ With --client-id alone the lines are numbered from the ID's next number, and a f
 				cluster.config.Remember = client.MaxRemember
 			}
 			return cluster.with(func(log *client.Client) error {
-				lines := &lineAppender{
-					log: log, stream: stream, clientID: cluster.config.ClientID,
-					mayRepeat: firstSequence != 0, firstSequence: firstSequence,
+				values := records.values(command.InOrStdin())
+				if isConditional {
+					batch := client.Batch{If: []client.Condition{{Stream: address.Name, NextOffset: nextOffset}}, Sequence: firstSequence}
+					return appendTogether(command.Context(), log, batch, model, values, command.OutOrStdout())
 				}
-				err := lines.run(command.Context(), command.InOrStdin(), command.OutOrStdout())
+				lines := &lineAppender{
+					log: log, model: model, clientID: cluster.config.ClientID,
+					mayRepeat: firstSequence != 0, firstSequence: firstSequence, skipsBlanks: records.ndjson,
+				}
+				err := lines.run(command.Context(), values, command.OutOrStdout())
 				lines.reportRepeats(command.ErrOrStderr())
 				return err
 			})
 		},
 	}
 	cluster.addFlags(command, "how long each append may take")
-	command.Flags().StringVar(&stream, "stream", "", "the stream to append to (required)")
+	records.addTo(command)
+	command.Flags().Uint64Var(&nextOffset, "if-next-offset", 0, "save all the lines together, and only if the stream has exactly this many entries")
 	command.Flags().StringVar(&cluster.config.ClientID, "client-id", "", "the ID under which the lines are numbered")
 	command.Flags().Uint64Var(&firstSequence, "seq", 0, "the first line's number (default: after the ID's last)")
 	return command
@@ -68,10 +80,11 @@ With --client-id alone the lines are numbered from the ID's next number, and a f
 
 // lineAppender appends lines, and prints their outcomes in the same order.
 type lineAppender struct {
-	log       *client.Client
-	stream    string
-	clientID  string
-	mayRepeat bool // The user chose the numbers, so an earlier run may have saved the same lines.
+	log         *client.Client
+	model       client.Record
+	clientID    string
+	skipsBlanks bool
+	mayRepeat   bool // The user chose the numbers, so an earlier run may have saved the same lines.
 	// firstSequence is 0 without a client ID. With one, every line has a number of its own, whatever becomes of the others.
 	firstSequence uint64
 	stop          context.CancelCauseFunc
@@ -97,11 +110,11 @@ type lineOutcome struct {
 	err     error
 }
 
-func (a *lineAppender) run(interrupted context.Context, input io.Reader, output io.Writer) error {
+func (a *lineAppender) run(interrupted context.Context, values iter.Seq2[[]byte, error], output io.Writer) error {
 	ctx, stop := context.WithCancelCause(interrupted)
 	a.stop, a.output = stop, bufio.NewWriter(output)
 	// A read of standard input cannot be interrupted, so it is left behind if anything else ends the run.
-	go func() { stop(a.submitLines(ctx, input)) }()
+	go func() { stop(a.submitLines(ctx, values)) }()
 	<-ctx.Done()
 	cause := context.Cause(ctx)
 	if !errors.Is(cause, context.DeadlineExceeded) {
@@ -138,6 +151,9 @@ func (a *lineAppender) explainFailure() error {
 	case a.unknown > a.unchecked:
 		err = fmt.Errorf("%w\nIt may be saved. Read the stream before you repeat it.", err)
 	}
+	if a.skipsBlanks {
+		err = fmt.Errorf("%w\nBlank lines are not counted.", err)
+	}
 	if a.lines == 1 {
 		return err
 	}
@@ -146,27 +162,23 @@ func (a *lineAppender) explainFailure() error {
 }
 
 // submitLines returns io.EOF when it has submitted them all.
-func (a *lineAppender) submitLines(ctx context.Context, input io.Reader) error {
-	reader := bufio.NewReaderSize(input, client.MaxEntryBytes+1)
-	for number := 1; ; number++ {
-		line, err := reader.ReadSlice('\n')
-		switch {
-		case err == bufio.ErrBufferFull:
-			return exitError{exitRefused, fmt.Errorf("line %d: refused: too large: an entry has at most %d bytes\n"+
-				"The lines before it are saved. Split it, or store it elsewhere and append a reference to it.",
-				number, client.MaxEntryBytes)}
-		case err != nil && err != io.EOF:
-			return fmt.Errorf("reading line %d: %w", number, err)
-		case len(line) > 0 && ctx.Err() == nil:
-			if err := a.findFirstSequence(ctx); err != nil {
-				return fmt.Errorf("line %d: %w", number, err)
-			}
-			a.submit(ctx, number, bytes.TrimSuffix(line, []byte("\n")))
-		}
-		if err != nil || ctx.Err() != nil {
+func (a *lineAppender) submitLines(ctx context.Context, values iter.Seq2[[]byte, error]) error {
+	number := 0
+	for value, err := range values {
+		switch number++; {
+		case err != nil && number > 1:
+			return fmt.Errorf("%w\nThe lines before it are saved.", err)
+		case err != nil:
+			return err
+		case ctx.Err() != nil:
 			return io.EOF
 		}
+		if err := a.findFirstSequence(ctx); err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+		a.submit(ctx, number, value)
 	}
+	return io.EOF
 }
 
 // findFirstSequence asks the log where the ID stands, once. Left to itself the client would give the number of a refused
@@ -186,7 +198,8 @@ func (a *lineAppender) findFirstSequence(ctx context.Context) error {
 }
 
 func (a *lineAppender) submit(ctx context.Context, number int, value []byte) {
-	batch := client.Batch{Records: []client.Record{{Stream: a.stream, Value: value}}}
+	batch := client.Batch{Records: []client.Record{a.model}}
+	batch.Records[0].Value = value
 	if a.firstSequence != 0 {
 		batch.Sequence = a.firstSequence + uint64(number-1)
 	}

@@ -65,6 +65,7 @@ func newBenchCommand() *cobra.Command {
 	// covers it.
 	flags.BoolVar(&b.Keep, "keep", false, "leave the replicas' data and logs behind")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the load generator's own CPU profile to this file")
+	command.MarkFlagsMutuallyExclusive("addr", "keep")
 	return command
 }
 
@@ -74,6 +75,11 @@ func (b *benchCommand) run(command *cobra.Command, arguments []string) (err erro
 	}
 	if err != nil {
 		return exitError{exitUsage, err}
+	}
+	for _, name := range []string{"ca", "user", "password-file"} {
+		if command.Flags().Changed(name) && len(b.Addrs) == 0 {
+			return usageErrorf("--%s goes with --addr; --tls secures the replicas that the run starts", name)
+		}
 	}
 	if b.Credentials, err = b.credentials.load(); err != nil {
 		return err

@@ -85,7 +85,7 @@ func TestAppendAndRead(t *testing.T) {
 	sh.prints("", "read", "")
 	sh.prints("", "append --stream a", "")
 	sh.prints("one\n\nthree", "append --stream a", "0\n1\n2\n")
-	sh.prints("\xff\x00\r\n", "append --stream b", "3\n")
+	sh.prints("\xff\x00\r\r\n", "append --stream b", "3\n")
 	sh.prints("", "read --linearizable", "one\n\nthree\n\xff\x00\r\n")
 	sh.prints("", "read --linearizable --stream a --from 2 --node 2", "three\n")
 	sh.prints("", "read --from 4", "")
@@ -113,6 +113,30 @@ func TestAppendAndRead(t *testing.T) {
 	sh.ends("", "read --node 9 --timeout 3s", "", exitRefused, "no replica 9")
 }
 
+func TestAppendTakesInputAsPeopleSendIt(t *testing.T) {
+	sh := shellFor(t, localtest.Start(t, local.Options{Replicas: 1}))
+	sh.prints("\ufeffa\r\n\r\n", "append --stream s", "0\n1\n")
+	sh.prints("\xff\xfeb\x00\r\x00\n\x00", "append --stream s", "2\n")
+	sh.ends("{}\r\n\r\n1\n{\n2\n", "append --stream s --ndjson", "3\n4\n", exitRefused, "line 4: refused: each line of NDJSON")
+	sh.prints("\ufeffc\r\n", "append --stream s --raw", "5\n")
+	sh.prints("", "read --linearizable --stream s", "a\n\nb\n{}\n1\n\ufeffc\r\n\n")
+
+	sh.ends("x\ny\n", "append --stream s --if-next-offset 5", "", exitRefused, "is 6, not 5")
+	sh.prints("x\ny\n", "append --stream s --if-next-offset 6", "6\n7\n")
+
+	sh.prints("v\n", "append --topic t --key k --header a=b=c", "8\n")
+	var entry struct {
+		Key     string
+		Headers []struct{ Name, Value string }
+	}
+	if sh.decode("read --topic t --partition 0 --json", &entry); fmt.Sprint(entry) != "{k [{a b=c}]}" {
+		t.Errorf("the entry is %v", entry)
+	}
+	sh.ends("", "read --topic none", "", exitRefused, `no topic "none"`)
+	sh.ends("v\n", "append --topic t --partition 1", "", exitRefused, "no partition 1")
+	sh.ends("", "read --node 4294967297", "", exitRefused, "no node can have")
+}
+
 func TestBadUsageOfClientCommands(t *testing.T) {
 	sh := shell{t, "127.0.0.1:1"}
 	for line, complaint := range map[string]string{
@@ -121,6 +145,13 @@ func TestBadUsageOfClientCommands(t *testing.T) {
 		"append --stream s --client-id a --seq 0": "start at 1",
 		"append --stream s --client-id ~1":        "only the log",
 		"append --stream s --timeout 0s":          "--timeout",
+		"append --stream a --stream b":            "takes one value",
+		"append --stream a --topic b":             "either a stream, or a topic",
+		"append --stream a --partition 1":         "either a stream, or a topic",
+		"append --stream a --header h":            "name=value",
+		"append --topic t --if-next-offset 0":     "needs --partition",
+		"read --partition 0":                      "either a stream, or a topic",
+		"read --topic a/b":                        "cannot be a topic",
 		"read --node 0":                           "--node",
 		"read --addr nowhere":                     "host:port",
 		"member add":                              "--config is required",

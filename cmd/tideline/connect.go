@@ -77,6 +77,8 @@ func adviceFor(err error) string {
 		return "Check --addr, and see which replicas are up with 'tideline status'."
 	case errors.Is(err, client.ErrSequenceGap):
 		return fmt.Sprintf("The next number for this client ID is %d: use --seq %[1]d.", failure.LastSequence+1)
+	case errors.Is(err, client.ErrConditionFailed):
+		return "Nothing was saved. Read what has been added, and then try again."
 	case errors.Is(err, client.ErrClientRetired):
 		return "A retired ID can never be used again: choose another --client-id."
 	case errors.Is(err, client.ErrBeyondEnd):

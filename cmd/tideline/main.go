@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 	)
 	classifyErrors(root)
+	refuseRepeatedFlags(root)
 	return root
 }
 

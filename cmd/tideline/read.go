@@ -32,10 +32,10 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
   tideline read --addr 127.0.0.1:7100 --node 3 | sha256sum`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			for _, stream := range query.Streams {
-				if err := wire.CheckName(stream); err != nil {
-					return usageErrorf("--stream: %w", err)
-				}
+			var request wire.ReadRequest
+			request.Select(query.Streams, query.Topics, query.Partitions)
+			if err := request.CheckAddresses(); err != nil {
+				return usageErrorf("--stream, --topic or --partition: %w", err)
 			}
 			if command.Flags().Changed("node") && query.Node < 1 {
 				return usageErrorf("--node is a replica's ID, from 1")
@@ -57,6 +57,8 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	cluster.addFlags(command, "how long to wait for a replica; once started, --follow waits for ever")
 	flags := command.Flags()
 	flags.StringArrayVar(&query.Streams, "stream", nil, "read only this stream; may be repeated")
+	flags.StringArrayVar(&query.Topics, "topic", nil, "read all the partitions of this topic; may be repeated")
+	flags.IntSliceVar(&query.Partitions, "partition", nil, "with --topic, read only these partitions")
 	flags.Uint64Var(&from, "from", 0, "the index to start at")
 	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")

@@ -81,11 +81,12 @@ func newSimCommand() *cobra.Command {
 	flags.workload.addTo(command)
 	command.AddCommand(newExploreCommand(), newSumCommand(), newWorkerCommand())
 	command.MarkFlagsOneRequired("seed", "seeds", "scenario", "workload")
-	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "mistakes", "plan"} {
+	for _, other := range []string{"seeds", "scenario", "kafka", "rescues", "mistakes", "plan", "workers", "stop-after", "shrink", "keep"} {
 		command.MarkFlagsMutuallyExclusive("workload", other)
 	}
 	for _, pair := range [][]string{
 		{"seed", "seeds"}, {"seeds", "trace"}, {"seeds", "plan"}, {"seeds", "html"}, {"plan", "html"}, {"json", "trace"},
+		{"plan", "json"}, {"plan", "trace"},
 		{"kafka", "scenario"}, {"rescues", "scenario"}, {"rescues", "kafka"},
 		{"mistakes", "scenario"}, {"mistakes", "kafka"}, {"mistakes", "rescues"},
 	} {

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},
 	{"check"},
 	{"sim", "net"}, // So the simulator cannot reach a socket.
-	{"server/config"},
+	{"server/config", "input"},
 	{"server/security"},
 	{"server/session"},
 	{"server/monitor"},

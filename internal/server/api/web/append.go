@@ -2,9 +2,17 @@ package web
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
+	"tideline/internal/core/caller"
 	"tideline/internal/core/wire"
+	"tideline/internal/input"
 )
 
 // appendRequest is the body of an append. The raw form fills in the same from its parameters.
@@ -25,62 +33,146 @@ type receipt struct {
 	Outcome string      `json:"outcome"`
 	Index   wire.Index  `json:"index"`
 	Offset  wire.Offset `json:"offset"`
+	Stream  string      `json:"stream,omitempty"`
 	Repeat  bool        `json:"repeat,omitempty"`
 }
 
+// appendMany takes an appendRequest, or as NDJSON only its entries.
 func (v *visit) appendMany() error {
-	var request appendRequest
-	if err := v.decodeBody(&request); err != nil {
+	media, charset, err := v.contentType()
+	if err != nil {
 		return err
 	}
-	return v.save(&request)
+	request := new(appendRequest)
+	if isNDJSON(media) {
+		request = v.numbering()
+	}
+	if err := v.understood(); err != nil {
+		return err
+	}
+	text, err := v.text(charset)
+	if err != nil {
+		return err
+	}
+	err = v.work(func() error {
+		if err := v.holdJSON(text); err != nil {
+			return err
+		}
+		if !isNDJSON(media) {
+			return decodeJSON(text, request)
+		}
+		return v.addLines(request, text, input.NDJSON, func(line []byte, into *record) error { return decodeJSON(line, into) })
+	})
+	if err != nil {
+		return asInvalid(err, "the body is not the JSON that /v1/openapi.yaml describes")
+	}
+	return v.save(request)
 }
 
-// appendRaw saves the body as it is, or each of its lines.
-func (v *visit) appendRaw() error {
-	stream, key := v.request.PathValue("stream"), optional(v, "key", asText)
-	request := appendRequest{
+func (v *visit) appendToStream() error {
+	return v.appendRaw(record{Stream: v.request.PathValue("stream")})
+}
+
+func (v *visit) appendToTopic() error {
+	return v.appendRaw(record{Topic: v.request.PathValue("topic"), Partition: optional(v, "partition", strconv.Atoi)})
+}
+
+// appendRaw saves the body as it is, or each of its lines, in records that are otherwise like the model.
+func (v *visit) appendRaw(model record) error {
+	media, charset, err := v.contentType()
+	if err != nil {
+		return err
+	}
+	model.Key = (*jsonText)(optional(v, "key", asText))
+	request := v.numbering()
+	if offset := optional(v, "if_next_offset", asNumber); offset != nil {
+		request.If = []condition{{model.address().Name, offset}}
+		if model.address().Addressing == wire.AsTopic {
+			v.note(errors.New("each partition has its own offsets, so if_next_offset needs partition"))
+		}
+	}
+	format, byLine := input.Lines, *cmp.Or(optional(v, "lines", asFlag), new(isNDJSON(media)))
+	if isNDJSON(media) {
+		format = input.NDJSON
+	}
+	if err := v.understood(); err != nil {
+		return err
+	}
+	if byLine {
+		err = v.addRawLines(request, model, format, charset)
+	} else {
+		model.ValueBase64, err = v.body()
+		request.Entries = []record{model}
+	}
+	if err != nil {
+		return asInvalid(err, "the body is not what its Content-Type says")
+	}
+	return v.save(request)
+}
+
+// numbering begins a request with the parameters that make it safe to repeat.
+func (v *visit) numbering() *appendRequest {
+	if v.unread.Has("client") && v.unread.Get("client") == "" || v.unread.Get("sequence") == "0" {
+		v.note(errors.New("client cannot be empty, and sequence numbers start at 1"))
+	}
+	return &appendRequest{
 		Client:   orZero(optional(v, "client", asText)),
 		Sequence: orZero(optional(v, "sequence", asNumber)),
 		Remember: orZero(optional(v, "remember", asNumber)),
 	}
-	if offset := optional(v, "if_next_offset", asNumber); offset != nil {
-		request.If = []condition{{stream, offset}}
-	}
-	body, err := v.body()
+}
+
+func (v *visit) addRawLines(request *appendRequest, model record, format input.Format, charset string) error {
+	text, err := v.text(charset)
 	if err != nil {
 		return err
 	}
-	add := func(data []byte) {
-		request.Entries = append(request.Entries, record{Stream: stream, Key: key, value: value{ValueBase64: data}})
-	}
-	if !orZero(optional(v, "lines", asFlag)) {
-		add(body)
-		return v.save(&request)
-	}
-	lines := bytes.Count(body, []byte("\n")) + 1
-	if lines*len(orZero(key)) > wire.MaxAppendBytes {
+	keyBytes := countLines(text) * len(orZero(model.Key))
+	if keyBytes > wire.MaxAppendBytes {
 		return refuse(wire.TooLarge, "with the key on every line, the append is over %d bytes", wire.MaxAppendBytes)
 	}
+	if err := v.hold(bodyCopies * keyBytes); err != nil {
+		return err
+	}
+	return v.work(func() error {
+		return v.addLines(request, text, format, func(line []byte, into *record) error {
+			*into = model
+			into.ValueBase64 = line
+			return nil
+		})
+	})
+}
+
+func countLines(text []byte) int { return bytes.Count(text, []byte("\n")) + 1 }
+
+// addLines gives the request an entry for each line.
+func (v *visit) addLines(request *appendRequest, text []byte, format input.Format, fill func(line []byte, into *record) error) error {
+	lines, number := countLines(text), 0
 	if err := v.holdItems(lines); err != nil {
 		return err
 	}
-	if err := v.hold(bodyCopies * lines * len(orZero(key))); err != nil {
-		return err
-	}
-	v.work(func() error {
-		request.Entries = make([]record, 0, lines)
-		for line := range bytes.Lines(body) {
-			add(bytes.TrimSuffix(line, []byte("\n")))
+	request.Entries = make([]record, 0, lines)
+	for line := range bytes.Lines(text) {
+		number++
+		value, err := format.Value(line)
+		if value != nil {
+			request.Entries = append(request.Entries, record{})
+			err = fill(value, &request.Entries[len(request.Entries)-1])
 		}
-		return nil
-	})
-	return v.save(&request)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+	}
+	return nil
 }
 
 func (v *visit) save(request *appendRequest) error {
+	keyed, err := v.numberByKey(request)
+	if err != nil {
+		return err
+	}
 	var message *wire.AppendRequest
-	err := v.work(func() (err error) {
+	err = v.work(func() (err error) {
 		message, err = request.encode()
 		return err
 	})
@@ -89,32 +181,66 @@ func (v *visit) save(request *appendRequest) error {
 	}
 	var e exchange
 	e.Request, e.ClientID, e.Unnumbered = message, request.Client, request.Client == ""
-	e.Keep = int(min(request.Remember, wire.MaxKeep))
-	if err := v.carry(&e); err != nil {
+	e.Keep = int(request.Remember)
+	err = v.carry(&e)
+	result := e.Outcome.Result
+	if keyed && e.Outcome.Verdict == caller.Refused && result.Code == wire.SequenceConflict {
+		return errKeyReused
+	}
+	if err != nil {
 		return err
 	}
-	result := e.Outcome.Result
-	return v.reply(receipt{saved, result.Index, result.Offset, result.Repeat})
+	return v.reply(receipt{saved, result.Index, result.Offset, result.Stream, result.Repeat})
 }
 
-// encode makes one batch of each run of entries in the same stream.
+var errKeyReused = &problem{
+	status: http.StatusUnprocessableEntity, Outcome: refused, Reason: "idempotency_key_reused",
+	Detail: "an append with other contents has been saved under this Idempotency-Key",
+}
+
+// numberByKey makes an append that has an Idempotency-Key the first and only one of a client ID, and reports whether it has.
+func (v *visit) numberByKey(request *appendRequest) (bool, error) {
+	given := v.request.Header[idempotencyHeader]
+	if len(given) == 0 {
+		return false, nil
+	}
+	key := strings.Trim(given[0], `"`) // The standard quotes it, and most clients do not.
+	switch {
+	case key == "":
+		return false, refuse(wire.Invalid, "the Idempotency-Key is empty")
+	case request.Client != "" || request.Sequence != 0 || request.Remember != 0:
+		return false, refuse(wire.Invalid, "give an Idempotency-Key, or client and sequence, but not both")
+	}
+	request.Client, request.Sequence = wire.IdempotencyID(key, v.user.Name), 1
+	return true, nil
+}
+
+// encode makes one batch of each run of entries that are sure to go to the same stream.
 func (r *appendRequest) encode() (*wire.AppendRequest, error) {
-	if (r.Client == "") != (r.Sequence == 0) {
+	switch {
+	case (r.Client == "") != (r.Sequence == 0):
 		return nil, refuse(wire.Invalid, "client and sequence go together, and sequence numbers start at 1")
+	case r.Remember > wire.MaxKeep || r.Remember > 0 && r.Client == "":
+		return nil, refuse(wire.Invalid, "remember goes with client and sequence, and is at most %d", wire.MaxKeep)
 	}
 	message := &wire.AppendRequest{Append: wire.Append{Sequence: wire.Sequence(r.Sequence)}}
 	run := make([]wire.Record, 0, len(r.Entries))
+	var to wire.Address
 	now := time.Now().UnixMilli()
 	for i := range r.Entries {
 		decoded, err := r.Entries[i].decode(now)
 		if err != nil {
 			return nil, refuse(wire.Invalid, "entry %d: %v", i, err)
 		}
-		run = append(run, decoded)
-		if stream := r.Entries[i].Stream; i+1 == len(r.Entries) || r.Entries[i+1].Stream != stream {
-			message.Batches = append(message.Batches, wire.StreamBatch{Stream: stream, Batch: wire.NewBatch(run...)})
+		address := r.Entries[i].address()
+		if len(run) > 0 && (address != to || !to.SharesBatch(run[0].Key, decoded.Key)) {
+			message.AddBatch(to, wire.NewBatch(run...))
 			run = run[:0]
 		}
+		to, run = address, append(run, decoded)
+	}
+	if len(run) > 0 {
+		message.AddBatch(to, wire.NewBatch(run...))
 	}
 	for _, c := range r.If {
 		if c.NextOffset == nil {

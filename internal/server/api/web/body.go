@@ -2,12 +2,10 @@ package web
 
 import (
 	"bytes"
-	"encoding/json"
+	"cmp"
 	"io"
 	"slices"
-	"strings"
 	"time"
-	"unicode/utf8"
 
 	"tideline/internal/core/wire"
 	"tideline/internal/server/session"
@@ -64,18 +62,51 @@ func (v *visit) work(step func() error) (err error) {
 	return err
 }
 
-func (v *visit) releaseMemory() {
-	if charged := v.held - freeBytes; charged > 0 {
+func (v *visit) releaseMemory() { v.releaseTo(0) }
+
+// releaseTo gives back what the visit has been charged since it held so much.
+func (v *visit) releaseTo(held int) {
+	if charged := max(v.held, freeBytes) - max(held, freeBytes); charged > 0 {
 		v.share.memory.release(charged)
 	}
-	v.held = 0
+	v.held = held
 }
 
-// body takes memory only as bytes arrive, so a client that promises much and sends nothing costs little.
+var errBodyTooLarge = refuse(wire.TooLarge, "a body has at most %d bytes, both as it is sent and once it is decoded", maxBodyBytes)
+
+// body is what the client sent, checked against its digests and with its Content-Encoding undone.
 func (v *visit) body() ([]byte, error) {
+	codings, err := v.codingsUsed()
+	if err != nil {
+		return nil, err
+	}
+	if v.request.ContentLength > maxBodyBytes {
+		return nil, errBodyTooLarge
+	}
+	data, err := v.drain(&steadyBody{visit: v})
+	if err != nil {
+		return nil, asInvalid(err, "the body did not arrive whole")
+	}
+	v.control.SetReadDeadline(time.Time{})
+	for name := range v.request.Trailer {
+		if !slices.Contains(digestFields, name) {
+			return nil, refuse(wire.Invalid, "only a digest may be a trailer, unlike %.64s", name)
+		}
+	}
+	err = v.work(func() error {
+		return cmp.Or(checkDigests(v.request.Header, data), checkDigests(v.request.Trailer, data))
+	})
+	for i := len(codings) - 1; i >= 0 && err == nil; i-- {
+		data, err = v.expandBody(codings[i], data)
+	}
+	return data, err
+}
+
+// drain takes memory only as bytes arrive, so a client that promises much and sends nothing costs little, and a bomb costs
+// no more than the largest body.
+func (v *visit) drain(source io.Reader) ([]byte, error) {
 	var data []byte
-	renewedAt := 0 // How much had come when the deadline was last set.
-	for max(int64(len(data)), v.request.ContentLength) <= maxBodyBytes {
+	for len(data) <= maxBodyBytes {
 		if len(data) == cap(data) {
 			more := min(max(len(data), 2<<10), maxBodyBytes+1-len(data))
 			if err := v.hold(bodyCopies * more); err != nil {
@@ -83,20 +114,44 @@ func (v *visit) body() ([]byte, error) {
 			}
 			data = slices.Grow(data, more)
 		}
-		count, err := v.request.Body.Read(data[len(data):cap(data)])
+		count, err := source.Read(data[len(data):cap(data)])
 		data = data[:len(data)+count]
-		if err == nil && len(data)-renewedAt >= transferBytes {
-			renewedAt = len(data)
-			v.control.SetReadDeadline(time.Now().Add(transferTimeout))
-		}
 		if err == io.EOF && len(data) <= maxBodyBytes {
-			v.control.SetReadDeadline(time.Time{})
 			return data, nil
 		} else if err != nil && err != io.EOF {
-			return nil, refuse(wire.Invalid, "the body did not arrive whole: %v", err)
+			return nil, err
 		}
 	}
-	return nil, refuse(wire.TooLarge, "a body has at most %d bytes", maxBodyBytes)
+	return nil, errBodyTooLarge
+}
+
+// steadyBody reads a request's body, and gives it more time for as long as it keeps coming.
+type steadyBody struct {
+	*visit
+	sinceRenewal int
+}
+
+func (s *steadyBody) Read(buffer []byte) (int, error) {
+	count, err := s.request.Body.Read(buffer)
+	if s.sinceRenewal += count; err == nil && s.sinceRenewal >= transferBytes {
+		s.sinceRenewal = 0
+		s.control.SetReadDeadline(time.Now().Add(transferTimeout))
+	}
+	return count, err
+}
+
+// refuseBody is for a route that takes none. Some libraries send an empty object with every POST, which says nothing.
+func (v *visit) refuseBody() error {
+	const longestEmpty = 16
+	if v.request.ContentLength == 0 {
+		return nil
+	}
+	start, err := io.ReadAll(io.LimitReader(v.request.Body, longestEmpty))
+	if said := string(bytes.TrimSpace(start)); err != nil || len(start) == longestEmpty || said != "" && said != "{}" {
+		return refuse(wire.Invalid, "this request takes no body: give its parameters in the URL")
+	}
+	v.control.SetReadDeadline(time.Time{})
+	return nil
 }
 
 func (v *visit) holdItems(count int) error {
@@ -104,98 +159,4 @@ func (v *visit) holdItems(count int) error {
 		return refuse(wire.TooLarge, "a body has at most %d lines or JSON values: split the append", maxItems)
 	}
 	return v.hold(count * bytesPerItem)
-}
-
-// decodeBody is strict. What a lenient decoder would drop or replace, such as a misspelt condition or a byte that is
-// not text, would change what is saved.
-func (v *visit) decodeBody(into any) error {
-	data, err := v.body()
-	if err != nil {
-		return err
-	}
-	return v.work(func() error { return v.decode(data, into) })
-}
-
-func (v *visit) decode(data []byte, into any) error {
-	values, wellFormed := survey(data)
-	if !wellFormed || !utf8.Valid(data) {
-		return refuse(wire.Invalid, "the body is not valid Unicode: send bytes that are not text as value_base64")
-	}
-	if err := v.holdItems(values); err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return refuse(wire.Invalid, "the body is not the JSON that /v1/openapi.yaml describes: %v", err)
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return refuse(wire.Invalid, "the body goes on after its JSON object")
-	}
-	if name, found := repeatedField(data); found {
-		return refuse(wire.Invalid, "an object in the body has the field %q twice", name)
-	}
-	return nil
-}
-
-// repeatedField looks for an object that gives a field twice, which encoding/json would merge in silence. The JSON has
-// been decoded, so it is valid, and each object has only the few fields that its type knows.
-func repeatedField(data []byte) (name string, found bool) {
-	var open [][]string // The fields so far of each object that has begun.
-	var lastString []byte
-	for at := 0; at < len(data); at++ {
-		switch data[at] {
-		case '{':
-			open = append(open, nil)
-		case '}':
-			open = open[:len(open)-1]
-		case '"':
-			start := at
-			for at++; data[at] != '"'; at++ {
-				if data[at] == '\\' {
-					at++
-				}
-			}
-			lastString = data[start : at+1]
-		case ':':
-			json.Unmarshal(lastString, &name)
-			fields := &open[len(open)-1]
-			// The decoder ignores case.
-			if slices.ContainsFunc(*fields, func(field string) bool { return strings.EqualFold(field, name) }) {
-				return name, true
-			}
-			*fields = append(*fields, name)
-		}
-	}
-	return "", false
-}
-
-// survey counts about how many values some JSON has, without building them. It also finds an escape that is half of
-// a surrogate pair, which encoding/json would silently turn into another character.
-func survey(data []byte) (values int, wellFormed bool) {
-	quoted, secondHalfAt := false, -1
-	for at := 0; at < len(data); at++ {
-		if (at == secondHalfAt) != (data[at] == '\\' && escapes(data[at:], "cdefCDEF")) {
-			return 0, false
-		}
-		switch data[at] {
-		case '"':
-			quoted = !quoted
-		case ',':
-			if !quoted {
-				values++
-			}
-		case '\\':
-			if escapes(data[at:], "89abAB") {
-				secondHalfAt = at + len(`\ud800`)
-			}
-			at++
-		}
-	}
-	return values + 1, true
-}
-
-// escapes reports whether the text begins with \ud and one of the digits.
-func escapes(text []byte, digits string) bool {
-	return len(text) > 3 && text[1] == 'u' && text[2]|0x20 == 'd' && bytes.ContainsAny(text[3:4], digits)
 }

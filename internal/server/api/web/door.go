@@ -58,6 +58,7 @@ type Options struct {
 // door is what all requests share.
 type door struct {
 	Options
+	serving context.Context // Ends when the server does. Nil if there is none.
 	visits  tally
 	memory  tally
 	origins *http.CrossOriginProtection
@@ -72,36 +73,39 @@ type route struct {
 	pattern string
 	openTo  audience
 	handle  func(*visit) error
+	terms   *terms // Nil for what is no part of the log's API.
 }
 
 func routes() []route {
 	return []route{
-		{"POST /v1/append", users, (*visit).appendMany},
-		{"POST /v1/append/{stream}", users, (*visit).appendRaw},
-		{"POST /v1/clients", users, (*visit).issueClient},
-		{"GET /v1/clients/{id}", users, (*visit).lastSequence},
-		{"DELETE /v1/clients/{id}", users, (*visit).retireClient},
-		{"GET /v1/read", users, (*visit).read},
-		{"GET /v1/follow", users, (*visit).follow},
-		{"GET /v1/end", users, (*visit).end},
-		{"GET /v1/hash", users, (*visit).hash},
-		{"GET /v1/status", users, (*visit).status},
-		{"GET /v1/openapi.yaml", anyone, (*visit).describe},
-		{"GET /healthz", probes, (*visit).health},
-		{"GET /readyz", probes, (*visit).readiness},
-		{"GET /metrics", monitors, (*visit).metrics},
-		{"GET /debug/pprof/{name...}", admins, (*visit).profile},
-		{"GET /{$}", users, (*visit).asset},
-		{"GET /live/{name}", users, (*visit).asset},
-		{"GET /live/data/replica", usersAndPeers, (*visit).liveReplica},
-		{"GET /live/data/cluster", users, (*visit).liveCluster},
-		{"GET /live/data/catalog", users, (*visit).liveCatalog},
+		{"POST /v1/append", users, (*visit).appendMany, takesEntries},
+		{"POST /v1/append/{stream}", users, (*visit).appendToStream, takesEntries},
+		{"POST /v1/topics/{topic}", users, (*visit).appendToTopic, takesEntries},
+		{"POST /v1/clients", users, (*visit).issueClient, answersJSON},
+		{"GET /v1/clients/{id}", users, (*visit).lastSequence, answersJSON},
+		{"DELETE /v1/clients/{id}", users, (*visit).retireClient, answersJSON},
+		{"GET /v1/read", users, (*visit).read, readsEntries},
+		{"GET /v1/follow", users, (*visit).follow, followsEntries},
+		{"GET /v1/end", users, (*visit).end, answersJSON},
+		{"GET /v1/hash", users, (*visit).hash, answersJSON},
+		{"GET /v1/status", users, (*visit).status, answersJSON},
+		{"GET /v1/openapi.yaml", anyone, (*visit).describe, nil},
+		{"GET /healthz", probes, (*visit).health, nil},
+		{"GET /readyz", probes, (*visit).readiness, nil},
+		{"GET /metrics", monitors, (*visit).metrics, nil},
+		{"GET /debug/pprof/{name...}", admins, (*visit).profile, nil},
+		{"GET /{$}", users, (*visit).asset, nil},
+		{"GET /live/{name}", users, (*visit).asset, nil},
+		{"GET /live/data/replica", usersAndPeers, (*visit).liveReplica, nil},
+		{"GET /live/data/cluster", users, (*visit).liveCluster, nil},
+		{"GET /live/data/catalog", users, (*visit).liveCatalog, nil},
 	}
 }
 
 // Serve serves the clients of a gate until the context ends.
 func Serve(ctx context.Context, listener net.Listener, options Options) {
 	d := newDoor(options)
+	d.serving = ctx
 	server := &http.Server{
 		Handler:           d.handler(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -130,12 +134,20 @@ func (d *door) handler() http.Handler {
 			d.serve(route, response, request)
 		})
 	}
-	return mux
+	unrouted := route{openTo: anyone, handle: func(v *visit) error { return v.refuseUnrouted(mux) }}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isRouted(mux, request) {
+			mux.ServeHTTP(response, request)
+		} else {
+			d.serve(unrouted, response, request)
+		}
+	})
 }
 
 func (d *door) serve(route route, response http.ResponseWriter, request *http.Request) {
 	v := newVisit(d, response, request)
 	defer v.releaseMemory()
+	defer v.outlastHangUp()()
 	err := v.admit(route.openTo)
 	if err == nil {
 		err = v.handle(route)
@@ -163,6 +175,9 @@ func (v *visit) handle(route route) error {
 			maxVisits, userVisits)
 	}
 	defer v.share.visits.release(1)
+	if err := v.checkTerms(route.terms); err != nil {
+		return err
+	}
 	err := route.handle(v)
 	if err != nil && v.pause > 0 {
 		v.releaseMemory()

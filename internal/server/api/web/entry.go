@@ -10,17 +10,19 @@ import (
 // record is an entry's content. Each piece of bytes is given as text, or in base64, or not at all, which means null.
 // What is read is given as text whenever it is UTF-8.
 type record struct {
-	Stream    string  `json:"stream"`
-	Time      *int64  `json:"time,omitempty"`
-	Key       *string `json:"key,omitempty"`
-	KeyBase64 []byte  `json:"key_base64,omitempty"`
+	Stream    string    `json:"stream"`
+	Topic     string    `json:"topic,omitempty"`
+	Partition *int      `json:"partition,omitempty"`
+	Time      *int64    `json:"time,omitempty"`
+	Key       *jsonText `json:"key,omitempty"`
+	KeyBase64 []byte    `json:"key_base64,omitempty"`
 	value
 	Headers []header `json:"headers,omitempty"`
 }
 
 type value struct {
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Value       *jsonText `json:"value,omitempty"`
+	ValueBase64 []byte    `json:"value_base64,omitempty"`
 }
 
 type header struct {
@@ -35,8 +37,10 @@ type entry struct {
 	record
 }
 
+func (r *record) address() wire.Address { return wire.AddressOf(r.Stream, r.Topic, r.Partition) }
+
 func (r *record) decode(now int64) (decoded wire.Record, err error) {
-	join := func(text *string, binary []byte) []byte {
+	join := func(text *jsonText, binary []byte) []byte {
 		if text == nil {
 			return binary
 		}
@@ -60,9 +64,9 @@ func headerOf(name, data []byte) header {
 	return header{string(name), value{text, binary}}
 }
 
-func split(data []byte) (text *string, binary []byte) {
+func split(data []byte) (text *jsonText, binary []byte) {
 	if data == nil || !utf8.Valid(data) {
 		return nil, data
 	}
-	return new(string(data)), nil
+	return new(jsonText(data)), nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -32,15 +33,21 @@ type eventStream struct {
 func (v *visit) follow() error {
 	request := v.readRequest()
 	request.Until = wire.Forever
-	if id := v.request.Header.Get("Last-Event-ID"); id != "" {
-		v.resume(request, id)
-	}
 	s := &eventStream{visit: v, start: dateLineOf(request), ledAt: time.Now()}
+	if id := v.request.Header.Get(lastEventHeader); id != "" {
+		s.start = v.resume(request, id)
+	}
+	if err := v.refusePatterns(request.Streams); err != nil {
+		return err
+	}
 	e := exchange{entries: s.add, pulse: s.pulse}
 	e.Request = request
 	err := v.carry(&e)
 	if !s.begun {
 		return err
+	}
+	if err == errEnough {
+		return nil
 	}
 	if s.torn {
 		panic(http.ErrAbortHandler) // A client drops an event that the connection cuts short.
@@ -52,7 +59,8 @@ func (v *visit) follow() error {
 	return nil
 }
 
-func (v *visit) resume(request *wire.ReadRequest, id string) {
+func (v *visit) resume(request *wire.ReadRequest, id string) dateLine {
+	id, date, isDated := strings.Cut(id, "@")
 	var seen wire.LogIdentity
 	cluster, index, _ := strings.Cut(id, ":")
 	from, err := asNumber(index)
@@ -63,6 +71,14 @@ func (v *visit) resume(request *wire.ReadRequest, id string) {
 		v.expected = seen
 	}
 	request.Origin, request.From = wire.FromIndex, from
+	if !isDated {
+		return dateLineOf(request)
+	}
+	at, err := strconv.ParseInt(date, 10, 64)
+	if err != nil {
+		v.note(fmt.Errorf("what follows the @ in a Last-Event-ID is a time in milliseconds, unlike %q", date))
+	}
+	return dateLine{at}
 }
 
 func (s *eventStream) add(entries *wire.Entries) error {
@@ -71,7 +87,14 @@ func (s *eventStream) add(entries *wire.Entries) error {
 		s.response.Header().Set("X-Accel-Buffering", "no")
 		s.begin(http.StatusOK, "text/event-stream")
 		// An ID without data lets a client that is cut off before its first entry resume without a gap.
-		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d\n\n", reconnectAfter.Milliseconds(), s.statedText, entries.From)
+		fmt.Fprintf(&s.part, "retry: %d\nid: %v:%d", reconnectAfter.Milliseconds(), s.statedText, entries.From)
+		if !s.start.isPassed() {
+			fmt.Fprintf(&s.part, "@%d", s.start.at) // The index alone would let in the earlier entries that follow it.
+		}
+		s.part.WriteString("\n\n")
+	}
+	if s.request.Method == http.MethodHead {
+		return errEnough
 	}
 	err := s.unpack(entries, func(entry *rawEntry) error {
 		if s.start.holdsBack(entry) {
@@ -102,7 +125,8 @@ func (s *eventStream) pulse(pong *wire.Pong) error {
 	case s.begun && time.Since(s.ledAt) > s.timeout:
 		return refuse(wire.Unavailable, "this replica has had no leader for %v: resume on another", s.timeout)
 	}
-	if !s.begun || time.Since(s.pushedAt) < keepAliveEvery {
+	mayBeGone := s.request.Context().Err() != nil // A write will tell: see outlastHangUp.
+	if !s.begun || time.Since(s.pushedAt) < keepAliveEvery && !mayBeGone {
 		return nil
 	}
 	s.part.WriteString(":\n\n")

@@ -73,7 +73,11 @@ func FuzzRequest(f *testing.F) {
 		"GET /v1/follow?stream=s": "", "GET /v1/end?stream=s": "", "GET /v1/hash?from=0&until=2": "",
 		"POST /v1/clients": "", "GET /v1/clients/c": "", "DELETE /v1/clients/c": "", "GET /v1/status": "", "GET /readyz": "",
 	} {
-		f.Add(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: h\r\nTideline-Cluster: 7\r\nLast-Event-ID: 3\r\n\r\n", line), []byte(body))
+		for _, header := range []string{
+			"Last-Event-ID: 3", "Accept: */*;q=0.5", "Content-Type: application/x-ndjson; charset=utf-16", "Content-Encoding: lz4, zstd",
+		} {
+			f.Add(fmt.Appendf(nil, "%s HTTP/1.1\r\nHost: h\r\nTideline-Cluster: 7\r\n%s\r\n\r\n", line, header), []byte(body))
+		}
 	}
 	handler := newDoor(Options{Cluster: 7, Node: 1, Hosts: []string{"h"}, Hub: startStandIn(f.Context()), Monitor: monitor.New()}).handler()
 	f.Fuzz(func(t *testing.T, head, body []byte) {

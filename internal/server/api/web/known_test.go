@@ -50,7 +50,7 @@ type dueEvent struct {
 }
 
 // newTrio elects a leader, and opens the door at a follower.
-func newTrio(t *testing.T) *trio {
+func newTrio(t *testing.T, changes ...func(*replica.Config)) *trio {
 	c := &trio{T: t, inbox: session.NewInbox(queue.NewBell())}
 	c.hub = session.NewHub(session.DefaultLimits(), c.inbox)
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}
@@ -59,6 +59,9 @@ func newTrio(t *testing.T) *trio {
 		c.must(replica.Found(c.disks[i], 7, member.ID, members))
 		config := replica.Config{Cluster: 7, Node: member.ID, Limits: replica.DefaultLimits(), Timing: replica.DefaultTiming()}
 		config.Limits.SegmentBytes = 1 << 20
+		for _, change := range changes {
+			change(&config)
+		}
 		opened, err := replica.Open(config, c.disks[i], [2]uint64{uint64(i), 1})
 		c.must(err)
 		c.replicas = append(c.replicas, opened)

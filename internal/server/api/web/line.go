@@ -25,7 +25,7 @@ type line struct {
 
 // open is the only way from a request to the replica.
 func (v *visit) open() *line {
-	ctx, cancel := context.WithCancel(v.request.Context())
+	ctx, cancel := context.WithCancel(v.ctx)
 	l := &line{replies: make(chan []wire.Message), hangUp: cancel}
 	if v.probe {
 		l.session = v.Hub.OpenInternal("health")
@@ -147,7 +147,7 @@ func (v *visit) carry(e *exchange) error {
 			return failureOf(&e.Outcome)
 		}
 		alarm.Reset(wakeAt - e.now())
-		if err := e.await(v.request.Context(), alarm.C); err != nil {
+		if err := e.await(v.ctx, alarm.C); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,11 @@ info:
     request changed nothing and never will. Treat a broken connection, and any answer without an outcome, as unknown.
     A refusal says nothing about an earlier request whose outcome was unknown.
 
-    Parameters and fields that are not described here are refused.
+    Parameters and fields that are not described here are refused. So are `If-Match` and the other preconditions, `Range`,
+    and an `Accept` that allows none of an answer's types.
+
+    A body may have a `Content-Encoding` of gzip, deflate, zstd, lz4 or snappy, and is checked against any `Content-Digest`,
+    `Repr-Digest`, `Digest` or `Content-MD5`.
 
     A cluster that has security takes only TLS, and needs a user and a password for all but the probes and this file.
     It refuses a stranger with 401, and a user who lacks the right with 403.
@@ -20,20 +24,33 @@ paths:
     post:
       operationId: append
       summary: Save entries, in any streams, together or not at all
-      parameters: [$ref: "#/components/parameters/timeout", $ref: "#/components/parameters/cluster"]
+      description: As NDJSON each line is a Record, and only then are client, sequence and remember given in the URL.
+      parameters:
+        - $ref: "#/components/parameters/client"
+        - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/remember"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Append"}}}
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/Append"}}
+          application/x-ndjson: {}
       responses: &appendResponses
         "200":
           description: Saved.
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         "400": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Refused"}
+        "406": {$ref: "#/components/responses/Refused"}
         "409": {$ref: "#/components/responses/Refused"}
         "410": {$ref: "#/components/responses/Refused"}
         "412": {$ref: "#/components/responses/Refused"}
         "413": {$ref: "#/components/responses/Refused"}
+        "415": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         "507": {$ref: "#/components/responses/Refused"}
@@ -43,19 +60,38 @@ paths:
       summary: Save the body, byte for byte, as one entry's value
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
-        - {name: key, in: query, schema: {type: string}}
-        - {name: lines, in: query, schema: {type: boolean}, description: "Save one entry for each line, all together."}
-        - {name: client, in: query, schema: {type: string}}
-        - {name: sequence, in: query, schema: {$ref: "#/components/schemas/Number"}}
-        - {name: remember, in: query, schema: {$ref: "#/components/schemas/Number"}}
-        - name: if_next_offset
-          in: query
-          description: Save only if the stream has exactly this many entries.
-          schema: {$ref: "#/components/schemas/Number"}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/lines"
+        - $ref: "#/components/parameters/client"
+        - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/remember"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/if_next_offset"
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/cluster"
-      requestBody:
-        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      requestBody: &rawBody
+        content:
+          application/octet-stream: {schema: {type: string, format: binary}}
+          application/x-ndjson: {}
+          "*/*": {}
+      responses: *appendResponses
+  /v1/topics/{topic}:
+    post:
+      operationId: appendToTopic
+      summary: Save the body in the partition that Kafka's Java client would choose for the key, or without a key in any
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}}
+        - {name: partition, in: query, schema: {type: integer, minimum: 0}, description: "Use this one, whatever the key."}
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/lines"
+        - $ref: "#/components/parameters/client"
+        - $ref: "#/components/parameters/sequence"
+        - $ref: "#/components/parameters/remember"
+        - $ref: "#/components/parameters/idempotency_key"
+        - $ref: "#/components/parameters/if_next_offset"
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      requestBody: *rawBody
       responses: *appendResponses
   /v1/clients:
     post:
@@ -88,6 +124,8 @@ paths:
       description: If the replica fails after the answer has begun, the connection breaks.
       parameters:
         - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/partition"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
@@ -103,6 +141,7 @@ paths:
           description: The entries.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+            application/x-ndjson: {} # Each line is an Entry. It needs HTTP/1.1.
             text/plain: {schema: {type: string}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/follow:
@@ -111,10 +150,12 @@ paths:
       summary: Read entries without end, as server-sent events
       description: |
         Each event's data is an Entry. Its ID is the cluster, a colon, and the index to go on from. The first event has
-        only an ID. An event of type `problem`, whose data is a Refusal, ends the stream: the replica can serve no more,
+        only an ID, which with from_time ends in @ and that time. An event of type `problem`, whose data is a Refusal, ends the stream: the replica can serve no more,
         or has had no leader for the timeout.
       parameters:
         - $ref: "#/components/parameters/stream"
+        - $ref: "#/components/parameters/topic"
+        - $ref: "#/components/parameters/partition"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
@@ -160,6 +201,7 @@ paths:
     get:
       operationId: status
       summary: This replica's view of itself and of the cluster
+      parameters: [$ref: "#/components/parameters/timeout", $ref: "#/components/parameters/cluster"]
       responses:
         "200":
           description: The status.
@@ -209,6 +251,41 @@ components:
       in: query
       description: Repeat it for several streams. A read that names none is of the whole log.
       schema: {type: array, maxItems: 1024, items: {type: string}}
+    topic:
+      name: topic
+      in: query
+      description: >-
+        Read all of its partitions, and any that are added. Repeat it for several topics. A topic of several partitions
+        cannot be named as a stream.
+      schema: {type: array, maxItems: 1024, items: {type: string}}
+    partition:
+      name: partition
+      in: query
+      description: Read only this partition of each topic. It may be repeated.
+      schema: {type: array, maxItems: 1024, items: {type: integer, minimum: 0}}
+    key: {name: key, in: query, schema: {type: string}}
+    lines:
+      name: lines
+      in: query
+      description: >-
+        Save one entry for each line, all together, in UTF-8 and without a byte order mark or the LF or CRLF. It is the default
+        for NDJSON, whose lines must be JSON or blank. Blank ones are skipped.
+      schema: {type: boolean}
+    client: {name: client, in: query, schema: {type: string, minLength: 1}}
+    sequence: {name: sequence, in: query, schema: {type: integer, format: int64, minimum: 1}}
+    remember: {name: remember, in: query, schema: {type: integer, minimum: 0, maximum: 1024}}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Makes the request safe to repeat, in place of client and sequence. A user's key is kept for a day, or for five minutes
+        if there are too many. With other contents it gets 422.
+      schema: {type: string, minLength: 1}
+    if_next_offset:
+      name: if_next_offset
+      in: query
+      description: Save only if the stream, or the partition that is named, has exactly this many entries.
+      schema: {$ref: "#/components/schemas/Number"}
     from:
       name: from
       in: query
@@ -217,12 +294,12 @@ components:
     from_offset:
       name: from_offset
       in: query
-      description: The offset to start at, in the only stream named.
+      description: The offset to start at, in the only stream or partition named.
       schema: {$ref: "#/components/schemas/Number"}
     from_time:
       name: from_time
       in: query
-      description: The time to start at, in RFC 3339 or in milliseconds since 1970. Name one stream, or none.
+      description: The time to start at, in RFC 3339 or in milliseconds since 1970. Name one stream or topic, or none.
       schema: {type: string}
     from_end: {name: from_end, in: query, description: Start after the latest entry., schema: {type: boolean}}
     linearizable:
@@ -266,18 +343,22 @@ components:
             properties: {stream: {type: string}, next_offset: {$ref: "#/components/schemas/Number"}}
         client: {type: string, description: With a sequence number it makes the request safe to repeat.}
         sequence: {type: integer, format: int64, minimum: 1, description: "From 1, without gaps."}
-        remember: {type: integer, minimum: 0, description: "How many of the client's indexes to keep, from 5 to 1024."}
+        remember: {type: integer, minimum: 0, maximum: 1024, description: "How many of the client's indexes to keep, from 5 to 1024."}
     Record:
       type: object
-      description: A key or value is given as text, or in base64, or not at all, which means null.
+      description: >-
+        It names a stream, or a topic and perhaps a partition. A key or value is given as text, or as any other JSON, which is saved
+        as its text without white space, or in base64, or not at all, which means null.
       additionalProperties: false
-      required: [stream]
+      oneOf: [required: [stream], required: [topic]]
       properties:
         stream: &name {type: string, minLength: 1, maxLength: 255}
+        topic: *name
+        partition: {type: integer, minimum: 0}
         time: &time {type: integer, format: int64, description: Milliseconds since 1970. The default is now.}
-        key: &text {type: string, nullable: true}
+        key: &json {nullable: true}
         key_base64: &binary {type: string, format: byte}
-        value: *text
+        value: *json
         value_base64: *binary
         headers: &headers {type: array, items: {$ref: "#/components/schemas/Header"}}
     Entry:
@@ -290,7 +371,7 @@ components:
         offset: {$ref: "#/components/schemas/Number"}
         stream: *name
         time: *time
-        key: *text
+        key: &text {type: string, nullable: true}
         key_base64: *binary
         value: *text
         value_base64: *binary
@@ -299,7 +380,7 @@ components:
       type: object
       additionalProperties: false
       required: [name]
-      properties: {name: {type: string}, value: *text, value_base64: *binary}
+      properties: {name: {type: string}, value: *json, value_base64: *binary}
     Receipt:
       type: object
       description: The place of the first entry. The others follow it in the log without a gap.
@@ -309,6 +390,7 @@ components:
         outcome: {type: string, enum: [saved]}
         index: {$ref: "#/components/schemas/Number"}
         offset: {$ref: "#/components/schemas/Number"}
+        stream: {type: string, description: "The partition that was chosen for the first entry, if one was. A repeat leaves it out."}
         repeat: {type: boolean, description: "Present if an earlier try had saved the append, so that this one added nothing."}
     Refusal:
       type: object
@@ -320,7 +402,8 @@ components:
           type: string
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
-                 not_issued, beyond_the_end, busy, unavailable, disk_full]
+                 not_issued, beyond_the_end, busy, unavailable, disk_full,
+                 no_topic, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}

@@ -40,6 +40,7 @@ var refusalStatuses = map[wire.Code]int{
 	wire.Unauthenticated:  http.StatusUnauthorized,
 	wire.Denied:           http.StatusForbidden,
 	wire.OverQuota:        http.StatusForbidden,
+	wire.NoTopic:          http.StatusNotFound,
 	wire.SequenceGap:      http.StatusConflict,
 	wire.SequenceConflict: http.StatusConflict,
 	wire.WrongCluster:     http.StatusConflict,
@@ -53,6 +54,19 @@ var refusalStatuses = map[wire.Code]int{
 
 func refuse(code wire.Code, format string, args ...any) *problem {
 	return refusalOf(&wire.Result{Code: code, Detail: fmt.Sprintf(format, args...)})
+}
+
+// unsupported refuses what HTTP lets a request ask for, and this door cannot do.
+func unsupported(status int, format string, args ...any) *problem {
+	return &problem{status: status, Outcome: refused, Reason: "unsupported", Detail: fmt.Sprintf(format, args...)}
+}
+
+// asInvalid blames the request for an error, unless that is a problem already.
+func asInvalid(err error, format string, args ...any) *problem {
+	if p, ok := errors.AsType[*problem](err); ok {
+		return p
+	}
+	return refuse(wire.Invalid, "%s: %v", fmt.Sprintf(format, args...), err)
 }
 
 func refusalOf(result *wire.Result) *problem {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -17,9 +19,16 @@ var errEnough = errors.New("the read has enough")
 
 // readRequest takes the parameters that say what to read, and from where.
 func (v *visit) readRequest() *wire.ReadRequest {
-	request := &wire.ReadRequest{
-		Streams: v.all("stream"), Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag)),
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Linearizable: orZero(optional(v, "linearizable", asFlag))}
+	var partitions []int
+	for _, text := range v.all("partition") {
+		partition, err := strconv.Atoi(text)
+		if err != nil {
+			v.note(fmt.Errorf("the parameter partition cannot be %q", text))
+		}
+		partitions = append(partitions, partition)
 	}
+	request.Select(v.all("stream"), v.all("topic"), partitions)
 	startAt := func(origin wire.Origin, from *uint64) {
 		if from == nil {
 			return
@@ -36,6 +45,22 @@ func (v *visit) readRequest() *wire.ReadRequest {
 		startAt(wire.FromEnd, new(uint64))
 	}
 	return request
+}
+
+// refusePatterns refuses a name such as "orders.*", which would match nothing, unless a stream really has it.
+func (v *visit) refusePatterns(streams []string) error {
+	starred := slices.DeleteFunc(slices.Clone(streams), func(name string) bool { return !strings.Contains(name, "*") })
+	if len(starred) == 0 {
+		return nil
+	}
+	end, err := v.endOf(starred)
+	if err != nil {
+		return err
+	}
+	if at := slices.Index(end.Offsets, 0); at >= 0 {
+		return refuse(wire.Invalid, "no stream is called %q, and names are not patterns: give each one, or none for the whole log", starred[at])
+	}
+	return nil
 }
 
 // dateLine holds back the entries before the first that is dated so late. The replica starts with the whole append that has it.
@@ -55,6 +80,8 @@ func (d *dateLine) holdsBack(entry *rawEntry) bool {
 	return entry.Time < d.at
 }
 
+func (d dateLine) isPassed() bool { return d.at == math.MinInt64 }
+
 func asMilliseconds(text string) (uint64, error) {
 	if moment, err := time.Parse(time.RFC3339, text); err == nil {
 		return uint64(max(moment.UnixMilli(), 0)), nil
@@ -72,7 +99,6 @@ func asBound(number *uint64) uint64 {
 // listing is the answer to a read. It is sent as the entries arrive, so its length costs no memory.
 type listing struct {
 	*visit
-	plain bool
 	start dateLine
 	until wire.Index
 	left  uint64 // How many more entries the client wants.
@@ -85,23 +111,31 @@ type listing struct {
 
 func (v *visit) read() error {
 	l := &listing{
-		visit: v, plain: orZero(optional(v, "text", asFlag)),
+		visit: v,
 		until: wire.Index(asBound(optional(v, "until", asNumber))), left: asBound(optional(v, "limit", asNumber)),
 	}
-	if l.plain && !v.request.ProtoAtLeast(1, 1) {
+	if text := optional(v, "text", asFlag); orZero(text) {
+		v.answerType = typeText // The URL outranks Accept, which many libraries send unasked.
+	} else if text != nil && v.answerType == typeText {
+		v.answerType = typeJSON
+	}
+	if v.answerType != typeJSON && !v.request.ProtoAtLeast(1, 1) {
 		// Such a response ends when its connection closes, and text has no closing bracket to show that it is whole.
-		return refuse(wire.Invalid, "text needs HTTP/1.1, in every proxy too, since over HTTP/1.0 a part of it would look like the whole")
+		return refuse(wire.Invalid, "text and NDJSON need HTTP/1.1, in every proxy too, since over HTTP/1.0 a part would look like the whole")
 	}
 	e := exchange{entries: l.add}
 	request := v.readRequest()
 	e.Request, l.start = request, dateLineOf(request)
+	if err := v.refusePatterns(request.Streams); err != nil {
+		return err
+	}
 	switch err := v.carry(&e); {
 	case err != nil && !l.begun:
 		return err
 	case err != nil && err != errEnough:
 		// The status has gone. Only a broken connection keeps the client from taking a part for the whole.
 		panic(http.ErrAbortHandler)
-	case !l.plain:
+	case v.answerType == typeJSON:
 		fmt.Fprintf(&l.part, `],"next":%d,"end":%d}`+"\n", l.next, l.end)
 	}
 	v.push(&l.part)
@@ -109,36 +143,41 @@ func (v *visit) read() error {
 }
 
 func (l *listing) add(entries *wire.Entries) error {
-	if !l.begun && l.plain {
-		l.begin(http.StatusOK, "text/plain; charset=utf-8")
+	if !l.begun && l.answerType != typeJSON {
+		l.begin(http.StatusOK, l.answerType+"; charset=utf-8")
 	} else if !l.begun {
-		l.begin(http.StatusOK, "application/json")
+		l.begin(http.StatusOK, typeJSON)
 		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.statedText)
 	}
 	l.begun, l.end = true, entries.Until
+	if l.request.Method == http.MethodHead {
+		return errEnough
+	}
 	l.next = max(entries.From, min(entries.Next, l.until))
 	err := l.unpack(entries, func(entry *rawEntry) error {
+		if entry.index < l.until && l.start.holdsBack(entry) {
+			return nil
+		}
 		if l.left == 0 || entry.index >= l.until {
 			l.next = min(l.next, entry.index)
 			return errEnough
 		}
-		if l.start.holdsBack(entry) {
-			return nil
-		}
 		l.left--
-		if l.plain {
+		if l.answerType == typeText {
 			l.part.Write(entry.Value)
 			l.part.WriteByte('\n')
 			return l.pushIfFull(&l.part)
 		}
 		l.part.WriteString(l.separator)
-		l.separator = ","
+		if l.answerType == typeJSON {
+			l.separator = ","
+		}
 		if err := l.writeEntry(&l.part, entry); err != nil {
 			return err
 		}
 		return l.pushIfFull(&l.part)
 	})
-	if err == nil && (l.left == 0 || entries.Next >= l.until) {
+	if err == nil && (l.left == 0 && l.start.isPassed() || entries.Next >= l.until) {
 		return errEnough
 	}
 	return err
@@ -149,14 +188,21 @@ type endReply struct {
 	NextOffsets map[string]wire.Offset `json:"next_offsets"`
 }
 
-func (v *visit) end() error {
+func (v *visit) endOf(streams []string) (*wire.End, error) {
 	var e exchange
-	streams := v.all("stream")
 	e.Request = &wire.EndRequest{Streams: streams, Linearizable: true}
 	if err := v.carry(&e); err != nil {
+		return nil, err
+	}
+	return e.Outcome.Reply.(*wire.End), nil
+}
+
+func (v *visit) end() error {
+	streams := v.all("stream")
+	end, err := v.endOf(streams)
+	if err != nil {
 		return err
 	}
-	end := e.Outcome.Reply.(*wire.End)
 	reply := endReply{end.Index, map[string]wire.Offset{}}
 	for i, stream := range streams {
 		reply.NextOffsets[stream] = end.Offsets[i]

@@ -37,6 +37,9 @@ func (v *visit) ownStatus() (*wire.Status, error) {
 }
 
 func (v *visit) status() error {
+	if err := v.understood(); err != nil {
+		return err
+	}
 	s, err := v.ownStatus()
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -34,6 +35,10 @@ type visit struct {
 	request  *http.Request
 	response http.ResponseWriter
 	control  *http.ResponseController
+	ctx      context.Context // See outlastHangUp.
+
+	answerType string      // What Accept chose.
+	answering  atomic.Bool // The status has been written.
 
 	unread  url.Values // The parameters that no handler has asked for.
 	mistake error      // The first thing that was wrong with those that one did.
@@ -54,6 +59,7 @@ type visit struct {
 
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {
 	v := &visit{door: d, request: request, response: response, control: http.NewResponseController(response)}
+	v.ctx = request.Context()
 	v.stateIdentity()
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("X-Content-Type-Options", "nosniff")
@@ -146,6 +152,7 @@ func (v *visit) send(status int, contentType string, body []byte) error {
 func (v *visit) begin(status int, contentType string) {
 	v.control.SetWriteDeadline(time.Now().Add(transferTimeout))
 	v.response.Header().Set("Content-Type", contentType)
+	v.answering.Store(true)
 	v.response.WriteHeader(status)
 	v.Monitor.CountRequest(v.request.Pattern, status)
 }
