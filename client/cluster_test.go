@@ -224,3 +224,18 @@ func TestAppendsGoThroughAFollowerWhenTheLeaderIsOutOfReach(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowingFromATimeYetToComeGivesNothingEarlier(t *testing.T) {
+	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
+	log, later := patientClient(t, client.Config{Addrs: cluster.Addrs()}), time.Now().Add(time.Minute)
+	reader := must(log.Open(ctx, client.Query{Topics: []string{"t"}, From: client.AtTime(later), Follow: true}))
+	defer reader.Close()
+	for _, date := range []time.Time{later.Add(-time.Second), later, later.Add(-time.Second)} {
+		must(log.Append(ctx, client.Record{Topic: "t", Time: date}, client.Record{Topic: "t", Key: []byte{}, Time: date}))
+	}
+	for want := uint64(2); want < 6; want++ {
+		if entry := must(reader.Next(ctx)); entry.Index != want {
+			t.Fatalf("got index %d, want %d", entry.Index, want)
+		}
+	}
+}

@@ -10,6 +10,8 @@
 // saves an append twice, and a read that moves to another replica has no gap and no repeat.
 // A cluster that has security also needs [Config.TLS], a User and a Password.
 //
+// A Kafka topic of several partitions is several streams. Name it by [Record.Topic] and [Query.Topics].
+//
 // # Three outcomes
 //
 // An append ends in one of three ways:

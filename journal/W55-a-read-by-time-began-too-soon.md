@@ -12,4 +12,10 @@
 
 **Cost.** None in speed. A subscription from a time that no entry has reached now sends nothing until one does.
 
-**Review.** An independent tester's 27 reads by time were right. A subscription that is cut off before its first entry resumes by its index, as any does, and so can still get the earlier entries of that append.
+**Review.** An independent tester's 27 reads by time were right. A subscription that is cut off before its first entry resumes by its index, as any does, and so could still get the earlier entries of that append.
+
+**That too is fixed** (2027-01-08). The first event's ID now ends in `@` and the time, and a subscription that resumes from it holds entries back again. Later IDs have no time, since an
+entry that is dated earlier but follows the first belongs to the subscription. Taking the time from the URL on every resumption would have dropped those, and leaving out the first
+ID would have lost the check of the history. `TestASubscriptionByTimeNeverResumesTooEarly` resumes from each ID.
+
+The claim above about the Go client was wrong for a time yet to come: `AtTime` with `Follow` began at the end and gave all that followed. It now skips batches until one has reached the time.

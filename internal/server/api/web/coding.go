@@ -85,8 +85,8 @@ func (v *visit) expandBody(name string, data []byte) (expanded []byte, err error
 			expanded, err = v.drain(decoder)
 		}
 	})
-	if err == nil && coded.Len() > 0 {
-		err = errors.New("bytes follow its end")
+	if err == nil && (coded.Len() > 0 || len(data) == 0) {
+		err = errors.New("it is empty, or bytes follow its end")
 	}
 	if err != nil {
 		return nil, asInvalid(err, "the body is not the %s that its Content-Encoding says", name)

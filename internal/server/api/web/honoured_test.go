@@ -26,6 +26,7 @@ import (
 
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
+	"tideline/internal/net/gate"
 	"tideline/internal/server/monitor"
 )
 
@@ -241,11 +242,12 @@ func dialDoor(t *testing.T) (*net.TCPConn, *bufio.Reader) {
 		time.Sleep(20 * time.Millisecond)
 		return standIn(message)
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	log := slog.New(slog.DiscardHandler)
+	listener, err := gate.Listen("127.0.0.1:0", gate.Options{Connections: 8, Log: log})
 	if err != nil {
 		t.Fatal(err)
 	}
-	go Serve(t.Context(), listener, Options{Hub: hub, Monitor: monitor.New(), Log: slog.New(slog.DiscardHandler)})
+	go Serve(t.Context(), listener, Options{Hub: hub, Monitor: monitor.New(), Log: log})
 	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	if err != nil {
 		t.Fatal(err)
