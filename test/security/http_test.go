@@ -20,7 +20,11 @@ func (c *cluster) browser(trust *tls.Config) *http.Client {
 func (c *cluster) call(browser *http.Client, user, password, line string) (*http.Response, error) {
 	method, path, _ := strings.Cut(line, " ")
 	url := "https://" + c.Node(1).Config.HTTP + path
-	request := localtest.Get(http.NewRequestWithContext(c.ctx, method, url, strings.NewReader(user)))(c.t)
+	var body io.Reader
+	if strings.HasPrefix(path, "/v1/append") || strings.HasPrefix(line, "POST /v1/topics") {
+		body = strings.NewReader(user)
+	}
+	request := localtest.Get(http.NewRequestWithContext(c.ctx, method, url, body))(c.t)
 	if user != "" {
 		request.SetBasicAuth(user, password)
 	}

@@ -20,7 +20,7 @@ var digestAlgorithms = map[string]func() hash.Hash{"sha-256": sha256.New, "sha-5
 
 // checkDigests holds the body to each digest among some headers or trailers. A field may offer algorithms that are not
 // known here, but not only those.
-func checkDigests(fields http.Header, body []byte) error {
+func (v *visit) checkDigests(fields http.Header, body []byte) error {
 	sums := map[string]string{} // So that a long list costs no more hashing than a short one.
 	for _, field := range digestFields {
 		checked := len(fields[field]) == 0
@@ -34,7 +34,10 @@ func checkDigests(fields http.Header, body []byte) error {
 			}
 			if sums[algorithm] == "" {
 				sum := digestAlgorithms[algorithm]()
-				sum.Write(body)
+				v.work(func() error {
+					sum.Write(body)
+					return nil
+				})
 				sums[algorithm] = base64.StdEncoding.EncodeToString(sum.Sum(nil))
 			}
 			if strings.Trim(claimed, ":") != sums[algorithm] {

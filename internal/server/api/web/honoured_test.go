@@ -243,11 +243,11 @@ func dialDoor(t *testing.T) (*net.TCPConn, *bufio.Reader) {
 		return standIn(message)
 	})
 	log := slog.New(slog.DiscardHandler)
-	listener, err := gate.Listen("127.0.0.1:0", gate.Options{Connections: 8, Log: log})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	go Serve(t.Context(), listener, Options{Hub: hub, Monitor: monitor.New(), Log: log})
+	go Serve(t.Context(), gate.Guard(listener, gate.Options{Connections: 8, Log: log}), Options{Hub: hub, Monitor: monitor.New(), Log: log})
 	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	if err != nil {
 		t.Fatal(err)
