@@ -14,6 +14,7 @@ import (
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
+	"tideline/internal/sim/traffic"
 )
 
 // Outcome is what came of a run.
@@ -87,7 +88,9 @@ func (w *world) audit() {
 	const smallHistory, longestSearch = 500, 500_000
 	history := w.traffic.History
 	w.kafka.Audit()
-	checker := audit.NewChecker(audit.Scope{Foreign: kafka.Writes}, history)
+	w.topicUser.Audit()
+	isForeign := func(stream string) bool { return kafka.Writes(stream) || traffic.IsOfTopic(stream) }
+	checker := audit.NewChecker(audit.Scope{Foreign: isForeign}, history)
 	w.ledger.Entries(checker.Next)
 	verdict := checker.Finish()
 	if !verdict.OK() {

@@ -41,6 +41,8 @@ type world struct {
 	traffic  *traffic.Traffic
 	kafka    *kafka.Clients
 
+	topicUser *traffic.TopicUser // Nil without Kafka clients.
+
 	nodes    [place.Limit]*node
 	founders place.Set
 	machines place.Set // Those that exist so far.
@@ -126,6 +128,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		Relays: firstRelays(p.Relays), Gateways: gateways,
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
+	if p.KafkaClients > 0 {
+		w.topicUser = w.traffic.StartTopicUser()
+	}
 	return w
 }
 

@@ -90,7 +90,12 @@ func (c *cluster) createTopic(name string, partitions int32) {
 
 // entries reads a stream through the native door.
 func (c *cluster) entries(stream string) (entries []client.Entry) {
-	reader := localtest.Get(c.native.Open(c.ctx, client.Query{Streams: []string{stream}, Linearizable: true}))(c.t)
+	return c.entriesOf(client.Query{Streams: []string{stream}})
+}
+
+func (c *cluster) entriesOf(query client.Query) (entries []client.Entry) {
+	query.Linearizable = true
+	reader := localtest.Get(c.native.Open(c.ctx, query))(c.t)
 	defer reader.Close()
 	for {
 		entry, err := reader.Next(c.ctx)

@@ -22,8 +22,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/assay/record"
+	"tideline/client"
 	"tideline/internal/check/knownbug"
-	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -319,7 +319,7 @@ func (c *lossy) values() (values []string) {
 		c.t.Fatal("no answer was lost")
 	}
 	for partition := range manyPartitions {
-		for _, entry := range c.entries(wire.PartitionStream("t", partition)) {
+		for _, entry := range c.entriesOf(client.Query{Topics: []string{"t"}, Partitions: []int{partition}}) {
 			values = append(values, string(entry.Value))
 		}
 	}

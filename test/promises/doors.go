@@ -38,6 +38,9 @@ func (a *Append) batch() client.Batch {
 	for part, stream := range a.Streams {
 		key, value, header := a.entry(part)
 		record := client.Record{Stream: stream, Key: key, Value: value, Time: time.UnixMilli(a.Stamp)}
+		if isFirstOfMany(stream) {
+			record.Stream, record.Topic, record.Partition = "", stream, new(0)
+		}
 		if header != nil {
 			record.Headers = []client.Header{{Name: "part", Value: header}}
 		}
@@ -228,8 +231,14 @@ func (c *cluster) seeNative(e client.Entry) Seen {
 	return c.see(int64(e.Index), int64(e.Offset), e.Stream, e.Time.UnixMilli(), e.Key, e.Value, header)
 }
 
+// isFirstOfMany picks out the one stream that must be named as a partition, since its name is that of a larger topic.
+func isFirstOfMany(streams ...string) bool { return slices.Equal(streams, kafkaStreams[:1]) }
+
 func (r *Read) query() url.Values {
 	query := url.Values{"stream": r.Streams}
+	if isFirstOfMany(r.Streams...) {
+		query = url.Values{"topic": r.Streams, "partition": {"0"}}
+	}
 	query.Set(map[string]string{"index": "from", "offset": "from_offset", "time": "from_time"}[r.Start], fmt.Sprint(r.From))
 	if r.Linearizable {
 		query.Set("linearizable", "true")
@@ -261,6 +270,9 @@ func (w *web) read(n *node, r *Read) {
 func (c *cluster) readNative(ctx context.Context, log *client.Client, r *Read, progress func(int64)) *Read {
 	r.Door, r.Begin, r.Next, r.LogEnd = "native", c.now(), -1, -1
 	query := client.Query{Streams: r.Streams, Follow: r.Follow, Until: uint64(r.Until), Linearizable: r.Linearizable, Node: r.Node}
+	if isFirstOfMany(r.Streams...) {
+		query.Streams, query.Topics, query.Partitions = nil, r.Streams, []int{0}
+	}
 	query.From = map[string]client.Start{
 		"index": client.AtIndex(uint64(r.From)), "offset": client.AtOffset(uint64(r.From)), "time": client.AtTime(time.UnixMilli(r.From)),
 	}[r.Start]

@@ -86,3 +86,23 @@ func TestHTTPDoorEnforcesRights(t *testing.T) {
 	c.answers(browser, "alice", c.passwords["alice"], "POST /v1/append/shared?client=named&sequence=2", http.StatusOK)
 	c.holds("b.1=admin shared=native shared=alice")
 }
+
+func TestTopicsNeedRightsAndIdempotencyKeysArePrivate(t *testing.T) {
+	c := startCluster(t)
+	browser := c.browser(c.Admin().TLS)
+	for _, line := range []string{"POST /v1/topics/b.1?key=k", "GET /v1/read?topic=b.1", "GET /v1/follow?topic=b.1&partition=0"} {
+		c.answers(browser, "alice", c.passwords["alice"], line, http.StatusForbidden)
+	}
+	browser.Transport = withKey{browser.Transport}
+	for _, user := range []string{"alice", "bob", "alice", "bob"} {
+		c.answers(browser, user, c.passwords[user], "POST /v1/topics/shared", http.StatusOK)
+	}
+	c.holds("shared=alice shared=bob")
+}
+
+type withKey struct{ http.RoundTripper }
+
+func (w withKey) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Idempotency-Key", "the same")
+	return w.RoundTripper.RoundTrip(request)
+}

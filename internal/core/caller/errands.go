@@ -34,6 +34,8 @@ func (c *Caller) copyErrand(call *Call) wire.Write {
 		// Every try names the term of the first, so that a retry does not move leadership a second time.
 		call.write.firstTerm = cmp.Or(call.write.firstTerm, c.route.peer.view.Term)
 		return &wire.HandoverRequest{To: request.To, Term: call.write.firstTerm}
+	case *wire.TopicRequest:
+		return new(*request)
 	case *wire.GiveUpRequest:
 		return new(*request)
 	case *wire.MemberRequest:

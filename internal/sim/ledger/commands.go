@@ -23,9 +23,16 @@ type implied struct {
 // Content identifies an append by what its first batch's stream and records are. Their times may change in an honest retry.
 type Content uint32
 
+// RoutedTopic is the topic whose partitions the leader chooses. All of them count as one stream in a Content.
+const RoutedTopic = "keyed"
+
 // ContentOf identifies an append.
 func ContentOf(saved *wire.Append) (content Content) {
-	content = Content(wire.Checksum([]byte(saved.Batches[0].Stream)))
+	stream := saved.Batches[0].Stream
+	if topic, _, _ := wire.StreamPartition(stream); topic == RoutedTopic {
+		stream = topic
+	}
+	content = Content(wire.Checksum([]byte(stream)))
 	_ = saved.Batches[0].Batch.Records(func(record wire.Record) { // A batch that does not parse is caught elsewhere.
 		content = 31*content + Content(wire.Checksum(record.Key))
 		content = 31*content + Content(wire.Checksum(record.Value))

@@ -93,9 +93,7 @@ func (v *visit) body() ([]byte, error) {
 			return nil, refuse(wire.Invalid, "only a digest may be a trailer, unlike %.64s", name)
 		}
 	}
-	err = v.work(func() error {
-		return cmp.Or(checkDigests(v.request.Header, data), checkDigests(v.request.Trailer, data))
-	})
+	err = cmp.Or(v.checkDigests(v.request.Header, data), v.checkDigests(v.request.Trailer, data))
 	for i := len(codings) - 1; i >= 0 && err == nil; i-- {
 		data, err = v.expandBody(codings[i], data)
 	}
