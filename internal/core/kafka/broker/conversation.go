@@ -123,6 +123,7 @@ type exchange struct {
 	awaited   int
 	deadline  time.Duration
 
+	inPieces      bool         // It is a long produce, and Request is its latest piece.
 	awaitsLull    bool         // Its response is held back. See backlog.
 	expandedBytes int          // Of its batches that were compared with receipts.
 	saved         []savedBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
@@ -196,6 +197,10 @@ func hasRaisedEpoch(batch wire.Batch) bool {
 // FromClient takes in a request.
 func (c *Conversation) FromClient(now time.Duration, request protocol.Request) {
 	c.now, c.backlog.lastArrival = now, now
+	if last := len(c.exchanges) - 1; last >= 0 && c.exchanges[last].Unfinished {
+		c.produceMore(c.exchanges[last], request)
+		return
+	}
 	x := &exchange{Request: request, arrivedAt: now}
 	c.exchanges = append(c.exchanges, x)
 	c.grow(x, request.Bytes)
@@ -334,10 +339,13 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 			}
 			break
 		}
-		if x.awaitsLull && !c.drainBacklog() {
+		if x.Unfinished || x.awaitsLull && !c.drainBacklog() {
 			break
 		}
 		if x.response != nil && c.effects.HangUp == nil {
+			if x.inPieces {
+				joinTopics(x.response.(*kmsg.ProduceResponse))
+			}
 			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
 			c.reuse.answered(x, c.exchanges[1:])
 		}

@@ -18,10 +18,7 @@ const repeatMessage = "repeat: an earlier try saved this batch"
 // produce makes each partition's batch an append of its own, since Kafka lets them fail apart. Whatever acks says,
 // a success means that a majority has the batch on disk.
 func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
-	response := x.response.(*kmsg.ProduceResponse)
-	if request.Acks == 0 {
-		x.response = nil
-	}
+	answers := make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	answer := func(part *kmsg.ProduceResponseTopicPartition, code protocol.Code, detail string) {
 		part.ErrorCode, part.ErrorMessage = code, protocol.Nullable(detail)
 		if request.Acks == 0 && code != protocol.None {
@@ -33,10 +30,9 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 		evicted = !c.admit()
 	}
 	requestBytes := x.Bytes + batchBytes(request)
-	response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for i, topic := range request.Topics {
 		parts := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
-		response.Topics[i].Topic, response.Topics[i].Partitions = topic.Topic, parts
+		answers[i].Topic, answers[i].Partitions = topic.Topic, parts
 		for j, sent := range topic.Partitions {
 			part, batch := &parts[j], wire.Batch(sent.Records)
 			topic.Partitions[j].Records = nil // The exchange may wait long, and is not charged for the batch.
@@ -45,6 +41,10 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 			part.Partition, part.BaseOffset, part.LogStartOffset = sent.Partition, -1, 0
 			if code, detail := checkProduce(request, topic.Topic, sent.Partition); code != protocol.None {
 				answer(part, code, detail)
+				continue
+			}
+			if x.Oversized {
+				answer(part, protocol.MessageTooLarge, fmt.Sprintf("this batch has over %d bytes", protocol.MaxWholeBytes))
 				continue
 			}
 			if evicted {
@@ -64,6 +64,34 @@ func (c *Conversation) produce(x *exchange, request *kmsg.ProduceRequest) {
 			})
 		}
 	}
+	if request.Acks == 0 {
+		x.response = nil
+	} else if response := x.response.(*kmsg.ProduceResponse); x.inPieces {
+		response.Topics = append(response.Topics, answers...)
+	} else {
+		response.Topics = answers
+	}
+}
+
+// produceMore takes in the next piece of a long produce. Each batch is timed from its own arrival.
+func (c *Conversation) produceMore(x *exchange, piece protocol.Request) {
+	x.Request, x.inPieces, x.arrivedAt, x.deadline = piece, true, c.now, c.now+patience
+	c.grow(x, piece.Bytes)
+	c.produce(x, piece.Body.(*kmsg.ProduceRequest))
+}
+
+// joinTopics gives a long produce's response one entry for each topic, as its request had. It moves the partitions' answers,
+// so they must all be complete.
+func joinTopics(response *kmsg.ProduceResponse) {
+	joined := response.Topics[:0]
+	for _, topic := range response.Topics {
+		if last := len(joined) - 1; last >= 0 && joined[last].Topic == topic.Topic {
+			joined[last].Partitions = append(joined[last].Partitions, topic.Partitions...)
+		} else {
+			joined = append(joined, topic)
+		}
+	}
+	response.Topics = joined
 }
 
 func batchBytes(request *kmsg.ProduceRequest) (bytes int) {

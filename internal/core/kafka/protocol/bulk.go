@@ -11,38 +11,92 @@ import (
 
 const noTags = 0
 
-func decodeProduce(request *kmsg.ProduceRequest, reader *kbin.Reader) error {
-	nullableText, text, count, data := reader.NullableString, reader.String, reader.ArrayLen, reader.NullableBytes
-	skipTags := func() {}
-	if request.IsFlexible() {
-		nullableText, text = reader.CompactNullableString, reader.CompactString
-		count, data = reader.CompactArrayLen, reader.CompactNullableBytes
-		skipTags = func() { kmsg.SkipTags(reader) }
+// fields reads what a request's version encodes in one of two ways.
+type fields struct {
+	*kbin.Reader
+	flexible bool
+}
+
+// length reads the length of a list or of some bytes, which need not have arrived. Null is 0.
+func (f fields) length() int {
+	if f.flexible {
+		return max(0, int(f.Uvarint())-1)
 	}
-	parts := 0
+	return max(0, int(f.Int32()))
+}
+
+func (f fields) text() string {
+	if f.flexible {
+		return f.CompactString()
+	}
+	return f.String()
+}
+
+func (f fields) skipText() {
+	if f.flexible {
+		f.CompactNullableBytes()
+	} else {
+		f.Span(max(0, int(f.Int16())))
+	}
+}
+
+func (f fields) data() []byte {
+	if f.flexible {
+		return f.CompactNullableBytes()
+	}
+	return f.NullableBytes()
+}
+
+// count is length for a list that has arrived, and fails if too few bytes are left for it.
+func (f fields) count() int {
+	if f.flexible {
+		return max(0, int(f.CompactArrayLen()))
+	}
+	return max(0, int(f.ArrayLen()))
+}
+
+func (f fields) skipTags() {
+	if !f.flexible {
+		return
+	}
+	for tags := f.Uvarint(); tags > 0 && f.Ok(); tags-- {
+		f.Uvarint() // Its number.
+		f.Span(int(f.Uvarint()))
+	}
+}
+
+// produceSettings reads what comes before the topics.
+func (f fields) produceSettings(request *kmsg.ProduceRequest) {
+	if f.flexible {
+		request.TransactionID = f.CompactNullableString()
+	} else if request.Version >= 3 {
+		request.TransactionID = f.NullableString()
+	}
+	request.Acks, request.TimeoutMillis = f.Int16(), f.Int32()
+}
+
+func decodeProduce(request *kmsg.ProduceRequest, reader *kbin.Reader) error {
+	f, parts := fields{reader, request.IsFlexible()}, 0
 	allowed := func() int {
-		claimed := max(0, int(count()))
+		claimed := f.count()
 		if parts += claimed; parts > maxItems {
 			return 0
 		}
 		return claimed
 	}
-	if request.Version >= 3 {
-		request.TransactionID = nullableText()
-	}
-	request.Acks, request.TimeoutMillis = reader.Int16(), reader.Int32()
+	f.produceSettings(request)
 	request.Topics = make([]kmsg.ProduceRequestTopic, allowed())
 	for i := range request.Topics {
 		topic := &request.Topics[i]
-		topic.Topic = text()
+		topic.Topic = f.text()
 		topic.Partitions = make([]kmsg.ProduceRequestTopicPartition, allowed())
 		for j := range topic.Partitions {
-			topic.Partitions[j].Partition, topic.Partitions[j].Records = reader.Int32(), data()
-			skipTags()
+			topic.Partitions[j].Partition, topic.Partitions[j].Records = f.Int32(), f.data()
+			f.skipTags()
 		}
-		skipTags()
+		f.skipTags()
 	}
-	skipTags()
+	f.skipTags()
 	if parts > maxItems {
 		return fmt.Errorf("it names more than %d topics and partitions", maxItems)
 	}
@@ -57,49 +111,27 @@ func CountBatches(data []byte) (batches int) {
 	}
 	reader := kbin.Reader{Src: data[6:]}
 	request := kmsg.ProduceRequest{Version: reader.Int16()}
-	flexible := request.IsFlexible()
-	skipText := func() {
-		if flexible {
-			reader.CompactNullableBytes()
-		} else {
-			reader.Span(max(0, int(reader.Int16())))
-		}
-	}
-	count := func() int32 {
-		if flexible {
-			return reader.CompactArrayLen()
-		}
-		return reader.ArrayLen()
-	}
-	skipTags := func() {
-		if flexible {
-			kmsg.SkipTags(&reader)
-		}
-	}
-	reader.Int32()                           // The correlation ID.
-	reader.Span(max(0, int(reader.Int16()))) // The client's name.
-	skipTags()
+	f := fields{&reader, request.IsFlexible()}
+	f.Int32()                      // The correlation ID.
+	f.Span(max(0, int(f.Int16()))) // The client's name.
+	f.skipTags()
 	if request.Version >= 3 {
-		skipText() // The transactional ID.
+		f.skipText() // The transactional ID.
 	}
-	reader.Span(2 + 4) // The acks and the timeout.
-	for range min(count(), maxItems) {
-		skipText()
-		partitions := max(0, int(count()))
+	f.Span(2 + 4) // The acks and the timeout.
+	for range min(f.count(), maxItems) {
+		f.skipText()
+		partitions := f.count()
 		batches += partitions
 		if batches > maxItems {
 			return maxItems
 		}
 		for range partitions {
-			reader.Int32()
-			if flexible {
-				reader.CompactNullableBytes()
-			} else {
-				reader.NullableBytes()
-			}
-			skipTags()
+			f.Int32()
+			f.data()
+			f.skipTags()
 		}
-		skipTags()
+		f.skipTags()
 	}
 	return batches
 }

@@ -22,6 +22,8 @@ const (
 	PrefixBytes = 6
 	// maxSmallBytes bounds every request but a produce.
 	maxSmallBytes = 1 << 20
+	// maxProduceBytes is Kafka's default for socket.request.max.bytes. franz-go and sarama fill a request up to it.
+	maxProduceBytes = 100 << 20
 )
 
 // ErrRefused reports a request that is too large, does not parse or is not served. There is no way to answer one, so
@@ -75,6 +77,11 @@ type Request struct {
 	Client      string // What the client calls itself. It proves nothing.
 	Body        kmsg.Request
 	Bytes       int // About how much memory it holds until it is answered.
+
+	// Unfinished says that this is a piece of a long produce, and that the next Request is more of it. See SplitProduce.
+	Unfinished bool
+	// Oversized says that the piece's batch was too large to keep, and has been skipped.
+	Oversized bool
 }
 
 // Response answers the request with the same Correlation.
@@ -88,7 +95,7 @@ type Response struct {
 func RequestLength(prefix []byte) (int, error) {
 	length, limit := int64(binary.BigEndian.Uint32(prefix)), int64(maxSmallBytes)
 	if IsProduce(prefix) {
-		limit = wire.MaxMessageBytes
+		limit = maxProduceBytes
 	}
 	if length < PrefixBytes || length > limit {
 		return 0, fmt.Errorf("%w: it claims %d bytes, and the limit is %d", ErrRefused, length, limit)

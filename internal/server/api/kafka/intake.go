@@ -32,8 +32,12 @@ type intake struct {
 // trickled is called while a request is slow to arrive.
 func (in *intake) trickled() {
 	if in.timed && in.reader.HasAmpleMemory() {
-		in.session.UnlessEnded(func() { in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
+		in.renewDeadline()
 	}
+}
+
+func (in *intake) renewDeadline() {
+	in.session.UnlessEnded(func() { in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout)) })
 }
 
 func (in *intake) run() error {
@@ -107,20 +111,17 @@ func (in *intake) takeAny() error {
 	if err != nil {
 		return err
 	}
+	if length > protocol.MaxWholeBytes {
+		in.setApart()
+		return protocol.SplitProduce(timedSource{in}, length, in.takePiece)
+	}
 	if !in.hasRoom(true) || !in.session.Wait(cost) {
 		return net.ErrClosed
 	}
 	if cost > largeBytes {
 		in.setApart()
 	}
-	in.timed = cost > largeBytes || !in.reader.Reserve(length)
-	if in.timed {
-		in.socket.SetReadDeadline(time.Now().Add(arrivalTimeout))
-		defer in.liftDeadline()
-	}
-	err = in.reader.Await(length)
-	in.timed = false
-	if err != nil {
+	if err := in.await(length, cost > largeBytes); err != nil {
 		return err
 	}
 	batchesCost, err := in.batchesCost(length)
@@ -132,6 +133,55 @@ func (in *intake) takeAny() error {
 		return net.ErrClosed
 	}
 	return err
+}
+
+// await waits for the next bytes. If they are costly, or hold memory that others may want, they have a deadline.
+func (in *intake) await(length int, costly bool) error {
+	if in.timed = costly || !in.reader.Reserve(length); in.timed {
+		in.renewDeadline()
+		defer in.liftDeadline()
+	}
+	err := in.reader.Await(length)
+	in.timed = false
+	return err
+}
+
+// takePiece treats a batch of a long produce as takeAny does a request.
+func (in *intake) takePiece(piece protocol.Piece) error {
+	cost := piece.BatchBytes + session.KafkaBatchBytes
+	if !in.hasRoom(true) || !in.session.Wait(cost) {
+		return net.ErrClosed
+	}
+	err := in.await(piece.BatchBytes, true)
+	if err != nil {
+		return err
+	}
+	if !in.session.Work(cost, func() {
+		var batch []byte
+		if batch, err = in.reader.Take(piece.BatchBytes); err == nil {
+			in.takeIn(piece.With(batch))
+		}
+	}) {
+		return net.ErrClosed
+	}
+	return err
+}
+
+// timedSource gives a deadline to what lies between the batches of a long produce.
+type timedSource struct{ in *intake }
+
+func (s timedSource) Peek(length int) ([]byte, error) {
+	if err := s.in.await(length, true); err != nil {
+		return nil, err
+	}
+	return s.in.reader.Peek(length)
+}
+
+func (s timedSource) Take(length int) ([]byte, error) {
+	if err := s.in.await(length, true); err != nil {
+		return nil, err
+	}
+	return s.in.reader.Take(length)
 }
 
 // decode gives the next request to the conversation, or defers it.

@@ -1,0 +1,54 @@
+package kafka
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/wire"
+	"tideline/internal/tools/local/localtest"
+)
+
+// franz-go puts its whole backlog in one request, up to Kafka's limit of 100 MiB.
+func TestALongProduceIsSavedOnceThoughItsFirstTryIsCutOff(t *testing.T) {
+	const partitions = 20
+	c := startCluster(t)
+	c.createTopic("t", partitions)
+	id, _, err := c.franz().ProducerID(c.ctx)
+	localtest.Must(t, err)
+	valueOf := func(partition int) []byte { return bytes.Repeat([]byte{byte(partition)}, 900_000) }
+	request := produceOf("t", nil)
+	request.Topics[0].Partitions = make([]kmsg.ProduceRequestTopicPartition, partitions)
+	for number := range partitions {
+		batch := wire.NewBatch(wire.Record{Value: valueOf(number)})
+		batch.Mark(wire.Producer{ID: uint64(id)})
+		request.Topics[0].Partitions[number] = kmsg.ProduceRequestTopicPartition{Partition: int32(number), Records: batch}
+	}
+	request.Topics = append(request.Topics, produceOf("huge", make([]byte, 17<<20)).Topics...)
+
+	cutOff := c.dial(c.follower())
+	localtest.Get(cutOff.Write(encode(request)[:3<<20]))(t)
+	c.eventually("the first batch is saved before the rest has come", func() bool { return len(c.entries("t")) > 0 })
+	cutOff.Close()
+
+	var topics []kmsg.ProduceResponseTopic
+	c.inOneReign(func(localtest.Reign) error {
+		topics = c.dial(c.follower()).ask(request).(*kmsg.ProduceResponse).Topics
+		for _, part := range topics[0].Partitions {
+			if part.ErrorCode != 0 {
+				return kerr.ErrorForCode(part.ErrorCode)
+			}
+		}
+		return nil
+	})
+	if len(topics) != 2 || len(topics[0].Partitions) != partitions || topics[1].Partitions[0].ErrorCode != kerr.MessageTooLarge.Code {
+		t.Fatalf("the response has %+v", topics)
+	}
+	for number := range partitions {
+		if saved := c.entries(wire.PartitionStream("t", number)); len(saved) != 1 || !bytes.Equal(saved[0].Value, valueOf(number)) {
+			t.Errorf("partition %d has %d entries, or the wrong one", number, len(saved))
+		}
+	}
+}
