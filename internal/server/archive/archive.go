@@ -28,7 +28,7 @@ type patience time.Duration
 
 const (
 	defaultPatience = patience(15 * time.Second)
-	// bytesPerPatience is the least progress that a transfer must make in that time.
+	// bytesPerPatience is the least progress that a transfer to or from a directory must make in that time.
 	bytesPerPatience = 16 << 20
 	// largestRead bounds the time for a read that asks for more than any object holds.
 	largestRead = 1 << 30

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -19,7 +18,7 @@ import (
 	"tideline/internal/server/config"
 )
 
-// bucket is an archive in an S3-compatible store.
+// bucket is an archive in an S3-compatible store. A call may take any time, and is given up only once nothing moves.
 type bucket struct {
 	client   minio.Core
 	name     string
@@ -35,31 +34,42 @@ func openBucket(settings config.S3, patience patience) (store.Archive, error) {
 	}
 	keys := credentials.NewStaticV4(settings.AccessKey, settings.SecretKey, "")
 	if settings.AccessKey == "" {
-		keys = credentials.NewChainCredentials([]credentials.Provider{
+		keys = credentials.New(&credentialChain{providers: []credentials.Provider{
 			new(credentials.EnvAWS),
 			new(credentials.FileAWSCredentials),
 			&credentials.IAM{Client: &http.Client{Timeout: patience.toMove(0)}},
-		})
+		}})
+	}
+	transport, err := newTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	lookups := map[config.Addressing]minio.BucketLookupType{
+		"": minio.BucketLookupAuto, config.PathStyle: minio.BucketLookupPath, config.VirtualHosted: minio.BucketLookupDNS,
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      keys,
-		Secure:     endpoint.Scheme == "https",
-		Region:     settings.Region,
-		MaxRetries: 3, // The replica tries again by itself, and a reader would rather try another replica.
+		Creds:        keys,
+		Secure:       endpoint.Scheme == "https",
+		Region:       settings.Region,
+		BucketLookup: lookups[settings.Addressing],
+		Transport:    transport,
+		MaxRetries:   3, // The replica tries again by itself, and a reader would rather try another replica.
 	})
 	if err != nil {
 		return nil, fmt.Errorf("[archive.s3]: %w", err)
 	}
+	// Or for any of Amazon's endpoints it would dial the dual-stack one, which an allowlist of the configured name blocks.
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
 	prefix := strings.TrimPrefix(strings.Trim(settings.Prefix, "/")+"/", "/")
 	return &bucket{client: *client, name: settings.Bucket, prefix: prefix, patience: patience}, nil
 }
 
 func (b *bucket) Put(name string, parts ...[]byte) error {
 	data := slices.Concat(parts...)
-	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(len(data)))
-	defer cancel()
+	ctx, progress := b.patience.untilSilent()
+	defer progress.end()
 	// One request, because an upload in parts that is interrupted leaves them behind.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true, Progress: progress}
 	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return b.explain(name, err)
 }
@@ -68,13 +78,13 @@ func (b *bucket) Put(name string, parts ...[]byte) error {
 func (b *bucket) Sync(string) error { return nil }
 
 func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), b.patience.toMove(length))
-	defer cancel()
+	ctx, progress := b.patience.untilSilent()
+	defer progress.end()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(min(max(length, 1), 1<<50))-1); err != nil {
 		return nil, err
 	}
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
+	body, info, header, err := b.client.GetObject(ctx, b.name, b.prefix+name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil, nil // The offset is at or beyond the end.
 	}
@@ -82,27 +92,28 @@ func (b *bucket) Get(name string, offset int64, length int) ([]byte, error) {
 		return nil, b.explain(name, err)
 	}
 	defer body.Close()
+	// A server may ignore a range and send the whole object. That will do only for a read from the start.
+	if got := header.Get("Content-Range"); !strings.HasPrefix(cmp.Or(got, "bytes 0-"), fmt.Sprintf("bytes %d-", offset)) {
+		return nil, b.explain(name, fmt.Errorf(
+			"a read from byte %d was answered with Content-Range %q: the store, and any proxy before it, must honour ranges", offset, got))
+	}
 	data := bytes.NewBuffer(make([]byte, 0, max(min(info.Size, int64(length), largestRead), 0)+bytes.MinRead))
-	if _, err := data.ReadFrom(io.LimitReader(body, int64(length))); err != nil {
+	if _, err := data.ReadFrom(io.TeeReader(io.LimitReader(body, int64(length)), progress)); err != nil {
 		return nil, b.explain(name, err)
 	}
 	return data.Bytes(), nil
 }
 
-// List has no limit on its whole time, since a listing grows with the log. It gives up once no name has come for a while.
 func (b *bucket) List(prefix string) ([]string, error) {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	defer cancel(nil)
-	limit := b.patience.toMove(0)
-	silence := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
-	defer silence.Stop()
+	ctx, progress := b.patience.untilSilent()
+	defer progress.end()
 	var names []string
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return nil, b.explain(prefix, cmp.Or(context.Cause(ctx), object.Err))
 		}
-		silence.Reset(limit)
+		progress.note()
 		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
 	}
 	// The listing ends without an error when its time is up, and part of one must not pass for the whole.
@@ -117,8 +128,12 @@ func (b *bucket) explain(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey:
 		err = store.ErrNotFound
+	case minio.AccessDenied: // It may stand for a missing object, but must not pass for one.
+		err = fmt.Errorf("%w (the archive needs s3:GetObject, s3:PutObject and s3:ListBucket. "+
+			"Without the last, a missing object is reported as denied)", err)
 	}
 	return fmt.Errorf("s3://%s/%s%s: %w", b.name, b.prefix, name, err)
 }

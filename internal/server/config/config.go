@@ -116,10 +116,21 @@ type S3 struct {
 	Region   string `toml:"region,omitempty"`
 	Bucket   string `toml:"bucket"`
 	Prefix   string `toml:"prefix,omitempty"`
+	// Addressing, if empty, is VirtualHosted for Amazon, Google and Alibaba, and PathStyle for any other store.
+	Addressing Addressing `toml:"addressing,omitempty"`
 	// Without keys, credentials come from the environment, the AWS credentials file or the machine's role.
 	AccessKey string `toml:"access_key,omitempty"`
 	SecretKey string `toml:"secret_key,omitempty"`
 }
+
+// Addressing is where a request names its bucket.
+type Addressing string
+
+// The bucket is either the path's first part, or the host's.
+const (
+	PathStyle     Addressing = "path"
+	VirtualHosted Addressing = "virtual"
+)
 
 // Testing holds what has no place in production.
 type Testing struct {
@@ -326,6 +337,8 @@ func (a Archive) check() error {
 		return errors.New("[archive.s3] needs an endpoint and a bucket")
 	case (a.S3.AccessKey == "") != (a.S3.SecretKey == ""):
 		return errors.New("[archive.s3] needs both access_key and secret_key, or neither")
+	case a.S3.Addressing != "" && a.S3.Addressing != PathStyle && a.S3.Addressing != VirtualHosted:
+		return fmt.Errorf("archive.s3.addressing is %q or %q, not %q", PathStyle, VirtualHosted, a.S3.Addressing)
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"other addresses":                 top + strings.Replace(members, "id = 2", "id = 1", 1),
 		"needs an [archive]":              top + "retain_mb = 8\n" + members,
 		"delete_old needs retain_mb":      top + "delete_old = true\n" + members,
+		"archive.s3.addressing is":        top + "[archive.s3]\nendpoint = 'http://127.0.0.1:1'\nbucket = 'b'\naddressing = 'dns'\n" + members,
 		"not both":                        top + "[archive]\ndir = 'x'\n[archive.s3]\nbucket = 'b'\n" + members,
 		"loopback":                        top + "[testing]\nfault_addr = '10.0.0.1:1'\n" + members,
 	} {
