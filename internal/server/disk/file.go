@@ -85,6 +85,9 @@ func (f *file) allocate(size int64) error {
 // reserve does not ask for room that the file has. XFS wants the whole range to be free, so a full disk would refuse.
 func (f *file) reserve(info os.FileInfo, size int64) error {
 	const statBlockBytes = 512
+	if err := f.control("unshare", func(descriptor int) error { return unshare(descriptor, info.Size()) }); err != nil {
+		return err
+	}
 	var from int64
 	if status, known := info.Sys().(*syscall.Stat_t); known && status.Blocks*statBlockBytes >= info.Size() {
 		from = info.Size() // It has no holes.

@@ -14,6 +14,8 @@ func bypassCache(descriptor int) error {
 
 func reserve(int, int64, int64) error { return errors.ErrUnsupported }
 
+func unshare(int, int64) error { return nil }
+
 func renameUnlessTaken(from, to string) error { return unix.RenamexNp(from, to, unix.RENAME_EXCL) }
 
 // syncData does not use fsync, which on macOS leaves the data in the drive's cache.
