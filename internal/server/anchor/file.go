@@ -127,7 +127,9 @@ func (f *File) open(path string) (err error) {
 		return fmt.Errorf("another process may be using it: %w", err)
 	}
 	data, err := io.ReadAll(io.LimitReader(f.file, fileBytes+1))
-	if err != nil {
+	if isUnreadable(err) {
+		return f.salvage(f.file)
+	} else if err != nil {
 		return err
 	}
 	if len(data) == fileBytes {
