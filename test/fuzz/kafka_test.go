@@ -5,6 +5,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/group"
 	"tideline/internal/core/kafka/protocol"
@@ -71,10 +72,12 @@ func FuzzKafkaDecoder(f *testing.F) {
 }
 
 func FuzzKafkaRequests(f *testing.F) {
+	rights := access.All()
+	rights.Groups = access.Prefixes{"g"}
 	addKafkaSeeds(f)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		d := &kafkaDoor{rig: newRig(t), coordinator: group.NewCoordinator(1), conversation: broker.New(broker.Config{
-			Node: 1, CreateTopics: true, MayUseGroup: func(name string) bool { return name != "barred" },
+			Node: 1, CreateTopics: true, Rights: &rights,
 			NextTurn: func() int { return 0 },
 		})}
 		d.rounds()

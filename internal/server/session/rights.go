@@ -60,11 +60,5 @@ func (s *Session) censored(replies []wire.Message) []wire.Message {
 	return replies
 }
 
-// MayUseGroup judges a request that goes to the coordinator of Kafka's groups, which has a session of its own.
-func (s *Session) MayUseGroup(name string) bool { return s.user.Groups.Cover(name) }
-
-// MaySeeTopic judges what that coordinator answers.
-func (s *Session) MaySeeTopic(name string) bool { return s.user.SeesTopic(name) }
-
 // User is the name of the session's user, or "" without security.
 func (s *Session) User() string { return s.user.Name }

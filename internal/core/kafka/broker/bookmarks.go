@@ -80,18 +80,31 @@ func (c *Conversation) bookmarks(x *exchange, request *kmsg.OffsetFetchRequest) 
 		return
 	}
 	c.consult(x, current(nil), func(*wire.Catalog) { // One confirmation does for all the groups.
-		given := make(map[string]bool) // Or a small request could ask for one large group without end.
-		for _, group := range request.Groups {
-			if !given[group.Group] {
-				given[group.Group] = true
-				c.groupBookmarks(x, &wire.CatalogRequest{Group: group.Group}, unbatched(group.Topics),
-					func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
-						response.Groups = append(response.Groups,
-							kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: code, Topics: mapped(topics, batched)})
-					})
-			}
+		for _, group := range mergeGroups(request.Groups) {
+			c.groupBookmarks(x, &wire.CatalogRequest{Group: group.Group}, unbatched(group.Topics),
+				func(code protocol.Code, topics []kmsg.OffsetFetchResponseTopic) {
+					response.Groups = append(response.Groups,
+						kmsg.OffsetFetchResponseGroup{Group: group.Group, ErrorCode: code, Topics: mapped(topics, batched)})
+				})
 		}
 	})
+}
+
+// mergeGroups leaves one entry for each group, with all that was asked of it. Otherwise a small request could ask for one
+// large group without end.
+func mergeGroups(groups []kmsg.OffsetFetchRequestGroup) (merged []kmsg.OffsetFetchRequestGroup) {
+	places := make(map[string]int)
+	for _, group := range groups {
+		switch at, seen := places[group.Group]; {
+		case !seen:
+			places[group.Group], merged = len(merged), append(merged, group)
+		case group.Topics == nil || merged[at].Topics == nil:
+			merged[at].Topics = nil // Every topic.
+		default:
+			merged[at].Topics = append(merged[at].Topics, group.Topics...)
+		}
+	}
+	return merged
 }
 
 // unbatched keeps nil, which asks for every topic.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
@@ -59,10 +60,8 @@ type Config struct {
 	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
 	Crowded bool
-	// MayUseGroup says whether the user has a right to a consumer group. Nil allows all.
-	MayUseGroup func(name string) bool
-	// MaySeeTopic says whether the user may know of a topic. Nil allows all.
-	MaySeeTopic func(name string) bool
+	// Rights are the user's. Nil allows all.
+	Rights *access.Rights
 	// ShortOfMemory says whether the user's replies are piling up, so that nothing should be read ahead. Nil is never.
 	ShortOfMemory func() bool
 }
@@ -138,6 +137,9 @@ type question struct {
 // New begins a conversation.
 func New(config Config) *Conversation {
 	config.TopicPartitions = max(1, config.TopicPartitions)
+	if config.Rights == nil {
+		config.Rights = new(access.All())
+	}
 	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
 	c.reuse.shared = config.Contests

@@ -124,6 +124,10 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 	response := &protocol.Fetched{Topics: make([]protocol.FetchedTopic, len(request.Topics))}
 	response.Version = request.Version
 	x.response = response
+	if response.ErrorCode = f.check(request); response.ErrorCode != protocol.None {
+		response.Topics = nil
+		return
+	}
 	x.awaited++
 	f.polls++
 	wait := min(time.Duration(request.MaxWaitMillis)*time.Millisecond, maxFetchWait)
@@ -148,6 +152,8 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 				part.Start = -1 // Retention may have deleted more, and some clients reset to the start that they were told.
 			}
 			switch {
+			case !isIsolationLevel(request.IsolationLevel):
+				part.Code = protocol.InvalidRequest
 			case !view.Has(at.number):
 				part.Code = absent(view)
 			case asked.FetchOffset < part.Start: // A start never falls, so even a replica that is behind may say this.
@@ -172,6 +178,21 @@ func (f *fetcher) lookUp(x *exchange, request *kmsg.FetchRequest) {
 		}
 	}
 }
+
+// check returns the refusal of a whole fetch, if any.
+func (f *fetcher) check(request *kmsg.FetchRequest) protocol.Code {
+	const opensSession, hasNoSession = 0, -1
+	switch {
+	case request.SessionEpoch != opensSession && request.SessionEpoch != hasNoSession:
+		return protocol.FetchSessionIDNotFound // It names only the partitions that have changed, in a session that was never opened.
+	case request.ClusterID != nil && *request.ClusterID != f.catalog.Log().String():
+		return protocol.InconsistentClusterID
+	}
+	return protocol.None
+}
+
+// isIsolationLevel knows read_uncommitted and read_committed. With no transactions they read the same.
+func isIsolationLevel(level int8) bool { return level == 0 || level == 1 }
 
 // isRetained reports whether an offset is known not to be deleted. A consumer at one that is must not be sent elsewhere,
 // since Java's believes that only from the partition's leader.

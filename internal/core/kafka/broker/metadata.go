@@ -21,7 +21,16 @@ func (c *Conversation) metadata(x *exchange, request *kmsg.MetadataRequest) {
 		c.listTopics(x, &wire.CatalogRequest{Linearizable: true, ListTopics: true}, 0)
 		return
 	}
-	names := mapped(request.Topics, func(topic kmsg.MetadataRequestTopic) string { return protocol.Text(topic.Topic) })
+	var names []string
+	for _, topic := range request.Topics {
+		if name := protocol.Text(topic.Topic); name != "" || request.Version < 10 {
+			names = append(names, name)
+			continue
+		}
+		response, unknown := x.response.(*kmsg.MetadataResponse), kmsg.NewMetadataResponseTopic()
+		unknown.Topic, unknown.TopicID, unknown.ErrorCode = topic.Topic, topic.TopicID, protocol.UnknownTopicID // Topics have no IDs.
+		response.Topics = append(response.Topics, unknown)
+	}
 	slices.Sort(names)
 	names = slices.Compact(names)
 	c.consult(x, current(names), func(catalog *wire.Catalog) {
@@ -100,7 +109,10 @@ func (c *Conversation) listTopics(x *exchange, page *wire.CatalogRequest, leader
 
 // describe adds the catalog's topics to a metadata response. Every partition has the same leader and replicas.
 func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.NodeID, ifMissing protocol.Code) {
-	response := x.response.(*kmsg.MetadataResponse)
+	request, response := x.Body.(*kmsg.MetadataRequest), x.response.(*kmsg.MetadataResponse)
+	if request.IncludeClusterAuthorizedOperations {
+		response.AuthorizedOperations = clusterOperations(c.config.Rights)
+	}
 	response.Brokers = nil
 	if catalog.Founding != 0 { // Half of the identity would look like another cluster's.
 		response.ClusterID = new(catalog.Log().String())
@@ -140,8 +152,9 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 		}
 		switch {
 		case view.Partitions > 0:
-		case view.Name == "" && response.Version >= 10: // It was asked for by ID, and topics have none.
-			topic.ErrorCode = protocol.UnknownTopicID
+			if request.IncludeTopicAuthorizedOperations {
+				topic.AuthorizedOperations = topicOperations(c.config.Rights, view.Name)
+			}
 		case view.Denied:
 			topic.ErrorCode = protocol.TopicAuthorizationFailed
 		case wire.IsTopicName(view.Name):
@@ -157,13 +170,22 @@ func (c *Conversation) describe(x *exchange, catalog *wire.Catalog, leader wire.
 // told of, and fail if one is missing.
 func findBroker(catalog *wire.Catalog, id wire.NodeID) (kmsg.MetadataResponseBroker, bool) {
 	member, _ := wire.Membership{Members: catalog.Members}.Find(id)
+	broker, listens := brokerOf(member)
+	return broker, listens && isUp(catalog, id)
+}
+
+func isUp(catalog *wire.Catalog, id wire.NodeID) bool {
+	return id == catalog.Leader || slices.Contains(catalog.Alive, id)
+}
+
+func brokerOf(member wire.Member) (broker kmsg.MetadataResponseBroker, listens bool) {
 	colon := strings.LastIndexByte(member.Kafka, ':')
-	if colon < 0 || id != catalog.Leader && !slices.Contains(catalog.Alive, id) {
+	if colon < 0 {
 		return kmsg.MetadataResponseBroker{}, false
 	}
 	port, err := strconv.ParseUint(member.Kafka[colon+1:], 10, 16)
 	return kmsg.MetadataResponseBroker{
-		NodeID: int32(id),
+		NodeID: int32(member.ID),
 		Host:   strings.Trim(member.Kafka[:colon], "[]"),
 		Port:   int32(port),
 	}, err == nil
@@ -179,10 +201,14 @@ func (c *Conversation) describeCluster(x *exchange, request *kmsg.DescribeCluste
 	c.consult(x, current(nil), func(catalog *wire.Catalog) {
 		response.ClusterID, response.ControllerID = catalog.Log().String(), int32(catalog.Leader)
 		for _, member := range catalog.Members {
-			if broker, found := findBroker(catalog, member.ID); found {
+			fenced := !isUp(catalog, member.ID)
+			if broker, listens := brokerOf(member); listens && (!fenced || request.IncludeFencedBrokers) {
 				response.Brokers = append(response.Brokers,
-					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port})
+					kmsg.DescribeClusterResponseBroker{NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port, IsFenced: fenced})
 			}
+		}
+		if request.IncludeClusterAuthorizedOperations {
+			response.ClusterAuthorizedOperations = clusterOperations(c.config.Rights)
 		}
 	})
 }

@@ -27,6 +27,8 @@ func (c *Conversation) listOffsets(x *exchange, request *kmsg.ListOffsetsRequest
 				part.Default()
 				part.Partition = asked.Partition
 				switch {
+				case !isIsolationLevel(request.IsolationLevel):
+					part.ErrorCode = protocol.InvalidRequest
 				case !view.Has(at.number):
 					part.ErrorCode = absent(view)
 				case asked.Timestamp < earliest:

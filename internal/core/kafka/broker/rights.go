@@ -20,7 +20,7 @@ func absent(view *wire.TopicView) protocol.Code {
 }
 
 // coordinate passes on a request about groups, or as much of it as the user has a right to. These are the only
-// requests that do not reach the replica through the user's session, so the session is asked about them.
+// requests that do not reach the replica through the user's session, so they are judged here.
 func (c *Conversation) coordinate(x *exchange) {
 	if c.screen(x, c.barred) {
 		x.awaited++
@@ -29,11 +29,11 @@ func (c *Conversation) coordinate(x *exchange) {
 }
 
 func (c *Conversation) barred(group string) bool {
-	return c.config.MayUseGroup != nil && !c.config.MayUseGroup(group)
+	return !c.config.Rights.Groups.Cover(group)
 }
 
 func (c *Conversation) hidden(topic string) bool {
-	return c.config.MaySeeTopic != nil && !c.config.MaySeeTopic(topic)
+	return !c.config.Rights.SeesTopic(topic)
 }
 
 // censorMembers leaves out the subscription and assignment of each member that has a topic which the user may not see.
@@ -99,7 +99,13 @@ func (c *Conversation) screen(x *exchange, barred func(group string) bool) bool 
 			response.Groups = append(response.Groups, group)
 		})
 		x.amend = func() {
-			c.censorMembers(x.response.(*kmsg.DescribeGroupsResponse).Groups)
+			groups := x.response.(*kmsg.DescribeGroupsResponse).Groups
+			c.censorMembers(groups)
+			for i := range groups {
+				if request.IncludeAuthorizedOperations {
+					groups[i].AuthorizedOperations = groupOperations(c.config.Rights, groups[i].Group)
+				}
+			}
 			addRefusals()
 		}
 	case *kmsg.DeleteGroupsRequest:

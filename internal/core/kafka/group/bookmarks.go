@@ -1,13 +1,23 @@
 package group
 
 import (
+	"unicode/utf16"
+
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
 	"tideline/internal/core/wire"
 )
 
-const maxNoteBytes = 4096
+// maxNoteLength is Kafka's default for offset.metadata.max.bytes, which in spite of its name counts UTF-16 code units.
+const maxNoteLength = 4096
+
+func noteLength(note string) (units int) {
+	for _, character := range note {
+		units += utf16.RuneLen(character)
+	}
+	return units
+}
 
 func (c *Coordinator) commit(call Call, request *kmsg.OffsetCommitRequest) {
 	response := request.ResponseKind().(*kmsg.OffsetCommitResponse)
@@ -100,7 +110,7 @@ type bookmarking struct {
 
 func (b *bookmarking) add(outcome *protocol.Code, bookmark wire.Bookmark) {
 	switch {
-	case len(bookmark.Note) > maxNoteBytes:
+	case noteLength(bookmark.Note) > maxNoteLength:
 		*outcome = protocol.OffsetMetadataTooLarge
 	case bookmark.Partition >= wire.MaxPartitions || !wire.IsTopicName(bookmark.Topic) && bookmark.Topic != wire.WholeLogTopic:
 		*outcome = protocol.UnknownTopicOrPartition

@@ -155,7 +155,7 @@ func (g *group) identify(id string, instance *string) (*member, protocol.Code) {
 			return nil, protocol.UnknownMemberID
 		case name != "" && m.instance == name && m.id != id && id != "":
 			return nil, protocol.FencedInstanceID
-		case name != "" && m.instance == name, m.id == id:
+		case name != "" && m.instance == name, name == "" && m.id == id:
 			return m, protocol.None
 		}
 	}

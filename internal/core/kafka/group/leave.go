@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -97,7 +96,10 @@ func (g *group) leave(leavers []kmsg.LeaveGroupRequestMember) []protocol.Code {
 	}
 	codes, leaving := make([]protocol.Code, len(leavers)), make(map[*member]bool)
 	for i, leaver := range leavers {
-		m := cmp.Or(byInstance[protocol.Text(leaver.InstanceID)], byID[leaver.MemberID])
+		m := byID[leaver.MemberID]
+		if instance := protocol.Text(leaver.InstanceID); instance != "" {
+			m = byInstance[instance]
+		}
 		switch {
 		case m == nil || leaving[m]:
 			codes[i] = protocol.UnknownMemberID

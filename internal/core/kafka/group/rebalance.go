@@ -56,7 +56,7 @@ func (g *group) admit(joiner *member, request *kmsg.JoinGroupRequest) protocol.C
 	switch {
 	case joiner.sessionTimeout < minSession || joiner.sessionTimeout > maxSession:
 		return protocol.InvalidSessionTimeout
-	case request.ProtocolType == "" || len(g.members) > 0 && request.ProtocolType != g.kind || g.commonStrategy(joiner, known) == "":
+	case request.ProtocolType == "" || len(g.members) > 0 && request.ProtocolType != g.kind || len(g.commonStrategies(joiner, known)) == 0:
 		return protocol.InconsistentGroupProtocol
 	case g.offeredBytes(known)+joiner.offerBytes() > wire.MaxGroupBytes:
 		return protocol.GroupMaxSizeReached // The log would refuse its roster.
@@ -151,17 +151,36 @@ func sameOffer(a, b kmsg.JoinGroupRequestProtocol) bool {
 	return a.Name == b.Name && bytes.Equal(a.Metadata, b.Metadata)
 }
 
-// commonStrategy is the chooser's favourite of those that all members but one offer, or "".
-func (g *group) commonStrategy(chooser, but *member) string {
+// commonStrategies is those of the chooser's, in its order, that all members but one offer.
+func (g *group) commonStrategies(chooser, but *member) (names []string) {
 	for _, offer := range chooser.strategies {
-		if !slices.ContainsFunc(g.members, func(m *member) bool {
+		if offer.Name != "" && !slices.ContainsFunc(g.members, func(m *member) bool {
 			_, offered := m.subscription(offer.Name)
 			return !offered && m != but
 		}) {
-			return offer.Name
+			names = append(names, offer.Name)
 		}
 	}
-	return ""
+	return names
+}
+
+// electStrategy has each member vote for its favourite of those that all offer, as in Kafka. The first member breaks a tie.
+func (g *group) electStrategy() (winner string) {
+	candidates, votes := g.commonStrategies(g.members[0], nil), make(map[string]int)
+	for _, m := range g.members {
+		for _, offer := range m.strategies {
+			if slices.Contains(candidates, offer.Name) {
+				votes[offer.Name]++
+				break
+			}
+		}
+	}
+	for _, name := range candidates {
+		if votes[name] > votes[winner] {
+			winner = name
+		}
+	}
+	return winner
 }
 
 // rebalance has every member join again, and begins the next generation once all have.
@@ -187,7 +206,7 @@ func (g *group) rebalance() {
 		return
 	}
 	g.enter(assigning)
-	g.strategy = g.commonStrategy(g.members[0], nil)
+	g.strategy = g.electStrategy()
 	for _, m := range g.members {
 		m.assignment = nil
 		g.answerJoin(m)
@@ -226,6 +245,10 @@ func refuseJoin(call Call, id string, code protocol.Code) {
 
 func (c *Coordinator) sync(call Call, request *kmsg.SyncGroupRequest) {
 	g, m, code := c.hear(request.Group, request.MemberID, request.InstanceID, request.Generation)
+	differs := func(claimed *string, agreed string) bool { return claimed != nil && *claimed != agreed }
+	if code == protocol.None && (differs(request.ProtocolType, g.kind) || differs(request.Protocol, g.strategy)) {
+		code = protocol.InconsistentGroupProtocol
+	}
 	if code == protocol.None && g.phase == gathering {
 		code = protocol.RebalanceInProgress
 	}

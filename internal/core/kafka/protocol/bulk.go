@@ -136,7 +136,7 @@ func CountBatches(data []byte) (batches int) {
 	return batches
 }
 
-// Fetched is a fetch response. The embedded one gives only the version.
+// Fetched is a fetch response. The embedded one gives only the version and the error code.
 type Fetched struct {
 	kmsg.FetchResponse
 	Topics []FetchedTopic
@@ -165,7 +165,7 @@ func (f *Fetched) AppendTo(out []byte) []byte {
 	}
 	out = kbin.AppendInt32(out, 0) // No throttling.
 	if f.Version >= 7 {
-		out = kbin.AppendInt32(kbin.AppendInt16(out, None), 0) // No fetch session, so each request names all it wants.
+		out = kbin.AppendInt32(kbin.AppendInt16(out, f.ErrorCode), 0) // No fetch session, so each request names all it wants.
 	}
 	out = count(out, len(f.Topics))
 	for _, topic := range f.Topics {

@@ -53,12 +53,14 @@ const (
 	UnknownProducerID                  Code = 59
 	NonEmptyGroup                      Code = 68
 	GroupIDNotFound                    Code = 69
+	FetchSessionIDNotFound             Code = 70
 	MemberIDRequired                   Code = 79
 	GroupMaxSizeReached                Code = 81
 	FencedInstanceID                   Code = 82
 	GroupSubscribedToTopic             Code = 86
 	InvalidRecord                      Code = 87
 	UnknownTopicID                     Code = 100
+	InconsistentClusterID              Code = 104
 	UnsupportedEndpointType            Code = 115
 )
 

@@ -108,10 +108,9 @@ func (d *door) converse(client net.Conn, reader *socket.Reader, user *security.U
 	c.answerTo = new(atomic.Pointer[connection])
 	c.answerTo.Store(c)
 	config := d.config
-	config.Spread, config.MayUseGroup = int(d.connections.Add(1)), c.session.MayUseGroup
+	config.Spread, config.Rights = int(d.connections.Add(1)), &user.Rights
 	config.Software = login.software
 	config.Contests = d.contestsOf(user.Name)
-	config.MaySeeTopic = c.session.MaySeeTopic
 	config.ShortOfMemory = c.session.ShortOfMemory
 	config.Crowded = d.open.Add(1) > crowd
 	defer d.open.Add(-1)
