@@ -26,6 +26,8 @@ type ReplicaStatus struct {
 	Members  []Member
 	Relays   []Member // Those that have been heard of in the last few seconds.
 	Source   int      // What a relay copies from, or zero.
+	Absent   []int    // The voters that it is not in touch with.
+	Wait     *Wait    // Why it has no leader, if it knows.
 
 	Entries uint64 // How many committed entries it knows of.
 	Streams uint64
@@ -62,6 +64,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		AnchorSharesDevice: s.AnchorSharesDevice,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
+	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
 	for _, span := range s.Unfound {
 		status.Unfound = append(status.Unfound, Loss{span})
 	}
@@ -84,6 +87,7 @@ type Status struct {
 	Log     string // The cluster's ID, and the identity that its founders drew, once they have.
 	Leader  int    // Zero if no replica that answered knows of one.
 	Nodes   []Node // The members in order of ID, and then the relays.
+	Wait    *Wait  // Why the cluster saves nothing, or nil.
 }
 
 // ErrRelayAvoided is the Err of a relay that was not asked, because of Config.AvoidRelays.
@@ -120,6 +124,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		status.Nodes = append(status.Nodes, node)
 	}
 	slices.SortFunc(status.Nodes, func(a, b Node) int { return a.ID - b.ID })
+	status.Wait = status.clusterWait()
 	return status, nil
 }
 

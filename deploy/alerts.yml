@@ -12,6 +12,22 @@ groups:
         annotations:
           summary: "{{ $labels.job }} has no leader and saves nothing. Bring a majority of the replicas back in touch."
 
+      - alert: TidelineWaitingAfterReboots
+        expr: max by (job, cause) (tideline_waiting{cause=~"voter_away|lost_disk_held_more"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.job }} saves nothing, since too few replicas can prove that their disks are current. 'tideline status' says
+            whom they wait for. Bring that replica back, start an empty one in its place, or see 'tideline resume --help'.
+
+      - alert: TidelineVoterAbsent
+        # It goes by the leader, so it also sees a voter that is cut off, or that nobody scrapes.
+        expr: max by (job) (tideline_absent_voters and on (job, instance) tideline_role{role="leader"} == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} lacks {{ $value }} of its voters, and would wait for them after a power cut. Start, replace or remove them."
+
       - alert: TidelineOneFailureFromStopping
         expr: |
           sum by (job) (tideline_standing{standing="proven"} * on (job, instance) tideline_has_leader

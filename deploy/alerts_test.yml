@@ -68,3 +68,22 @@ tests:
           - {labels: '{alertname="TidelineEntriesSetAside"}', value: 1}
           - {labels: '{alertname="TidelineSlowAppends"}', value: 1}
           - {labels: '{alertname="TidelineCertificateExpiring"}', value: 1}
+
+  - name: a voter that nobody scrapes goes missing, and later the power fails
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tideline",instance="a"}', values: 1x30}
+      - {series: 'tideline_role{job="tideline",instance="a",role="leader"}', values: 1x19 0x10}
+      - {series: 'tideline_absent_voters{job="tideline",instance="a"}', values: 0x4 1x25}
+      - {series: 'tideline_waiting{job="tideline",instance="a",cause="voter_away"}', values: 0x19 1x10}
+    promql_expr_test:
+      - {eval_time: 8m, expr: *firing, exp_samples: []}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineVoterAbsent"}', value: 1}
+      - eval_time: 25m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="TidelineNoLeader"}', value: 1}
+          - {labels: '{alertname="TidelineWaitingAfterReboots"}', value: 1}

@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newHandoverCommand(),
 		newMemberCommand(),
+		newResumeCommand(),
 		newDevCommand(),
 		newInitCommand(),
 		newAddHostCommand(),

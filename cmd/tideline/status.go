@@ -21,7 +21,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status --addr A,B",
 		Short: "Show who leads, and how each replica is doing",
 		Long: `Ask every replica and relay about itself. One that does not answer within a second has the role "unreachable".
-The command fails only if no replica answers. With --json, "leader" is 0 while there is none.`,
+The command fails only if no replica answers. With --json, "leader" is 0 while there is none,
+and "waiting" says why, if the replicas know.`,
 		Example: `  tideline status --addr 127.0.0.1:7100
   tideline status --addr 127.0.0.1:7100 --json | jq .leader`,
 		Args: cobra.NoArgs,
@@ -53,6 +54,9 @@ func printStatus(output io.Writer, status client.Status) error {
 	leader := "no leader: one is elected once a majority of the replicas are in touch"
 	if status.Leader != 0 {
 		leader = fmt.Sprintf("replica %d leads", status.Leader)
+	}
+	if status.Wait != nil {
+		leader = fmt.Sprintf("no leader: %v", status.Wait)
 	}
 	fmt.Fprintf(output, "cluster %s, %s\n\n", status.Cluster, leader)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -95,6 +99,8 @@ func notesOn(node client.Node, cluster client.Status) string {
 	}
 	if node.Status.Leader == 0 && isRelay(node) {
 		notes = append(notes, "not keeping up with a leader")
+	} else if wait := node.Status.Wait; wait != nil && len(wait.For) > 0 {
+		notes = append(notes, "waits for "+wire.NameReplicas(wait.For))
 	} else if node.Status.Leader == 0 {
 		notes = append(notes, "not in touch with a leader")
 	}
@@ -138,6 +144,21 @@ type statusJSON struct {
 	Log     string     `json:"log"`
 	Leader  int        `json:"leader"`
 	Nodes   []nodeJSON `json:"nodes"`
+	Waiting *waitJSON  `json:"waiting,omitempty"`
+}
+
+type waitJSON struct {
+	Cause     string `json:"cause"`
+	For       []int  `json:"for"`
+	Resumable bool   `json:"resumable"`
+	Detail    string `json:"detail"`
+}
+
+func waitAsJSON(wait *client.Wait) *waitJSON {
+	if wait == nil {
+		return nil
+	}
+	return &waitJSON{wait.Cause, append([]int{}, wait.For...), wait.Resumable, wait.String()}
 }
 
 type nodeJSON struct {
@@ -168,10 +189,13 @@ type reportJSON struct {
 	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
 	UsersDigest  uint32 `json:"users_digest,omitempty"`
 	SharedAnchor bool   `json:"anchor_shares_device"`
+
+	Absent  []int     `json:"absent_voters,omitempty"`
+	Waiting *waitJSON `json:"waiting,omitempty"`
 }
 
 func statusAsJSON(status client.Status) statusJSON {
-	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}}
+	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}, Waiting: waitAsJSON(status.Wait)}
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
@@ -182,7 +206,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
-				SharedAnchor: s.AnchorSharesDevice,
+				SharedAnchor: s.AnchorSharesDevice, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
 			}
 		} else {
 			row.Error = node.Err.Error()

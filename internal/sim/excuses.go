@@ -9,7 +9,8 @@ import (
 	"tideline/internal/sim/place"
 )
 
-// In a run that is judged by its outcome, a fork is excused in two cases. The first has the terms of the ordinary sweep:
+// In a run that is judged by its outcome, a fork is excused in two cases. The first needs strict recovery to be off, and has
+// the terms of the ordinary sweep:
 //
 //   - a leader was elected unconfirmed, with a log that lacks the lost frame, in a term that is not before both frames';
 //   - a voter had restarted on an old machine, and its replica had acknowledged that frame, before a rollback or as a twin;
@@ -78,7 +79,7 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 	}
 	isUnconfirmed := func(posted notice.Notice) bool { return posted.Name == notice.ElectionUnconfirmed }
 	if won := w.elections[status.Term]; won != nil && slices.ContainsFunc(effects.Notices, isUnconfirmed) {
-		won.isUnconfirmed = true
+		won.isUnconfirmed = !w.plan.Replica.StrictRecovery // Under it, the operator's word was true.
 		w.checkBet(n)
 		w.each(w.inReach(won.voters)&w.ledger.Voters(), func(holder *node) { won.inReach = append(won.inReach, holder.past.log) })
 	}

@@ -109,6 +109,11 @@ func (w *world) expectResumption() {
 		return saved
 	})
 	if !resumed && waits() {
+		if !w.isBehindRelay && (w.plan.Seed+uint64(w.outcome.Step))%2 == 0 && w.ledger.Frames() > 0 {
+			w.expectResumeToEndWait()
+			w.heal()
+			return
+		}
 		w.heal()
 		deadline = w.rescuedAt + audit.ResumeWithin
 	}
@@ -255,6 +260,9 @@ func (w *world) describe() string {
 		if s := n.Status; s != nil {
 			fmt.Fprintf(&text, "%v %v in term %d, leader %d, commit %v, durable %v, missing %d bytes, disk full %t, ",
 				s.Standing, s.Role, s.Term, s.Leader, s.Commit, s.Durable, s.MissingBytes, s.DiskFull)
+			if s.Wait.Cause != wire.NotWaiting {
+				fmt.Fprintf(&text, "%v %v, ", s.Wait.Cause, s.Wait.For)
+			}
 		} else {
 			fmt.Fprintf(&text, "not open %s, ", n.fate)
 		}

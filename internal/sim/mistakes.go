@@ -134,9 +134,6 @@ func (w *world) revert(n *node, a action) bool {
 	}
 	n.RevertTo(image.Machine, a.N%2 == 1)
 	n.Machine, n.wanted, n.fate, n.damage = image.Machine, true, "", image.damage
-	if !w.isStrict(n.ID()) {
-		n.EndStrictRecovery()
-	}
 	w.ledger.Watch(n.Place, n.Disk)
 	w.ledger.Impaired |= place.SetOf(n.Place)
 	w.ledger.RolledBack |= place.SetOf(n.Place)

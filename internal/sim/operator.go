@@ -50,6 +50,8 @@ func (w *world) operate(a action) bool {
 		w.each(a.who, w.showFalseProofs)
 	case plan.Replay:
 		w.each(subject, func(n *node) { w.traffic.Replay(n.Place) })
+	case plan.Resume:
+		return w.resume()
 	case plan.HandOver:
 		w.traffic.Operate(&wire.HandoverRequest{To: id}, func(caller.Verdict) {})
 	case plan.Add, plan.Outgrow, plan.Remove, plan.Replace:

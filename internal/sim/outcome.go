@@ -212,7 +212,7 @@ func (w *world) expectRecovery() {
 		}
 		w.mend(w.machines)
 		if w.isStrict(1) && w.outcome.Notices[notice.FramesForgotten] > 0 {
-			w.endStrictRecovery()
+			w.overrulesLostDisk()
 		}
 	}
 	if w.isContested = w.resealers != 0 && w.logsDifferUnderOneMark(); !w.isContested && !w.ledger.Forked() {

@@ -27,6 +27,8 @@ type script struct {
 	rescuedAt time.Duration
 	rescued   place.Set
 	outsiders place.Set
+	// isBehindRelay says that no client, and so no operator, reaches a replica.
+	isBehindRelay bool
 }
 
 // fault is one that has not been undone.
@@ -187,6 +189,7 @@ func (w *world) heal() {
 	w.ongoing = nil
 	w.network.Protect()
 	w.traffic.ProbeRelays(false)
+	w.isBehindRelay = false
 	w.mend(w.machines)
 	w.each(w.relays, w.revive)
 	w.outsiders = 0
@@ -221,6 +224,7 @@ func (w *world) rescueBehind(without, relay place.Set) {
 	w.each(relay, w.revive)
 	w.upsetNetwork(action{Step: plan.Step{Verb: plan.Cut}, who: place.Clients, whom: place.Machines | place.Relays})
 	w.traffic.ProbeRelays(true)
+	w.isBehindRelay = true
 }
 
 func (w *world) mend(machines place.Set) {

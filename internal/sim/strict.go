@@ -7,7 +7,7 @@ import (
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
-	"tideline/internal/sim/trace"
+	"tideline/internal/sim/place"
 )
 
 // logEnds is what the checker needs to see that strict recovery stops for a good reason.
@@ -43,8 +43,8 @@ func (w *world) noteLogEnds(n *node, effects *replica.Effects) {
 	}
 }
 
-// answersForgottenFrames does what the runbook says when strict recovery has stopped for frames that only a lost disk had: it
-// restarts the replicas without it. It does so only if that alarm was raised, and no intact replica has the best log there was.
+// answersForgottenFrames ends a wait for frames that only a lost disk had.
+// It does so only if that alarm was raised, and no intact replica has the best log there was.
 func (w *world) answersForgottenFrames() bool {
 	holdsBest := func(n *node) bool {
 		return n.Status != nil && n.Status.Standing != wire.Lost && w.ends.present[n].Compare(w.ends.best) >= 0
@@ -54,34 +54,26 @@ func (w *world) answersForgottenFrames() bool {
 	if !alarmed || w.those(w.ledger.Voters(), isLost) == 0 || w.those(w.ledger.Voters(), holdsBest) != 0 {
 		return false
 	}
-	w.endStrictRecovery()
-	return true
+	return w.overrulesLostDisk()
 }
 
 func (w *world) isStrict(id wire.NodeID) bool {
 	return w.plan.Replica.StrictRecovery || int(id) <= w.plan.StrictReplicas
 }
 
-// checkBet sees that no replica with strict recovery leads unconfirmed, or is counted in such a term on the strength of its vote.
+// checkBet sees that no replica with strict recovery leads unconfirmed, or is counted in such a term on the strength of its vote,
+// without the operator's word.
 func (w *world) checkBet(n *node) {
 	log := n.Log()
 	for frame := log.FrameAt(log.Commit().End); frame != nil; frame = log.FrameAt(frame.End()) {
 		_ = frame.Commands(func(command wire.Command) {
 			bet, isBet := command.(*wire.Unconfirmed)
-			if isBet && frame.Term() == n.Status.Term && (w.isStrict(n.ID()) || slices.ContainsFunc(bet.Voters, w.isStrict)) {
+			if !isBet || frame.Term() != n.Status.Term || w.ledger.AreVouchedFor(place.SetOf(bet.Voters...)) {
+				return
+			}
+			if w.isStrict(n.ID()) || slices.ContainsFunc(bet.Voters, w.isStrict) {
 				failure.Raise(failure.StrictWaits, "%v elected replica %v, and those up to %d are strict", bet.Voters, n.Place, w.plan.StrictReplicas)
 			}
 		})
 	}
-}
-
-func (w *world) endStrictRecovery() {
-	w.recorder.Say(trace.Step, 0, "the operator turns strict recovery off")
-	w.plan.Replica.StrictRecovery, w.plan.StrictReplicas = false, 0
-	w.ledger.EndStrictRecovery()
-	w.each(w.machines, func(n *node) {
-		n.EndStrictRecovery()
-		n.Crash()
-	})
-	w.mend(w.machines)
 }

@@ -111,6 +111,9 @@ func TestNativeDoorEnforcesRights(t *testing.T) {
 	c.expect("reading the stream with no name", read(""), client.ErrDenied)
 	c.expect("the end of hers", errorOf(alice.End(ctx, "a.1", "shared")), nil)
 	c.expect("the end of his", errorOf(alice.End(ctx, "b.1")), client.ErrDenied)
+	if result := c.ask("alice", &wire.ResumeRequest{ID: 1}); result.Code != wire.Denied {
+		t.Errorf("a resume got %+v", result)
+	}
 	c.expect("a handover", errorOf(alice.Handover(ctx, 0)), client.ErrDenied)
 	c.expect("removing a member", alice.RemoveMember(ctx, 3), client.ErrDenied)
 	c.expect("adding one", alice.AddMember(ctx, client.Member{ID: 9, Addr: "a:1", Peer: "a:2"}), client.ErrDenied)

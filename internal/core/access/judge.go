@@ -22,6 +22,10 @@ func (r *Rights) Judge(user string, message wire.Message) *wire.Result {
 		}
 	case *wire.EndRequest:
 		id, lacking = request.ID, r.lacksToSee(request.Streams...)
+	case *wire.ResumeRequest:
+		if !r.Admin.CoverEverything() {
+			id, lacking = request.ID, "administer the cluster"
+		}
 	case *wire.CatalogRequest:
 		if request.Group != "" && !r.Groups.Cover(request.Group) {
 			id, lacking = request.ID, fmt.Sprintf("use group %q", request.Group)

@@ -38,11 +38,13 @@ func (c *Caller) describeWait(call *Call) string {
 	if len(failures) > 0 {
 		unreachable = "; cannot reach " + strings.Join(failures, ", ")
 	}
-	switch {
+	switch wait := c.clusterWait(); {
 	case candidates == 0:
 		return fmt.Sprintf("the cluster has no replica %d", call.Node)
 	case reached == 0:
 		return "no replica has answered" + unreachable
+	case wait.Cause.HasMajority():
+		return wait.String() + unreachable
 	case call.query != nil && call.query.peer != nil:
 		return fmt.Sprintf("replica %d has not answered", call.query.peer.node) + unreachable
 	case call.query != nil:
@@ -51,4 +53,18 @@ func (c *Caller) describeWait(call *Call) string {
 		return "the leader has not answered, and may have lost its majority" + unreachable
 	}
 	return "no leader was found, and electing one takes a majority of the replicas" + unreachable
+}
+
+// clusterWait is what the replicas last said of why they have no leader, unless one has named a leader of a later term.
+func (c *Caller) clusterWait() wire.Wait {
+	var waits []wire.Wait
+	for _, p := range c.peers {
+		overtakes := func(other *peer) bool {
+			return other.view != nil && other.view.Leader != 0 && other.view.Term > p.view.Term
+		}
+		if p.view != nil && p.view.Wait.Cause != wire.NotWaiting && !slices.ContainsFunc(c.peers, overtakes) {
+			waits = append(waits, p.view.Wait)
+		}
+	}
+	return wire.ClusterWait(waits)
 }

@@ -159,6 +159,8 @@ func (c *Caller) ask(call *Call, p *peer) {
 		try := *request
 		try.ID = q.id
 		c.send(p, &try)
+	case *wire.ResumeRequest:
+		c.send(p, &wire.ResumeRequest{ID: q.id, Runs: request.Runs})
 	case *wire.StatusRequest:
 		c.send(p, &wire.StatusRequest{ID: q.id})
 	default:

@@ -22,7 +22,7 @@ type barrier struct {
 func (f *Feed) whenCurrent(reader *Reader, linearizable bool, then func(refusal *wire.Result)) {
 	switch {
 	case f.node.Standing() != wire.Proven:
-		then(&wire.Result{Code: wire.Unavailable, Detail: "this replica has not caught up since it started"})
+		then(f.notCurrent("this replica has not caught up since it started"))
 	case !linearizable:
 		then(nil)
 	default:
@@ -48,7 +48,15 @@ func (f *Feed) passBarriers() {
 		if b.ticket <= f.node.ReadsReady() {
 			b.then(nil)
 		} else {
-			b.then(&wire.Result{Code: wire.Unavailable, Detail: "this replica cannot confirm with a majority that it is current"})
+			b.then(f.notCurrent("this replica cannot confirm with a majority that it is current"))
 		}
 	}
+}
+
+// notCurrent is a refusal, with the deeper reason if the whole cluster is waiting.
+func (f *Feed) notCurrent(detail string) *wire.Result {
+	if wait, _ := f.node.Wait(); wait.Cause.HasMajority() {
+		detail += ": " + wait.String()
+	}
+	return &wire.Result{Code: wire.Unavailable, Detail: detail}
 }

@@ -94,7 +94,7 @@ func (p *poll) mayEndUnconfirmed() bool {
 	someoneRestarted := p.hasUnprovenVote()
 	// The candidate's own vote is always marked as waited, so its own stall speaks for it.
 	someoneWaited := slices.ContainsFunc(p.votes, func(v vote) bool { return v.waited && v.from != p.config.ID })
-	return someoneRestarted && (someoneWaited || p.needsEveryone() && !p.config.StrictRecovery)
+	return someoneRestarted && (someoneWaited || p.word.isGiven() || p.needsEveryone() && !p.config.StrictRecovery)
 }
 
 // soundVotes leaves out the voters that are slow or poorly connected.

@@ -84,10 +84,10 @@ func (n *Node) reportMissingHolder() {
 	if !stalled || n.now < n.nextHolderAlarmAt {
 		return
 	}
-	commit, wanted := n.wantedCommit()
-	if !wanted || slices.ContainsFunc(n.peers, func(p *peer) bool { return n.inTouch(p) && holds(p, commit) }) {
+	if !(diagnosis{n}).lacksHolder() {
 		return
 	}
+	commit, _ := n.wantedCommit()
 	n.nextHolderAlarmAt = n.now + alarmInterval
 	n.board.Warn(notice.HolderAwaited, "the log is known to be committed to %v, and no replica in touch has that much. "+
 		"Waiting for one that does: see 'Waiting for a holder' in the runbook", commit)

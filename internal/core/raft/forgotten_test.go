@@ -24,9 +24,8 @@ func TestStrictRecoveryResumesWithoutAFrameThatOnlyALostDiskHad(t *testing.T) {
 	}
 }
 
-// A sighting pairs the leader's term with the follower's match, which may lie before that term's first frame.
+// A follower's match may lie before the first frame of the leader's term, so its sighting must not have that term.
 func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
-	bug := knownbug.Expect(t, "L21")
 	c := &cluster{t: t}
 	c.run("cluster 3 strict; elect 1; wait 100ms; partition 1 2; propose 1; heal")
 	held := c.machine("2").log.Last()
@@ -50,7 +49,7 @@ func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
 	if candidate := c.machine("1"); !candidate.log.Passes(held) {
 		t.Fatalf("%s\n1 lacks some of what 3 held", &c.output)
 	} else if !candidate.Accepting() {
-		bug.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").furthestHeld())
+		t.Errorf("nobody is elected: 3 held the log to %v, and takes it for %v", held, c.machine("3").furthestHeld())
 	}
 }
 

@@ -60,6 +60,8 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 		l.vouched = backers
 		n.board.Info(notice.ElectionWonByAll, "leading term %d, elected by %v with every voter heard",
 			n.hard.Term, votersOf(backers))
+	case resumed:
+		opening = append(opening, l.bet(slices.DeleteFunc(backers, func(v vote) bool { return !n.word.counts(v) })))
 	default:
 		opening = append(opening, l.bet(patient))
 	}

@@ -106,6 +106,8 @@ type Node struct {
 	reads    reads
 	joinedAt wire.Position // Where the latest snapshot that replaced the log ends, or 0.
 	request  snapshotRequest
+	word     operatorsWord
+	waiting  waiting
 
 	evidence wire.Outline // See evidence.go.
 	proofs   proofs

@@ -33,6 +33,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 	learners := decisiveLearners(n.log.Membership())
 	own := vote{from: n.config.ID, boot: n.config.Boot, granted: true}
 	own.standing = n.standingOf(own.from, own.boot, n.hard.Standing)
+	own.vouched = diagnosis{n}.isVouched()
 	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
 	if request.Trial {
 		own.waitedAt -= n.baseline.RoundTrip // Its own vote is not needed until the ballots are back.
@@ -119,6 +120,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 		p.votes = append(p.votes, vote{
 			from: from, boot: envelope.FromBoot, standing: standing,
 			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
+			vouched: ballot.Vouched,
 		})
 		p.addBackers(ballot.Backers)
 		if granted && standing != wire.Lost {
@@ -140,6 +142,9 @@ func (p *poll) tally(votes []vote) mandate {
 	}
 	lacksFrames := len(p.unheld) > 0
 	mayReuseTerm := !p.isTrial && !p.leapt
+	if won < byAll && p.word.elects(p.doubtDisplaced(votes), p.log.seats) && !lacksFrames && !mayReuseTerm && !p.isContested {
+		return resumed
+	}
 	if won == unconfirmed && (p.config.StrictRecovery || lacksFrames || mayReuseTerm || p.isContested) {
 		return noMandate
 	}
@@ -169,7 +174,7 @@ func (p *poll) diskTime() time.Duration {
 func (p *poll) mandate() mandate {
 	awaited := p.now-p.askedAt < p.timers.BallotWait+2*p.diskTime() && p.awaitsAnswer()
 	switch won := p.tally(p.votes); {
-	case awaited && (won == unconfirmed || won == byProven && p.needsEveryone()):
+	case awaited && (won == unconfirmed || won == resumed || won == byProven && p.needsEveryone()):
 		return noMandate
 	case won == byProven && p.needsEveryone() && p.hasUnprovenVote():
 		if wider := p.tally(asUnproven(p.votes)); wider != noMandate {
@@ -190,7 +195,7 @@ func (p *poll) awaitsAnswer() bool {
 
 // needsEveryone reports whether the stall has lasted so long that the restarted replicas should be ready to count. A
 // Proven replica may vote and then acknowledge nothing, and an Unproven one is admitted only after a commit. Under strict
-// recovery only a mandate by all can make them count.
+// recovery only a mandate by all, or the operator's word, can make them count.
 func (p *poll) needsEveryone() bool {
 	return p.now-p.stalledSince >= p.timers.Grace
 }

@@ -105,7 +105,7 @@ func (l *leader) receiveAck(p *progress, match wire.Position, standing wire.Stan
 
 func (l *leader) witness(id wire.NodeID, match wire.Position, standing wire.Standing) {
 	if standing == wire.Proven {
-		l.recordSighting(wire.Sighting{Node: id, Reached: wire.Mark{Term: l.hard.Term, End: match}})
+		l.recordSighting(wire.Sighting{Node: id, Reached: l.log.markAt(match)})
 	}
 }
 

@@ -166,6 +166,7 @@ func (n *Node) pulse() {
 		n.reviseRoster()
 		n.survey()
 		n.noteSoleHolder()
+		diagnosis{n}.revise()
 	}
 	n.reportRoom()
 	for _, p := range n.peers {
@@ -198,6 +199,9 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		pulse.WantedRoom = n.WantedRoom()
 	} else {
 		pulse.SetFreeFiles(n.Conditions.FreeFiles)
+	}
+	if n.hard.Standing == wire.Lost {
+		pulse.OnceHeld = n.furthestHeld()
 	}
 	pulse.Removed = n.Removed()
 	pulse.Relays = n.relaysToTell(p)

@@ -162,6 +162,7 @@ func (p *poll) doubtDisplaced(votes []vote) []vote {
 		if slices.ContainsFunc(p.earlierBackers, displaces) {
 			votes[i].standing = min(v.standing, wire.Unproven)
 			votes[i].waited = v.waited && v.standing != wire.Proven
+			votes[i].vouched = v.vouched && v.standing != wire.Proven
 		}
 	}
 	return votes

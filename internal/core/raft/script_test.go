@@ -86,6 +86,14 @@ func (c *cluster) command(verb string, args []string) {
 		c.witnessed = c.machine(args[0]).CommitProof()
 	case "relay-visits": // NODE: it tells that node what it has.
 		c.visit([]*machine{c.machine(args[0])}, c.witnessed.Commit(), c.witnessed)
+	case "vouch": // NODE...: `tideline resume` names their present runs.
+		var runs wire.Runs
+		for _, name := range args {
+			runs = append(runs, wire.Run{Node: c.machine(name).id, Boot: c.machine(name).config.Boot})
+		}
+		for _, name := range args {
+			c.require(c.machine(name).Resume(runs))
+		}
 	case "status":
 		c.status()
 	case "add", "remove", "handover": // LEADER NODE [REPLACED] [may-fork]

@@ -38,6 +38,7 @@ func (n *Node) receiveVoteRequest(from *peer, request *wire.VoteRequest) {
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 		ballot.Backers = n.backersToTell()
 		ballot.Last = n.log.lastTip()
+		ballot.Vouched = diagnosis{n}.isVouched()
 		n.noteBackers(request)
 		n.hard.Vote = from.id
 		n.storage.SaveState(n.hard)
@@ -61,6 +62,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 		ballot.Remembers = n.remembersNoMoreThan(request.Last)
 		ballot.Backers = n.backersToTell()
 		ballot.Last = n.log.lastTip()
+		ballot.Vouched = diagnosis{n}.isVouched()
 	}
 
 	waitLeft := max(waitEnd-n.now, 0)
@@ -123,7 +125,8 @@ type mandate uint8
 const (
 	noMandate mandate = iota
 	unconfirmed
-	hedged // By the proven, with a reserve.
+	hedged  // By the proven, with a reserve.
+	resumed // Unconfirmed, on the operator's word. See resume.go.
 	byAll
 	byProven
 )
@@ -136,6 +139,7 @@ type vote struct {
 	granted   bool
 	waited    bool
 	remembers bool // See wire.Ballot.
+	vouched   bool // The same.
 	// waitedAt is when waited becomes true. In a pre-vote, it is from when a request for the real vote would find it so.
 	waitedAt time.Duration
 }

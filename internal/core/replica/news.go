@@ -20,9 +20,11 @@ func (r *Replica) pong(connection Connection, id wire.RequestID) {
 	if r.node.UnheardByLeader() {
 		leader = wire.Member{} // A client takes the name of a leader to mean that writes can be sent here.
 	}
+	wait, _ := r.node.Wait()
 	r.send(connection, &wire.Pong{
 		ID: id, Term: r.node.Term(), Leader: leader.ID, LeaderAddr: leader.Addr, WriteLatency: r.writeLatency(),
 		Founding: r.node.Founding(),
+		Wait:     wait,
 		Lossy:    r.node.LosesPackets(),
 		Saving:   r.writes.latency.savedLately(r.now),
 		Forwards: r.proxying.hasUpstream && !r.node.UnheardByLeader(), UseProxy: r.wantsProxies(),

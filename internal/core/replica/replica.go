@@ -322,6 +322,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 	}
+	status.Wait, status.Absent = r.node.Wait()
 	if status.Role == wire.Relay {
 		status.Source = r.node.Source()
 	}

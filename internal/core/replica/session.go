@@ -93,6 +93,8 @@ func (r *Replica) fromClient(connection Connection, message wire.Message) {
 		}
 		s.watching = s.watching || request.Watch
 		r.pong(connection, request.ID)
+	case *wire.ResumeRequest:
+		r.send(connection, r.resume(request))
 	case *wire.StatusRequest:
 		status := r.Status()
 		status.ID = request.ID

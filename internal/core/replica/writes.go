@@ -282,7 +282,8 @@ func (r *Replica) queueLimit() (longestWait time.Duration, refusal wire.Result) 
 	case r.proxying.hasUpstream:
 		return overloadWait, wire.Result{Code: wire.Busy, Detail: "the leader is not taking this node's writes as fast as they come"}
 	}
-	return electionWait, wire.Result{Code: wire.NotLeader}
+	wait, _ := r.node.Wait()
+	return electionWait, wire.Result{Code: wire.NotLeader, Detail: wait.String()}
 }
 
 func (r *Replica) overloadWait() time.Duration {

@@ -16,6 +16,8 @@ type Status struct {
 	Members  []Member
 	Relays   []Member // Those that have lately been heard of.
 	Source   NodeID   // What a relay copies from, or 0.
+	Absent   []NodeID // The voters that it is not in touch with.
+	Wait     Wait
 
 	Entries Index    // How many committed entries this replica knows of.
 	Commit  Position // Where they end.
@@ -69,6 +71,8 @@ func (s *Status) Fields(c *Codec) {
 	List(c, &s.Members)
 	List(c, &s.Relays)
 	Uint(c, &s.Source)
+	Each(c, &s.Absent, Uint)
+	s.Wait.Fields(c)
 	Uint(c, &s.Entries)
 	Uint(c, &s.Commit)
 	Uint(c, &s.Durable)

@@ -33,6 +33,7 @@ type Pulse struct {
 	ReadsReminders bool   // The sender can decode a Reminder.
 	Digest         uint32 // With SentAt, the stamp of an envelope that has no reminder. It is sent only with ReadsReminders.
 
+	OnceHeld   Mark     // If the sender is Lost, the furthest that its log is known to have reached.
 	CacheStart Position // The sender could feed a follower from here on, if it led.
 	StateBytes uint64   // About how large a snapshot from it would be.
 	AtSnapshot bool     // The sender's log ends with a snapshot, so it will not stand for election.
@@ -128,7 +129,8 @@ func (o *Outline) Outranks(other *Outline) bool {
 	return o.Last.Compare(other.Last) > 0
 }
 
-// Sighting is evidence of how far a replica's disk once came: in Reached.Term it acknowledged Reached.End.
+// Sighting is evidence of how far a replica's disk once came: it acknowledged the frame that ends at Reached. That has the
+// frame's own term, not the leader's, or a Lost replica would hold out for a log that never existed.
 type Sighting struct {
 	Node    NodeID
 	Reached Mark
@@ -153,6 +155,7 @@ type Ballot struct {
 	Trial   bool
 	Granted bool
 	Waited  bool // The voter has given any replica with a better log its grace period to come forward.
+	Vouched bool // The voter has the operator's word that its machine was not restored. See ResumeRequest.
 	// WaitLeft is how much of that period remains, if this is a pre-vote and the period is nearly over. Otherwise it is 0.
 	WaitLeft uint64
 	Lacks    []Span // If it is granted, the parts of the candidate's log that the voter does not hold.
@@ -274,6 +277,7 @@ func (p *Pulse) Fields(c *Codec) {
 	Each(c, &p.Removed, Uint)
 	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)
+	p.OnceHeld.Fields(c)
 	Uint(c, &p.CacheStart)
 	Uint(c, &p.StateBytes)
 	Uint(c, &p.SnapshotAfter)
@@ -303,6 +307,7 @@ func (b *Ballot) Fields(c *Codec) {
 	c.Bool(&b.Trial)
 	c.Bool(&b.Granted)
 	c.Bool(&b.Waited)
+	c.Bool(&b.Vouched)
 	Uint(c, &b.WaitLeft)
 	List(c, &b.Lacks)
 	c.Bool(&b.Remembers)

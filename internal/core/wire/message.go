@@ -106,6 +106,8 @@ func freshMessage(tag uint8) Message {
 		return new(HandoverRequest)
 	case tagGiveUpRequest:
 		return new(GiveUpRequest)
+	case tagResumeRequest:
+		return new(ResumeRequest)
 	case tagMemberRequest:
 		return new(MemberRequest)
 	case tagTopicRequest:
@@ -163,7 +165,7 @@ func CheckRequest(start []byte) (decodedBytes int, err error) {
 	switch start[MessageHeaderBytes] {
 	case tagAppendRequest:
 		return length, nil // Only one that Check refuses takes much more, and that is dropped at once.
-	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest:
+	case tagReadRequest, tagEndRequest, tagCatalogRequest, tagGroupRequest, tagResumeRequest:
 		return min(listFactor*length, length+MaxMessageBytes), nil
 	case tagHello, tagLogin, tagPing, tagCredit, tagCancel, tagStatusRequest,
 		tagClientRequest, tagTopicRequest, tagHandoverRequest, tagMemberRequest, tagGiveUpRequest:

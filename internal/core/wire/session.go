@@ -97,6 +97,7 @@ type Pong struct {
 	Crowded      bool  // This relay has more than its share of readers, and asks this one to try another.
 	FalseProof   bool  // The proof in the ping does not verify.
 	Clock        int64 // As in Entries.
+	Wait         Wait  // Why there is no leader, if the replica knows.
 }
 
 // TrickleTime is how long one message must take to cross a link, for that link to count as slow.
@@ -159,4 +160,5 @@ func (p *Pong) Fields(c *Codec) {
 	c.Bool(&p.Crowded)
 	c.Bool(&p.FalseProof)
 	Int(c, &p.Clock)
+	p.Wait.Fields(c)
 }

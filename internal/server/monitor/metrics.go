@@ -63,6 +63,11 @@ func (s sink) status(status *wire.Status) {
 	s.gauge("has_leader", "1 if the replica is in touch with a leader.", oneIf(status.Leader != 0), nil)
 	s.gauge("term", "The latest election term that the replica knows of.", uint64(status.Term), nil)
 	s.gauge("voters", "The number of votes in the cluster.", uint64(len(voters)), nil)
+	s.gauge("absent_voters", "The voters that the replica is not in touch with.", uint64(len(status.Absent)), nil)
+	for cause := wire.NoMajority; cause <= wire.LostDiskHeldMore; cause++ {
+		s.gauge("waiting", "1 for why the replica has no leader that can commit.", oneIf(cause == status.Wait.Cause),
+			prometheus.Labels{"cause": cause.String()})
+	}
 	s.gauge("relays", "The relays that have lately been heard of.", uint64(len(status.Relays)), nil)
 	s.gauge("relay_source", "The ID of the node that a relay copies from, or 0.", uint64(status.Source), nil)
 	if !status.Node.IsGateway() { // It would seem to be behind.

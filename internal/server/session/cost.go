@@ -49,6 +49,8 @@ func Cost(request wire.Message) int {
 		bytes += len(request.Add.Addr) + len(request.Add.Peer) + len(request.Add.Kafka) + len(request.Add.HTTP)
 	case *wire.Ping:
 		bytes += len(request.Proof)
+	case *wire.ResumeRequest:
+		bytes += itemBytes * len(request.Runs)
 	case *wire.Login:
 		bytes += len(request.User) + len(request.Password)
 	case *wire.ReadRequest, *wire.EndRequest:
@@ -83,7 +85,7 @@ func workOf(request wire.Message) int {
 		items = wire.MaxPartitions / 16 // Any change rewrites the start of every partition.
 	case *wire.Ping:
 		items = len(request.Proof) / proofBytesPerItem
-	case *wire.StatusRequest:
+	case *wire.StatusRequest, *wire.ResumeRequest:
 		items = wire.MaxMembers
 	}
 	return 1 + items/itemsPerWork

@@ -105,7 +105,7 @@ func (m *Monitor) Check(round Round) {
 		m.byBoot[r.boot] = r
 	}
 	for _, envelope := range round.Heard {
-		r.hear(envelope, round)
+		m.hear(r, envelope, round)
 	}
 	if status.Role == wire.Leader {
 		r.acked = max(r.acked, status.Durable)
@@ -124,7 +124,7 @@ func (m *Monitor) Check(round Round) {
 	}
 }
 
-func (r *run) hear(envelope *wire.Envelope, round Round) {
+func (m *Monitor) hear(r *run, envelope *wire.Envelope, round Round) {
 	from := &r.peers[envelope.From]
 	if from.boot != envelope.FromBoot {
 		from.boot, from.last = envelope.FromBoot, wire.Mark{}
@@ -138,7 +138,7 @@ func (r *run) hear(envelope *wire.Envelope, round Round) {
 		}
 	} else if envelope.ToBoot == r.boot {
 		r.addressed |= place.SetOf(envelope.From)
-		r.witness(from, envelope, round)
+		m.witness(from, envelope, round)
 	}
 }
 

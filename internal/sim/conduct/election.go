@@ -64,12 +64,26 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 			}
 		}
 	}
+	if unconfirmed && m.ledger.IsStrict() {
+		m.checkWord(leader, status)
+	}
 	if t.byAll = heard == voters; t.byAll {
 		intact |= remembering
 	}
 	if !sides.HaveMajorityIn(proven) && (!sides.HaveMajorityIn(intact) || heard != voters && !unconfirmed) {
 		failure.Raise(failure.Mandated, "replica %v leads term %d (unconfirmed: %t). Of the voters {%v}, {%v} granted; "+
 			"{%v} of those were not Lost, and {%v} Proven", leader.place, status.Term, unconfirmed, voters, heard, intact, proven)
+	}
+}
+
+// checkWord sees that every run which some resume named has voted for a leader.
+func (m *Monitor) checkWord(leader *run, status *wire.Status) {
+	withheld := func(named wire.Run) bool {
+		granted := func(b ballot) bool { return b.from.boot == named.Boot && b.to == status.Node }
+		return named.Boot != leader.boot && !slices.ContainsFunc(m.term(status.Term).ballots, granted)
+	}
+	if !slices.ContainsFunc(m.ledger.Words, func(word wire.Runs) bool { return !slices.ContainsFunc(word, withheld) }) {
+		failure.Raise(failure.StrictWaits, "replica %v leads term %d without the vote of some run that the operator named", leader.place, status.Term)
 	}
 }
 

@@ -44,13 +44,15 @@ func (m *Monitor) checkAck(r *run, envelope *wire.Envelope, match wire.Position)
 	}
 	t := m.term(envelope.Term)
 	t.acked[r], r.acked = max(t.acked[r], match), max(r.acked, match)
-	m.acks[wire.Sighting{Node: envelope.From, Reached: wire.Mark{Term: envelope.Term, End: match}}] = true
+	m.acks[wire.Sighting{Node: envelope.From, Reached: m.ledger.MarkAt(envelope.Term, match)}] = true
 }
 
 // checkCommit requires acknowledgements in this term from a majority of runs that are Proven, or that elected the leader
 // by all, or on a bet that the committed log records.
 func (m *Monitor) checkCommit(leader *run, round Round) {
 	before, after := round.Before, round.After
+	// A leader is its own witness.
+	m.acks[wire.Sighting{Node: after.Node, Reached: m.ledger.MarkAt(after.Term, after.Durable)}] = true
 	if before == nil || before.Role != wire.Leader || before.Term != after.Term || before.Commit == after.Commit {
 		return
 	}

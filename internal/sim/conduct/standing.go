@@ -47,7 +47,7 @@ func (m *Monitor) checkHeardWitnesses(r *run, round Round) {
 }
 
 // witness notes a Proven replica's acknowledgement to this run, if it is news to the leader of its term.
-func (r *run) witness(from *peer, envelope *wire.Envelope, round Round) {
+func (m *Monitor) witness(from *peer, envelope *wire.Envelope, round Round) {
 	ack, isAck := envelope.Body.(*wire.Ack)
 	if !isAck {
 		return
@@ -55,7 +55,7 @@ func (r *run) witness(from *peer, envelope *wire.Envelope, round Round) {
 	if reached := (wire.Mark{Term: envelope.Term, End: ack.Match}); reached.Compare(from.acked) > 0 {
 		from.acked = reached
 		if envelope.Standing == wire.Proven && round.After.Role == wire.Leader && round.After.Term == envelope.Term {
-			from.witnessed = reached
+			from.witnessed = m.ledger.MarkAt(reached.Term, reached.End)
 		}
 	}
 }

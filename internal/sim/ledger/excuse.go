@@ -13,6 +13,7 @@ import (
 // excuses tracks the one case that no protocol can win: a rollback of which nobody within reach knows anything. The loss
 // of a committed frame is excused only if all of these hold:
 //
+//   - strict recovery is off;
 //   - a leader was elected without it, later in time or in term, by an unconfirmed quorum;
 //   - a voter of that quorum had synced the frame, and had lost it to a rollback that could pass unnoticed;
 //   - no voter of that quorum had heard, by the time that it was asked for its vote, that the frame was committed;
@@ -25,6 +26,8 @@ type excuses struct {
 	forked  bool
 	refusal string // Why the latest bet that was examined excuses nothing.
 
+	// Words are the runs that each resume has named.
+	Words []wire.Runs
 	// OnFork is called as a loss is excused, while the ledger still holds the history that clients were shown.
 	OnFork func()
 	// InReach names the intact replicas that have had the time and the means to win these voters' election instead.
@@ -38,12 +41,12 @@ type tainted struct {
 }
 
 func (l *Ledger) sawUnconfirmed(frame *sealed, voters place.Set) {
-	if l.rules.StrictRecovery {
+	if l.rules.StrictRecovery && !l.AreVouchedFor(voters) {
 		failure.Raise(failure.StrictWaits, "{%v} elected the leader of term %d", voters, frame.Term())
 	}
 	l.bets = append(l.bets, frame)
 	// A later record follows an election by the proven, which can have lost nothing.
-	if frame == frame.opening && voters&l.RolledBack != 0 && !l.passedOverHolder(frame, voters) {
+	if !l.rules.StrictRecovery && frame == frame.opening && voters&l.RolledBack != 0 && !l.passedOverHolder(frame, voters) {
 		l.tainted = append(l.tainted, tainted{opening: frame, voters: voters, rolledBack: voters & l.RolledBack})
 	}
 }
@@ -136,5 +139,16 @@ func (l *Ledger) Forked() bool { return l.forked }
 // Unconfirmed is how many leaders were elected without proof that no disk was rolled back.
 func (l *Ledger) Unconfirmed() int { return len(l.bets) }
 
-// EndStrictRecovery is told when the operator allows unconfirmed elections.
-func (l *Ledger) EndStrictRecovery() { l.rules.StrictRecovery = false }
+// AreVouchedFor reports whether one word of the operator's has named all these replicas.
+func (l *Ledger) AreVouchedFor(voters place.Set) bool {
+	return slices.ContainsFunc(l.Words, func(word wire.Runs) bool {
+		unnamed := voters
+		for _, run := range word {
+			unnamed &^= place.SetOf(run.Node)
+		}
+		return unnamed == 0
+	})
+}
+
+// IsStrict reports whether the replicas have strict recovery.
+func (l *Ledger) IsStrict() bool { return l.rules.StrictRecovery }

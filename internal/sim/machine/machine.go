@@ -133,9 +133,6 @@ func (m *Machine) Start() {
 // SetSeeds changes the members that the next process finds in its config.
 func (m *Machine) SetSeeds(seeds []wire.NodeID) { m.config.Seeds = seeds }
 
-// EndStrictRecovery takes effect at the next start.
-func (m *Machine) EndStrictRecovery() { m.config.StrictRecovery = false }
-
 // Crash kills the process, if there is one.
 func (m *Machine) Crash() {
 	m.end("killed", (*network.Stream).Abort)

@@ -39,12 +39,14 @@ func Draw(seed uint64) *Plan {
 	} else if harm := chance.New(seed, "unwitnessed harm", 0); d.Replicas == 5 && harm.OneIn(16) {
 		d.harmUnwitnessed(harm)
 	}
+	resumes := chance.New(seed, "resumes", 0)
 	// Most runs are short, since an event costs more the longer the log is, and most bugs need only a few faults.
 	for range chance.Pick(d.random, 1, 1, 1, 1, 1, 1, 1, 2, 2, 3) {
 		d.note = "Faults."
 		d.weather()
 		d.upsetRelay()
 		d.splitArchive(archives)
+		d.resumeAfterPowerCut(resumes)
 		for range chance.Scale(d.random, 3, 16) {
 			d.choose()
 			chance.Pick(d.random, d.swarm...)()

@@ -31,8 +31,10 @@ func DrawMistakes(seed uint64) *Plan {
 		d.foundMajorityAgain()
 		return d.Plan
 	}
+	resumes := chance.New(seed, "resumes", 0)
 	for range chance.Pick(d.random, 1, 1, 2) {
 		d.weather()
+		d.resumeAfterPowerCut(resumes)
 		for range d.random.Below(3) {
 			d.fault()
 		}

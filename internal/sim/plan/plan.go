@@ -177,6 +177,8 @@ const (
 	Replace  Verb = "replace WHO"
 	// Outgrow gives the operator's word that old disks will not return, even if replicas have been removed.
 	Outgrow Verb = "add a replica that old disks may fork"
+	// Resume is `tideline resume`, as an honest operator runs it: never for a machine that was restored, or that has a twin.
+	Resume Verb = "resume"
 	// Heal ends every fault but damage to what disks hold, and starts every replica.
 	Heal Verb = "heal"
 	// Rescue heals a bare majority of intact voters and their links to one another and to the clients. It prefers to
@@ -240,7 +242,7 @@ func Verbs() []Verb {
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Double, Route, Retire, Refound, Snapshot, Revert,
-		Replay, HandOver, Add, Outgrow, Remove, Replace, Heal, Rescue, RescueBehind,
+		Replay, HandOver, Add, Outgrow, Remove, Replace, Resume, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectSlowAppend, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,

@@ -17,6 +17,7 @@ var nativeRequests = map[string]func() wire.Message{
 	"Catalog": func() wire.Message { return new(wire.CatalogRequest) },
 	"Topic":   func() wire.Message { return new(wire.TopicRequest) },
 	"Status":  func() wire.Message { return new(wire.StatusRequest) },
+	"Resume":  func() wire.Message { return new(wire.ResumeRequest) },
 	"Ping":    func() wire.Message { return new(wire.Ping) },
 }
 

@@ -44,6 +44,8 @@ const (
 	AnchorMissing    Name = "recovery.anchor-missing"
 	DiskUnnamed      Name = "recovery.may-be-a-backup"
 	MembersAwaited   Name = "recovery.awaiting-members"
+	Waiting          Name = "recovery.waiting"
+	ResumeOrdered    Name = "recovery.resume-ordered"
 	HistoryForked    Name = "recovery.forked"
 	HolderAwaited    Name = "recovery.awaiting-holder"
 	FoundedTwice     Name = "recovery.founded-twice"
@@ -91,7 +93,7 @@ func Alarms() []Name {
 // All lists every other name.
 func All() []Name {
 	return []Name{
-		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, LeaderFound,
+		ElectionStarted, ElectionWon, ElectionWonByAll, ElectionUnconfirmed, BetterLogAwaited, Waiting, ResumeOrdered, LeaderFound,
 		LeaderLostQuorum, LeaderStuck, LeaderChallenged, HandoverStarted, HandoverAbandoned,
 		MembershipChanged, MembershipUndone, SourceFound,
 

@@ -475,3 +475,12 @@ components:
         archived_segments: {$ref: "#/components/schemas/Number"}
         disk_full: {type: boolean}
         unconfirmed_resumes: {$ref: "#/components/schemas/Number"}
+        absent_voters: {type: array, items: {type: integer}, description: The voters that it is not in touch with.}
+        waiting:
+          type: object
+          description: Why it has no leader that can commit. Left out unless it is waiting.
+          properties:
+            cause: {type: string, enum: [no_majority, majority_lost, founder_away, holder_away, voter_away, lost_disk_held_more]}
+            for: {type: array, items: {type: integer}}
+            resumable: {type: boolean, description: "Whether `tideline resume` can end the wait."}
+            detail: {type: string}

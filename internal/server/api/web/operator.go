@@ -24,6 +24,8 @@ func (v *visit) readiness() error {
 	switch {
 	case err != nil:
 		return err
+	case pong.Wait.Cause != wire.NotWaiting:
+		return refuse(wire.Unavailable, "%v", pong.Wait)
 	case !pong.Reading && !v.Node.IsGateway():
 		return refuse(wire.Unavailable, "this replica has not caught up since it started")
 	case pong.Leader == 0:

@@ -22,6 +22,23 @@ type statusReply struct {
 	Archived     wire.Segment `json:"archived_segments"`
 	DiskFull     bool         `json:"disk_full"`
 	Unconfirmed  uint64       `json:"unconfirmed_resumes"`
+
+	Absent  []wire.NodeID `json:"absent_voters,omitempty"`
+	Waiting *waitReply    `json:"waiting,omitempty"`
+}
+
+type waitReply struct {
+	Cause     string        `json:"cause"`
+	For       []wire.NodeID `json:"for"`
+	Resumable bool          `json:"resumable"`
+	Detail    string        `json:"detail"`
+}
+
+func waitOf(wait wire.Wait) *waitReply {
+	if wait.Cause == wire.NotWaiting {
+		return nil
+	}
+	return &waitReply{wait.Cause.String(), append([]wire.NodeID{}, wait.For...), wait.Cause.Resumable(), wait.String()}
 }
 
 type member struct {
@@ -53,7 +70,7 @@ func statusOf(s *wire.Status) *statusReply {
 		Leader: s.Leader, Members: membersOf(s.Members), Relays: membersOf(s.Relays), Source: s.Source,
 		Entries: s.Entries, Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived, DiskFull: s.DiskFull,
-		Unconfirmed: s.Unconfirmed,
+		Unconfirmed: s.Unconfirmed, Absent: s.Absent, Waiting: waitOf(s.Wait),
 	}
 }
 

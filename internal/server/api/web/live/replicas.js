@@ -16,6 +16,7 @@ function stateOf(status, lag, rate) {
   }
   if (status.standing === "lost") return ["wary", "waiting to be rebuilt"];
   if (status.role === "relay" && !status.leader) return ["wary", status.source ? "not keeping up" : "has no source"];
+  if (status.waiting?.for.length) return ["wary", `waits for ${status.waiting.for.join(", ")}`];
   if (!status.leader) return ["wary", "knows of no leader"];
   if (status.standing !== "proven") return ["wary", "catching up"];
   if (lag > Math.max(10, rate * slackSeconds)) return ["wary", `${whole(lag)} entries behind`];
@@ -50,6 +51,8 @@ export function pronounce(tone, health, reason) {
 function judge(replicas, leader) {
   const voters = replicas.filter((replica) => replica.voter), majority = (voters.length >> 1) + 1;
   const counting = voters.filter(({ status }) => status?.standing === "proven" && status.leader && !status.disk_full);
+  const wait = replicas.map(({ status }) => status?.waiting).find((wait) => wait && wait.cause !== "no_majority");
+  if (wait) return ["bad", "Waiting", `${wait.detail[0].toUpperCase()}${wait.detail.slice(1)}.`];
   if (!leader) return ["bad", "No leader", "Appends wait until a majority of the replicas are in touch."];
   const resumes = leader.status.unconfirmed_resumes;
   const facts = `Replica ${leader.status.id} leads. ${whole(leader.status.entries)} entries.` +

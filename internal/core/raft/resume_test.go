@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+const powerCut = "cluster 5 strict; elect 1; wait 100ms; image 3; propose 1; wait 100ms; kill 1 2 3 4 5; "
+
+func TestAResumeElectsOnlyOnItsTerms(t *testing.T) {
+	for name, test := range map[string]struct {
+		story  string
+		elects bool
+	}{
+		"no word":                  {"start 1 2 3; wait 2s", false},
+		"a majority":               {"start 1 2 3; wait 2s; vouch 1 2 3", true},
+		"after a failed election":  {"start 1 2 3; wait 2s; vouch 1 2 3; stall 2; stand 1; lose Ballot; unstall 2; wait 2s; lose", true},
+		"a minority":               {"start 1 2 3; wait 2s; vouch 1 2", false},
+		"a named run is silent":    {"start 1 2 3 4; wait 2s; vouch 1 2 3 4; pause 4; wait 5s", false},
+		"a named run has ended":    {"start 1 2 3; wait 2s; vouch 1 2 3; rollback 3; wait 2s", false},
+		"a spare named run ended":  {"start 1 2 3 4; wait 2s; vouch 1 2 3 4; start 4; wait 2s", false},
+		"one of three is Lost":     {"start 1 2; wipe 3; wait 2s; vouch 1 2 3", false},
+		"an unnamed run is silent": {"start 1 2 3; wait 2s; vouch 1 2 3; start 4; pause 4; wait 2s", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{t: t}
+			c.run(powerCut + test.story)
+			before := c.machine("1").Term()
+			c.run("stand 1; wait 500ms")
+			if c.machine("1").Accepting() != test.elects {
+				t.Fatalf("%s\nit should be %t that 1 is elected", &c.output, test.elects)
+			}
+			isRecorded := strings.Contains(c.output.String(), string(notice.ElectionUnconfirmed))
+			if n := c.machine("1"); test.elects && (!isRecorded || n.Term() < before+leastTermLeap || n.word.isGiven()) {
+				t.Errorf("%s\nthe election should be recorded, leap from term %d, and spend the word", &c.output, before)
+			}
+		})
+	}
+}
+
+func TestAResumeCountsNoDiskThatMayBeABackup(t *testing.T) {
+	c := &cluster{t: t}
+	c.run(powerCut + "start 1 2 3")
+	c.machine("3").config.MayBeOld = true
+	if c.run("wait 2s; vouch 1 2 3; stand 1; wait 500ms"); c.machine("1").Role() == wire.Leader {
+		t.Errorf("%s\n1 was elected", &c.output)
+	}
+}
+
+// The operator is wrong: 3 was restored. 4 has heard of the entry that it forgot.
+func TestAResumeOverrulesNoEvidence(t *testing.T) {
+	c := &cluster{t: t}
+	c.run("cluster 5 strict; elect 1; wait 100ms; image 3; partition 1 2 3; propose 1; wait 100ms; relay-copies 1")
+	c.run("kill 1 2 3 4 5; heal; rollback 3; start 4 5; relay-visits 4; wait 2s; vouch 3 4 5; stand 3; wait 500ms")
+	if wait, _ := c.machine("3").Wait(); c.machine("3").Role() == wire.Leader || wait.Cause != wire.HolderAway {
+		t.Errorf("%s\n3 should wait for a holder, and says %q", &c.output, wait)
+	}
+}
+
+func TestAResumeForAnEarlierRunIsRefused(t *testing.T) {
+	c := &cluster{t: t}
+	c.run(powerCut + "start 1 2 3; wait 2s")
+	wait, _ := c.machine("1").Wait()
+	c.run("rollback 3")
+	if err := c.machine("3").Resume(wait.Runs); !errors.Is(err, ErrOtherRun) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReplicaSaysWhyItWaitsAndForWhom(t *testing.T) {
+	const lostTail = "cluster 3 strict; elect 2; wait 100ms; partition 2; propose 2; kill 1 2 3; heal; damage 2; start 1 3"
+	for story, want := range map[string]string{
+		"cluster 5 strict; elect 1; wait 100ms; kill 4 5":       "none []",
+		"cluster 5 strict; kill 5":                              "founder_away [5]",
+		powerCut + "start 1 2":                                  "no_majority [3 4 5]",
+		powerCut + "start 1 2 3":                                "voter_away [4 5]",
+		powerCut + "start 1 2 3; wipe 4":                        "voter_away [5]",
+		powerCut + "start 1 2; wipe 3 4":                        "no_majority [5]",
+		powerCut + "start 1 2; wipe 3 4 5":                      "majority_lost [3 4 5]",
+		powerCut + "start 1 2 3; wait 2s; vouch 1 2 3; stand 2": "none []",
+		lostTail: "lost_disk_held_more [2]",
+		lostTail + "; wait 2s; vouch 1 3; stand 3": "none []",
+	} {
+		c := &cluster{t: t}
+		c.run(story + "; wait 2s")
+		wait, _ := c.machine("1").Wait()
+		if got := fmt.Sprint(wait.Cause, " ", wait.For); got != want {
+			t.Errorf("after %q it says %s, not %s", story, got, want)
+		}
+		if wait.Cause.Resumable() && !strings.Contains(c.output.String(), "n1: "+string(notice.Waiting)) {
+			t.Errorf("after %q it logs no wait", story)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// waiting is what a replica tells operators and clients about a stall. It is revised at each pulse, and no election depends on it.
+type waiting struct {
+	wait     wire.Wait
+	absent   []wire.NodeID
+	servedAt time.Duration // When it last had a leader that had committed.
+	toldAt   time.Duration
+}
+
+// Wait is why the cluster saves nothing, if this replica knows, and which voters it is not in touch with. The caller must change neither.
+func (n *Node) Wait() (wait wire.Wait, absent []wire.NodeID) { return n.waiting.wait, n.waiting.absent }
+
+// diagnosis works those out from the latest pulses.
+type diagnosis struct{ *Node }
+
+// census sorts the replicas that an election by all needs.
+type census struct {
+	absent       []wire.NodeID
+	lost, intact []wire.NodeID // Those in touch.
+	unsound      []wire.NodeID // The same: those whose votes may never arrive.
+	able         []wire.NodeID // Among the intact: those that count already, and can write.
+	anyUnproven  bool
+	runs         wire.Runs // Of the intact.
+	best         wire.Mark // The end of their best log.
+}
+
+func (d diagnosis) isServed() bool { return d.Leader() != 0 && d.log.Commit().Term == d.hard.Term }
+
+// isVouched reports whether this run counts on the operator's word.
+func (d diagnosis) isVouched() bool {
+	return d.word.isGiven() && !d.isUselessToBetOn() && !d.isUnsafeToBetOn()
+}
+
+func (d diagnosis) revise() {
+	if d.isServed() {
+		d.waiting.servedAt = d.now
+		if d.log.Commit().End > d.word.commit {
+			d.word = operatorsWord{}
+		}
+	}
+	c := d.takeCensus()
+	var wait wire.Wait
+	if wait.Cause, wait.For = d.explain(&c); wait.Cause != wire.NotWaiting {
+		wait.Runs, wait.Vouched = c.runs, d.isVouched()
+	}
+	interval := alarmInterval
+	if wait.Cause != d.waiting.wait.Cause || !slices.Equal(wait.For, d.waiting.wait.For) {
+		interval = d.timers.Grace
+	}
+	// The other causes have alarms of their own, from the replica that knows the details.
+	if (wait.Cause.Resumable() || wait.Cause == wire.MajorityLost) && d.now-d.waiting.toldAt >= interval {
+		d.waiting.toldAt = d.now
+		d.board.Warn(notice.Waiting, "%v", wait)
+	}
+	d.waiting.wait = wait
+	d.waiting.absent = slices.DeleteFunc(slices.Clone(c.absent), func(id wire.NodeID) bool { return !d.log.Membership().IsVoter(id) })
+}
+
+func (d diagnosis) takeCensus() (c census) {
+	membership := d.log.Membership()
+	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), decisiveLearners(membership)...))) {
+		boot, standing, last, isFull := d.config.Boot, d.hard.Standing, d.log.Last(), d.Conditions.DiskFull
+		isSound := !d.diskIsHung()
+		if id != d.config.ID {
+			p := d.find(id)
+			if p == nil || !d.inTouch(p) {
+				c.absent = append(c.absent, id)
+				continue
+			}
+			boot, standing, last, isFull = p.boot, p.standing, p.pulse.Last, p.pulse.DiskFull
+			isSound = d.sound(p)
+		}
+		if !isSound {
+			c.unsound = append(c.unsound, id)
+		}
+		switch {
+		case standing == wire.Lost:
+			c.lost = append(c.lost, id)
+			continue
+		case standing == wire.Unproven:
+			c.anyUnproven = true
+		case !isFull:
+			c.able = append(c.able, id)
+		}
+		c.intact, c.runs = append(c.intact, id), append(c.runs, wire.Run{Node: id, Boot: boot})
+		if last.Compare(c.best) > 0 {
+			c.best = last
+		}
+	}
+	return c
+}
+
+func (d diagnosis) explain(c *census) (wire.WaitCause, []wire.NodeID) {
+	seats, t := d.log.seats, &d.timers
+	switch {
+	case len(seats) == 0 || d.now-d.waiting.servedAt < t.Grace:
+		return wire.NotWaiting, nil
+	case !fillMajority(slices.Concat(c.intact, c.absent), seats):
+		return wire.MajorityLost, c.lost
+	case !fillMajority(c.intact, seats):
+		return wire.NoMajority, c.absent
+	}
+
+	// Witnesses and lenders get a grace period to come forward before the operator is asked to act.
+	stalled, patience := d.now-max(d.waiting.servedAt, d.quorateSince), t.Grace
+	longestElection := 2*t.Grace + t.BetterLogWait + t.ExtraLogWait
+	if !d.config.StrictRecovery {
+		patience = longestElection
+	}
+	needsAll := !fillMajority(c.able, seats)
+	objectors := slices.DeleteFunc(slices.Clone(c.lost), func(id wire.NodeID) bool { return d.onceHeld(id).Compare(c.best) <= 0 })
+	switch {
+	case stalled < t.Grace:
+	case isBlank(d.log.history) && len(c.absent) > 0:
+		return wire.FounderAway, c.absent
+	case d.lacksHolder():
+		return wire.HolderAway, c.absent
+	case stalled < patience:
+	case needsAll && len(c.absent) > 0:
+		return wire.VoterAway, c.absent
+	case needsAll && len(objectors) > 0:
+		return wire.LostDiskHeldMore, objectors
+	case c.anyUnproven && stalled >= longestElection: // Some voter sends pulses, and is of no other use.
+		return wire.VoterAway, slices.Concat(c.absent, c.unsound)
+	}
+	return wire.NotWaiting, nil
+}
+
+func (d diagnosis) onceHeld(lost wire.NodeID) wire.Mark {
+	if lost == d.config.ID {
+		return d.furthestHeld()
+	}
+	return d.find(lost).pulse.OnceHeld
+}
+
+// lacksHolder reports whether some frames are known to be committed, and no replica in touch has them.
+func (d diagnosis) lacksHolder() bool {
+	commit, wanted := d.wantedCommit()
+	return wanted && !slices.ContainsFunc(d.peers, func(p *peer) bool { return d.inTouch(p) && holds(p, commit) })
+}
