@@ -43,6 +43,7 @@ type ReplicaStatus struct {
 	UsersDigest  uint32 // The same on nodes that have the same file of users. Zero without security.
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
+	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
 }
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
@@ -61,7 +62,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 		Term: uint64(s.Term), Leader: int(s.Leader), Entries: uint64(s.Entries), Streams: s.Streams, Clients: s.Clients,
 		MissingBytes: s.MissingBytes, FirstLocal: uint64(s.FirstLocal), Archived: uint64(s.Archived),
 		DiskFull: s.DiskFull, Formatting: s.Formatting, Unconfirmed: s.Unconfirmed, UsersDigest: s.UsersDigest,
-		AnchorSharesDevice: s.AnchorSharesDevice,
+		AnchorSharesDevice: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark,
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)

@@ -93,7 +93,7 @@ func (c cluster) loseTheHolders(commit func()) (image string) {
 	commit()
 	image = c.image(nodes[2])
 	commit()
-	c.Kill()
+	must(c.t, c.PowerOff())
 	return image
 }
 
@@ -192,14 +192,14 @@ func TestAllCrashAndThreeReturn(t *testing.T) {
 	t.Run("by default they resume", func(t *testing.T) {
 		load := startCluster(t).startLoad()
 		followers := load.roles()[2:]
-		load.Kill()
+		must(t, load.PowerOff())
 		load.start(followers...)
 		load.resumes()
 		load.audit()
 	})
 	t.Run("strictly they wait for all", func(t *testing.T) {
 		load := startCluster(t, strictly(true)).startLoad()
-		load.Kill()
+		must(t, load.PowerOff())
 		load.start(load.Nodes()[:3]...)
 		load.stalls()
 		must(t, load.Start())

@@ -117,9 +117,16 @@ func (c cluster) rollBack(node *local.Node, image string) {
 	must(c.t, os.RemoveAll(archivedAnchorOf(node)))
 }
 
-// rollBackDisk writes an image over a stopped replica's files in place. They keep their identities, as they do when a
-// volume's snapshot is restored.
+// rollBackDisk takes a replica's data back to an image, while its machine is off.
 func (c cluster) rollBackDisk(node *local.Node, image string) {
+	c.t.Helper()
+	must(c.t, node.PowerOff())
+	c.restoreFiles(node, image)
+}
+
+// restoreFiles writes an image over a stopped replica's files in place. They keep their identities, as they do when a
+// volume's snapshot is restored.
+func (c cluster) restoreFiles(node *local.Node, image string) {
 	c.t.Helper()
 	// A snapshot takes names back too. Without that, this would be a copy over the files, which gives itself away.
 	must(c.t, os.Rename(c.generationFile(node.Config.DataDir), filepath.Join(node.Config.DataDir, filepath.Base(c.generationFile(image)))))

@@ -23,7 +23,7 @@ func TestAWaitAfterRebootsIsExplainedEverywhereAndEndsByResume(t *testing.T) {
 		t.Errorf("with a leader, resume says %q", said)
 	}
 
-	load.Kill()
+	must(t, load.PowerOff())
 	load.start(nodes[:2]...)
 	load.command("", "resume", operatorsWord).fails(3, "no majority", "replicas 3, 4, 5")
 	load.start(nodes[2])

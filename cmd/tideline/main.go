@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newFoundCommand(),
 		newInspectCommand(),
 		newVouchCommand(),
+		newDropMarkCommand(),
 		newRestoreCommand(),
 		newForceRestartCommand(),
 		newGiveUpCommand(),

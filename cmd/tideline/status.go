@@ -116,6 +116,9 @@ func notesOn(node client.Node, cluster client.Status) string {
 	if node.Status.DiskFull {
 		notes = append(notes, "disk full")
 	}
+	if node.Status.NoMemoryMark {
+		notes = append(notes, "no memory mark: a restart counts as a reboot")
+	}
 	if node.Status.Unconfirmed > 0 {
 		notes = append(notes, fmt.Sprintf("unconfirmed resumes: %d", node.Status.Unconfirmed))
 	}
@@ -189,6 +192,7 @@ type reportJSON struct {
 	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
 	UsersDigest  uint32 `json:"users_digest,omitempty"`
 	SharedAnchor bool   `json:"anchor_shares_device"`
+	NoMemoryMark bool   `json:"no_memory_mark"`
 
 	Absent  []int     `json:"absent_voters,omitempty"`
 	Waiting *waitJSON `json:"waiting,omitempty"`
@@ -206,7 +210,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Standing: s.Standing, Term: s.Term, Leader: s.Leader, Entries: s.Entries, Streams: s.Streams,
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
-				SharedAnchor: s.AnchorSharesDevice, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
+				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
 			}
 		} else {
 			row.Error = node.Err.Error()

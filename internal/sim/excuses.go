@@ -19,7 +19,7 @@ import (
 //   - no intact holder of the frame was within the voters' reach.
 //
 // The second is that a replica acknowledged one of the two frames, and that a reverted run of it voted, acknowledged or committed
-// before it had heard from anyone who knew better.
+// before it had heard from anyone who knew better. The heir of such a run is no wiser.
 
 // excuses is what such a run has seen that bears on those.
 type excuses struct {
@@ -83,7 +83,7 @@ func (w *world) noteExcuses(n *node, before *wire.Status, effects *replica.Effec
 		w.checkBet(n)
 		w.each(w.inReach(won.voters)&w.ledger.Voters(), func(holder *node) { won.inReach = append(won.inReach, holder.past.log) })
 	}
-	if counts && isOld && n.past.isReverted && !n.past.wasTold {
+	if counts && isOld && (n.past.isReverted && !n.past.wasTold || n.past.hasRevertedMark && !n.past.wasAccused) {
 		w.unwarned[n.ID()] = max(w.unwarned[n.ID()], status.Term)
 	}
 	if leads && n.past.isReverted {

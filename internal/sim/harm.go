@@ -84,6 +84,7 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 		// A power loss might take the generation file's name back to the backup's, which is then a rollback.
 		n.wanted = false
 		n.Crash()
+		n.DropMark()
 	} else {
 		w.cutPower(n)
 	}

@@ -50,8 +50,10 @@ type past struct {
 
 	since      *aftermath // Of the last snapshot, or nil.
 	isReverted bool
-	forgotten  *aftermath // What the revert took from this run.
-	wasTold    bool       // It has had an envelope that one of those hearers made afterwards.
+	// hasRevertedMark says that it started with the memory mark of a reverted run that nobody had told, or of an heir of that.
+	hasRevertedMark bool
+	forgotten       *aftermath // What the revert took from this run.
+	wasTold         bool       // It has had an envelope that one of those hearers made afterwards.
 
 	confirmations []confirmation // Of followers that knew no better.
 }
@@ -78,6 +80,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 		return
 	}
 	if before == nil {
+		n.past.hasRevertedMark = !m.HasRebooted() && (n.past.hasRevertedMark || n.past.isReverted && !n.past.wasTold)
 		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0
 		n.past.heard, n.past.askedIn, n.troubledAt = 0, 0, w.now()
 		n.past.began, n.past.wasAccused = wire.Mark{Term: n.Status.Term, End: n.Log().Last().End}, false
@@ -86,6 +89,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 	}
 	w.furthest = wire.Mark{Term: max(w.furthest.Term, n.Status.Term), End: max(w.furthest.End, n.Log().Last().End)}
 	n.past.wasProven = n.past.wasProven && before != nil || n.Status.Standing == wire.Proven
+	n.past.hasRevertedMark = n.past.hasRevertedMark && (before == nil || before.Standing == wire.Unproven)
 	w.followMemory(n, handled(events, effects), effects)
 	w.noteTrouble(n)
 	w.noteHearsay(n, handled(events, effects))

@@ -24,6 +24,7 @@ type promises struct {
 	scarred      bool       // A block has been damaged, so a rehearsal could be right to find fault.
 	forgetful    bool       // It is empty, a copy or Lost by its own word, and has not been admitted since.
 	admitted     bool       // In this run.
+	leavesHeir   bool       // See checkInheritance.
 	rolledBackTo *wire.Mark // A sighting beyond this must give it away.
 }
 

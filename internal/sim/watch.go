@@ -143,11 +143,12 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 		}
 	}
 	round := conduct.Round{Clock: m.Clock.Steady(), Before: before, After: status, Heard: w.heard, Sent: effects.ToPeers}
-	round.Halted = effects.Halt != nil
+	round.Halted, round.Rebooted = effects.Halt != nil, m.HasRebooted()
 	round.Admitted = slices.ContainsFunc(effects.Notices, func(n notice.Notice) bool { return n.Name == notice.Admitted })
 	w.checkElections(n, round)
 	w.conduct.Check(round)
 	w.checkPromises(n, round)
+	n.checkInheritance(round, effects.Halt)
 	w.checkAnchor(n, effects)
 	w.checkRetained(n, before)
 	for _, out := range effects.ToClients {

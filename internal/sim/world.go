@@ -102,6 +102,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		w.site.AddArchive()
 		rules.Archive = w.site.Archive.Archive
 	}
+	w.site.MemoryMarks = p.MemoryMarks
 	if p.Replica.HasArchive && p.MirrorsAnchors {
 		w.site.Anchors = map[wire.NodeID]store.Anchor{}
 	}

@@ -163,6 +163,7 @@ func (c *cluster) founders() int { return cmp.Or(c.plan.founders, 5) }
 
 func (c *cluster) setUp() {
 	sh("mkdir -p logs archive /run/netns; mount -t tmpfs none /run/netns; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
+	sh("mkdir -p %s; mount -t tmpfs none %[1]s", marksDir)
 	if c.program = os.Getenv("TIDELINE"); c.plan.earlier != "" {
 		c.beginWith(c.plan.earlier)
 	}

@@ -43,10 +43,19 @@ func (c *cluster) powerOff(nodes ...*node) {
 	}
 	for _, n := range nodes {
 		<-n.exited
+		n.loseMemory()
 		for _, d := range n.disks() {
 			d.use(images[d])
 		}
 	}
+}
+
+// marksDir is where the replicas keep their memory marks. Each round mounts its own.
+const marksDir = "/run/tideline"
+
+// loseMemory makes a stopped node's next start a reboot.
+func (n *node) loseMemory() {
+	sh("rm -f %s/tideline-mark-????????????????-%d-*", marksDir, n.id)
 }
 
 // rule drops the packets that match. Each is a chain's name and a match.
@@ -203,7 +212,7 @@ func wipe(c *cluster, n *node) func() {
 // rollback puts back an image of the data disk. That is the whole machine, unless the round has a second device.
 func rollback(c *cluster, n *node) func() {
 	old := n.disk.snapshot()
-	return func() { c.fault("block rollback", n); n.disk.use(old) }
+	return func() { c.fault("block rollback", n); n.loseMemory(); n.disk.use(old) }
 }
 
 // oldCopy puts back a backup that was made file by file, from a snapshot.

@@ -18,6 +18,7 @@ func overTheFiles(deletes bool) harm {
 		sh("rm -rf backup; mkdir backup; cp -a %s %s/anchor backup", n.data(), n.system.mount)
 		return func() {
 			c.fault("backup copied over the files", n)
+			n.loseMemory() // The directory alone must show it.
 			sh("cp -a backup/data/. %s; cp -a backup/anchor %s; sync -f %[1]s %[2]s", n.data(), n.system.mount)
 			if deletes {
 				sh(`cd %s; for f in *; do [ -e %s/$f ] || rm $f; done; sync -f .`, n.data(), absolute("backup/data"))
@@ -60,7 +61,7 @@ func (c *cluster) saveAt(n *node) *Append {
 
 // images takes one of each of a node's devices, and gives what puts them back.
 func images(n *node) (restore func()) {
-	var steps []func()
+	steps := []func(){n.loseMemory}
 	for _, d := range n.disks() {
 		image := d.snapshot()
 		steps = append(steps, func() { d.use(image) })

@@ -76,11 +76,11 @@ func (n *Node) borrowingEnd(lender *peer) time.Duration {
 
 func (n *Node) hasProvenMajority() bool {
 	count := 0
-	if n.hard.Standing == wire.Proven {
+	if n.hard.Standing == wire.Proven || n.claim().isHeirIn(n.log) {
 		count++
 	}
 	for _, p := range n.peers {
-		if n.inTouch(p) && p.standing == wire.Proven && n.log.Membership().IsVoter(p.id) {
+		if n.inTouch(p) && (p.standing == wire.Proven || p.claim().isHeirIn(n.log)) && n.log.Membership().IsVoter(p.id) {
 			count++
 		}
 	}

@@ -176,6 +176,7 @@ func (l *leader) advance() {
 	}
 	if l.Accepting() {
 		l.nameRuns()
+		l.dropInheritedNames()
 	}
 	if l.Accepting() && l.wantsAdmissionFrame() {
 		l.Propose(nil, 0)
@@ -235,7 +236,7 @@ func quorumValue[T ~uint64 | ~int64](l *leader, value func(*progress) T) T {
 
 // counts reports whether a member's word can be relied on in this term.
 func (l *leader) counts(p *progress) bool {
-	return l.isProven(p) || slices.ContainsFunc(l.vouched, func(v vote) bool {
+	return p.claim().standingIn(l.log) == wire.Proven || slices.ContainsFunc(l.vouched, func(v vote) bool {
 		return v.from == p.id && v.boot == p.boot && (p.standing == wire.Unproven || v.remembers)
 	})
 }

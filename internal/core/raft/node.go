@@ -34,6 +34,8 @@ type Config struct {
 	JoinedAt wire.Position
 	// Anchored is the last frame that an earlier run is known to have acknowledged. It does not come from the data disk.
 	Anchored wire.Mark
+	// Legacy comes from the memory mark. See heir.go.
+	Legacy Legacy
 	// MayBeOld says that the disk could not have noticed a backup being copied over it.
 	MayBeOld bool
 	// ProofKey and Proof come from the disk too. FreshProofKey is random and secret. See witness.go.
@@ -95,6 +97,9 @@ type Node struct {
 	tooSlowIn    wire.Term     // The last term in which a majority deposed it as too slow.
 	backers      []wire.Backer // See noteBackers.
 	ownBackers   []wire.Run    // Those of them that only its own elections have listed.
+	// These two are for the Legacy. heirOf is 0 unless the run is Unproven.
+	heirOf           wire.Boot
+	lastAcknowledged wire.Mark
 
 	roster
 	memory
@@ -160,6 +165,7 @@ func New(config Config, hard HardState, sightings []wire.Sighting, log *Log, sto
 	n.timers = config.Timers(0)
 	n.sightings = slices.Clone(sightings) // They are changed in place, and the caller may be writing its own to disk.
 	n.hearOfRelays(config.Relays)
+	config.Legacy.passTo(n)
 	if n.becomeFollower(); config.ID.IsRelay() {
 		n.becomeRelay()
 	}
@@ -366,7 +372,7 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	}
 	envelope := &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
-		Term: n.hard.Term, Standing: standing, Founding: n.Founding(), Body: body,
+		Term: n.hard.Term, Standing: standing, HeirOf: n.heirOf, Founding: n.Founding(), Body: body,
 	}
 	if p := n.find(to); p != nil {
 		if p.boot == boot {

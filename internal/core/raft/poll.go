@@ -32,7 +32,7 @@ func (n *Node) canvass(request *wire.VoteRequest, send func(*peer, wire.Body)) *
 	n.askForVotes(request, send)
 	learners := decisiveLearners(n.log.Membership())
 	own := vote{from: n.config.ID, boot: n.config.Boot, granted: true}
-	own.standing = n.standingOf(own.from, own.boot, n.hard.Standing)
+	own.standing = n.claim().standingIn(n.log)
 	own.vouched = diagnosis{n}.isVouched()
 	own.waitedAt = n.betterLogWaitEnd(n.config.ID, &request.Outline)
 	if request.Trial {
@@ -104,7 +104,7 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 		return
 	}
 	from := envelope.From
-	standing := p.standingOf(from, envelope.FromBoot, envelope.Standing)
+	standing := claimIn(envelope).standingIn(p.log)
 	if p.isTrial {
 		// A pre-vote promises nothing, so a voter may change its mind.
 		p.votes = slices.DeleteFunc(p.votes, func(v vote) bool { return v.from == from })

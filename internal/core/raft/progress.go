@@ -13,6 +13,7 @@ type progress struct {
 	boot     wire.Boot
 	voter    bool
 	standing wire.Standing
+	heirOf   wire.Boot
 	// greetedAt is where the log ended when this run was first seen.
 	greetedAt wire.Position
 	seenAt    time.Duration
@@ -56,24 +57,23 @@ func (l *leader) reviseMembers() {
 	l.members = slices.DeleteFunc(l.members, func(p *progress) bool { return slices.Contains(membership.Removed, p.id) })
 	for i := range membership.Members {
 		member := &membership.Members[i]
-		boot, standing := l.config.Boot, l.hard.Standing
+		run := l.claim()
 		if member.ID != l.config.ID {
-			known := l.enrol(member.ID)
-			boot, standing = known.boot, known.standing
+			run = l.enrol(member.ID).claim()
 		}
 		p := l.progressOf(member.ID)
 		if p == nil {
 			p = &progress{id: member.ID, repliedAt: l.now}
 			l.members = append(l.members, p)
 		}
-		if last := l.log.Last(); p.boot != boot {
+		if last := l.log.Last(); p.boot != run.Boot {
 			*p = progress{
-				id: p.id, boot: boot, greetedAt: last.End, next: last, windowStart: last.End,
+				id: p.id, boot: run.Boot, heirOf: run.heirOf, greetedAt: last.End, next: last, windowStart: last.End,
 				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
 			}
 			l.awaitNextRound(p)
 		}
-		p.voter, p.standing = !member.Learner, standing
+		p.voter, p.standing = !member.Learner, run.standing
 	}
 }
 

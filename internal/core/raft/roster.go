@@ -27,6 +27,7 @@ type peer struct {
 	id       wire.NodeID
 	boot     wire.Boot // 0 until it is first heard.
 	standing wire.Standing
+	heirOf   wire.Boot // See heir.go.
 	// replacedBoot is another run, which is known to have been replaced.
 	replacedBoot wire.Boot
 	heardAt      time.Duration
@@ -101,7 +102,7 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		// Boot numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
-			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, owedPulse: true,
+			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, heirOf: envelope.HeirOf, owedPulse: true,
 			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot, acquaintances: p.acquaintances,
 		}
 	}

@@ -18,16 +18,9 @@ import (
 // A leader names a run only on a sign of life that is newer than its own first sight of that run: a ballot in its election, or
 // the acknowledgement of a later frame. Otherwise a late envelope from a run that has ended could retire the living one.
 
-// standingOf is how far a run can be trusted, given its own word. One that has been replaced is no better than an empty disk.
-func (n *Node) standingOf(id wire.NodeID, boot wire.Boot, claimed wire.Standing) wire.Standing {
-	if claimed == wire.Proven && !n.log.runs.Has(id, boot) {
-		return wire.Lost
-	}
-	return claimed
-}
-
+// isProven reports whether a member has been admitted in its own name.
 func (l *leader) isProven(p *progress) bool {
-	return l.standingOf(p.id, p.boot, p.standing) == wire.Proven
+	return p.standing == wire.Proven && p.claim().standingIn(l.log) == wire.Proven
 }
 
 // awaitsName reports whether a member is ready for the frame that will admit it.
@@ -50,6 +43,9 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 	for _, p := range l.members {
 		if test(p) {
 			runs = runs.With(wire.Run{Node: p.id, Boot: p.boot})
+			if p.claim().isHeirIn(l.log) { // It counts in the old name until it is admitted in the new.
+				runs = append(runs, wire.Run{Node: p.id, Boot: p.heirOf})
+			}
 			named = append(named, p)
 		}
 	}
@@ -68,23 +64,23 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 
 // An election by all counts its restarted voters at once, before a majority without them has the frame that names them. If one
 // is the old machine, the new one may be Proven still, and make a majority with voters that lack that frame. So each voter
-// remembers the restarted runs that it voted beside, and tells later candidates. It need not save them: it is itself Proven only
-// until it restarts.
+// remembers the restarted runs that it voted beside, and tells later candidates. It need not save them: it counts as Proven only
+// while its memory mark lasts, and they are in that.
 
 // restartedVoters lists the runs that a request for votes is addressed to, and this one, unless they are Proven. One that is
 // Lost may count too, if it remembers where its log ended, and only its ballot will say so.
 func (n *Node) restartedVoters() (runs wire.Runs) {
 	for _, id := range n.log.Membership().Voters() {
-		run, standing := wire.Run{Node: id, Boot: n.config.Boot}, n.hard.Standing
+		run := n.claim()
 		if id != n.config.ID {
 			known := n.enrol(id)
 			if n.isOutlived(known) {
 				continue
 			}
-			run.Boot, standing = known.boot, known.standing
+			run = known.claim()
 		}
-		if standing != wire.Proven && run.Boot != 0 {
-			runs = append(runs, run)
+		if run.standing != wire.Proven && run.Boot != 0 && !run.isHeirIn(n.log) {
+			runs = append(runs, run.Run)
 		}
 	}
 	return runs

@@ -57,6 +57,7 @@ func (n *Node) noteAcknowledged(match wire.Position) {
 	if match == 0 || mark == n.acknowledged || !n.log.Passes(mark) {
 		return
 	}
+	n.lastAcknowledged = mark
 	if n.hard.Standing == wire.Proven {
 		n.acknowledged, n.counted = mark, mark
 	} else if n.isUnaccused() {
@@ -91,6 +92,7 @@ func (n *Node) admit() {
 }
 
 func (n *Node) setStanding(standing wire.Standing) {
+	n.heirOf = 0
 	n.hard.Standing = standing
 	n.hard.Held = wire.Mark{}
 	n.storage.SaveState(n.hard)

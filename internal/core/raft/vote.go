@@ -72,7 +72,7 @@ func (n *Node) answerPreVote(candidate *peer, request *wire.VoteRequest, waitEnd
 		ballot.WaitLeft = uint64(waitLeft)
 	}
 	switch {
-	case ballot.Granted && n.hard.Standing == wire.Proven:
+	case ballot.Granted && (n.hard.Standing == wire.Proven || n.heirOf != 0):
 		candidate.preVotedAt = n.now
 	case ballot.Granted && endsSoon:
 		candidate.preVotedAt = n.now + waitLeft

@@ -68,7 +68,7 @@ func (d diagnosis) revise() {
 func (d diagnosis) takeCensus() (c census) {
 	membership := d.log.Membership()
 	for _, id := range slices.Sorted(slices.Values(append(membership.Voters(), decisiveLearners(membership)...))) {
-		boot, standing, last, isFull := d.config.Boot, d.hard.Standing, d.log.Last(), d.Conditions.DiskFull
+		boot, standing, last, isFull := d.config.Boot, d.standingOf(d.claim()), d.log.Last(), d.Conditions.DiskFull
 		isSound := !d.diskIsHung()
 		if id != d.config.ID {
 			p := d.find(id)
@@ -76,7 +76,7 @@ func (d diagnosis) takeCensus() (c census) {
 				c.absent = append(c.absent, id)
 				continue
 			}
-			boot, standing, last, isFull = p.boot, p.standing, p.pulse.Last, p.pulse.DiskFull
+			boot, standing, last, isFull = p.boot, d.standingOf(p.claim()), p.pulse.Last, p.pulse.DiskFull
 			isSound = d.sound(p)
 		}
 		if !isSound {
@@ -97,6 +97,14 @@ func (d diagnosis) takeCensus() (c census) {
 		}
 	}
 	return c
+}
+
+// standingOf believes a run that says that it is Proven, since this log may only be behind the one that names it.
+func (d diagnosis) standingOf(run claim) wire.Standing {
+	if run.standing == wire.Proven {
+		return wire.Proven
+	}
+	return run.standingIn(d.log)
 }
 
 func (d diagnosis) explain(c *census) (wire.WaitCause, []wire.NodeID) {

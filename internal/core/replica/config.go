@@ -31,6 +31,9 @@ type Config struct {
 	Anchor *store.Anchor
 	// OtherAnchor is what the archive says of a different anchor of this replica, if anything.
 	OtherAnchor store.Anchor
+	// MemoryMark is the last that an earlier run left under this kernel, and is zero if there is none. It is nil if the driver
+	// keeps none. A driver that keeps one must keep the Anchor too.
+	MemoryMark *MemoryMark
 	// AnchorSharesDevice is only passed on to the operator.
 	AnchorSharesDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.

@@ -103,6 +103,8 @@ type Effects struct {
 	Relays []wire.RelaySeen
 	// Anchor should be saved soon if it has changed, though nothing need wait for that. With Halt it is the last.
 	Anchor store.Anchor
+	// MemoryMark is the exception to "any order": it must be recorded before anything is sent.
+	MemoryMark MemoryMark
 	// WakeAt is when to call Flush again if nothing else happens first.
 	WakeAt time.Duration
 	// Halt, if set, is why the replica has stopped. It will do nothing more, and the process should exit.

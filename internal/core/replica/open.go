@@ -49,7 +49,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		return nil, err
 	}
 	if config.Anchor != nil {
-		r.anchor = recovered.CheckAnchor(*config.Anchor, freshAnchorID(seed), &r.board)
+		r.anchor = recovered.CheckAnchor(config.MemoryMark.raise(*config.Anchor), freshAnchorID(seed), &r.board)
 		recovered.CheckOtherAnchor(config.OtherAnchor, &r.board)
 	}
 	hard := recovered.Manifest.Hard
@@ -78,6 +78,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, DatesQueries: limits.NonceBits > 0,
+		Legacy:   config.MemoryMark.legacyFor(manifest),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		FoundingLeap: wire.Term(random.Int64N(raft.MaxFoundingLeap)),

@@ -209,6 +209,7 @@ func (r *Replica) Flush(now Now) *Effects {
 	r.vetting.withheld, r.vetting.released = nil, nil
 	r.advanceAnchor()
 	r.effects.Anchor = r.anchor
+	r.effects.MemoryMark = memoryMarkOf(r)
 	r.effects.Notices = r.board.Take()
 	return &r.effects
 }
@@ -321,6 +322,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Unfound:  r.upkeep.Unfound(),
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
+		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),
 	}
 	status.Wait, status.Absent = r.node.Wait()
 	if status.Role == wire.Relay {

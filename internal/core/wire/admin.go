@@ -35,6 +35,7 @@ type Status struct {
 	UsersDigest  uint32 // Of the file of users that the node goes by. Its session fills this in.
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both.
+	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
 }
 
 // HandoverRequest moves leadership. It is answered once another replica leads, or the attempt has failed.
@@ -87,6 +88,7 @@ func (s *Status) Fields(c *Codec) {
 	Uint(c, &s.Unconfirmed)
 	Uint(c, &s.UsersDigest)
 	c.Bool(&s.AnchorSharesDevice)
+	c.Bool(&s.NoMemoryMark)
 }
 
 func (r *HandoverRequest) Fields(c *Codec) {

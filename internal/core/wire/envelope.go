@@ -21,6 +21,7 @@ type Envelope struct {
 	ToBoot   Boot // Only a Pulse, a Visit, a Beacon or a BundleCopy may be addressed to a run that has ended, or to none.
 	Term     Term
 	Standing Standing // The sender's.
+	HeirOf   Boot     // The run whose memory mark an Unproven sender started with, or 0.
 	Founding Founding // Of the sender's log.
 	// Echo is the SentAt of a pulse from the run ToBoot, or 0. A receiver that does not remember that pulse has been reverted.
 	Echo     uint64
@@ -101,6 +102,7 @@ func (e *Envelope) codeHead(c *Codec) {
 	Uint(c, &e.ToBoot)
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)
+	Uint(c, &e.HeirOf)
 	Uint(c, &e.Founding)
 	Uint(c, &e.Echo)
 	e.Reminder.Fields(c)

@@ -25,6 +25,9 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
 	}
+	if m.mark != nil {
+		config.MemoryMark = &m.mark.Found
+	}
 	core, err := replica.Open(config, m.devices.prompt.Disk, freshSeed())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", settings.DataDir, err)
@@ -36,6 +39,9 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		return nil, fmt.Errorf("saving the anchor: %w", err)
 	}
 	log.Info("anchored", "anchor", m.anchor.Name(), "shares_device_with_data", config.AnchorSharesDevice)
+	if m.mark != nil {
+		log.Info("keeping a memory mark", "file", m.mark.Name(), "left_by_an_earlier_run", m.mark.Found.Legacy.Name != 0)
+	}
 	return core, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"tideline/internal/net/queue"
 	"tideline/internal/net/socket"
 	"tideline/internal/server/anchor"
+	"tideline/internal/server/mark"
 	"tideline/internal/server/monitor"
 	"tideline/internal/server/peer"
 	"tideline/internal/server/session"
@@ -50,6 +51,7 @@ type loop struct {
 	inbox     inbox
 	devices   devices
 	anchor    *anchor.File
+	mark      *mark.File
 	relays    *relayFile
 	mesh      *peer.Mesh
 	fallbacks *watchdog.Fallbacks
@@ -70,7 +72,7 @@ type loop struct {
 func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
-		anchor: machine.anchor, relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
+		anchor: machine.anchor, mark: machine.mark, relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
@@ -169,6 +171,9 @@ func appendAt(events []replica.Event, at int) (request *wire.AppendRequest) {
 
 // carryOut starts with what appends are waiting for: the disk and the peers.
 func (l *loop) carryOut(effects *replica.Effects) peer.Unflushed {
+	if l.mark != nil {
+		l.mark.Record(&effects.MemoryMark)
+	}
 	for _, job := range effects.Jobs {
 		go l.runJob(job)
 	}

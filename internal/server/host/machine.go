@@ -15,6 +15,7 @@ import (
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
 	"tideline/internal/server/fault"
+	"tideline/internal/server/mark"
 	"tideline/internal/server/security"
 	"tideline/internal/server/watchdog"
 )
@@ -26,6 +27,7 @@ var pollers = poll.NewGroup(6)
 type machine struct {
 	devices        devices
 	anchor         *anchor.File // Nil on a relay.
+	mark           *mark.File   // The same, and where there is no place for one.
 	relays         *relayFile
 	network        socket.Network
 	crowds         socket.Network // The same network, for the port that has thousands of connections.
@@ -60,6 +62,9 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 			return err
 		}
 		m.undo = append(m.undo, m.anchor.Close)
+		if err := m.openMark(settings, log); err != nil {
+			return err
+		}
 	}
 	if m.devices, err = openDevices(directory, settings); err != nil {
 		return err

@@ -39,6 +39,9 @@ type run struct {
 	before    int           // How many frames the ledger had seen when it started.
 	admitted  bool
 	proven    bool // By its own word.
+	isHeir    bool // The same, though checkHeir has judged that.
+	// name is the run that an heir of this one may count as, or 0.
+	name      wire.Boot
 	acked     wire.Position
 	addressed place.Set // Those that have sent this very run something other than a pulse.
 	peers     [place.Limit]peer
@@ -73,6 +76,7 @@ type Round struct {
 	Clock         time.Duration // The replica's own.
 	Before, After *wire.Status  // Before is nil in a run's first round.
 	Admitted      bool          // It took a leader's admission. If it was Lost, it says that it still is until its disk knows.
+	Rebooted      bool          // The machine has lost its memory since its last round.
 	Halted        bool          // It stopped for good, perhaps before it had taken in all that it was given.
 	Heard, Sent   []*wire.Envelope
 }
@@ -94,7 +98,11 @@ func (m *Monitor) Check(round Round) {
 	}
 	where, status := place.Place(round.After.Node), round.After
 	if round.Before == nil {
-		m.runs[where] = &run{place: where, startedAt: round.Clock, before: m.ledger.Seen()}
+		started := &run{place: where, startedAt: round.Clock, before: m.ledger.Seen()}
+		if earlier := m.runs[where]; earlier != nil && !round.Rebooted {
+			started.name = earlier.name
+		}
+		m.runs[where] = started
 		if m.votes[where] == nil || m.ledger.Impaired.Has(where) {
 			m.votes[where] = map[wire.Term]wire.NodeID{}
 		}
@@ -114,6 +122,7 @@ func (m *Monitor) Check(round Round) {
 		r.admitted = true
 		m.checkAdmission(r, round)
 	}
+	r.checkHeir(round)
 	for _, envelope := range round.Sent {
 		m.checkSent(r, envelope, round)
 	}

@@ -59,7 +59,7 @@ func (m *Monitor) checkMandate(leader *run, status *wire.Status) {
 			if b.remembers {
 				remembering |= from
 			}
-			if b.standing == wire.Proven {
+			if b.standing == wire.Proven || b.standing == wire.Unproven && b.from.isHeir {
 				proven |= from
 			}
 		}

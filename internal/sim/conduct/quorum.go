@@ -62,7 +62,7 @@ func (m *Monitor) checkCommit(leader *run, round Round) {
 		elected := func(b ballot) bool {
 			return vouched && b.from == r && (b.standing != wire.Lost || t.byAll && b.remembers)
 		}
-		if acked >= after.Commit && (r.proven || slices.ContainsFunc(t.ballots, elected)) {
+		if acked >= after.Commit && (r.proven || r.isHeir || slices.ContainsFunc(t.ballots, elected)) {
 			counted |= place.SetOf(r.place)
 		}
 	}

@@ -75,3 +75,22 @@ func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pu
 			r.place, to, seen, sighting.Reached)
 	}
 }
+
+// checkHeir sees that a run claims only the name of the last one that was admitted on its machine, with no reboot or verdict of
+// Lost since.
+func (r *run) checkHeir(round Round) {
+	for _, envelope := range round.Sent {
+		if envelope.HeirOf == 0 || r.isHeir {
+			continue
+		}
+		if r.isHeir = true; envelope.HeirOf != r.name {
+			failure.Raise(failure.Mandated, "replica %v counts as run %x, and may count only as %x", r.place, envelope.HeirOf, r.name)
+		}
+	}
+	switch round.After.Standing {
+	case wire.Proven:
+		r.name = r.boot
+	case wire.Lost:
+		r.name = 0
+	}
+}

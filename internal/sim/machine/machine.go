@@ -35,6 +35,8 @@ type Site struct {
 	Archive *Archive // Nil if there is none.
 	// Anchors are the archive's copies. It is nil if replicas make none.
 	Anchors map[wire.NodeID]store.Anchor
+	// MemoryMarks says that the machines have a place for those.
+	MemoryMarks bool
 
 	running        *task
 	spareScratches []*disk.Scratch
@@ -84,6 +86,8 @@ type Machine struct {
 	process        *process
 	lastConnection replica.Connection
 	anchor         anchorFile
+	mark           replica.MemoryMark // It outlives a process, and is lost with the power.
+	hasMark        bool
 	trouble        diskTrouble
 	beneathMount   *disk.Archive
 	bandwidth      timeline.Bandwidth // Of the disk.
@@ -142,9 +146,16 @@ func (m *Machine) Crash() {
 func (m *Machine) CutPower() {
 	m.end("lost power", (*network.Stream).Vanish)
 	m.powered = false
+	m.DropMark()
 	m.Disk.PowerLoss()
 	m.anchor.written = m.anchor.synced
 }
+
+// HasRebooted reports whether no round has been carried out since the machine last lost its memory mark.
+func (m *Machine) HasRebooted() bool { return !m.hasMark }
+
+// DropMark takes the memory mark from a machine whose process has ended.
+func (m *Machine) DropMark() { m.mark, m.hasMark = replica.MemoryMark{}, false }
 
 // Shutdown asks the replica to stop gracefully.
 func (m *Machine) Shutdown() {

@@ -59,6 +59,9 @@ func (m *Machine) newProcess() *process {
 	config := m.config
 	if !config.Node.IsRelay() {
 		config.Anchor, p.devices.Anchor = new(m.Anchor()), m.holdAnchor
+		if m.site.MemoryMarks {
+			config.MemoryMark = new(m.mark)
+		}
 		config.OtherAnchor = m.recallAnchor(config.Anchor)
 	}
 	p.startTask("open", &store.Job{
@@ -126,6 +129,7 @@ func (p *process) report(before *wire.Status, effects *replica.Effects) {
 
 func (p *process) carryOut(effects *replica.Effects) {
 	m := p.machine
+	m.mark, m.hasMark = effects.MemoryMark, m.site.MemoryMarks
 	for _, envelope := range effects.ToPeers {
 		m.site.Network.Send(m.Place, envelope)
 	}

@@ -176,6 +176,7 @@ func drawSettings(seed uint64) Settings {
 	s.Replica.Limits.ServedFetches = chance.Pick(scarce, 1, 2, 8, 8)
 	s.Replica.Limits.MissingRanges = chance.Pick(scarce, 1, 2, 3, store.MaxRanges, store.MaxRanges, store.MaxRanges)
 	s.Traffic.Miser = scarce.OneIn(8)
+	s.MemoryMarks = !chance.New(seed, "memory marks", 0).OneIn(4)
 	s.Traffic.Witnesses = !chance.New(seed, "witnesses", 0).OneIn(3)
 	s.Replica.Limits.ConvoyReads = chance.Pick(chance.New(seed, "convoys", 0), 1, 2, 16)
 	s.Traffic.StripedReads = !s.Traffic.Miser && chance.New(seed, "stripes", 0).OneIn(4)

@@ -71,6 +71,9 @@ type Settings struct {
 	// It is off so that a plan tests recovery without that help. Turn it on to test the copies. The gain was not measured.
 	// See journal/L13-unwitnessed-rollback.md.
 	MirrorsAnchors bool
+	// MemoryMarks gives machines a place for the memory mark, so that a majority of restarted processes resumes at once. It is off
+	// so that a written plan tests recovery without that help. Most seeds turn it on. See journal/memory-mark.md.
+	MemoryMarks bool
 }
 
 // Defaults are the settings that a plan's text leaves out: five replicas, light traffic, and limits small enough for a
@@ -129,7 +132,7 @@ func (s *Settings) list() []setting {
 		{"strict-recovery", &config.StrictRecovery}, {"archive", &config.HasArchive},
 		{"retain-bytes", &config.RetainBytes}, {"delete-old", &config.DeleteOld}, {"format", &config.Format},
 		{"keeper", &s.Keeper}, {"by-outcome", &s.ByOutcome}, {"uneven", &s.Uneven}, {"mirror-anchors", &s.MirrorsAnchors},
-		{"strict-replicas", &s.StrictReplicas},
+		{"strict-replicas", &s.StrictReplicas}, {"memory-marks", &s.MemoryMarks},
 		{"reserve-at-start", &config.ReserveAtStart}, {"ration-short-log", &config.RationShortLog},
 
 		{"segment-bytes", &limits.SegmentBytes}, {"frame-bytes", &limits.FrameBytes},

@@ -300,6 +300,9 @@ func (c *Cluster) Kill() {
 	})
 }
 
+// PowerOff is Node.PowerOff for every replica at once.
+func (c *Cluster) PowerOff() error { return c.each((*Node).PowerOff) }
+
 // Close kills what still runs and gives back the ports. The directory stays.
 func (c *Cluster) Close() {
 	c.Kill()

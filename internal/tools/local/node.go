@@ -14,6 +14,7 @@ import (
 	"tideline/internal/net/socket"
 	"tideline/internal/server/config"
 	"tideline/internal/server/fault"
+	"tideline/internal/server/mark"
 )
 
 const (
@@ -128,6 +129,13 @@ func (n *Node) Kill() {
 		running.end(syscall.SIGKILL)
 		<-running.ended
 	}
+}
+
+// PowerOff kills the replica and drops its memory mark, so that its next start is as after a reboot. Unsynced writes survive.
+func (n *Node) PowerOff() error {
+	n.Kill()
+	_, err := mark.DefaultPlaces.Drop(n.Config)
+	return err
 }
 
 // Stop sends SIGTERM, if there is a process, and waits. It fails unless the process exits cleanly.

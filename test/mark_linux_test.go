@@ -1,0 +1,65 @@
+package test
+
+import (
+	"os"
+	"testing"
+
+	"tideline/internal/core/base/notice"
+	"tideline/internal/core/wire"
+)
+
+// The first three have since restarted twice, and the last three include two that missed a whole term.
+func TestAnyThreeProcessesResumeWithoutAReboot(t *testing.T) {
+	for name, end := range map[string]func(cluster){
+		"killed":  func(c cluster) { c.Kill() },
+		"stopped": func(c cluster) { must(c.t, c.Stop()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, strictly(true))
+			nodes := c.Nodes()
+			c.whole(nodes...)
+			c.command("first\n", "append", "--stream", "s").done()
+			for _, first := range []int{0, 0, 2} {
+				end(c)
+				c.start(nodes[first : first+3]...)
+				c.command("more\n", "append", "--stream", "s", "--timeout", "5s").done()
+			}
+			if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\nmore\nmore\nmore\n" {
+				t.Errorf("read %q", got)
+			}
+		})
+	}
+}
+
+func TestADroppedMarkCountsAsAReboot(t *testing.T) {
+	c := startCluster(t, strictly(true))
+	nodes := c.Nodes()
+	c.whole(nodes...)
+	run(t, "", "drop-mark", "--config", nodes[2].ConfigPath).fails(1, "a running replica is using it")
+	must(t, c.Stop())
+	run(t, "", "drop-mark", "--config", nodes[2].ConfigPath).done()
+	c.start(nodes[:3]...)
+	c.command("early\n", "append", "--stream", "s", "--timeout", "3s").fails(3)
+	c.start(nodes[3])
+	c.command("in time\n", "append", "--stream", "s", "--timeout", "5s").done()
+}
+
+// A file system's or a container's volumes can go back without a reboot. No peer, anchor or archive is left to tell.
+func TestTheMarkGivesAwayARollbackUnderARunningKernel(t *testing.T) {
+	c := startCluster(t)
+	victim := c.Node(3)
+	c.whole(c.Nodes()...)
+	kill(c.Nodes()[3:]...)
+	image := c.image(victim)
+	c.command("later\n", "append", "--stream", "s").done()
+	c.Kill()
+
+	c.restoreFiles(victim, image)
+	c.overwrite(anchorOf(victim), image+".anchor")
+	must(t, os.RemoveAll(archivedAnchorOf(victim)))
+	c.start(victim)
+	if standing := c.status(victim).Standing; standing != wire.Lost {
+		t.Fatalf("the disk is behind its memory mark, and is %v", standing)
+	}
+	c.notices(victim, notice.DiskRolledBack)
+}
