@@ -46,6 +46,12 @@ type Query struct {
 	// Node, unless it is zero, is the only replica to read from. By default clients spread over the followers or the
 	// relays, leave one that is slow, and read from several at once if the read is a heavy one.
 	Node int
+	// OnRemoved lets the read pass over entries that have been deleted or have expired, and is told of them before any later entry
+	// is returned. It must be brief, and must not call the client.
+	//
+	// Without it the read fails there with ErrGone, unless From is zero. Such a read asks for what is left: it begins each stream
+	// at its oldest entry, and fails only if a stream that it names and has begun then loses an entry that it has not had.
+	OnRemoved func(Removal)
 }
 
 // Start is where a read begins. The zero Start is the oldest entry that has not been deleted.
@@ -71,6 +77,7 @@ func AtEnd() Start { return Start{true, wire.FromEnd, 0} }
 func (q *Query) encode() *wire.ReadRequest {
 	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(q.Until), Linearizable: q.Linearizable}
 	request.Select(q.Streams, q.Topics, q.Partitions)
+	request.SkipRemoved = q.OnRemoved != nil
 	if q.From.given {
 		request.Origin, request.From = q.From.origin, q.From.from
 	}
@@ -107,6 +114,7 @@ type Reader struct {
 	owed     int    // That message's size, which is given back as credit once its entries are taken.
 	position uint64 // Where that message ends.
 	damage   error
+	removals removals
 	// awaitedTime is that of AtTime until a batch has reached it, and otherwise 0.
 	awaitedTime int64
 }
@@ -117,7 +125,7 @@ func (c *Client) Open(ctx context.Context, query Query) (*Reader, error) {
 	if err := checkNodeIDs(query.Node); err != nil {
 		return nil, err
 	}
-	r := &Reader{client: c, ready: make(chan struct{}, 1)}
+	r := &Reader{client: c, ready: make(chan struct{}, 1), removals: newRemovals(&query)}
 	if query.From.origin == wire.FromTime {
 		r.awaitedTime = int64(query.From.from)
 	}
@@ -272,6 +280,9 @@ func (r *Reader) unpack(entries []Entry, message *wire.Entries) []Entry {
 	})
 	if err != nil {
 		r.damage = &Error{Detail: "a replica sent damaged entries: " + err.Error()}
+		return entries[:0]
+	}
+	if r.damage = r.removals.note(message.Removed, entries); r.damage != nil {
 		return entries[:0]
 	}
 	r.position = uint64(message.Next)

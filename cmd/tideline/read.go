@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 	"unicode/utf8"
@@ -20,6 +21,7 @@ func newReadCommand() *cobra.Command {
 	var query client.Query
 	var from uint64
 	var asJSON bool
+	var skipRemoved bool
 	command := &cobra.Command{
 		Use:   "read --addr A,B",
 		Short: "Print the log's values, one a line",
@@ -43,6 +45,9 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			if command.Flags().Changed("from") {
 				query.From = client.AtIndex(from)
 			}
+			if skipRemoved || query.From == (client.Start{}) {
+				query.OnRemoved = noteRemovals(command.ErrOrStderr())
+			}
 			cluster.trustRelays = cluster.trustRelays || wire.NodeID(query.Node).IsRelay() // To name one is to choose it.
 			return cluster.with(func(log *client.Client) error {
 				ctx := command.Context()
@@ -63,6 +68,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
+	flags.BoolVar(&skipRemoved, "skip-removed", false, "pass over deleted and expired entries, as a read from the oldest does")
 	flags.IntVar(&query.Node, "node", 0, "read this replica's own copy")
 	// Gives output that a program can parse. Off, since people read text more easily. Use it in scripts. No gain to measure.
 	// No journal entry covers it.
@@ -100,6 +106,17 @@ func printEntries(
 		}
 	}
 	return nil
+}
+
+// noteRemovals says that a read passes over entries. It does so once a second at most, since a log may have millions of gaps.
+func noteRemovals(output io.Writer) func(client.Removal) {
+	var toldAt time.Time
+	return func(removal client.Removal) {
+		if time.Since(toldAt) >= time.Second {
+			toldAt = time.Now()
+			fmt.Fprintf(output, "passing over entries that were deleted or have expired, from index %d on\n", removal.From)
+		}
+	}
 }
 
 type entryJSON struct {

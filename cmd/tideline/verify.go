@@ -124,9 +124,9 @@ func copyOn(ctx context.Context, cluster string, node client.Member, settings cl
 	defer cancel()
 	var status struct{ Entries uint64 }
 	unreachable := remote.Get(ctx, login, "/v1/status", &status)
-	hash := func(ctx context.Context, r verify.Range) (string, error) {
+	hash := func(ctx context.Context, r verify.Range) (verify.Digest, error) {
 		if unreachable != nil {
-			return "", unreachable
+			return verify.Digest{}, unreachable
 		}
 		ctx, cancel := context.WithTimeout(ctx, hashPatience)
 		defer cancel()
@@ -136,7 +136,7 @@ func copyOn(ctx context.Context, cluster string, node client.Member, settings cl
 		if err == nil && int(hash.Node) != node.ID {
 			err = fmt.Errorf("replica %d answered at its HTTP address", hash.Node)
 		}
-		return hash.SHA256, err
+		return verify.Digest{Entries: hash.SHA256, Removed: hash.Removed}, err
 	}
 	return verify.Copy{Replica: node.ID, Entries: status.Entries, Hash: hash}
 }

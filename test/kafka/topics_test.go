@@ -114,7 +114,7 @@ func TestWhatOneDoorWritesTheOthersRead(t *testing.T) {
 	requireError(t, c.franz().ProduceSync(c.ctx, &kgo.Record{Topic: wire.WholeLogTopic}).FirstErr(), kerr.InvalidTopicException)
 }
 
-func TestDeletingATopicHidesItAndRewritesNothing(t *testing.T) {
+func TestADeletedTopicIsEmptyAndItsOffsetsGoOn(t *testing.T) {
 	c := startCluster(t, func(settings *config.Config) { settings.CreateTopics = false })
 	admin := c.admin()
 	produce := func(value string) (int64, error) {
@@ -145,7 +145,7 @@ func TestDeletingATopicHidesItAndRewritesNothing(t *testing.T) {
 	if first := c.poll(c.franz(kgo.ConsumeTopics("orders")), 1)[0]; string(first.Value) != "new" {
 		t.Fatalf("the topic begins with %q", first.Value)
 	}
-	if entries := c.entries("orders#1"); len(entries) != 2 {
+	if entries := c.entries("orders#1"); len(entries) != 1 || entries[0].Offset != 1 {
 		t.Fatalf("the stream has %d entries", len(entries))
 	}
 }

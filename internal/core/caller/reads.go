@@ -10,6 +10,7 @@ import (
 // nextRead turns a copy of the user's request into the one that goes on from where the read has come to.
 func (c *Caller) nextRead(q *queryState, request wire.ReadRequest) *wire.ReadRequest {
 	if q.begun {
+		request.SkipRemoved = request.SkipsRemoved()
 		request.Origin, request.From, request.Until, request.Linearizable = wire.FromIndex, uint64(q.next), q.until, false
 	}
 	q.credit = max(q.window-q.held, 0)
@@ -125,7 +126,7 @@ func Unpack(entries *wire.Entries, visit func(Entry)) error {
 		}
 		index, offset := delivery.Index, delivery.Batch.Offset()
 		failure = delivery.Batch.Records(func(record wire.Record) {
-			if entries.From <= index && index < entries.Next {
+			if max(entries.From, delivery.FirstKept()) <= index && index < entries.Next {
 				visit(Entry{index, delivery.Stream, offset, record})
 			}
 			index, offset = index+1, offset+1

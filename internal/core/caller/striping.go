@@ -143,7 +143,7 @@ func (c *Caller) openStripe(whole *Call) {
 	indexes := q.meter.indexesFor(q.stripeWindow() * 2 / 3)
 	until := s.end + min(indexes, q.until-s.end)
 	asked := whole.Request.(*wire.ReadRequest)
-	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true}
+	request := &wire.ReadRequest{Streams: asked.Streams, Addressing: asked.Addressing, Stripe: true, SkipRemoved: asked.SkipsRemoved()}
 	call := &Call{Request: request, deadline: Never}
 	call.query = &queryState{
 		patience: replyWithin, begun: true, next: s.end, until: until, window: q.stripeWindow(),
@@ -218,6 +218,7 @@ func (c *Caller) stripeArrived(call *Call, entries *wire.Entries) {
 		c.passOn(call, entries)
 	} else if entries.Next > entries.From {
 		kept := *entries
+		kept.Removed = slices.Clone(entries.Removed)
 		kept.Data = c.stripeBuffers.clone(entries.Data)
 		call.query.stripe.early = append(call.query.stripe.early, &kept)
 	}
@@ -255,7 +256,7 @@ func (c *Caller) passOn(call *Call, entries *wire.Entries) {
 	q := whole.query
 	call.query.held -= len(entries.Data)
 	if next := min(entries.Next, q.until); next > q.next {
-		c.deliver(whole, &wire.Entries{From: q.next, Next: next, Until: q.until, Data: entries.Data})
+		c.deliver(whole, &wire.Entries{From: q.next, Next: next, Until: q.until, Data: entries.Data, Removed: entries.Removed.Within(q.next, next)})
 	}
 }
 

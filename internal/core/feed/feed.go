@@ -239,6 +239,7 @@ func (f *Feed) plan(r *read, chunks int) *pull {
 		stillActive = append(stillActive, s)
 		if s.stream != "" || r.wholeLog {
 			p.include(s.stream, tree)
+			p.noteStart(f.state.Start(s.stream))
 		}
 	}
 	r.active = stillActive
@@ -269,6 +270,7 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	r.backlogged = !caughtUp
 	f.send(r, entries)
 	switch {
+	case r.closed:
 	case entries.Done():
 		f.close(r)
 	case caughtUp && entries.Size() >= f.config.ChunkBytes/largeMessagesPerChunk:
@@ -282,11 +284,12 @@ func (f *Feed) deliver(r *read, entries wire.Entries, err error) {
 	}
 }
 
-// send moves a read on, and tells its reader if there is anything to tell.
+// send moves a read on, and tells its reader if there is anything to tell. It ends a read that has met a removed entry.
 func (f *Feed) send(r *read, entries wire.Entries) {
 	entries.ID = r.id
 	entries.Clock = f.Clock()
-	if entries.Size() > 0 || !r.started || entries.Done() {
+	gone := f.withholdRemoved(r, &entries)
+	if entries.Size() > 0 || len(entries.Removed) > 0 || !r.started && gone == nil || entries.Done() {
 		if r.started {
 			entries.From = r.told
 		}
@@ -297,6 +300,9 @@ func (f *Feed) send(r *read, entries wire.Entries) {
 		r.reader.send(&entries)
 	}
 	r.origin, r.from = wire.FromIndex, uint64(entries.Next)
+	if gone != nil {
+		f.fail(r, gone)
+	}
 }
 
 func (f *Feed) rest(r *read) {

@@ -23,18 +23,21 @@ const maxMerges = 8
 
 // cursor is where a read stands. After its first message the origin is always FromIndex.
 type cursor struct {
-	wholeLog bool
-	stripe   bool // See wire.ReadRequest.Stripe.
-	origin   wire.Origin
-	from     uint64
-	until    wire.Index
+	wholeLog     bool
+	stripe       bool // See wire.ReadRequest.Stripe.
+	skipsRemoved bool
+	origin       wire.Origin
+	from         uint64
+	until        wire.Index
 }
 
 // pull is the making of one message, or of a few that follow one another. It holds only snapshots, so any thread can run it.
 type pull struct {
 	cursor
-	streams  []string     // Those that may have entries for it. The empty name is the whole log.
-	trees    []index.Tree // One for each stream.
+	streams  []string      // Those that may have entries for it. The empty name is the whole log.
+	trees    []index.Tree  // One for each stream.
+	starts   []wire.Offset // See startOf.
+	removed  wire.Removals // What look has leapt over.
 	end      wire.Index
 	floor    wire.Position
 	budget   int
@@ -126,6 +129,7 @@ func (p *pull) fetch(source index.Source, one parcel) (wire.Entries, error) {
 		last := deliveries[len(deliveries)-1]
 		entries.Next = max(entries.Next, last.Index+wire.Index(last.Batch.Count()))
 	}
+	entries.Removed = p.removed.Within(one.from, one.next)
 	if p.wholeLog {
 		entries.LendDensely(deliveries)
 	} else {
@@ -187,12 +191,13 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		return wire.Index(p.from), nil
 	}
 	start, startPointer := p.end, index.Pointer{}
+	var oldest wire.Offset
 	walk := index.Walk{
 		Source: source, Blocks: p.blocks, Floor: p.floor, StandIns: p.standIns,
-		Wanted: func(index.Place) bool { return true },
+		Wanted: func(end index.Place) bool { return end.Offset > oldest },
 		Gone:   func() error { return nil },
 		Visit: func(first index.Pointer) bool {
-			start, startPointer = min(start, first.First()), first
+			start, startPointer = min(start, indexOf(first, oldest)), first
 			return false
 		},
 	}
@@ -207,7 +212,7 @@ func (p *pull) locate(source index.Source) (wire.Index, error) {
 		}
 	}
 	for i := range p.trees {
-		walk.Stream = p.streams[i]
+		walk.Stream, oldest = p.streams[i], p.startOf(i)
 		if err := p.trees[i].Walk(walk); err != nil {
 			return 0, err
 		}
@@ -255,7 +260,7 @@ func (p *pull) gather(source index.Source, from wire.Index) (matches []found, ne
 	share, collected, merges := p.budget, 0, 0
 	for i := range p.trees {
 		size := 0
-		err := p.trees[i].Walk(index.Walk{
+		err := p.walkKept(i, from, index.Walk{
 			Source: source, Blocks: p.blocks, Floor: p.floor, Gone: refuseGone, Stream: p.streams[i], StandIns: p.standIns,
 			Wanted: func(end index.Place) bool { return end.Index > from },
 			Visit: func(pointer index.Pointer) bool {

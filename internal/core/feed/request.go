@@ -125,6 +125,7 @@ func (f *Feed) Open(reader *Reader, request *wire.ReadRequest) {
 		reader: reader, id: request.ID, bytes: bytes, credit: max(1, int64(request.Credit)), queued: true,
 		cursor: cursor{
 			wholeLog: len(request.Streams) == 0, stripe: request.Stripe, origin: request.Origin, from: request.From, until: request.Until,
+			skipsRemoved: request.SkipsRemoved(),
 		},
 	}
 	r.mayBeEarly = request.ReadBack != nil && f.archives.IsFilling()

@@ -30,6 +30,7 @@ type Planner struct {
 	settledIssued uint64
 
 	topics    map[string]plannedTopic
+	trims     map[string]*wire.Trim // The latest of each stream.
 	producers plannedProducers
 	doubts    doubts
 	reserved  reservations
@@ -73,6 +74,7 @@ func NewPlanner(state *State, term wire.Term, limits PlanLimits, board *notice.B
 		offsets: newAhead[index.Head, wire.Offset](state.streamHead), sequences: newAhead[clientHead, wire.Sequence](state.clientHead),
 		retiring: make(map[string]bool), opening: make(map[string]bool), settledIssued: state.Issued,
 		topics: make(map[string]plannedTopic), producers: newPlannedProducers(), doubts: newDoubts(state),
+		trims:    make(map[string]*wire.Trim),
 		reserved: newReservations(),
 		chores:   chores{packing: make(map[string]bool), behind: make(map[string]bool)},
 	}
@@ -264,6 +266,10 @@ func (p *Planner) Settle(command wire.Command) {
 	case *wire.SetTopic:
 		if p.topics[command.Name].command == command {
 			delete(p.topics, command.Name)
+		}
+	case *wire.Trim:
+		if p.trims[command.Stream] == command {
+			delete(p.trims, command.Stream)
 		}
 	case *wire.IndexBlock:
 		delete(p.packing, command.Stream)

@@ -11,9 +11,9 @@ import (
 
 // Version is the version of the encoded state, which is both a checkpoint's content and what a snapshot sends:
 //
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
-//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups |
-//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+
+//	| CRC | version | summary | accounts | streams | clients | topics | producers | groups | trims |
+//	+-----+---------+---------+----------+---------+---------+--------+-----------+--------+-------+
 //
 // The CRC and version take four little-endian bytes each. The rest follows the Fields methods in this file.
 const Version = 5
@@ -28,6 +28,7 @@ type Snapshot struct {
 	topics    frozen[topic]
 	producers frozen[producer]
 	groups    frozen[group]
+	trims     frozen[trimmed]
 	accounts  []account
 }
 
@@ -36,13 +37,13 @@ func (s *State) Freeze() *Snapshot {
 	assert.That(!s.IsHalfApplied(), "a snapshot holds only whole frames")
 	return &Snapshot{
 		Summary: s.Summary, accounts: s.accounts.freeze(), streams: s.streams.freeze(), clients: s.clients.freeze(),
-		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(),
+		topics: s.topics.freeze(), producers: s.producers.freeze(), groups: s.groups.freeze(), trims: s.trims.freeze(),
 	}
 }
 
 // Encode takes time in proportion to the state, so it belongs in a job.
 func (s *Snapshot) Encode() []byte {
-	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size()
+	size := s.streams.size() + s.clients.size() + s.topics.size() + s.producers.size() + s.groups.size() + s.trims.size()
 	data := wire.Marshal(make([]byte, headerBytes, headerBytes+size+size/8), s)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
@@ -78,6 +79,7 @@ func (s *Snapshot) Fields(c *wire.Codec) {
 	s.topics.encode(c)
 	s.producers.encode(c)
 	s.groups.encode(c)
+	s.trims.encode(c)
 	s.inherited.Fields(c)
 }
 
@@ -103,6 +105,7 @@ func (s decoded) Fields(c *wire.Codec) {
 	})
 	s.producers.decode(c, func(row *producer) { requireAccount(row.account) })
 	s.groups.decode(c, func(row *group) { requireAccount(row.account) })
+	s.trims.decode(c, func(*trimmed) {})
 	s.inherited.Fields(c)
 }
 

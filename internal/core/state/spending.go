@@ -110,6 +110,8 @@ func spenderOf(command wire.Command) Spender {
 		return Spender{User: command.Owner}
 	case *wire.SetTopic:
 		return Spender{User: command.Owner}
+	case *wire.Trim:
+		return Spender{User: command.Owner}
 	case *wire.ChangeGroup:
 		return Spender{User: command.Owner, Groups: true}
 	}

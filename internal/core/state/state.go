@@ -55,6 +55,7 @@ type State struct {
 	Summary
 	streams table[index.Tree]
 	clients table[client]
+	trims   table[trimmed]
 
 	// What only the Kafka door needs.
 	topics    table[topic]
@@ -120,6 +121,7 @@ func New(membership wire.Membership) *State {
 		accounts:  newAccounts(),
 		streams:   newTable((*index.Tree).Fields),
 		clients:   newTable((*client).Fields),
+		trims:     newTable((*trimmed).Fields),
 		topics:    newTable((*topic).Fields),
 		producers: newTable((*producer).Fields),
 		groups:    newTable((*group).Fields),
@@ -130,7 +132,7 @@ func New(membership wire.Membership) *State {
 func (s *State) LimitCaches(rows int) {
 	if rows > 0 {
 		s.streams.cacheRows, s.clients.cacheRows, s.topics.cacheRows = rows, rows, rows
-		s.producers.cacheRows, s.groups.cacheRows = rows, rows
+		s.producers.cacheRows, s.groups.cacheRows, s.trims.cacheRows = rows, rows, rows
 	}
 }
 
@@ -247,6 +249,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
 		s.setTopic(command)
+	case *wire.Trim:
+		s.trim(command)
 	case *wire.ChangeGroup:
 		s.changeGroup(command)
 	case *wire.ForgetProducer:

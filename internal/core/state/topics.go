@@ -56,7 +56,7 @@ func (s *State) topic(name string) wire.Topic {
 
 // Topic describes a topic. One that does not exist has no partitions.
 func (s *State) Topic(name string) wire.TopicView {
-	view := wire.TopicView{Name: name, Topic: s.topic(name)}
+	view := wire.TopicView{Name: name, Topic: s.withTrims(name, s.topic(name))}
 	if name == wire.WholeLogTopic {
 		view.Ends = []wire.Offset{wire.Offset(s.Entries())}
 		return view
@@ -89,6 +89,9 @@ func (s *State) setTopic(command *wire.SetTopic) {
 	s.policies.count(row.policy, 1)
 	s.accounts.charge(row.account, topicCharge(command.Name, row.Topic))
 	s.editStream(command.Name, command.Owner) // So that listing the streams finds an empty topic too.
+	for partition := range int(command.Trimmed) {
+		s.trim(&wire.Trim{Stream: wire.PartitionStream(command.Name, partition), Before: command.Start(partition), Owner: command.Owner})
+	}
 }
 
 // topicRow is a topic's row as it will be, and who is charged for it.
@@ -119,10 +122,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	if !hasRoom && !request.DryRun {
 		return RefuseFull()
 	}
-	end := func(partition int) wire.Offset { return p.nextOffset(wire.PartitionStream(request.Name, partition)) }
-	starts := make([]wire.Offset, max(len(topic.Starts), int(topic.Partitions)))
-	copy(starts, topic.Starts)
-	var result wire.Result
+	var trimmed uint32
 	switch request.Action {
 	case wire.GrowTopic:
 		topic.Partitions = request.Partitions
@@ -136,19 +136,18 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 		}
 		topic.Settings = settings
 	case wire.DeleteTopic:
+		starts := make([]wire.Offset, max(len(topic.Starts), int(topic.Partitions)))
+		copy(starts, topic.Starts)
 		for partition := range int(topic.Partitions) {
-			starts[partition] = end(partition)
+			starts[partition] = p.nextOffset(wire.PartitionStream(request.Name, partition))
 		}
-		topic = wire.Topic{Starts: starts}
+		topic, trimmed = wire.Topic{Starts: starts}, topic.Partitions
 	case wire.TrimTopic:
-		last := end(int(request.Partition))
-		if request.Before > last && request.Before != wire.ToEnd {
-			return Decision{Result: refusal(wire.BeyondEnd, "the partition ends at offset %d", last)}
-		}
-		result.Offset = max(starts[request.Partition], min(request.Before, last))
-		starts[request.Partition], topic.Starts = result.Offset, starts
+		decision := p.trim(wire.PartitionStream(request.Name, int(request.Partition)), request)
+		decision.Result.Offset = max(decision.Result.Offset, topic.Start(int(request.Partition)))
+		return decision
 	}
-	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner}
+	command := &wire.SetTopic{Name: request.Name, Topic: topic, Owner: request.Owner, Trimmed: trimmed}
 	growth := p.topicGrowth(command)
 	if more := growth.charge[partitionCount]; more > 0 && p.usedByAll(partitionCount)+more > wire.MaxAllPartitions {
 		return Decision{Result: refusal(wire.Invalid, "all topics together have at most %d partitions", wire.MaxAllPartitions)}
@@ -161,7 +160,7 @@ func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
 	}
 	p.reserved.add(growth)
 	p.topics[request.Name] = plannedTopic{command, growth.user}
-	return Decision{Command: command, Result: result}
+	return Decision{Command: command}
 }
 
 // topicGrowth foresees what setTopic will charge.

@@ -55,6 +55,7 @@ const (
 	clientRowBytes   = 64
 	producerRowBytes = 96
 	topicRowBytes    = 16
+	trimRowBytes     = 24
 	partitionBytes   = 8
 	groupRowBytes    = 16
 	bookmarkRowBytes = 32

@@ -236,3 +236,15 @@ func (e Expanded) Scan(visit func(RawRecord)) error {
 	}
 	return nil
 }
+
+// NewGapBatch has no records, and takes a Kafka consumer over some offsets from this one on. It is never stored.
+func NewGapBatch(from Offset, offsets int32) Batch {
+	const noTime, noEpoch = -1, ^uint32(0)
+	batch := make(Batch, BatchHeaderBytes)
+	batch.finish(int(offsets), noTime, noTime)
+	binary.BigEndian.PutUint32(batch[batchCountAt:], 0)
+	batch.setMaxTime(noTime) // For the CRC.
+	binary.BigEndian.PutUint64(batch, uint64(from))
+	binary.BigEndian.PutUint32(batch[batchTermAt:], noEpoch)
+	return batch
+}

@@ -75,6 +75,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(GiveUp)
 		case tagDeleted:
 			return new(Deleted)
+		case tagTrim:
+			return new(Trim)
 		case tagSetTopic:
 			return new(SetTopic)
 		case tagSetTopicV1, tagSetTopicV2:

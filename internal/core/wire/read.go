@@ -46,6 +46,8 @@ type ReadRequest struct {
 	// the batches that begin in its range, so that none is sent twice, and its last Next is where the last of them ends. If
 	// it starts beyond the end of the log, it waits.
 	Stripe bool
+	// SkipRemoved has entries that were trimmed reported in Entries.Removed. Otherwise the read ends as Gone at the first.
+	SkipRemoved bool
 	// ReadBack, if not nil, has the replica choose the stream and the start. It is never encoded, so only a door can set it.
 	ReadBack *ReadBack
 }
@@ -60,16 +62,17 @@ type Credit struct {
 type Cancel struct{ ID RequestID }
 
 // Entries carries committed batches in the log's order. It accounts for every index in [From, Next): an entry in
-// that range that is not here does not belong to the read's streams. Batches are never split, so the first and last
+// that range that is not here does not belong to the read's streams, or is among the Removed. Batches are never split, so the first and last
 // may hold entries outside the range, which the reader drops. Each message's From is the last one's Next.
 //
-// To resume on any replica, ask again with FromIndex, From = Next, and the Until given here.
+// To resume on any replica, ask again with FromIndex, From = Next, the Until given here, and SkipRemoved if the read SkipsRemoved.
 type Entries struct {
-	ID    RequestID
-	From  Index
-	Next  Index
-	Until Index
-	Data  []byte // Deliveries, one after another.
+	ID      RequestID
+	From    Index
+	Next    Index
+	Until   Index
+	Data    []byte // Deliveries, one after another.
+	Removed Removals
 	// Clock is the leader's wall clock as this node saw it on sending the message, in milliseconds since 1970, or 0. It is
 	// late by as much as frames have lately been in reaching the node's readers. So of two nodes, the one whose Clock is
 	// further on when it arrives is the better to read from.
@@ -85,11 +88,11 @@ type Entries struct {
 // Lend gives the message its deliveries without copying them. Their memory must never change, and stays in use, whole
 // frames of it, until the message is dropped or settled.
 func (e *Entries) Lend(deliveries []Delivery) {
-	e.lent, e.lentBytes = deliveries, 0
+	e.lent, e.lentBytes, e.dense = deliveries, 0, false
 	for i := range deliveries {
 		d := &deliveries[i]
 		e.lentBytes += uintBytes(uint64(len(d.Stream))) + len(d.Stream) + uintBytes(uint64(d.Index)) +
-			uintBytes(uint64(len(d.Batch))) + len(d.Batch)
+			uintBytes(uint64(d.Removed)) + uintBytes(uint64(len(d.Batch))) + len(d.Batch)
 	}
 }
 
@@ -110,6 +113,9 @@ func uintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 // Size is the length of Data, or what that will be once the message is settled.
 func (e *Entries) Size() int { return len(e.Data) + e.lentBytes }
+
+// Lent is what Lend was given.
+func (e *Entries) Lent() []Delivery { return e.lent }
 
 // LentBatches is how many deliveries the message has been lent.
 func (e *Entries) LentBatches() int { return len(e.lent) }
@@ -137,6 +143,8 @@ type Delivery struct {
 	Stream string
 	Index  Index // Of the batch's first entry.
 	Batch  Batch
+	// Removed is how many of its first entries have been trimmed. The reader drops them.
+	Removed uint32
 }
 
 // Deliveries calls visit for each delivery, having checked its batch's checksum.
@@ -160,6 +168,7 @@ func (e *Entries) Deliveries(visit func(Delivery)) error {
 
 // Pieces cuts a message that has been received after each compressed batch. Any of those may expand ten thousand
 // times, so a reader that decodes one piece at a time needs memory for only one. The pieces share the message's memory.
+// The first has all of its removals.
 func (e *Entries) Pieces(yield func(*Entries) bool) {
 	rest := e
 	c := Codec{data: e.Data, decoding: true}
@@ -169,9 +178,10 @@ func (e *Entries) Pieces(yield func(*Entries) bool) {
 		var index Index
 		c.Bytes(&stream)
 		Uint(&c, &index)
+		Uint(&c, new(uint32))
 		c.Bytes(&batch)
 		if afterCompressed && !c.failed && rest.From < index && index < rest.Next {
-			if !yield(&Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at]}) {
+			if !yield(&Entries{ID: e.ID, From: rest.From, Next: index, Until: e.Until, Data: e.Data[start:at], Removed: rest.Removed}) {
 				return
 			}
 			rest = &Entries{ID: e.ID, From: index, Next: e.Next, Until: e.Until, Data: e.Data[at:]}
@@ -199,6 +209,7 @@ type End struct {
 func (d *Delivery) code(c *Codec) {
 	c.Text(&d.Stream)
 	Uint(c, &d.Index)
+	Uint(c, &d.Removed)
 	c.Bytes((*[]byte)(&d.Batch))
 }
 
@@ -210,7 +221,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.Bool(&r.Stripe)
+	c.BoolPair(&r.Stripe, &r.SkipRemoved)
 	Each(c, &r.Addressing, Uint)
 }
 
@@ -227,6 +238,7 @@ func (e *Entries) Fields(c *Codec) {
 	Uint(c, &e.Next)
 	Uint(c, &e.Until)
 	Int(c, &e.Clock)
+	List(c, (*[]Removal)(&e.Removed))
 	if e.lentBytes == 0 {
 		c.Bytes(&e.Data)
 		return

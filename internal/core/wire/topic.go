@@ -50,7 +50,8 @@ func StreamPartition(stream string) (topic string, partition int, ok bool) {
 type Topic struct {
 	Partitions uint32 // 0 if the topic was never created, or has been deleted.
 	// Starts hides each partition's entries before an offset. So a topic that is deleted and created again is empty,
-	// and an entry still has one offset, whichever door it is read through.
+	// and an entry still has one offset, whichever door it is read through. Only a Trim hides entries from
+	// the other doors. In a TopicView the starts include those.
 	Starts   []Offset
 	Settings Settings
 }
@@ -70,8 +71,10 @@ type SetTopic struct {
 	Name string
 	Topic
 	Owner string // The user who asked, if there is security.
+	// Trimmed is how many partitions a deleted topic had. The command is also a Trim of each of them to its start.
+	Trimmed uint32
 
-	oldTag uint8 // If it was read from the log under one. Neither has settings, and the first has no owner.
+	oldTag uint8 // If it was read from the log under one. Neither has settings or trims, and the first has no owner.
 }
 
 // TopicAction is what a TopicRequest does.
@@ -82,9 +85,9 @@ const (
 	CreateTopic TopicAction = iota
 	// GrowTopic raises the number of its Partitions.
 	GrowTopic
-	// DeleteTopic hides the topic and all that it holds.
+	// DeleteTopic removes the topic and all that it holds.
 	DeleteTopic
-	// TrimTopic hides the entries of one Partition that come Before an offset. Result.Offset is the new start.
+	// TrimTopic removes the entries of one Partition that come Before an offset. Result.Offset is the new start.
 	TrimTopic
 	// ChangeSettings makes Changes to the topic's settings.
 	ChangeSettings
@@ -92,7 +95,7 @@ const (
 	ReplaceSettings
 )
 
-// ToEnd, as a TopicRequest's Before, hides all of a partition.
+// ToEnd, as a TopicRequest's Before, removes all of a partition.
 const ToEnd = ^Offset(0)
 
 // TopicRequest manages a topic.
@@ -133,6 +136,7 @@ func (s *SetTopic) Fields(c *Codec) {
 	c.Text(&s.Name)
 	if s.oldTag == 0 {
 		s.Topic.Fields(c)
+		Uint(c, &s.Trimmed)
 	} else {
 		s.codePartitions(c)
 	}

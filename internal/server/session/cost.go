@@ -109,7 +109,7 @@ func replyBytes(reply wire.Message) int {
 	case *wire.Catalog:
 		return overheadBytes + reply.Size()
 	case *wire.Entries:
-		return overheadBytes + reply.Size()
+		return overheadBytes + reply.Size() + reply.Removed.Size()
 	case *wire.End:
 		return overheadBytes + 8*len(reply.Offsets)
 	}

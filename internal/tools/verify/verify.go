@@ -4,8 +4,10 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 )
 
 // stride is how many entries are hashed at a time. It bounds the work of finding a difference.
@@ -16,8 +18,16 @@ type Copy struct {
 	Replica int
 	Entries uint64 // How many it had at the start. It may have more by the time it is asked.
 	// Hash stands for the entries in a range.
-	Hash func(context.Context, Range) (string, error)
+	Hash func(context.Context, Range) (Digest, error)
 }
+
+// Digest stands for the entries that a copy has in a range, and for the indexes there that it reports as removed.
+type Digest struct{ Entries, Removed string }
+
+// Copies apply a removal at slightly different times. Those that differ on what is removed are asked again, this often at most.
+const removalTries, removalPause = 10, 200 * time.Millisecond
+
+var errOtherRemovals = errors.New("it keeps reporting other entries as removed than the rest do")
 
 // Range is the entries from one index up to, and not including, another.
 type Range struct{ From, Until uint64 }
@@ -74,15 +84,9 @@ func Compare(ctx context.Context, copies []Copy, whole Range, progress func(unti
 
 // examine hashes the range, which begins where agreement ends, on every copy. It reports whether they agree.
 func (c *comparison) examine(ctx context.Context, stretch Range) bool {
-	hashes, failures := make([]string, len(c.copies)), make([]error, len(c.copies))
-	var asking sync.WaitGroup
-	for i, copy := range c.copies {
-		asking.Go(func() { hashes[i], failures[i] = copy.Hash(ctx, stretch) })
-	}
-	asking.Wait()
-
+	hashes, failures := c.comparableHashes(ctx, stretch)
 	var answered []Copy
-	var seen []string
+	var seen []Digest
 	var camps [][]int
 	for i, copy := range c.copies {
 		if failures[i] != nil {
@@ -101,4 +105,35 @@ func (c *comparison) examine(ctx context.Context, stretch Range) bool {
 		c.Agreed.Until = stretch.Until
 	}
 	return len(camps) == 1
+}
+
+// comparableHashes gives each copy's hash or failure. All of the hashes agree on what is removed.
+func (c *comparison) comparableHashes(ctx context.Context, stretch Range) ([]Digest, []error) {
+	hashes, failures := make([]Digest, len(c.copies)), make([]error, len(c.copies))
+	for try := 1; ; try++ {
+		var asking sync.WaitGroup
+		for i, copy := range c.copies {
+			asking.Go(func() { hashes[i], failures[i] = copy.Hash(ctx, stretch) })
+		}
+		asking.Wait()
+
+		votes, commonest := make(map[string]int), ""
+		for i, hash := range hashes {
+			if failures[i] == nil {
+				if votes[hash.Removed]++; votes[hash.Removed] > votes[commonest] {
+					commonest = hash.Removed
+				}
+			}
+		}
+		if len(votes) > 1 && try < removalTries {
+			time.Sleep(removalPause)
+			continue
+		}
+		for i, hash := range hashes {
+			if failures[i] == nil && hash.Removed != commonest {
+				failures[i] = errOtherRemovals
+			}
+		}
+		return hashes, failures
+	}
 }

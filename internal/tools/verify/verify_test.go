@@ -12,14 +12,14 @@ import (
 
 // forked is a copy that is the true log before an index, and has entries of its own from there to its end.
 func forked(replica int, at, entries uint64) Copy {
-	return Copy{Replica: replica, Entries: entries, Hash: func(_ context.Context, r Range) (string, error) {
+	return Copy{Replica: replica, Entries: entries, Hash: func(_ context.Context, r Range) (Digest, error) {
 		if r.Until > entries {
-			return "", errors.New("it has not come that far")
+			return Digest{}, errors.New("it has not come that far")
 		}
 		if r.Until > at {
-			return fmt.Sprint(r, replica), nil
+			return Digest{Entries: fmt.Sprint(r, replica)}, nil
 		}
-		return fmt.Sprint(r), nil
+		return Digest{Entries: fmt.Sprint(r)}, nil
 	}}
 }
 
@@ -51,13 +51,27 @@ func TestACopyThatStopsShortIsNotSaidToAgree(t *testing.T) {
 func TestADifferenceIsKeptIfItsHolderDies(t *testing.T) {
 	dying, asked := forked(2, 70, 100), 0
 	hash := dying.Hash
-	dying.Hash = func(ctx context.Context, r Range) (string, error) {
+	dying.Hash = func(ctx context.Context, r Range) (Digest, error) {
 		if asked++; asked > 2 {
-			return "", errors.New("it died")
+			return Digest{}, errors.New("it died")
 		}
 		return hash(ctx, r)
 	}
 	if got := compare(100, forked(1, 100, 100), dying); len(got.Camps) != 2 || got.Disputed != (Range{50, 100}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestACopyThatIsLateWithARemovalIsAskedAgain(t *testing.T) {
+	trimmed := func(replica, lateAnswers int) Copy {
+		return Copy{Replica: replica, Entries: 10, Hash: func(context.Context, Range) (Digest, error) {
+			if lateAnswers--; lateAnswers >= 0 {
+				return Digest{Entries: "all"}, nil
+			}
+			return Digest{Entries: "the rest", Removed: "some"}, nil
+		}}
+	}
+	if verdict := compare(10, trimmed(1, 0), trimmed(2, 1)); verdict.Agreed.Until != 10 || verdict.Camps != nil || verdict.Failures != nil {
+		t.Errorf("got %+v", verdict)
 	}
 }

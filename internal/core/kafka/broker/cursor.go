@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -61,6 +62,8 @@ type cursor struct {
 	// endBefore is the partition's end from before that search. It is the start if nothing is left: a later end could pass new records.
 	endBefore wire.Offset
 
+	removedUntil wire.Offset // Where the last entries that were reported as removed from the whole log end.
+
 	waiting      []wire.Delivery
 	waitingBytes int
 	borrowed     int // How many of the last of them arrived in this turn, and may point into the log.
@@ -80,6 +83,9 @@ func (r *cursor) receive(reply wire.Message) {
 			return
 		}
 		r.spent += reply.Size()
+		if last := len(reply.Removed) - 1; last >= 0 {
+			r.removedUntil = wire.Offset(reply.Removed[last].Until)
+		}
 		err := reply.Deliveries(func(delivery wire.Delivery) {
 			r.waiting, r.waitingBytes = append(r.waiting, delivery), r.waitingBytes+len(delivery.Batch)
 			_, r.end = r.span(delivery)
@@ -95,7 +101,8 @@ func (r *cursor) receiveStart(oldest *wire.Entries) {
 	r.failure = protocol.OffsetOutOfRange
 	err := oldest.Deliveries(func(delivery wire.Delivery) {
 		if r.start == 0 {
-			r.start, _ = r.span(delivery)
+			first, _ := r.span(delivery)
+			r.start = first + wire.Offset(delivery.Removed)
 		}
 	})
 	if err != nil {
@@ -112,12 +119,15 @@ func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
 	if r.isWholeLog() {
 		room = min(room, wholeLogBytes)
 	}
+	if r.facesGap() && (must || room >= wire.BatchHeaderBytes) {
+		return []wire.Batch{r.crossGap()}, wire.BatchHeaderBytes
+	}
 	batches = make([]wire.Batch, 0, min(len(r.waiting), max(room, 0)/wire.BatchHeaderBytes))
 	taken := 0
 	for taken < len(r.waiting) && (size < room || size == 0 && must) {
 		batch := r.waiting[taken].Batch
 		if r.isWholeLog() {
-			batch = label(r.waiting[taken:], wire.Index(r.next), room-size)
+			batch = label(r.waiting[taken:], max(wire.Index(r.next), r.waiting[taken].FirstKept()), room-size)
 		}
 		if size+len(batch) > room && (size > 0 || !must) {
 			break
@@ -139,6 +149,18 @@ func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
 		r.waiting = r.waiting[taken:]
 	}
 	return batches, size
+}
+
+// facesGap reports whether all that has arrived from next on was removed. As in a compacted topic, a consumer passes a gap by
+// the offset of the batch behind it. Where there is none yet, it needs an empty one, or it would never reach the end.
+func (r *cursor) facesGap() bool { return len(r.waiting) == 0 && r.next < r.removedUntil }
+
+func (r *cursor) crossGap() wire.Batch {
+	offsets := min(r.removedUntil-r.next, math.MaxInt32)
+	batch := wire.NewGapBatch(r.next, int32(offsets))
+	r.next += offsets
+	r.end = max(r.end, r.removedUntil)
+	return batch
 }
 
 // keep copies what arrived in this turn and was not taken, since a few bytes could keep a whole frame in memory.
@@ -165,6 +187,9 @@ func label(deliveries []wire.Delivery, from wire.Index, room int) wire.Batch {
 	for _, delivery := range deliveries {
 		if builder.Count() >= enoughRecords || !hasRoom() || delivery.Batch.Epoch() != epoch {
 			break
+		}
+		if delivery.FirstKept() > from+wire.Index(builder.Count()) {
+			break // A batch's offsets have no gaps.
 		}
 		header.Value = append(header.Value[:0], delivery.Stream...)
 		index, full := delivery.Index, false

@@ -246,7 +246,7 @@ func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 			Until: wire.Forever, Credit: uint32(window),
 		}
 		if at.isWholeLog() {
-			read.Origin = wire.FromIndex
+			read.Origin, read.SkipRemoved = wire.FromIndex, true
 		}
 		f.tell(read)
 	}
@@ -281,6 +281,7 @@ func (f *fetcher) close(r *cursor) {
 	delete(f.byRead, r.read)
 	f.held, f.credit = f.held-r.waitingBytes, f.credit-r.window
 	r.waiting, r.waitingBytes, r.spent, r.answered = nil, 0, 0, true
+	r.removedUntil = 0
 }
 
 func (f *fetcher) receive(id wire.RequestID, reply wire.Message) {
@@ -331,7 +332,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	for _, part := range p.parts {
 		r := part.cursor
 		bytes += r.waitingBytes
-		ready = ready || r.failure != protocol.None || r.spent >= r.window
+		ready = ready || r.failure != protocol.None || r.spent >= r.window || r.facesGap()
 		if !r.answered {
 			until = max(until, p.began+openingWait)
 		}

@@ -51,6 +51,7 @@ func (s *search) read(request *wire.ReadRequest) {
 		return
 	}
 	request.Streams = s.at.streams()
+	request.SkipRemoved = true
 	s.ask(s.exchange, request, &request.ID, func(reply wire.Message) {
 		s.tell(&wire.Cancel{ID: request.ID})
 		switch reply := reply.(type) {
@@ -102,17 +103,18 @@ func (s *search) readOn(from, until wire.Index) {
 // lookIn expands a batch only if its header says that it may have the answer.
 func (s *search) lookIn(delivery wire.Delivery) (found bool) {
 	offset, end := s.at.span(delivery)
+	start := max(s.start, offset+wire.Offset(delivery.Removed))
 	switch {
-	case end <= s.start:
+	case end <= start:
 		return false
 	case s.time == earliest:
-		s.answer.Offset = int64(max(offset, s.start))
+		s.answer.Offset = int64(start)
 		return true
 	case delivery.Batch.MaxTime() < s.time:
 		return false
 	}
 	delivery.Batch.Scan(func(record wire.RawRecord) {
-		if !found && offset >= s.start && record.Time >= s.time {
+		if !found && offset >= start && record.Time >= s.time {
 			found, s.answer.Offset, s.answer.Timestamp = true, int64(offset), record.Time
 		}
 		offset++

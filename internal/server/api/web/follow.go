@@ -96,6 +96,11 @@ func (s *eventStream) add(entries *wire.Entries) error {
 	if s.request.Method == http.MethodHead {
 		return errEnough
 	}
+	for _, removed := range entries.Removed {
+		s.part.WriteString("event: removed\ndata: ")
+		appendJSON(&s.part, removal(removed))
+		s.part.WriteString("\n")
+	}
 	err := s.unpack(entries, func(entry *rawEntry) error {
 		if s.start.holdsBack(entry) {
 			return nil

@@ -3,6 +3,7 @@ package web
 import (
 	"bufio"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -17,11 +18,13 @@ type Hash struct {
 	From   wire.Index  `json:"from"`
 	Until  wire.Index  `json:"until"`
 	SHA256 string      `json:"sha256"`
+	// Removed stands for the indexes among those that had been removed, if any had. Only hashes that agree on it can be compared.
+	Removed string `json:"removed,omitempty"`
 }
 
 // hash reads the entries as any reader would, and hashes them here, off the replica's goroutine.
 func (v *visit) hash() error {
-	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Index(orZero(optional(v, "until", asNumber)))}
+	request := &wire.ReadRequest{Origin: wire.FromOldest, SkipRemoved: true, Until: wire.Index(orZero(optional(v, "until", asNumber)))}
 	if from := optional(v, "from", asNumber); from != nil {
 		request.Origin, request.From = wire.FromIndex, *from
 	}
@@ -30,10 +33,12 @@ func (v *visit) hash() error {
 	}
 	reply, sum, movedAt := Hash{Node: v.Node, From: wire.Forever}, sha256.New(), time.Now()
 	encoded := bufio.NewWriter(sum)
+	var removed removedDigest
 	var e exchange
 	e.Request = request
 	e.entries = func(entries *wire.Entries) error {
 		reply.From, reply.Until, movedAt = min(reply.From, entries.From), entries.Next, time.Now()
+		removed.add(entries.Removed)
 		return v.unpack(entries, func(entry *rawEntry) error {
 			writeCanonical(encoded, entry)
 			return nil
@@ -51,6 +56,7 @@ func (v *visit) hash() error {
 	}
 	encoded.Flush()
 	reply.SHA256 = hex.EncodeToString(sum.Sum(nil))
+	reply.Removed = removed.String()
 	return v.reply(reply)
 }
 
@@ -76,4 +82,23 @@ func writeCanonical(out *bufio.Writer, entry *rawEntry) {
 		nullable(name)
 		nullable(value)
 	}
+}
+
+// removedDigest stands for a set of indexes, however messages cut it into ranges: where two ranges meet, their ends cancel.
+type removedDigest [sha256.Size]byte
+
+func (d *removedDigest) add(removals wire.Removals) {
+	for _, removal := range removals {
+		for _, end := range [...]wire.Index{removal.From, removal.Until} {
+			hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(end)))
+			subtle.XORBytes(d[:], d[:], hash[:])
+		}
+	}
+}
+
+func (d *removedDigest) String() string {
+	if *d == (removedDigest{}) {
+		return ""
+	}
+	return hex.EncodeToString(d[:])
 }

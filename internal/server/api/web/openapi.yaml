@@ -130,6 +130,7 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
         - {name: until, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The index to stop before.}
         - {name: limit, in: query, schema: {$ref: "#/components/schemas/Number"}, description: The most entries to give.}
@@ -160,6 +161,7 @@ paths:
         - $ref: "#/components/parameters/from_offset"
         - $ref: "#/components/parameters/from_time"
         - $ref: "#/components/parameters/from_end"
+        - $ref: "#/components/parameters/skip_removed"
         - $ref: "#/components/parameters/linearizable"
         - name: Last-Event-ID
           in: header
@@ -302,6 +304,11 @@ components:
       description: The time to start at, in RFC 3339 or in milliseconds since 1970. Name one stream or topic, or none.
       schema: {type: string}
     from_end: {name: from_end, in: query, description: Start after the latest entry., schema: {type: boolean}}
+    skip_removed:
+      name: skip_removed
+      in: query
+      description: Pass over entries that were deleted or have expired, and report them. A read from the oldest entry always does.
+      schema: {type: boolean}
     linearizable:
       name: linearizable
       in: query
@@ -427,6 +434,14 @@ components:
         entries: {type: array, items: {$ref: "#/components/schemas/Entry"}}
         next: {$ref: "#/components/schemas/Number"}
         end: {$ref: "#/components/schemas/Number"}
+        removed:
+          type: object
+          description: The range of indexes within which removed entries were passed over, if any were.
+          additionalProperties: false
+          required: [from, until]
+          properties:
+            from: {$ref: "#/components/schemas/Number"}
+            until: {$ref: "#/components/schemas/Number"}
     End:
       type: object
       additionalProperties: false
@@ -443,6 +458,7 @@ components:
         from: {$ref: "#/components/schemas/Number"}
         until: {$ref: "#/components/schemas/Number"}
         sha256: {type: string}
+        removed: {type: string, description: "Stands for the indexes that were removed, if any. Compare only hashes that agree on it."}
     Status:
       type: object
       additionalProperties: false

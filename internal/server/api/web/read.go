@@ -44,6 +44,7 @@ func (v *visit) readRequest() *wire.ReadRequest {
 	if orZero(optional(v, "from_end", asFlag)) {
 		startAt(wire.FromEnd, new(uint64))
 	}
+	request.SkipRemoved = orZero(optional(v, "skip_removed", asFlag)) || request.SkipsRemoved() // A Last-Event-ID may change the origin.
 	return request
 }
 
@@ -107,6 +108,7 @@ type listing struct {
 	begun     bool
 	separator string
 	next, end wire.Index
+	removed   removal
 }
 
 func (v *visit) read() error {
@@ -130,23 +132,35 @@ func (v *visit) read() error {
 		return err
 	}
 	switch err := v.carry(&e); {
-	case err != nil && !l.begun:
+	case err != nil && err != errEnough && (!l.begun || v.unsentType != ""):
 		return err
 	case err != nil && err != errEnough:
 		// The status has gone. Only a broken connection keeps the client from taking a part for the whole.
 		panic(http.ErrAbortHandler)
-	case v.answerType == typeJSON:
-		fmt.Fprintf(&l.part, `],"next":%d,"end":%d}`+"\n", l.next, l.end)
 	}
-	v.push(&l.part)
+	l.finish()
 	return nil
+}
+
+func (l *listing) finish() {
+	removed := ""
+	if l.removed.Until > 0 {
+		removed = fmt.Sprintf(`,"removed":{"from":%d,"until":%d}`, l.removed.From, l.removed.Until)
+		span := fmt.Sprintf("%d-%d", l.removed.From, l.removed.Until)
+		l.response.Header().Set(removedTrailer, span)
+		l.response.Header().Set(http.TrailerPrefix+removedTrailer, span)
+	}
+	if l.answerType == typeJSON {
+		fmt.Fprintf(&l.part, `],"next":%d,"end":%d%s}`+"\n", l.next, l.end, removed)
+	}
+	l.push(&l.part)
 }
 
 func (l *listing) add(entries *wire.Entries) error {
 	if !l.begun && l.answerType != typeJSON {
-		l.begin(http.StatusOK, l.answerType+"; charset=utf-8")
+		l.unsentType = l.answerType + "; charset=utf-8"
 	} else if !l.begun {
-		l.begin(http.StatusOK, typeJSON)
+		l.unsentType = typeJSON
 		fmt.Fprintf(&l.part, `{"cluster":"%v","entries":[`+"\n", l.statedText)
 	}
 	l.begun, l.end = true, entries.Until
@@ -177,6 +191,7 @@ func (l *listing) add(entries *wire.Entries) error {
 		}
 		return l.pushIfFull(&l.part)
 	})
+	l.removed.span(entries.Removed.Within(0, l.next))
 	if err == nil && (l.left == 0 && l.start.isPassed() || entries.Next >= l.until) {
 		return errEnough
 	}

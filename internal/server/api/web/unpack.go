@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"net/http"
 	"time"
 
 	"tideline/internal/core/wire"
@@ -35,7 +36,7 @@ func (v *visit) unpack(entries *wire.Entries, visit func(*rawEntry) error) (err 
 		}
 		entry = rawEntry{index: delivery.Index, stream: delivery.Stream, offset: delivery.Batch.Offset()}
 		malformed := records.Scan(func(record wire.RawRecord) {
-			if err == nil && entries.From <= entry.index && entry.index < entries.Next {
+			if err == nil && max(entries.From, delivery.FirstKept()) <= entry.index && entry.index < entries.Next {
 				entry.RawRecord = record
 				err = visit(&entry)
 			}
@@ -126,6 +127,10 @@ func (v *visit) pushIfFull(part *bytes.Buffer) error {
 // push sends the next part of a long response at once, and empties the buffer. The user is charged for it meanwhile,
 // and if the session is ended for that, the write fails.
 func (v *visit) push(part *bytes.Buffer) error {
+	if v.unsentType != "" {
+		v.begin(http.StatusOK, v.unsentType)
+		v.unsentType = ""
+	}
 	v.control.SetWriteDeadline(time.Now().Add(transferTimeout))
 	if v.session != nil {
 		v.pushing.Store(true)

@@ -55,6 +55,8 @@ type visit struct {
 	session  *session.Session // The latest that is open, or nil.
 	expanded int              // What that is charged for the batch in hand.
 	pushing  atomic.Bool
+	// unsentType is that of a response whose status waits for its first push, so that it can still be a refusal.
+	unsentType string
 }
 
 func newVisit(d *door, response http.ResponseWriter, request *http.Request) *visit {

@@ -41,7 +41,7 @@ function shown(text, base64) {
 
 async function fetchEntries(end) {
   const stream = byID("stream").value, from = byID("from").value.replaceAll(",", "");
-  const query = new URLSearchParams({ limit: shownEntries, timeout: "2s", ...(stream && { stream }) });
+  const query = new URLSearchParams({ limit: shownEntries, skip_removed: true, timeout: "2s", ...(stream && { stream }) });
   if (from) {
     query.set("from", from);
   } else if (stream) {

@@ -1,0 +1,142 @@
+package feed
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/wire"
+)
+
+// A trim leaves the bytes in the log, so every message passes through withholdRemoved as it is sent, on the replica's thread. That
+// one check covers the cache, the disk, the archive and convoys, and a trim that was applied while a job was reading.
+// A pull of named streams also leaps over what is removed, in the index, so that it need not fetch it.
+
+// withholdRemoved takes the removed entries out of a message, and reports them in it. If the read may not pass over them, it ends the
+// message before the first instead, and returns the refusal that must follow.
+func (f *Feed) withholdRemoved(r *read, entries *wire.Entries) *wire.Result {
+	if !f.state.HasTrims() {
+		return nil
+	}
+	kept := entries.Lent()[:0]
+	var stream string
+	var start wire.Offset
+	for _, delivery := range entries.Lent() {
+		if delivery.Stream != stream {
+			stream, start = delivery.Stream, f.state.Start(delivery.Stream)
+		}
+		if start > 0 && delivery.Batch.Offset() < start {
+			delivery.Removed = uint32(min(start-delivery.Batch.Offset(), wire.Offset(delivery.Batch.Count())))
+			report(entries, delivery, r.wholeLog)
+			if int(delivery.Removed) == delivery.Batch.Count() {
+				continue
+			}
+		}
+		kept = append(kept, delivery)
+	}
+	if len(kept) < entries.LentBatches() {
+		entries.Lend(kept)
+	}
+	if !r.wholeLog {
+		entries.Removed = joinByStream(entries.Removed)
+	}
+	if r.skipsRemoved || len(entries.Removed) == 0 {
+		return nil
+	}
+	return endBeforeRemoved(entries)
+}
+
+func report(entries *wire.Entries, delivery wire.Delivery, wholeLog bool) {
+	removal := wire.Removal{From: max(delivery.Index, entries.From), Until: min(delivery.FirstKept(), entries.Next)}
+	if !wholeLog {
+		removal.Stream = delivery.Stream
+	}
+	switch last := len(entries.Removed) - 1; {
+	case removal.From >= removal.Until:
+	case wholeLog && last >= 0 && entries.Removed[last].Until == removal.From:
+		entries.Removed[last].Until = removal.Until
+	default:
+		entries.Removed = append(entries.Removed, removal)
+	}
+}
+
+// joinByStream leaves one removal for each stream. A stream loses only its oldest entries, so it has none left between two.
+func joinByStream(removals wire.Removals) wire.Removals {
+	slices.SortFunc(removals, func(a, b wire.Removal) int {
+		return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.From, b.From))
+	})
+	joined := removals[:0]
+	for _, removal := range removals {
+		if last := len(joined) - 1; last >= 0 && joined[last].Stream == removal.Stream {
+			joined[last].Until = max(joined[last].Until, removal.Until)
+		} else {
+			joined = append(joined, removal)
+		}
+	}
+	return joined
+}
+
+func endBeforeRemoved(entries *wire.Entries) *wire.Result {
+	for _, removal := range entries.Removed {
+		entries.Next = min(entries.Next, removal.From)
+	}
+	entries.Removed = nil
+	entries.Lend(slices.DeleteFunc(entries.Lent(), func(delivery wire.Delivery) bool { return delivery.FirstKept() >= entries.Next }))
+	return &wire.Result{Code: wire.Gone, Index: entries.Next, Detail: fmt.Sprintf(
+		"the entry at index %d has been deleted or has expired: read from the oldest, or ask to skip removed entries", entries.Next)}
+}
+
+// indexOf is the index of the entry with an offset, if a pointer's batch has that, and otherwise of the batch's first.
+func indexOf(pointer index.Pointer, offset wire.Offset) wire.Index {
+	return pointer.End.Index - min(wire.Index(pointer.End.Offset-offset), wire.Index(pointer.Count))
+}
+
+// walkKept makes a walk of one of the pull's streams, from an index on, leave out the batches that are removed, and notes those.
+// The first pointer shows whether there are any, so a reader that is past the stream's start does no more work.
+func (p *pull) walkKept(stream int, from wire.Index, walk index.Walk) error {
+	tree, start := &p.trees[stream], p.startOf(stream)
+	if start == 0 || p.stripe { // A stripe must account for the whole of its last batch, which the next leaves out.
+		return tree.Walk(walk)
+	}
+	removal := wire.Removal{Stream: p.streams[stream], From: wire.Forever, Until: tree.End.Index}
+	probe := walk
+	probe.Visit = func(pointer index.Pointer) bool {
+		first := max(from, pointer.First())
+		if pointer.End.Offset-wire.Offset(pointer.End.Index-first) >= start {
+			return walk.Visit(pointer)
+		}
+		removal.From = first
+		return false
+	}
+	err := tree.Walk(probe)
+	if removal.From == wire.Forever {
+		return err
+	}
+	if p.skipsRemoved {
+		leap := walk
+		leap.Wanted = func(end index.Place) bool { return end.Offset > start }
+		leap.Visit = func(pointer index.Pointer) bool {
+			removal.Until = min(removal.Until, indexOf(pointer, start))
+			return walk.Visit(pointer)
+		}
+		err = tree.Walk(leap)
+	}
+	p.removed = append(p.removed, removal)
+	return err
+}
+
+// noteStart gives the stream that was included last its start. While none has one, that allocates nothing.
+func (p *pull) noteStart(start wire.Offset) {
+	if start > 0 {
+		p.starts = append(p.starts, make([]wire.Offset, len(p.trees)-len(p.starts))...)
+		p.starts[len(p.trees)-1] = start
+	}
+}
+
+func (p *pull) startOf(stream int) wire.Offset {
+	if stream < len(p.starts) {
+		return p.starts[stream]
+	}
+	return 0
+}

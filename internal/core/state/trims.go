@@ -1,0 +1,85 @@
+package state
+
+import (
+	"slices"
+
+	"tideline/internal/core/base/assert"
+	"tideline/internal/core/wire"
+)
+
+// trimmed is the row of a stream that has lost its oldest entries. It is apart from the stream's own row, which every append
+// rewrites, so streams that are never trimmed pay nothing for it.
+type trimmed struct {
+	start wire.Offset
+}
+
+func (t *trimmed) Fields(c *wire.Codec) {
+	wire.Uint(c, &t.start)
+}
+
+// HasTrims reports whether any stream has been trimmed.
+func (s *State) HasTrims() bool { return s.trims.count() > 0 }
+
+// Start is the offset of a stream's first entry that has not been trimmed.
+func (s *State) Start(stream string) wire.Offset {
+	if !s.HasTrims() {
+		return 0
+	}
+	if row := s.trims.get(stream); row != nil {
+		return row.start
+	}
+	return 0
+}
+
+// trim charges for a new row, but that is never refused: a stream has only one, and a user must always be able to delete.
+func (s *State) trim(command *wire.Trim) {
+	if command.Before <= s.Start(command.Stream) {
+		return
+	}
+	_, head, _ := s.streamHead(command.Stream)
+	assert.That(command.Before <= head.End.Offset, "only entries that exist are trimmed")
+	row, created := s.trims.create(command.Stream)
+	row.start = command.Before
+	if created {
+		s.accounts.charge(s.accounts.open(command.Owner), usage{stateBytes: trimRowBytes + int64(len(command.Stream))})
+	}
+}
+
+// withTrims raises a topic's starts to those of its streams.
+func (s *State) withTrims(name string, topic wire.Topic) wire.Topic {
+	if !s.HasTrims() || name == wire.WholeLogTopic {
+		return topic
+	}
+	starts := make([]wire.Offset, topic.Partitions)
+	for partition := range starts {
+		starts[partition] = max(topic.Start(partition), s.Start(wire.PartitionStream(name, partition)))
+	}
+	if slices.ContainsFunc(starts, func(start wire.Offset) bool { return start > 0 }) {
+		topic.Starts = starts
+	}
+	return topic
+}
+
+// start is a stream's, once the planned trims have been applied.
+func (p *Planner) start(stream string) wire.Offset {
+	start := p.state.Start(stream)
+	if planned := p.trims[stream]; planned != nil {
+		return max(start, planned.Before)
+	}
+	return start
+}
+
+// trim decides a user's request to trim a stream. The result has the new start.
+func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
+	end, start := p.nextOffset(stream), p.start(stream)
+	if request.Before > end && request.Before != wire.ToEnd {
+		return Decision{Result: refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)}
+	}
+	before := min(request.Before, end)
+	decision := Decision{Result: wire.Result{Offset: max(start, before)}}
+	if before > start && !request.DryRun {
+		p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: request.Owner}
+		decision.Command = p.trims[stream]
+	}
+	return decision
+}

@@ -1,0 +1,60 @@
+package wire
+
+const tagTrim = 105
+
+// Trim is the command that removes a stream's entries before an offset. They keep their indexes and offsets, and no reader is
+// given them again.
+type Trim struct {
+	Stream string
+	Before Offset
+	Owner  string // The user who asked, if there is security.
+}
+
+// Removal tells a reader that a stream's entries with indexes in [From, Until) have been removed. In a read of the whole log
+// it names no stream, and covers every index in that range.
+type Removal struct {
+	Stream      string
+	From, Until Index
+}
+
+// Removals are in no particular order, except in a read of the whole log.
+type Removals []Removal
+
+// Within is the parts that lie in [from, until).
+func (rs Removals) Within(from, until Index) (parts Removals) {
+	for _, r := range rs {
+		if r.From, r.Until = max(r.From, from), min(r.Until, until); r.From < r.Until {
+			parts = append(parts, r)
+		}
+	}
+	return parts
+}
+
+// Size is about how much memory they take.
+func (rs Removals) Size() (bytes int) {
+	const fixedBytes = 32
+	for _, r := range rs {
+		bytes += fixedBytes + len(r.Stream)
+	}
+	return bytes
+}
+
+// SkipsRemoved reports whether the read passes over removed entries. One from the oldest has asked only for what is left.
+func (r *ReadRequest) SkipsRemoved() bool { return r.SkipRemoved || r.Origin == FromOldest }
+
+// FirstKept is the index of the batch's first entry that has not been removed.
+func (d *Delivery) FirstKept() Index { return d.Index + Index(d.Removed) }
+
+func (*Trim) commandTag() uint8 { return tagTrim }
+
+func (t *Trim) Fields(c *Codec) {
+	c.Text(&t.Stream)
+	Uint(c, &t.Before)
+	c.Text(&t.Owner)
+}
+
+func (r *Removal) Fields(c *Codec) {
+	c.Text(&r.Stream)
+	Uint(c, &r.From)
+	Uint(c, &r.Until)
+}

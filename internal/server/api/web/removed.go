@@ -1,0 +1,23 @@
+package web
+
+import "tideline/internal/core/wire"
+
+// removedTrailer takes the place of "removed" in a response that is not one JSON object. It is also a header, if the response is short.
+const removedTrailer = "Tideline-Removed"
+
+// removal is a range of indexes in which a read has passed over removed entries.
+type removal struct {
+	Stream string     `json:"stream,omitempty"`
+	From   wire.Index `json:"from"`
+	Until  wire.Index `json:"until"`
+}
+
+// span widens the range to take in some more. One range for a whole listing keeps its memory bounded.
+func (r *removal) span(more wire.Removals) {
+	for _, one := range more {
+		if r.Until == 0 {
+			r.From = one.From
+		}
+		r.From, r.Until = min(r.From, one.From), max(r.Until, one.Until)
+	}
+}
