@@ -16,7 +16,8 @@ type Loss struct{ span wire.Span }
 // String gives each end as a segment and a byte in it.
 func (l Loss) String() string { return fmt.Sprintf("the log from %v to %v", l.span.From, l.span.To) }
 
-// Losses is what every member that answered has looked for in vain, or has dropped. One that did not answer may have a copy.
+// Losses is what every member that answered has looked for in vain, or has dropped. One that did not answer may have a copy,
+// and so may a removed replica whose disk is not yet disposable.
 func (s Status) Losses() (losses []Loss) {
 	everywhere, sought := wire.Spans{{To: math.MaxUint64}}, wire.Spans(nil)
 	for _, node := range s.Nodes {
@@ -33,12 +34,24 @@ func (s Status) Losses() (losses []Loss) {
 		}
 		everywhere = everywhere.Shared(lacks)
 	}
+	for _, span := range s.Archive.damage {
+		// A replica that keeps the segment pieces it together, and says what it cannot find. No part of a block is a loss.
+		if span.To%wire.BlockBytes == 0 && !s.isKept(span.From.Segment()) {
+			sought = append(sought, span)
+		}
+	}
 	for _, span := range everywhere.Shared(sought) {
 		if !slices.Contains(losses, Loss{span}) {
 			losses = append(losses, Loss{span})
 		}
 	}
 	return losses
+}
+
+func (s Status) isKept(segment wire.Segment) bool {
+	return slices.ContainsFunc(s.Nodes, func(node Node) bool {
+		return node.Status != nil && !wire.NodeID(node.ID).IsRelay() && node.Status.FirstLocal <= uint64(segment)
+	})
 }
 
 func (s Status) mayBeArchived(segment uint64) bool {

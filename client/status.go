@@ -44,6 +44,8 @@ type ReplicaStatus struct {
 
 	AnchorSharesDevice bool // With its data, so a snapshot of that device would roll back both unnoticed.
 	NoMemoryMark       bool // It has nowhere to keep one, so each of its restarts counts as a reboot.
+
+	Archive ArchiveStatus
 }
 
 // ReplicaStatus asks one replica about itself, or with 0, the first to answer that knows the members.
@@ -66,6 +68,7 @@ func replicaStatusOf(s *wire.Status) *ReplicaStatus {
 	}
 	status.Members, status.Relays, status.Source = membersOf(s.Members), membersOf(s.Relays), int(s.Source)
 	status.Absent, status.Wait = idsOf(s.Absent), waitOf(s.Wait)
+	status.Archive = archiveStatusOf(s)
 	for _, span := range s.Unfound {
 		status.Unfound = append(status.Unfound, Loss{span})
 	}
@@ -89,6 +92,8 @@ type Status struct {
 	Leader  int    // Zero if no replica that answered knows of one.
 	Nodes   []Node // The members in order of ID, and then the relays.
 	Wait    *Wait  // Why the cluster saves nothing, or nil.
+
+	Archive ArchiveStatus // As the best informed replica sees it.
 }
 
 // ErrRelayAvoided is the Err of a relay that was not asked, because of Config.AvoidRelays.
@@ -119,6 +124,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		}
 	}
 	status := Status{Cluster: best.Cluster, Log: best.Log, Leader: best.Leader}
+	status.Archive = best.Archive
 	for _, member := range slices.Concat(best.Members, best.Relays) {
 		node := answers[member.ID]
 		node.Member = member

@@ -98,7 +98,21 @@ groups:
         expr: increase(tideline_notices_total{notice="archive.damaged"}[10m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found damage in the archive. If it goes on, put that object back from a backup."
+          summary: "{{ $labels.instance }} found damage in the archive. The storage may be failing."
+
+      - alert: TidelineArchiveUnmended
+        expr: max by (job) (tideline_archive_damaged_segments) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No running replica of {{ $labels.job }} can mend its archive. Discard no disk, and see 'tideline status'."
+
+      - alert: TidelineOldDiskStillNeeded
+        expr: max by (job) (tideline_removed_disks_to_keep) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: "The archive of {{ $labels.job }} may need a removed replica's disk. Keep it until 'tideline status' says that it may go."
 
       - alert: TidelineDeletionRefused
         expr: increase(tideline_notices_total{notice="retention.deletion-refused"}[10m]) > 0
@@ -107,11 +121,11 @@ groups:
           summary: "Only some replicas have delete_old, so nothing is deleted and disks will fill."
 
       - alert: TidelineArchiveFailing
-        expr: increase(tideline_notices_total{notice="archive.failed"}[10m]) > 0
+        expr: tideline_archive_stalled == 1 or ignoring (notice) sum without (notice) (increase(tideline_notices_total{notice="archive.failed"}[10m])) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the archive. Nothing is dropped meanwhile, so disks will fill."
+          summary: "{{ $labels.instance }} cannot use the archive. Nothing is dropped meanwhile, so disks will fill. 'tideline status' says why."
 
       - alert: TidelineFrequentElections
         expr: max by (job) (tideline_term) - max by (job) (tideline_term offset 10m) > 8

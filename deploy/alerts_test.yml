@@ -36,6 +36,8 @@ tests:
       - {series: 'tideline_entries{job="tideline",instance="b"}', values: 0+100x60 6000x29}
       - {series: 'tideline_missing_bytes{job="tideline",instance="a"}', values: 9000-100x90}
       - {series: 'tideline_missing_bytes{job="tideline",instance="b"}', values: 0x60 500x29}
+      - {series: 'tideline_archive_damaged_segments{job="tideline",instance="b"}', values: 0x60 1x29}
+      - {series: 'tideline_removed_disks_to_keep{job="tideline",instance="b"}', values: 0x60 1x29}
       - {series: 'tideline_disk_full{job="tideline",instance="b"}', values: 0x60 1x29}
       - series: 'tideline_certificate_expiry_timestamp_seconds{job="tideline",instance="b"}'
         values: 9000000x60 1000000x29
@@ -61,6 +63,8 @@ tests:
           - {labels: '{alertname="TidelineDiskDamaged"}', value: 1}
           - {labels: '{alertname="TidelineArchiveFailing"}', value: 1}
           - {labels: '{alertname="TidelineDeletionRefused"}', value: 1}
+          - {labels: '{alertname="TidelineArchiveUnmended"}', value: 1}
+          - {labels: '{alertname="TidelineOldDiskStillNeeded"}', value: 1}
           - {labels: '{alertname="TidelineArchiveDamaged"}', value: 1}
           - {labels: '{alertname="TidelineFrequentElections"}', value: 1}
           - {labels: '{alertname="TidelineResumedUnconfirmed"}', value: 1}

@@ -1,5 +1,7 @@
 # H67: a rebuild waited for ever on damage that no peer could mend
 
+What this leaves open was ended by [the scrubber](one-scrubber.md).
+
 2027-01-06. Open. `e42393b` does not have it: it is the price of the fix of L62, which lost entries.
 
 **How it showed.** An independent tester of [L62's fix](L62-new-replicas-passed-over-a-damaged-object.md) found it on real processes. An object rotted after every replica had dropped it. A learner that kept everything fetched its sound beginning, and stuck.

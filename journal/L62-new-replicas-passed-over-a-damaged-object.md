@@ -1,5 +1,7 @@
 # L62: replacing the replicas retired the last good copies of a segment
 
+What this leaves open was ended by [the scrubber](one-scrubber.md).
+
 2027-01-06. Fixed, but for what is left. `e42393b` has it.
 
 **How it showed.** An independent tester of the operator's tools found it on real processes. Three replicas held a whole log of 400 MB, and four bytes of one archived segment rotted.

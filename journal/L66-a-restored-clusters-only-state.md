@@ -1,5 +1,7 @@
 # L66: one damaged state made a restored cluster's segments unrestorable
 
+What this leaves open was ended by [the scrubber](one-scrubber.md).
+
 **How it showed.** A cluster that began from a seed had archived nine segments and one state. With one bit of that state flipped, `restore` said that the archive held no log
 of the cluster. Found by an independent tester of the operator's tools.
 

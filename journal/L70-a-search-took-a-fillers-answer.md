@@ -1,5 +1,7 @@
 # L70: a search of peers took a filler's answer for its own
 
+What this leaves open was ended by [the scrubber](one-scrubber.md).
+
 2027-01-06. Fixed. No release had this form of it.
 
 **How it showed.** An independent tester of [L69's fix](L69-damage-passed-for-a-drop.md) found it on real processes. It is [L68's case](L68-one-lost-frame-excused-a-segment.md) in the holder's oldest segment: the object was deleted, and the holder's first frame had rotted.

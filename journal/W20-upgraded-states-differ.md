@@ -1,5 +1,7 @@
 # W20: after an upgrade, replicas would archive different bytes for one state
 
+What this leaves open was ended by [the scrubber](one-scrubber.md).
+
 **How it showed.** An independent review upgraded five replicas from a6f969f, of which one had an older checkpoint, and encoded each one's state at the same frame.
 That one's differed. Two replicas may upload one state, and the log records the hash of only one copy, so a restore could call a true state edited. That itself was not seen.
 

@@ -36,6 +36,11 @@ func newGiveUpCommand() *cobra.Command {
 						fmt.Fprintf(out, "replica %d does not answer, and may have a copy\n", node.ID)
 					}
 				}
+				for _, disk := range status.Archive.Disks {
+					if disk.Removed && len(disk.Damaged) > 0 {
+						fmt.Fprintf(out, "the disk of the removed replica %d may have a copy: see 'tideline mend'\n", disk.ID)
+					}
+				}
 				for _, loss := range losses {
 					if !accepted {
 						fmt.Fprintf(out, "%v cannot be found; --%s gives it up\n", loss, risk)

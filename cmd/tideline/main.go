@@ -47,7 +47,7 @@ func newRootCommand() *cobra.Command {
 		newDropMarkCommand(),
 		newRestoreCommand(),
 		newForceRestartCommand(),
-		newGiveUpCommand(),
+		newGiveUpCommand(), newMendCommand(),
 		newBenchCommand(),
 		newSimCommand(),
 		newVersionCommand(),

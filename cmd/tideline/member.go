@@ -22,7 +22,10 @@ func newMemberCommand() *cobra.Command {
 
 A new replica needs a configuration file with the cluster's ID, an ID of its own that was never used, and some of the
 present replicas as [[members]]. Start it with 'tideline serve' on an empty directory, and do not run 'tideline found'.
-It joins as a learner, and the leader gives it a vote once it has caught up.`,
+It joins as a learner, and the leader gives it a vote once it has caught up.
+
+The disk of a replica that leaves may have the last good copy of something that is damaged in the archive. So the cluster
+reads all of that back, and 'remove' and 'replace' succeed only once the old disk may go.`,
 		Example: "  tideline member replace 2 --addr 127.0.0.1:7100 --config node-6.toml",
 		Args:    cobra.NoArgs,
 		RunE:    func(*cobra.Command, []string) error { return usageErrorf("say what to do: add, remove or replace") },
@@ -65,6 +68,7 @@ func (f *changeFlags) options() []client.ChangeOption {
 func newMemberRemoveCommand() *cobra.Command {
 	var cluster connection
 	var change changeFlags
+	var noWait bool
 	command := &cobra.Command{
 		Use:     "remove ID --addr A,B",
 		Short:   "Remove a replica for good, unless that would lose the majority",
@@ -79,14 +83,25 @@ func newMemberRemoveCommand() *cobra.Command {
 				if err := log.RemoveMember(command.Context(), id, change.options()...); err != nil {
 					return err
 				}
-				_, err := fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
-				return err
+				fmt.Fprintf(command.OutOrStdout(), "replica %d is not a member now\n", id)
+				return reportOldDisk(command, log, id, noWait)
 			})
 		},
 	}
 	cluster.addFlags(command, "how long the change may take")
 	change.add(command)
+	// Saves waiting for the archive to be read back, which takes hours for terabytes. Off, since success should mean that the
+	// disk may go. Use it for a long log, and watch `status`. See journal/one-scrubber.md.
+	command.Flags().BoolVar(&noWait, "no-wait", false, "return once the replica is removed, though its disk must still be kept")
 	return command
+}
+
+func reportOldDisk(command *cobra.Command, log *client.Client, id int, noWait bool) error {
+	if noWait {
+		_, err := fmt.Fprintln(command.ErrOrStderr(), keepAdvice(id))
+		return err
+	}
+	return awaitDisposable(command.Context(), log, id, command.ErrOrStderr())
 }
 
 func parseReplicaID(text string) (int, error) {
@@ -134,6 +149,9 @@ func withJoining(command *cobra.Command) *cobra.Command {
 			}
 			if err == nil {
 				_, err = fmt.Fprintf(command.OutOrStdout(), "replica %d %s\n", member.ID, state)
+			}
+			if err == nil && member.Replaces != 0 {
+				err = reportOldDisk(command, log, member.Replaces, noWait)
 			}
 			return err
 		})

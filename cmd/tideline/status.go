@@ -74,6 +74,7 @@ func printStatus(output io.Writer, status client.Status) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	printArchive(output, status)
 	return printSharedAnchors(output, status)
 }
 
@@ -148,6 +149,8 @@ type statusJSON struct {
 	Leader  int        `json:"leader"`
 	Nodes   []nodeJSON `json:"nodes"`
 	Waiting *waitJSON  `json:"waiting,omitempty"`
+
+	Archive client.ArchiveStatus `json:"archive"`
 }
 
 type waitJSON struct {
@@ -188,6 +191,7 @@ type reportJSON struct {
 	MissingBytes uint64 `json:"missing_bytes"`
 	FirstLocal   uint64 `json:"first_local_segment"`
 	Archived     uint64 `json:"archived_segments"`
+	ArchiveStall string `json:"archive_stall,omitempty"`
 	DiskFull     bool   `json:"disk_full"`
 	Unconfirmed  uint64 `json:"unconfirmed_resumes"`
 	UsersDigest  uint32 `json:"users_digest,omitempty"`
@@ -200,6 +204,7 @@ type reportJSON struct {
 
 func statusAsJSON(status client.Status) statusJSON {
 	object := statusJSON{Cluster: status.Cluster, Log: status.Log, Leader: status.Leader, Nodes: []nodeJSON{}, Waiting: waitAsJSON(status.Wait)}
+	object.Archive = status.Archive
 	for _, node := range status.Nodes {
 		row := nodeJSON{
 			ID: node.ID, Role: unreachable, Addr: node.Addr, Peer: node.Peer, Kafka: node.Kafka, HTTP: node.HTTP,
@@ -211,6 +216,7 @@ func statusAsJSON(status client.Status) statusJSON {
 				Clients: s.Clients, MissingBytes: s.MissingBytes, FirstLocal: s.FirstLocal, Archived: s.Archived,
 				DiskFull: s.DiskFull, Unconfirmed: s.Unconfirmed, Source: s.Source, UsersDigest: s.UsersDigest,
 				SharedAnchor: s.AnchorSharesDevice, NoMemoryMark: s.NoMemoryMark, Absent: s.Absent, Waiting: waitAsJSON(s.Wait),
+				ArchiveStall: s.Archive.Stall,
 			}
 		} else {
 			row.Error = node.Err.Error()

@@ -54,6 +54,8 @@ func (w *world) expect(a action) {
 		}
 	case plan.ExpectConvergenceAt:
 		w.expectConvergence(a.who)
+	case plan.ExpectDisposal:
+		w.expectDisposal()
 	case plan.ExpectRate:
 		w.expectRate(a)
 	case plan.ExpectPrompt:

@@ -152,6 +152,8 @@ func (w *world) upsetArchive(a action) bool {
 	case plan.Unmount:
 		w.each(a.who, func(n *node) { n.UnmountArchive(true) })
 		w.lasts(a.For, func() { w.each(a.who, func(n *node) { n.UnmountArchive(false) }) })
+	case plan.Rot, plan.RotStates:
+		return w.rotArchive(a)
 	case plan.DamageArchive, plan.SpoilArchive:
 		return w.damageArchive(a)
 	default:

@@ -28,6 +28,8 @@ type harms struct {
 
 	overwritten map[block]overwritten
 
+	droppedBefore wire.Segment // The furthest that any run has dropped.
+
 	// Where the latest write to the log ends, and the latest that was synced.
 	batchEnd, syncedEnd wire.Position
 	afterFrames         bool // The manifest has not been synced since the log was.

@@ -22,6 +22,7 @@ type script struct {
 	rescues   int // How many there have been, heals included.
 
 	damagedObjects []string
+	rots           []*rot
 	unmended       []func() bool // Each reports whether the replicas have mended some damage to the archive.
 
 	rescuedAt time.Duration

@@ -19,6 +19,7 @@ var layers = [][]string{
 	{"core/storage/index", "core/storage/hashtree", "core/access", "core/topicconfig", "core/caller"},
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
+	{"core/storage/scrub"},
 	{"core/feed", "core/storage/upkeep", "core/storage/rescue"},
 	{"core/kafka/protocol"},
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},

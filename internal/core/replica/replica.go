@@ -319,7 +319,7 @@ func (r *Replica) Describe(status *wire.Status) {
 		Entries: r.state.Entries(), Commit: r.node.Log().Commit().End, Durable: r.store.Durable(),
 		Streams: uint64(streams), Clients: uint64(clients),
 		MissingBytes: r.upkeep.MissingBytes(), FirstLocal: r.store.Manifest().First, Archived: r.state.Archived,
-		Unfound:  r.upkeep.Unfound(),
+		Unfound: r.upkeep.Unfound(), Archive: r.upkeep.ArchiveStatus(),
 		DiskFull: r.store.Full(), Formatting: r.store.Formatting(), Unconfirmed: r.state.Unconfirmed,
 		AnchorSharesDevice: r.config.AnchorSharesDevice,
 		NoMemoryMark:       r.config.MemoryMark == nil && !r.config.Node.IsRelay(),

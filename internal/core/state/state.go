@@ -36,6 +36,7 @@ type Summary struct {
 
 	ArchiveID wire.ArchiveID // The marker of the cluster's archive, or 0 until it has adopted one.
 	Consents  Consents       // To deletion.
+	Scrub     wire.Scrub     // How far the archive has been read back.
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
@@ -268,6 +269,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.AddArchived(command.Segment, command.Hash)
 	case *wire.Rehash:
 		s.rehash(command)
+	case *wire.Scrub:
+		s.Scrub = *command
 	case *wire.AdoptArchive:
 		s.ArchiveID = command.ID
 	case *wire.Consent:

@@ -24,6 +24,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 	s.Membership = membership
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents = 0, nil
+	s.Scrub = wire.Scrub{}
 }
 
 // GiveUpTail gives up the log from a position, whose first entry has this index, to its end. A client's retry of an append there

@@ -29,6 +29,7 @@ type Status struct {
 	Unfound      Spans   // The parts of that which it has looked for everywhere, in vain.
 	FirstLocal   Segment // It has dropped the segments before this.
 	Archived     Segment // The archive holds the segments before this.
+	Archive      ArchiveStatus
 	DiskFull     bool
 	Formatting   bool   // It will write out more empty segments while the log is idle, to make appends faster.
 	Unconfirmed  uint64 // How many times the cluster has resumed without proof that no disk was rolled back.
@@ -83,6 +84,7 @@ func (s *Status) Fields(c *Codec) {
 	List(c, (*[]Span)(&s.Unfound))
 	Uint(c, &s.FirstLocal)
 	Uint(c, &s.Archived)
+	s.Archive.Fields(c)
 	c.Bool(&s.DiskFull)
 	c.Bool(&s.Formatting)
 	Uint(c, &s.Unconfirmed)

@@ -65,6 +65,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Archived)
 		case tagArchivedSegment:
 			return new(ArchivedSegment)
+		case tagScrub:
+			return new(Scrub)
 		case tagRehash:
 			return new(Rehash)
 		case tagAdoptArchive:

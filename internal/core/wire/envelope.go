@@ -180,6 +180,12 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveReport)
 	case tagArchiveSeen:
 		return new(ArchiveSeen)
+	case tagKept:
+		return new(Kept)
+	case tagScrubOrder:
+		return new(ScrubOrder)
+	case tagScrubReport:
+		return new(ScrubReport)
 	case tagRehashBody:
 		return new(Rehash)
 	case tagArchiveChecked:

@@ -26,12 +26,14 @@ func (a *SnapshotAck) IsRequest() bool { return a.Mark.Term == 0 }
 
 // Fetch asks any replica for committed frames in [From, To), as many as make about MaxBytes.
 type Fetch struct {
+	ID       uint64 // Comes back in the answer.
 	From, To Position
 	MaxBytes uint32
 }
 
 // Fetched answers a Fetch. It has no frames if the sender could not read the first.
 type Fetched struct {
+	ID     uint64
 	From   Position
 	Frames []Frame
 	// Searched says, in an answer with no frames, that the sender has looked, and was not just too busy.
@@ -64,12 +66,14 @@ func (a *SnapshotAck) Fields(c *Codec) {
 }
 
 func (f *Fetch) Fields(c *Codec) {
+	Uint(c, &f.ID)
 	Uint(c, &f.From)
 	Uint(c, &f.To)
 	Uint(c, &f.MaxBytes)
 }
 
 func (f *Fetched) Fields(c *Codec) {
+	Uint(c, &f.ID)
 	Uint(c, &f.From)
 	Each(c, &f.Frames, codeFrame)
 	c.Bool(&f.Searched)

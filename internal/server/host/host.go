@@ -64,6 +64,12 @@ func reserveCheckpoint(founded store.Disk, settings config.Config) error {
 // Serve runs a replica until it halts. When the context ends it asks the replica to shut down. It returns nil if the
 // replica shut down or was removed from the cluster.
 func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error {
+	var halt error
+	defer func() { // Once the directory is closed.
+		if errors.Is(halt, replica.ErrRemoved) {
+			mendBeforeLeaving(ctx, settings, log)
+		}
+	}()
 	machine, err := openMachine(settings, log)
 	if err != nil {
 		return err
@@ -106,7 +112,7 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 
 	go machine.relays.keep(serving, log)
 	finishAnchor := machine.keepAnchor(serving, stop, log)
-	halt := owner.run(serving)
+	halt = owner.run(serving)
 	if err := finishAnchor(); err != nil {
 		log.Warn("the last anchor could not be saved", "error", err)
 	}

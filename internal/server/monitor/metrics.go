@@ -16,6 +16,7 @@ func (m *Monitor) Metrics(status *wire.Status, tally session.Tally, expiry time.
 	moment := prometheus.NewRegistry()
 	moment.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		sink(out).status(status)
+		sink(out).archive(status)
 		sink(out).tally(&tally)
 		if !expiry.IsZero() {
 			sink(out).gauge("certificate_expiry_timestamp_seconds", "When the replica's certificate runs out.",

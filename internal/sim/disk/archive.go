@@ -27,6 +27,11 @@ func NewArchive(seed uint64) *Archive {
 	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, spoilt: map[string]int64{}}
 }
 
+// Direct is the same objects, without the hooks or the wrong bytes.
+func (a *Archive) Direct() *Archive {
+	return &Archive{random: rand.New(rand.NewPCG(0, 1)), objects: a.objects, spoilt: a.spoilt}
+}
+
 // Put implements store.Archive.
 func (a *Archive) Put(name string, parts ...[]byte) error {
 	data := slices.Concat(parts...)

@@ -21,6 +21,7 @@ const (
 	WithinQuota      Check = "a user has no more than its quota, and is refused only at it"
 	Inherited        Check = "every majority of new voters holds each committed frame"
 	ArchivedIntact   Check = "the archive holds what the log says it does"
+	Disposable       Check = "a removed disk may go once the archive has all that it has, and no sooner"
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
 	StrictWaits      Check = "strict recovery resumes unconfirmed only on the operator's word"

@@ -71,6 +71,9 @@ func Draw(seed uint64) *Plan {
 	if d.Replica.HasArchive && d.random.OneIn(8) {
 		d.add(Step{Verb: ExpectRescue})
 	}
+	if rot := chance.New(seed, "rot", 0); d.Replica.HasArchive && d.Replicas >= 3 && (d.Keeper != 0 || rot.OneIn(4)) {
+		d.retireBesideRot(rot)
+	}
 	return d.Plan
 }
 

@@ -123,6 +123,9 @@ const (
 	WrongArchive  Verb = "falsify N percent of the archive"
 	DamageArchive Verb = "flip a bit in the archive at N"
 	SpoilArchive  Verb = "spoil a byte in the archive at N" // Reads of it fail.
+	// Rot damages a frame of an archived segment that a replica has too. RotStates damages every archived state, for good.
+	Rot       Verb = "rot an object that WHO keeps at N"
+	RotStates Verb = "rot the archived states at N"
 	// Unmount leaves a machine with a directory of its own in the archive's place.
 	Unmount Verb = "unmount the archive of WHO"
 )
@@ -205,6 +208,8 @@ const (
 	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
 	// ExpectConvergenceAt reads the log back from only some members. All must still hold it.
 	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
+	// ExpectDisposal mends the archive from removed disks if the leader lists damage. It also awaits a sound state.
+	ExpectDisposal Verb = "expect old disks to become disposable"
 	// These found a new cluster from copies of the devices as they are now, and read its log. The run goes on.
 	ExpectRestore Verb = "expect a restore to keep the archived log"
 	ExpectForce   Verb = "expect a forced restart to keep the log of WHO"
@@ -238,7 +243,7 @@ func Verbs() []Verb {
 		Crash, CutPower, Shutdown, Start, Freeze, Drift, Leap, Skew, CrashClient, Quiet, Lie,
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
-		SpoilArchive, Unmount,
+		SpoilArchive, Rot, RotStates, Unmount,
 		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Double, Route, Retire, Refound, Snapshot, Revert,
@@ -247,6 +252,6 @@ func Verbs() []Verb {
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
 		ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
-		ExpectPrompt, ExpectSettled,
+		ExpectPrompt, ExpectSettled, ExpectDisposal,
 	}
 }

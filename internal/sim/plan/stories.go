@@ -29,6 +29,9 @@ func (d *drawing) changeMembers() {
 		deaf := chance.Pick(d.random, Others, d.one()+","+d.one()+","+d.one())
 		d.add(Step{Verb: Mute, Who: Leader, Whom: deaf, For: time.Second})
 	}
+	if rot := chance.New(d.Seed, "rot before a change", d.changes); d.Replica.HasArchive && rot.OneIn(2) {
+		d.add(Step{Verb: Rot, Who: d.victim, N: rot.Below(1000), For: chance.Scale(rot, time.Second, 5*time.Second)})
+	}
 	d.add(chance.Pick(d.random,
 		Step{Verb: Add}, Step{Verb: Replace, Who: d.victim}, Step{Verb: Replace, Who: d.victim},
 		Step{Verb: Remove, Who: chance.Pick(d.random, d.victim, d.victim, Learner)},

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/hashtree"
@@ -231,16 +229,35 @@ func TestARestoreNamesTheDamagedStateThatItNeeds(t *testing.T) {
 	}
 }
 
+// Every state and copy is harmed while the log is quiet, and every disk is lost a little over a minute later.
 func TestARestoreAfterADeletionSurvivesDamagedStates(t *testing.T) {
-	bug := knownbug.Expect(t, "L66")
-	s, archived, _ := withDamagedStates(t, afterADeletion, true)
-	salvage, err := FromArchive(s.archive, s.id)
-	if errors.Is(err, ErrNothingArchived) {
-		bug.Errorf("none of the entries before index %d is kept", archived)
-		return
+	for name, harm := range map[string]func(*disk.Archive, string){
+		"damaged": func(archive *disk.Archive, object string) { archive.FlipBit(object, 50, 0) },
+		"lost":    (*disk.Archive).Remove,
+	} {
+		s, _ := afterADeletion(t)
+		archived := s.archiveUpTo(math.MaxUint32)
+		s.start(0, 1, 2, 3, 4)
+		must(t, s.Wait(5*time.Second))
+		for _, object := range s.archive.Names() {
+			if strings.Contains(object, store.StateSuffix) {
+				harm(s.archive, object)
+			}
+		}
+		must(t, s.Wait(65*time.Second))
+		s.die(0, 1, 2, 3, 4)
+		if kept, _ := s.fromArchive().Kept(); kept < archived {
+			t.Errorf("with the states %s, %d of %d entries are kept", name, kept, archived)
+		}
 	}
-	must(t, err)
-	if kept, _ := salvage.Kept(); kept != archived {
+}
+
+func TestAStatesCopyIsFoundThoughItsPlainNameIsLost(t *testing.T) {
+	s, archived, states := withDamagedStates(t, afterADeletion, false)
+	for _, name := range states {
+		s.archive.Remove(name)
+	}
+	if kept, _ := s.fromArchive().Kept(); kept != archived {
 		t.Errorf("%d of %d entries are kept", kept, archived)
 	}
 }

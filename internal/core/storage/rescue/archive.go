@@ -103,11 +103,22 @@ func openShelf(archive store.Archive, cluster wire.ClusterID, lineage wire.Histo
 	if err != nil {
 		return nil, err
 	}
-	s := &shelf{archive: archive, names: names, lineage: lineage, limit: math.MaxUint32, recordedCopies: map[string]string{}}
+	s := &shelf{archive: archive, names: withStatesOfCopies(names), lineage: lineage, limit: math.MaxUint32, recordedCopies: map[string]string{}}
 	if err := s.learnLineage(cluster); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// withStatesOfCopies also lists each state that is lost under its own name, and has a second copy.
+func withStatesOfCopies(names []string) []string {
+	for _, name := range names {
+		if stem, _, isCopy := strings.Cut(name, store.StateSuffix+"-"); isCopy {
+			names = append(names, stem+store.StateSuffix)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
@@ -136,6 +147,11 @@ func (s *shelf) salvage(cluster wire.ClusterID) (*Salvage, error) {
 func (s *shelf) has(name string) bool {
 	_, found := slices.BinarySearch(s.names, name)
 	return found
+}
+
+func (s *shelf) hasCopy(stateName string) bool {
+	at, _ := slices.BinarySearch(s.names, stateName+"-")
+	return at < len(s.names) && strings.HasPrefix(s.names[at], stateName+"-")
 }
 
 func (s *shelf) hasSegment(segment wire.Segment) bool {
@@ -175,7 +191,7 @@ func (s *shelf) readState(name string) (*state.State, wire.Hash, error) {
 func (s *shelf) readStateFrom(object, name string) (*state.State, wire.Hash, error) {
 	for range tries {
 		data, err := s.archive.Get(object, 0, math.MaxInt)
-		if errors.Is(err, store.ErrUnreadable) {
+		if errors.Is(err, store.ErrUnreadable) || errors.Is(err, store.ErrNotFound) && s.hasCopy(object) {
 			continue // A bad sector is damage, and so is a flipped bit on a file system with checksums.
 		} else if err != nil {
 			return nil, wire.Hash{}, err

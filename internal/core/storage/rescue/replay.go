@@ -152,15 +152,21 @@ func (r *replay) applySegments() error {
 
 func (r *replay) apply(frame wire.Frame) error {
 	var records []*wire.ArchivedSegment
+	var scrubbed wire.ArchivedState
 	_ = frame.Commands(func(command wire.Command) { // If it does not parse, applying it will say so.
 		if record, ok := command.(*wire.ArchivedSegment); ok {
 			records = append(records, record)
+		} else if scrub, ok := command.(*wire.Scrub); ok {
+			scrubbed = scrub.State
 		}
 	})
 	for _, record := range records {
 		if err := r.check(record); err != nil {
 			return err
 		}
+	}
+	if err := r.checkStart(scrubbed); err != nil {
+		return err
 	}
 	if len(records) > 0 {
 		// A cluster that began with a restore got the hashes of its predecessor's last segments from its seed.
@@ -189,17 +195,24 @@ func applyUntrusted(log *state.State, frame wire.Frame) (err error) {
 
 // check compares what has been read with the hashes in a record.
 func (r *replay) check(record *wire.ArchivedSegment) error {
-	// One record is enough. Another segment may have gone up with another replica's state at the same frame.
-	isAboutStart := !r.startIsRecorded && !record.StateHash.IsZero() && record.StateEnd == r.startEnd
-	if isAboutStart && record.StateHash != r.startHash {
-		return r.rejectStart(record.StateHash)
+	if err := r.checkStart(wire.ArchivedState{End: record.StateEnd, Hash: record.StateHash}); err != nil {
+		return err
 	}
-	r.startIsRecorded = r.startIsRecorded || isAboutStart
 	found, wasRead := r.unrecorded[record.Segment]
 	if wasRead && found != record.Hash {
 		return r.rejectSegment(record.Segment, "does not match the hash in the log, so it was edited")
 	}
 	delete(r.unrecorded, record.Segment)
+	return nil
+}
+
+func (r *replay) checkStart(recorded wire.ArchivedState) error {
+	// One record is enough. Another segment may have gone up with another replica's state at the same frame.
+	isAboutStart := !r.startIsRecorded && !recorded.Hash.IsZero() && recorded.End == r.startEnd
+	if isAboutStart && recorded.Hash != r.startHash {
+		return r.rejectStart(recorded.Hash)
+	}
+	r.startIsRecorded = r.startIsRecorded || isAboutStart
 	return nil
 }
 

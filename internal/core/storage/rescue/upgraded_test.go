@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -139,9 +139,29 @@ func TestAnEditedStateDoesNotPassForAnotherReplicasCopy(t *testing.T) {
 	}
 }
 
-// The archive has also lost a segment, which the state would have let a restore pass.
+// Each state is overwritten with another true encoding of it. The archive later loses a segment, which only a state lets a restore pass.
 func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) {
-	bug := knownbug.Expect(t, "W20")
+	s := newSite(t, disk.NewArchive(1), 60)
+	for _, name := range s.archive.Names() {
+		if isStateOf(name, s.id) {
+			found, err := state.Decode(s.archive.Stored(name, 0, math.MaxInt))
+			must(t, err)
+			found.Sizes = state.Sizes{}
+			must(t, s.archive.Put(name, found.Freeze().EncodeCanonical()))
+		}
+	}
+	must(t, s.Wait(65*time.Second))
+	kept := len(s.values)
+	s.append(2 * entriesPerSegment)
+	s.die(0, 1, 2, 3, 4)
+	s.archive.Remove(store.ArchiveName(wire.History{{Cluster: s.id}}, 5))
+	if got := s.fromArchive(); int(got.State.Entries()) < kept {
+		t.Errorf("%s keeps %d of %d entries: %q", got.Source, got.State.Entries(), kept, got.Damage)
+	}
+}
+
+// The cluster died before any scrubber ran. Nothing can confirm the overwritten state, so the restore stops, and says so.
+func TestAnOverwrittenStateOfADeadClusterIsReported(t *testing.T) {
 	for _, isOverwritten := range []bool{false, true} {
 		l := newUpgradedLog(t)
 		l.seal(l.upload(0, nil))
@@ -156,9 +176,8 @@ func TestAStateThatAnEarlierReleaseArchivedTwiceStillBridgesAHole(t *testing.T) 
 		l.archive.Remove(store.ArchiveName(l.state.History, 0))
 		got, err := FromArchive(l.archive, upgradedCluster)
 		switch must(t, err); {
-		case got.State.Mark == l.state.Mark:
-		case isOverwritten && len(got.Damage) > 0:
-			bug.Errorf("the restore ends at %v, and the archive at %v", got.State.Mark, l.state.Mark)
+		case !isOverwritten && got.State.Mark == l.state.Mark:
+		case isOverwritten && strings.Contains(strings.Join(got.Damage, " "), name):
 		default:
 			t.Errorf("overwritten %t: the restore ends at %v, with the damage %q", isOverwritten, got.State.Mark, got.Damage)
 		}

@@ -26,6 +26,11 @@ func StateName(cluster wire.ClusterID, segment wire.Segment) string {
 	return fmt.Sprintf("%v/%010d%s", cluster, segment, StateSuffix)
 }
 
+// StateNameAt is the name of the archived state whose log ends at a position.
+func StateNameAt(history wire.History, end wire.Position) string {
+	return StateName(history.ReignEnding(end).Cluster, (end - 1).Segment())
+}
+
 // StateCopyName is the name of a state's second copy, which no other bytes can replace.
 //
 // A state that no replay can reach has one against damage. In an upgraded log all have. Its replicas came from different checkpoints of older versions, so their states at one frame
@@ -146,16 +151,11 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 	if u.State != nil {
 		record.StateHash = wire.HashOf(u.State)
 		record.StateEnd = u.StateEnd
-		name := StateName(u.History.ReignEnding(u.StateEnd).Cluster, (u.StateEnd - 1).Segment())
-		signatures, err := signaturesOf(devices, name, record.StateHash)
+		states, err := u.stateObjects(devices, record.StateHash)
 		if err != nil {
 			return record, nil, err
 		}
-		objects = append(objects, signatures...)
-		if u.History.MayBeUpgraded() || u.StateIsNeeded {
-			objects = append(objects, object{StateCopyName(name, record.StateHash), Parts{u.State}})
-		}
-		objects = append(objects, object{name, Parts{u.State}})
+		objects = append(objects, states...)
 	}
 	objects = append(objects, object{HashesName(u.History, hashtree.Above(u.Segment, 0)), Parts{list}})
 	if !u.Mending && hashtree.FinishesPage(u.Segment) {
@@ -164,12 +164,25 @@ func (u Upload) put(devices Devices) (wire.ArchivedSegment, []object, error) {
 		}
 	}
 	objects = append(objects, object{ArchiveName(u.History, u.Segment), segment})
+	return record, objects, putAll(devices.Archive, objects, u.ChunkBytes)
+}
+
+func (u Upload) stateObjects(devices Devices, hash wire.Hash) ([]object, error) {
+	name := StateNameAt(u.History, u.StateEnd)
+	objects, err := signaturesOf(devices, name, hash)
+	if u.History.MayBeUpgraded() || u.StateIsNeeded {
+		objects = append(objects, object{StateCopyName(name, hash), Parts{u.State}})
+	}
+	return append(objects, object{name, Parts{u.State}}), err
+}
+
+func putAll(archive Archive, objects []object, chunkBytes int) error {
 	for _, o := range objects {
-		if err := PutVerified(devices.Archive, o.name, u.ChunkBytes, o.content...); err != nil {
-			return record, nil, err
+		if err := PutVerified(archive, o.name, chunkBytes, o.content...); err != nil {
+			return err
 		}
 	}
-	return record, objects, nil
+	return nil
 }
 
 type object struct {

@@ -2,6 +2,7 @@ package upkeep
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,6 +39,9 @@ type archiving struct {
 	uploading []wire.Segment
 	verified  []wire.ArchivedSegment // The latest uploads, in case a report is lost.
 	mendAt    time.Duration
+	// stall is why this replica could not archive the segment stalledAt.
+	stall     string
+	stalledAt wire.Segment
 
 	hashCache       store.HashCache
 	restoringHashes bool // A job is putting a rebuilt hash object back.
@@ -68,7 +72,7 @@ func (u *Upkeep) Commands() (commands []wire.Command) {
 		a.recordedDeleted = before
 		commands = append(commands, &wire.Deleted{Before: a.recordedDeleted})
 	}
-	return commands
+	return u.scrubber.Record(commands)
 }
 
 // forgetEarlierTerms drops what the replicas told this one when it led before. What they tell it in this term is kept,
@@ -234,8 +238,25 @@ func (u *Upkeep) finishUpload(segment wire.Segment, err error) {
 	case errors.Is(err, store.ErrOwnCopy):
 		u.reportDamage(segment.Start())
 	default:
-		u.Board.Warn(notice.ArchiveFailed, "could not archive segment %d, so it stays on the replicas: %v", segment, err)
+		u.reportStall(segment, fmt.Sprintf("could not archive segment %d, so it stays on the replicas: %v", segment, err))
 	}
+}
+
+// reportStall remembers the reason for the oldest segment that is not archived, since all later ones wait for that.
+func (u *Upkeep) reportStall(segment wire.Segment, reason string) {
+	u.Board.Warn(notice.ArchiveFailed, "%s", reason)
+	if a, next := &u.archiving, u.nextToArchive(); segment >= next && (a.stall == "" || a.stalledAt < next || segment <= a.stalledAt) {
+		a.stall, a.stalledAt = reason, segment
+	}
+}
+
+// ArchiveStatus describes the archive. It is cheap enough for every Flush.
+func (u *Upkeep) ArchiveStatus() wire.ArchiveStatus {
+	status := u.scrubber.Status()
+	if a := &u.archiving; a.stall != "" && a.stalledAt >= u.nextToArchive() {
+		status.Stall = a.stall
+	}
+	return status
 }
 
 // archiveReader makes a reader of the archive as the log now describes it, for one job.
@@ -282,7 +303,7 @@ func (u *Upkeep) stateGoesWith(segment wire.Segment) bool {
 	return segment >= u.State.Archived && (segment%stride == 0 || segment == u.State.Deleted || before.Cluster != sealer.Cluster)
 }
 
-// reportArchiveDamage asks every replica that still has a segment to upload it again.
+// reportArchiveDamage asks every replica that still has a segment to upload it again. That needs no leader, which a full disk may lack.
 func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 	if u.now < u.archiving.mendAt {
 		return
@@ -290,6 +311,7 @@ func (u *Upkeep) reportArchiveDamage(segment wire.Segment) {
 	u.archiving.mendAt = u.now + 4*u.config.Retry
 	u.Board.Warn(notice.ArchiveDamaged, "the archive's copy of segment %d is damaged, edited or missing; "+
 		"unless a replica still has it, restore the object from the archive's own backup", segment)
+	u.scrubber.Suspect(segment)
 	for _, id := range append(u.Node.InTouch(), u.config.Node) {
 		u.tell(id, &wire.ArchiveOrder{Segment: segment})
 	}

@@ -27,6 +27,8 @@ type dropping struct {
 	pending []*pendingDrop // For consecutive segments, from the oldest on the disk.
 	running int
 	vouched []vouch // The latest that other replicas have read back.
+	// checkedFrom follows the last segment that this run passed over without having it. The scrubber sees to those.
+	checkedFrom wire.Segment
 	// unsaved is from the latest snapshot that the disk had no room for, or that was only read.
 	unsaved state.Summary
 	// unexamined is the segments that had a file at the start, in order, until the fill has found that it holds no more.
@@ -77,6 +79,9 @@ func (u *Upkeep) dropOld() {
 	wanted := min(u.droppable(), m.Checkpoint.Mark.End.Segment())
 	before := m.First
 	for before < wanted && u.mayDrop(before) {
+		if len(u.held(before)) == 0 {
+			d.checkedFrom = before + 1
+		}
 		before++
 	}
 	d.pending = slices.DeleteFunc(d.pending, func(p *pendingDrop) bool { return p.segment < before })
@@ -84,7 +89,6 @@ func (u *Upkeep) dropOld() {
 		u.Store.Drop(before)
 		d.unexamined = d.unexaminedFrom(before)
 	}
-	u.searchPeers(wanted)
 	for next := before + wire.Segment(len(d.pending)); next < wanted && len(d.pending) < checkWindow; next++ {
 		d.pending = append(d.pending, &pendingDrop{segment: next, since: u.now})
 	}
@@ -104,7 +108,7 @@ func (u *Upkeep) mayDrop(segment wire.Segment) bool {
 	if p != nil && (p.busy || u.now < p.retryAt) || u.mayHoldMore(segment) || u.mustHashFirst(segment) {
 		return false
 	}
-	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0 && !u.mayInherit(segment)
+	return p != nil && u.now < p.passedUntil || len(u.held(segment)) == 0
 }
 
 // mustHashFirst reports whether this replica has all of a segment that has yet to be given a hash. Once that copy is gone, nothing
@@ -162,10 +166,6 @@ func (u *Upkeep) nextWorthFilling(from wire.Segment) wire.Segment {
 		if p.failed && p.segment >= from {
 			return min(next, p.segment)
 		}
-		// The archive may be down. The replica then keeps what its peers must keep, and need not wait to be whole.
-		if p.failed && u.passing.isHeldElsewhere(from) {
-			return from
-		}
 	}
 	return next
 }
@@ -179,14 +179,6 @@ func (u *Upkeep) held(segment wire.Segment) store.Ranges {
 	return held
 }
 
-func (u *Upkeep) notGivenUp(segment wire.Segment) store.Ranges {
-	rest := store.Ranges{store.WholeSegment(segment)}
-	for _, span := range u.State.GivenUp {
-		rest = rest.Without(store.Range(span))
-	}
-	return rest
-}
-
 // checkWhenDue leaves the reading to the replica whose turn it is, unless that takes too long or there is a backlog.
 func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	d := &u.dropping
@@ -195,15 +187,11 @@ func (u *Upkeep) checkWhenDue(p *pendingDrop, backlog bool) {
 	}
 	vouched := slices.ContainsFunc(d.vouched, func(v vouch) bool { return v.segment == p.segment && u.now < v.until })
 	isDue := backlog || p.failed || u.now-p.since >= turnPatience*u.config.Retry || u.isOwnTurn(p.segment)
-	inherits := u.mayInherit(p.segment) && !u.mayHoldMore(p.segment)
 	switch {
-	case inherits && !u.passing.isHeldElsewhere(p.segment): // The search will tell.
 	case !u.config.HasArchive:
 		p.failed, p.retryAt = true, u.now+complaintPause*u.config.Retry
 		u.Board.Warn(notice.ArchiveFailed, "segment %d stays on this disk, since its config lacks the cluster's [archive]", p.segment)
 	case u.furthestKnown().ArchiveID == 0:
-	case inherits:
-		u.check(p, u.notGivenUp(p.segment))
 	case len(u.held(p.segment)) == 0 || u.mayHoldMore(p.segment):
 	case u.mustHashFirst(p.segment):
 		if isDue {
@@ -228,7 +216,7 @@ func (u *Upkeep) check(p *pendingDrop, read store.Ranges) {
 	check := store.Check{Segment: p.segment, ID: known.ArchiveID, Read: read, ChunkBytes: 4 * u.config.ChunkBytes}
 	// A segment that was passed over has no hash, and can be checked only against this replica's own copy.
 	isWhole, upload := slices.Equal(read, store.Ranges{store.WholeSegment(p.segment)}), u.uploadOf(p.segment)
-	compares := isWhole && !u.mayInherit(p.segment) && upload.Mending && !known.Hashes.Covers(p.segment)
+	compares := isWhole && upload.Mending && !known.Hashes.Covers(p.segment)
 	p.busy = true
 	d.running++
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (struct{}, error) {

@@ -36,6 +36,7 @@ type filling struct {
 	grown       int64 // What the log has grown by since then.
 	hadGap      bool
 	serving     int
+	fetches     uint64 // How many have been sent.
 	patience    fetchPatience
 	refusal     *refusal
 }
@@ -62,6 +63,7 @@ type filler struct {
 	// searchedArchive says that the archive was searched for that.
 	searchedArchive bool
 
+	fetchID  uint64
 	askedAt  time.Duration
 	resumeAt time.Duration
 	archive  *store.ArchiveReader // Set while a job reads the archive.
@@ -254,19 +256,17 @@ func (u *Upkeep) step(w *filler) {
 	default:
 		w.asked, w.askedAt = true, u.now
 		w.resumeAt = u.now + u.filling.patience.limit(u.config.Retry)
-		u.Node.Send(from, &wire.Fetch{From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
+		u.filling.fetches++
+		w.fetchID = u.filling.fetches
+		u.Node.Send(from, &wire.Fetch{ID: w.fetchID, From: rest.From, To: rest.To, MaxBytes: uint32(stepBytes)})
 	}
 }
 
-// fillerAwaiting is the index of the filler whose Fetch this may answer, or -1.
-func (u *Upkeep) fillerAwaiting(from wire.NodeID, fetched *wire.Fetched) int {
-	return slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
-		return w.asked && w.sources[0] == from && w.rest.From == fetched.From
-	})
-}
-
+// receiveFetched takes frames from the answer to any Fetch, since they prove themselves. A no counts only for the Fetch that it answers.
 func (u *Upkeep) receiveFetched(from wire.NodeID, fetched *wire.Fetched) {
-	at := u.fillerAwaiting(from, fetched)
+	at := slices.IndexFunc(u.filling.fillers, func(w *filler) bool {
+		return w.asked && w.sources[0] == from && w.rest.From == fetched.From && (w.fetchID == fetched.ID || len(fetched.Frames) > 0)
+	})
 	if at < 0 {
 		u.filling.patience.answeredLate(from, fetched)
 		return
@@ -344,22 +344,21 @@ func (u *Upkeep) serveFetch(to wire.NodeID, fetch *wire.Fetch) {
 	wanted := store.Range{From: fetch.From, To: min(fetch.To, u.settled())}
 	busy := u.filling.serving >= u.config.ServedFetches || to.IsRelay() && 2*u.filling.serving >= u.config.ServedFetches
 	if wanted.From >= wanted.To || wanted.From.Segment() < u.Store.Manifest().First {
-		u.Node.Send(to, &wire.Fetched{From: fetch.From, Searched: true, Doubted: u.unsettledAt(fetch.From)})
+		u.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true, Doubted: u.unsettledAt(fetch.From)})
 		return
 	}
 	if busy {
-		u.Node.Send(to, &wire.Fetched{From: fetch.From})
+		u.Node.Send(to, &wire.Fetched{ID: fetch.ID, From: fetch.From})
 		return
 	}
 	u.filling.serving++
 	holdings, maxBytes := u.holdings(), int(min(max(fetch.MaxBytes, 1), wire.MaxMessageBytes/2))
 	store.Start(u.Jobs, store.JobFetch, func(devices store.Devices) (answer *wire.Fetched, err error) {
-		answer = &wire.Fetched{From: fetch.From, Searched: true}
+		answer = &wire.Fetched{ID: fetch.ID, From: fetch.From, Searched: true}
 		answer.Frames, answer.Doubted, err = holdings.Frames(devices.Disk, wanted, maxBytes)
 		return answer, err
 	}, func(answer *wire.Fetched, err error) {
 		u.filling.serving--
-		u.answerSearch(fetch, answer)
 		u.Node.Send(to, answer)
 		// What starts anywhere but at a frame looks damaged, and a relay is not trusted to know where frames start. The
 		// scrub finds real damage soon enough.

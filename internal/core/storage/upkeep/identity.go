@@ -3,7 +3,6 @@ package upkeep
 import (
 	"time"
 
-	"tideline/internal/core/base/notice"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -49,7 +48,7 @@ func (u *Upkeep) lookForMarker() {
 		a.looking, a.lookAt = false, u.now+u.config.Retry/2
 		if err != nil {
 			a.lookAt = u.now + 2*u.config.Retry
-			u.Board.Warn(notice.ArchiveFailed, "could not identify the archive: %v", err)
+			u.reportStall(u.nextToArchive(), "could not identify the archive: "+err.Error())
 			return
 		}
 		u.tell(u.Node.Leader(), &wire.ArchiveSeen{ID: id})
@@ -91,7 +90,7 @@ func (u *Upkeep) adoptArchive() []wire.Command {
 		}
 	}
 	if u.complaintDue(&a.complainAt) {
-		u.Board.Warn(notice.ArchiveFailed, "nothing is archived, since no majority of the voters has found the same archive: "+
+		u.reportStall(u.nextToArchive(), "nothing is archived, since no majority of the voters has found the same archive: "+
 			"give them all one [archive], and see that it is mounted")
 	}
 	return nil
@@ -104,4 +103,14 @@ func (u *Upkeep) complaintDue(at *time.Duration) bool {
 		*at = u.now + complaintPause*u.config.Retry
 	}
 	return due
+}
+
+// identified reads only from the cluster's archive. What some other place lacks is not damage.
+func identified(archive store.Archive, id wire.ArchiveID, read store.Medium) store.Medium {
+	return func(at wire.Position, length int) ([]byte, error) {
+		if err := store.CheckIdentity(archive, id); err != nil {
+			return nil, err
+		}
+		return read(at, length)
+	}
 }

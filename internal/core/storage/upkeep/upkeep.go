@@ -6,10 +6,10 @@
 //   - fill.go fills in whatever is missing, from the replica's own disk, its peers or the archive. A gap, a damaged
 //     frame and a copied directory are all just missing ranges.
 //   - loss.go tells the operator what no source has, and stops waiting for what the operator gives up.
-//   - scrub.go reads old data to find damage before a reader does.
+//   - scrub.go reads the disk to find damage before a reader does.
 //   - archive.go copies sealed segments to the archive, and has the log record that they are there.
 //     identity.go has the log say which archive that is, and drop.go checks a segment there before a disk gives it up.
-//     passing.go finds out which of those that it never had a peer still has, since they need the same check.
+//     Package scrub reads the archive back from then on.
 //   - deletion.go gives up old segments that have no archive, as far as every voter's settings allow.
 //     measure.go finds out for it the sizes that an earlier release did not record.
 //
@@ -25,6 +25,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/raft"
 	"tideline/internal/core/state"
+	"tideline/internal/core/storage/scrub"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -80,7 +81,8 @@ type Upkeep struct {
 	receiving   *receiving
 	news        news
 	filling     filling
-	scrubbing   scrubbing
+	scrubbing   sweep
+	scrubber    *scrub.Scrubber
 	archiving   archiving
 	rehashing   rehashing
 	adopting    adopting
@@ -89,7 +91,6 @@ type Upkeep struct {
 	deletion    deletion
 	measuring   measuring
 	dropping    dropping
-	passing     passing
 	aging       aging
 	toldInTerm  wire.Term // Of adoption and deletion.
 }
@@ -98,11 +99,22 @@ type Upkeep struct {
 func New(config Config, parts Parts, found []wire.Segment) *Upkeep {
 	u := &Upkeep{config: config, Parts: parts, dropping: dropping{unexamined: found}}
 	u.checkpoints.removals = len(parts.State.Membership.Removed) // The state is still the checkpoint's.
+	u.dropping.checkedFrom = parts.Store.Manifest().First
+	u.scrubber = scrub.New(scrub.Config{
+		Self: config.Node, HasArchive: config.HasArchive, SegmentBytes: config.SegmentBytes, ChunkBytes: config.ChunkBytes,
+		Retry: config.Retry, Pause: config.ScrubPause,
+	}, scrub.Parts{
+		Node: parts.Node, State: parts.State, Jobs: parts.Jobs, Board: parts.Board, Random: parts.Random,
+		Tell: u.tell, NewReader: u.archiveReader, Fetched: u.keepHashObjects,
+	})
 	return u
 }
 
 // SetTime tells upkeep the time.
-func (u *Upkeep) SetTime(now time.Duration) { u.now = now }
+func (u *Upkeep) SetTime(now time.Duration) {
+	u.now = now
+	u.scrubber.SetTime(now)
+}
 
 // Applied notes that the state has applied a frame.
 func (u *Upkeep) Applied(frame wire.Frame) {
@@ -119,7 +131,6 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 	case *wire.Fetch:
 		u.serveFetch(envelope.From, body)
 	case *wire.Fetched:
-		u.receiveHolding(envelope.From, body)
 		u.receiveFetched(envelope.From, body)
 	case *wire.ArchiveOrder:
 		u.receiveOrder(envelope.From, body.Segment)
@@ -128,6 +139,8 @@ func (u *Upkeep) Receive(envelope *wire.Envelope) {
 		u.rehashing.receiveReport(envelope.From, body)
 	case *wire.Rehash:
 		u.receiveRehash(envelope.From, body)
+	case *wire.Kept, *wire.ScrubOrder, *wire.ScrubReport:
+		u.scrubber.Receive(envelope.From, body)
 	case *wire.ArchiveSeen:
 		u.receiveSeen(envelope.From, body.ID)
 	case *wire.ArchiveChecked:
@@ -157,6 +170,7 @@ func (u *Upkeep) Advance() {
 	u.sendSnapshots()
 	u.fill()
 	u.scrub()
+	u.scrubber.Advance(wire.Kept{Oldest: u.Store.Manifest().First, CheckedFrom: u.dropping.checkedFrom})
 	u.orderUploads()
 	u.hashEarlier()
 	u.lookForMarker()

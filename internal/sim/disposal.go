@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tideline/internal/core/state"
+	"tideline/internal/core/storage/rescue"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/ledger"
+	"tideline/internal/sim/place"
+	"tideline/internal/sim/plan"
+)
+
+// An operator destroys a disk that the cluster calls disposable. That word is judged here by the bytes on the simulated
+// devices, and never by the scrubber's own record.
+
+// rot is a frame that the plan has damaged in the archive.
+type rot struct {
+	object  string
+	segment wire.Segment
+	offset  int64
+	frame   []byte
+	// holders is the voters that had the frame then, that nobody had asked to leave yet, and that have not dropped it since.
+	holders place.Set
+}
+
+func (w *world) isRotten(r *rot) bool {
+	return !bytes.Equal(w.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
+}
+
+func (r *rot) isOn(n *node) bool {
+	return bytes.Equal(n.Disk.Durable(store.SegmentName(r.segment), r.offset, len(r.frame)), r.frame)
+}
+
+func (w *world) rotArchive(a action) (done bool) {
+	random := chance.New(w.plan.Seed, "rot", a.N)
+	if a.Verb == plan.RotStates {
+		return w.rotStates(random)
+	}
+	w.each(a.who&w.machines, func(n *node) { done = w.rotObject(n, random, a.For) || done })
+	return done
+}
+
+// rotObject damages a frame of a segment that a replica keeps. The fault's end puts the object back, as from a backup.
+func (w *world) rotObject(n *node, random *chance.Stream, length time.Duration) bool {
+	archive := w.site.Archive
+	names := slices.DeleteFunc(archive.Names(), func(name string) bool {
+		segment, isSegment := ledger.SegmentOf(name)
+		return !isSegment || n.Status == nil || segment < n.Status.FirstLocal || segment >= w.ledger.Archived() ||
+			slices.Contains(w.damagedObjects, name)
+	})
+	if len(names) == 0 {
+		return false
+	}
+	r := &rot{object: chance.Pick(random, names[0], names[len(names)-1], chance.Pick(random, names...))}
+	r.segment, _ = ledger.SegmentOf(r.object)
+	object := archive.Stored(r.object, 0, math.MaxInt)
+	for at := wire.StampBytes; at < len(object) && (r.frame == nil || !random.OneIn(3)); {
+		r.offset, r.frame = int64(at), slices.Clone(object[at:][:wire.FrameLength(object[at:])])
+		at += wire.WholeBlocks(wire.StampBytes + len(r.frame))
+	}
+	r.holders = w.those(w.ledger.Voters()&^w.dismissed, func(voter *node) bool {
+		return voter.Status != nil && voter.droppedBefore <= r.segment && r.isOn(voter)
+	})
+	at := r.offset + int64(random.Below(len(r.frame)))
+	archive.FlipBit(r.object, at, 0)
+	w.damagedObjects, w.rots = append(w.damagedObjects, r.object), append(w.rots, r)
+	w.lasts(length, func() { w.putBack(r) })
+	return true
+}
+
+func (w *world) putBack(r *rot) {
+	copy(w.site.Archive.Stored(r.object, r.offset, len(r.frame)), r.frame)
+}
+
+// rotStates damages every state and each second copy, for good.
+func (w *world) rotStates(random *chance.Stream) (done bool) {
+	archive := w.site.Archive
+	for _, name := range archive.Names() {
+		object := archive.Stored(name, 0, math.MaxInt)
+		if strings.Contains(name, store.StateSuffix) && isSoundState(object) {
+			archive.FlipBit(name, int64(random.Below(len(object))), 0)
+			done = true
+		}
+	}
+	return done
+}
+
+func isSoundState(object []byte) bool {
+	_, err := state.Decode(object)
+	return err == nil
+}
+
+// checkDisposal sees that no replica calls a disk disposable which has a frame that the archive has lost.
+func (w *world) checkDisposal(n *node) {
+	n.droppedBefore = max(n.droppedBefore, n.Status.FirstLocal)
+	for _, r := range w.rots {
+		if n.droppedBefore > r.segment {
+			r.holders &^= place.SetOf(n.Place)
+		}
+		w.each(r.holders&w.ledger.Removed()&^w.doubled, func(old *node) {
+			if n.Status.IsDisposable(old.ID()) && w.isRotten(r) && r.isOn(old) && !w.ledger.Forked() {
+				failure.Raise(failure.Disposable, "replica %v says that the disk of %v may go, which has byte %d on of the damaged %s",
+					n.Place, old.Place, r.offset, r.object)
+			}
+		})
+	}
+}
+
+// expectDisposal waits until every removed replica's disk may go, and the archive has a sound state. Meanwhile it does what the
+// runbook says about damage that the leader lists.
+func (w *world) expectDisposal() {
+	const lookEvery, statePauses = 250 * time.Millisecond, 600
+	if w.site.Archive == nil || w.isContested {
+		return
+	}
+	perSegment := 16 * (w.plan.Speeds.Archive + w.plan.Latency + w.plan.Distance)
+	deadline := w.now() + 8*patience + time.Duration(w.ledger.Archived())*perSegment + 2*statePauses*w.plan.Replica.Timing.ScrubPause
+	for ; !w.ledger.Forked(); w.runFor(lookEvery) {
+		kept := w.ledger.Removed()
+		w.each(w.leader(), func(leader *node) {
+			kept = w.those(kept, func(old *node) bool { return !leader.Status.IsDisposable(old.ID()) })
+			for _, span := range leader.Status.Archive.Scrub.Damaged {
+				w.mendByRunbook(span.From.Segment(), kept)
+			}
+		})
+		hasState := w.outcome.Faults[plan.RotStates] == 0 || slices.ContainsFunc(w.site.Archive.Names(), func(name string) bool {
+			return strings.HasSuffix(name, store.StateSuffix) && isSoundState(w.site.Archive.Stored(name, 0, math.MaxInt))
+		})
+		if kept == 0 && hasState {
+			return
+		} else if w.now() > deadline {
+			failure.Raise(failure.Disposable, "by %v the disks {%v} must still be kept, or no state is sound\n%s", deadline, kept, w.describe())
+		}
+	}
+}
+
+// mendByRunbook is `tideline mend` on each disk that was kept. It turns to a backup only if no disk has the frame any more.
+func (w *world) mendByRunbook(segment wire.Segment, kept place.Set) {
+	w.each(kept, func(old *node) {
+		if mender, err := rescue.OpenMender(store.Devices{Disk: old.synced(), Archive: w.site.Archive.Direct()}); err == nil {
+			_, _ = mender.Mend(segment) // The cluster is the judge of that.
+		}
+	})
+	for _, r := range w.rots {
+		isOfUse := func(n *node) bool { return r.isOn(n) && !n.scarred }
+		if r.segment == segment && w.those(r.holders&^w.ledger.Impaired, isOfUse) == 0 {
+			w.putBack(r)
+		}
+	}
+}
