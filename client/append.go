@@ -70,8 +70,6 @@ type Receipt struct {
 	Repeat bool
 	// Retried says that a try of this very call went unanswered. Without it, a Repeat is certainly not this call's doing.
 	Retried bool
-	// Forgotten is never set. It remains so that older programs compile: what it marked is now ErrUnchecked.
-	Forgotten bool
 
 	ClientID string
 	Sequence uint64

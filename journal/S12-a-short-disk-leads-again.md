@@ -28,3 +28,5 @@
 
 During an upgrade, such a leader that is elected again within the ten minutes refuses the user for the rest of them (`TestALeaderWithTheSmallestDiskMakesWayAgainDuringAnUpgrade`, which is expected to fail).
 Its followers' pulses are those of disks that are all short. There, to serve the user would break P110, and to hand over again would break P111.
+
+[Older peers are now refused](no-old-programs.md), which closes this. The handover is gone again.

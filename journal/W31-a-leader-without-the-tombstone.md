@@ -48,3 +48,5 @@ and producer 1 starts again at 0. The producers' rows and the bounds on what was
 
 So a leader that learns nothing from the door must remember more, read the partition back, or fail every batch that is dated no later than its user's forgotten ones. To read back finds nothing once the original is deleted.
 The last would fail the late events of producers that never purged. A narrower form of it was [tried on real clients, and undone](W12-late-copy-of-a-renumbered-batch.md#what-is-left).
+
+[Older peers are now refused](no-old-programs.md), which closes the cases that took one.

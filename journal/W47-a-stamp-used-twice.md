@@ -29,3 +29,5 @@ Each envelope is encoded once more for its digest, except for frames, whose CRCs
 The new sizes change the course of the simulator's seeds that throttle a link, which are about 7%.
 
 **Review.** An independent tester found no sound replica stopped in three runs with faults, one of them beside `e42393b`.
+
+A stamp now has [a digest of 128 bits](no-old-programs.md), which closes this.

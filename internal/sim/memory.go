@@ -24,7 +24,7 @@ func newAftermath(boot wire.Boot) *aftermath {
 }
 
 // madeAt is when an envelope was made, by its sender's clock, or 0 if it does not say.
-func madeAt(envelope *wire.Envelope) uint64 { return envelope.Stamp().At }
+func madeAt(envelope *wire.Envelope) uint64 { return envelope.Reminder.Stamp.At }
 
 // awaitsDisk reports whether an envelope may have been made some rounds before it was sent.
 func awaitsDisk(envelope *wire.Envelope) bool {
@@ -47,7 +47,7 @@ func passesCompact(envelope *wire.Envelope) bool {
 }
 
 func (a *aftermath) noteHeard(hearer wire.Boot, spokeAt uint64, envelope *wire.Envelope) {
-	if a == nil || envelope.FromBoot != a.boot || !a.sent[envelope.Stamp()] {
+	if a == nil || envelope.FromBoot != a.boot || !a.sent[envelope.Reminder.Stamp] {
 		return
 	}
 	if _, hasHeard := a.hearers[hearer]; !hasHeard {
@@ -102,7 +102,7 @@ func (w *world) followMemory(n *node, events []replica.Event, effects *replica.E
 		at := madeAt(envelope)
 		p.spokeAt = max(p.spokeAt, at)
 		if p.since != nil && p.since.boot == p.boot && at > before && !awaitsDisk(envelope) {
-			p.since.sent[envelope.Stamp()], p.since.times[at] = true, true
+			p.since.sent[envelope.Reminder.Stamp], p.since.times[at] = true, true
 		}
 		if _, isPulse := envelope.Body.(*wire.Pulse); isPulse && p.isReverted {
 			delete(p.forgotten.times, at)

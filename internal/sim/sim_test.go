@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tideline/internal/check/audit"
-	"tideline/internal/core/replica"
 	"tideline/internal/sim"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/plan"
@@ -115,19 +114,6 @@ func TestKafkaClients(t *testing.T) {
 	}
 	if once, again := mustPass(t, options), mustPass(t, options); once.TraceHash != again.TraceHash {
 		t.Errorf("the same seeds gave %v and then %v", once.TraceHash, again.TraceHash)
-	}
-}
-
-// The small limits leave out the nonces that a relay's writes and queries have in production.
-func TestRelaysWithNonces(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"relays", "only-a-relay", "relays-that-lose-writes"} {
-		written, err := scenario.Load(name)
-		if err != nil {
-			t.Fatal(err)
-		}
-		written.Replica.Limits.NonceBits = replica.DefaultLimits().NonceBits
-		mustPass(t, sweep.Options{Last: 2, Plan: written.WithSeed, Workers: 1})
 	}
 }
 

@@ -154,14 +154,3 @@ func revertedClient(c *cluster) {
 		panic(unstaged("no snapshot lasted"))
 	}
 }
-
-// goingBack rolls the cluster back to e42393b under load, and forward again.
-func goingBack(c *cluster) {
-	present := c.program
-	c.flood()
-	c.during(c.span("gentle", 0, ""), func() { c.roll(earlierProgram(fourthRelease)) })
-	c.powerOff(c.everyone()...)
-	c.start(c.everyone()...)
-	c.settle()
-	c.during(c.span("gentle", 0, ""), func() { c.roll(present) })
-}

@@ -70,9 +70,8 @@ func reasonOf(err error) string {
 func (c *cluster) finish(call *Call, receipt client.Receipt, err error) *Call {
 	switch refused, unknown := errors.Is(err, client.ErrRefused), errors.Is(err, client.ErrUnknown); {
 	case err == nil:
-		if call.Outcome = Saved; !receipt.Forgotten {
-			call.Index, call.Offset = int64(receipt.Index), int64(receipt.Offset)
-		}
+		call.Outcome = Saved
+		call.Index, call.Offset = int64(receipt.Index), int64(receipt.Offset)
 	case refused == unknown:
 		call.Outcome, call.Detail = Muddled, err.Error()
 	case refused:

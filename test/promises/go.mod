@@ -11,7 +11,9 @@ require (
 require (
 	github.com/golang/snappy v1.0.0 // indirect
 	github.com/klauspost/compress v1.20.5 // indirect
+	github.com/klauspost/cpuid/v2 v2.4.0 // indirect
 	github.com/pierrec/lz4/v4 v4.2.1 // indirect
+	github.com/zeebo/xxh3 v1.1.0 // indirect
 )
 
 require tideline v0.0.0

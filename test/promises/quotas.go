@@ -260,18 +260,17 @@ func shares(c *cluster) {
 				panic(unstaged("the user was not refused in two minutes"))
 			}
 		}
-		c.sleep(1.5, 1.5) // The leader that refused hands over.
+		c.sleep(1.5, 1.5)
 		call := c.web().append(c.ranked()[0], c.newAppend("probe", 1e6, "bulk"), 5*time.Second)
 		c.probe("P110", call.Reason != "disk_full", "after one user had written all that it could, another was refused: %v", call)
 	}
 	c.fault("hostile client")
 	c.clients.hushed.Store(true)
 	n := c.ranked()[0]
-	found, says := freeBytes(n), c.listen(n)
+	found := freeBytes(n)
 	c.during(c.span("void", 0, ""), gorge)
 	const slack = 2e6 + 2<<20 // The user's last append, the other's, and the part of a segment's file that counts as no room.
 	c.probe("P110", freeBytes(n)+slack >= found/9, "a user found %d bytes free, and left only %d", found, freeBytes(n))
-	c.probe("P111", says("short of room", time.Second), "node %v refused a user, and did not hand over", n)
 	c.clients.hushed.Store(false)
 	c.during(c.span("abuse", 0, "a user that writes all that it can"), func() {
 		c.handover(c.ranked()[1])

@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
@@ -314,4 +315,10 @@ func renewals(c *cluster) {
 	for _, s := range patient {
 		c.renewUntilClosed(s, 1)
 	}
+}
+
+func protocolOf(program string) string {
+	out, err := exec.Command(program, "version").Output()
+	must(err)
+	return regexp.MustCompile(`protocol \d+`).FindString(string(out))
 }

@@ -15,20 +15,12 @@ import (
 	"time"
 )
 
-const firstRelease, secondRelease, thirdRelease, fourthRelease = "a6f969f", "373dcb2", "ae7ce19", "e42393b"
+const firstRelease, secondRelease, thirdRelease, fourthRelease = "a6f969f", "373dcb2", "ae7ce19", "c9658bc"
 
 func earlierProgram(commit string) string { return os.Getenv("EARLIER") + "/tideline-" + commit }
 
-func protocolOf(program string) string {
-	out, err := exec.Command(program, "version").Output()
-	must(err)
-	return regexp.MustCompile(`protocol \d+`).FindString(string(out))
-}
-
 func (c *cluster) beginWith(commit string) {
-	if protocolOf(earlierProgram(commit)) != protocolOf(c.program) {
-		c.upgraded = make(chan struct{})
-	}
+	c.upgraded = make(chan struct{})
 	c.program = earlierProgram(commit)
 }
 
@@ -42,12 +34,9 @@ func (c *cluster) install(program string, nodes ...*node) {
 // upgrade cuts the power under load, so that the new program finds torn tails, and retries of appends that the earlier one
 // saved. It comes to three replicas first. The directories have dropped segments, and the archive has them.
 func upgrade(c *cluster) {
-	present, speaksOtherwise := os.Getenv("TIDELINE"), c.upgraded != nil
-	admit := nothing
-	if speaksOtherwise {
-		admit = sync.OnceFunc(both(func() { close(c.upgraded) }, c.span("void", 0, "")))
-		defer admit()
-	}
+	present := os.Getenv("TIDELINE")
+	admit := sync.OnceFunc(both(func() { close(c.upgraded) }, c.span("void", 0, "")))
+	defer admit()
 	c.during(c.down(c.ranked()[0]), c.short)
 	for i, web := 0, c.web(); i < 40; i++ {
 		web.append(c.ranked()[0], c.newAppend("filler", 1e6, "bulk"), 5*time.Second)
@@ -68,10 +57,8 @@ func upgrade(c *cluster) {
 	c.start(c.everyone()...)
 	c.clients.hushed.Store(false)
 	c.long()
-	if speaksOtherwise {
-		c.probe("P54", !c.await(time.Second, n[:1], func(_ *node, s *status) bool { return s.Leader != 0 }), "a peer of another version found a leader")
-		c.probe("P54", namesAVersion(contents(n[0].log())+contents(n[2].log())), "neither of two peers of different versions said so")
-	}
+	c.probe("P54", !c.await(time.Second, n[:1], func(_ *node, s *status) bool { return s.Leader != 0 }), "a peer of another version found a leader")
+	c.probe("P54", namesAVersion(contents(n[0].log())+contents(n[2].log())), "neither of two peers of different versions said so")
 	for _, old := range late {
 		c.stop(old)
 		c.install(present, old)
@@ -87,47 +74,26 @@ func upgrade(c *cluster) {
 	)
 }
 
-// orderlyUpgrade follows the runbook under load. With one protocol that is one node at a time, and each program leads the other.
-// With two, everything stops.
+// orderlyUpgrade follows the runbook under load.
 func orderlyUpgrade(c *cluster) {
 	present := os.Getenv("TIDELINE")
 	c.flood()
 	c.fault("upgrade")
-	if c.upgraded != nil {
-		resume := sync.OnceFunc(both(func() { close(c.upgraded) }, c.span("void", 0, "")))
-		defer resume()
-		record(c.History, &c.Spans, &Span{Kind: "void", To: c.now()}) // The Go clients have yet to begin.
-		for _, n := range c.everyone() {
-			c.stop(n)
-		}
-		c.program = present
-		c.install(present, c.everyone()...)
-		c.start(c.everyone()...)
-		c.settle()
-		resume()
-	} else {
-		c.during(c.span("gentle", 0, ""), func() { c.roll(present) })
+	resume := sync.OnceFunc(both(func() { close(c.upgraded) }, c.span("void", 0, "")))
+	defer resume()
+	record(c.History, &c.Spans, &Span{Kind: "void", To: c.now()}) // The Go clients have yet to begin.
+	for _, n := range c.everyone() {
+		c.stop(n)
 	}
+	c.program = present
+	c.install(present, c.everyone()...)
+	c.start(c.everyone()...)
+	c.settle()
+	resume()
 	c.inTurn(
 		func(n []*node) { c.ruin(wipe, c.flood, n[0], c.relay()) },
 		func(n []*node) { c.powerOff(n...); c.start(n...); c.long() },
 	)
-}
-
-func (c *cluster) roll(present string) {
-	order := slices.Insert(c.shuffled(), 2, c.relay())
-	last := order[len(order)-1]
-	for _, n := range order {
-		c.stop(n)
-		c.install(present, n)
-		c.start(n)
-		c.settle(n)
-		for _, leader := range []*node{order[0], last} {
-			c.handover(leader)
-			c.sleep(1, 1.5)
-		}
-	}
-	c.program = present
 }
 
 var namesAVersion = regexp.MustCompile(`(?i)version \d+|protocol \d+`).MatchString

@@ -28,7 +28,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`the upgrade from ae7ce19;an absent relay is called each second;a rescue changes nothing;found refuses the wrong survivor;`+
 	`a forced restart mends the archive;a slow leader that wins again;true streams in _all;readiness;reads from a deleted time;`+
 	`no request is half understood;an import is safe to repeat;silent strangers;client IDs after a rescue;one process to a directory;`+
-	`the upgrade from e42393b;a displaced machine;other frames in one term;found compares every frame;a rescue joins only one log;`+
+	`the upgrade from c9658bc;a displaced machine;other frames in one term;found compares every frame;a rescue joins only one log;`+
 	`given-up frames stay in the archive;shares of the disk;a short leader makes way;the last connections;frames for a laggard;`+
 	`a full follower asks;both states are kept;other clients' renumbered batches;a topic that is named twice;a backlog gets half its time;`+
 	`shares of a majority's room;the anchor covers each vote;any forgotten envelope;a reverted relay;redated records are read back;`+
@@ -37,8 +37,8 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
 	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays`, ";")
 
-// unreached are the promises that no round tries.
-var unreached = strings.Fields("P128 P129 P130 P132 P134 P137 P142 P143")
+// unreached are the promises that no round tries. The first two are withdrawn.
+var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143")
 
 // specialCases say that older promises hold in some situation, which these rounds stage. A break that a narrowing admits
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
@@ -95,7 +95,6 @@ var specialCases = []struct{ promise, rounds, older string }{
 	{"P122", "reverted-gateway", "P1 P11"},
 	{"P123", "renumbering", "P1 P4"},
 	{"P124", "reverted-client", "P1 P11"},
-	{"P126", "going-back", "P1 P2 P3 P4 P14 P16 P18 P27"},
 }
 
 // specialCases counts one check for each such promise, unless the round fell short of its situation.

@@ -20,6 +20,7 @@ var pureImports = []string{
 	"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "slices", "sort", "strconv",
 	"strings", "time", "unicode", "unicode/utf8", "unicode/utf16",
 	"github.com/twmb/franz-go/pkg/kbin", "github.com/twmb/franz-go/pkg/kmsg", // Kafka's messages, and nothing else.
+	"github.com/zeebo/xxh3",
 }
 
 // pureFromOutside are the packages that pure code calls and that are not checked. The first is a function of its arguments,

@@ -40,23 +40,6 @@ func (n *Node) HandOver(to wire.NodeID) error {
 	return nil
 }
 
-// PassOn starts a handover to the next fit voter in the order of IDs, so that replicas which each pass on come to every one
-// of them. It reports whether there was one. The node must be Accepting.
-func (n *Node) PassOn(reason string) bool {
-	l := n.role.(*leader)
-	var next *progress
-	for _, p := range l.members {
-		// The subtraction wraps round, which puts the lower IDs last.
-		if l.couldSucceed(p) && !l.isDistant(p) && l.hasRoom(p) && (next == nil || p.id-l.config.ID < next.id-l.config.ID) {
-			next = p
-		}
-	}
-	if next != nil {
-		l.startHandover(next, reason)
-	}
-	return next != nil
-}
-
 // FailedAsLeaderSince reports whether a replica has led in this term or a later one, and has lost this replica's trust there.
 func (n *Node) FailedAsLeaderSince(id wire.NodeID, term wire.Term) bool {
 	known := n.find(id)

@@ -22,8 +22,6 @@ type Config struct {
 	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
 	Self   wire.Member
 	Follow wire.NodeID
-	// DatesQueries numbers each ReadQuery by the clock, once one goes to a source that would not notice a revert. See IsRemindedBy.
-	DatesQueries bool
 
 	SegmentBytes int
 	// FileBytes is the room that a disk reserves for a segment.

@@ -22,7 +22,7 @@ type reads struct {
 	ready    ReadTicket
 	retryAt  time.Duration
 	answers  []wire.ReadAnswer
-	dates    sendingTimes // Of its queries, under Config.DatesQueries.
+	dates    sendingTimes // Its queries' numbers. They follow the clock, so a reverted run does not use one again.
 }
 
 // BeginRead returns a ticket for a read that begins now.
@@ -44,7 +44,7 @@ func (n *Node) ReadsReady() ReadTicket {
 }
 
 func (r *reads) answer(answer wire.ReadAnswer) {
-	if len(r.dates) > 0 && r.dates.lacks(answer.Number, rememberedStamps) {
+	if r.dates.lacks(answer.Number, rememberedStamps) {
 		return // It is for a query that a revert has made this run forget, and may be older than the reads that wait now.
 	}
 	if ticket := ReadTicket(answer.Number); ticket > r.answered && ticket <= r.asked {
@@ -60,21 +60,14 @@ func (n *Node) askForReads() {
 	if r.answered >= r.wanted || source == 0 || r.asked >= r.wanted && n.now < r.retryAt {
 		return
 	}
-	r.asked++
-	if n.config.DatesQueries && (len(r.dates) > 0 || !n.isRemindedBySource()) {
-		r.asked = max(r.asked, ReadTicket(n.now))
-		r.dates.add(time.Duration(r.asked), rememberedStamps)
-	}
+	r.asked = max(r.asked+1, ReadTicket(n.now))
+	r.dates.add(time.Duration(r.asked), rememberedStamps)
 	r.retryAt = n.now + n.timers.Resend
 	if l, leads := n.role.(*leader); leads {
 		l.receiveQuery(n.config.ID, n.config.Boot, uint64(r.asked))
 	} else {
 		n.Send(source, &wire.ReadQuery{Number: uint64(r.asked)})
 	}
-}
-
-func (n *Node) isRemindedBySource() bool {
-	return n.Source() == n.config.ID || n.IsRemindedBy(n.Source(), n.leaderBoot())
 }
 
 // query waits at the leader for a round of heartbeats that was sent after it arrived.

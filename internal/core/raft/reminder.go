@@ -34,10 +34,9 @@ const frameChain, chains = int(wire.LaneCount), int(wire.LaneCount) + 1
 
 // acquaintance is what this replica has had from one run of a peer, and has sent to it.
 type acquaintance struct {
-	boot           wire.Boot
-	readsReminders bool
-	kept           []keptStamp
-	lastSent       [chains]wire.Stamp
+	boot     wire.Boot
+	kept     []keptStamp
+	lastSent [chains]wire.Stamp
 	// unremindedAt is when that peer was last sent a pulse without these echoes. This run may have had it all the same.
 	unremindedAt time.Duration
 }
@@ -72,11 +71,9 @@ func (p *peer) acquaint(boot wire.Boot) *acquaintance {
 // keepStamp is called for each envelope from a peer.
 func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 	a := from.acquaint(envelope.FromBoot)
-	a.readsReminders = a.readsReminders || !envelope.Reminder.IsEmpty()
-	stamp := envelope.Stamp()
+	stamp := envelope.Reminder.Stamp
 	var checkedUntil time.Duration
 	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		a.readsReminders = a.readsReminders || pulse.ReadsReminders
 		if answered := time.Duration(pulse.Echo); envelope.ToBoot == n.config.Boot && answered > a.unremindedAt {
 			checkedUntil = answered
 		}
@@ -93,21 +90,21 @@ func (n *Node) keepStamp(from *peer, envelope *wire.Envelope) {
 	a.kept = append(a.kept, keptStamp{stamp: stamp, heardAt: n.now})
 }
 
-// remind stamps an envelope and gives it its echoes, if the run that it is for can read them.
+// remind stamps an envelope and gives it its echoes. To a run that has not been heard, only a pulse is stamped.
 func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	n.stampTimes.add(n.now, rememberedStamps)
-	pulse, isPulse := envelope.Body.(*wire.Pulse)
+	_, isPulse := envelope.Body.(*wire.Pulse)
 	if isPulse {
 		for _, a := range to.acquaintances {
-			if a.boot != envelope.ToBoot || !a.readsReminders {
+			if a.boot != envelope.ToBoot {
 				a.unremindedAt = n.now
 			}
 		}
 	}
 	a := to.acquaintanceOf(envelope.ToBoot)
-	if a == nil || !a.readsReminders {
+	if a == nil {
 		if isPulse {
-			pulse.Digest = n.stamps.add(n.now, envelope).Digest
+			envelope.Reminder.Stamp = n.stamps.add(n.now, envelope)
 		}
 		return
 	}
@@ -129,17 +126,6 @@ func (n *Node) remind(to *peer, envelope *wire.Envelope) {
 	}
 	reminder.Stamp = n.stamps.add(n.now, envelope)
 	a.lastSent[chain] = reminder.Stamp
-}
-
-// IsRemindedBy reports whether a run echoes this one's stamps, so that its answer to a forgotten request would stop this one.
-// A relay is reminded by nobody, and nobody by a release up to e42393b.
-func (n *Node) IsRemindedBy(id wire.NodeID, boot wire.Boot) bool {
-	p := n.find(id)
-	if p == nil {
-		return false
-	}
-	a := p.acquaintanceOf(boot)
-	return a != nil && a.readsReminders
 }
 
 func (n *Node) hasForgottenStamp(stamp wire.Stamp) bool {
@@ -166,7 +152,7 @@ func (m *madeStamps) add(now time.Duration, envelope *wire.Envelope) wire.Stamp 
 
 // lacks reports whether a stamp is missing, although it is too recent to have been dropped.
 func (m *madeStamps) lacks(stamp wire.Stamp) bool {
-	if stamp.Digest == 0 || stamp.At < m.since {
+	if stamp.At < m.since {
 		return false
 	}
 	first, _ := slices.BinarySearchFunc(m.latest, stamp.At, func(made wire.Stamp, at uint64) int { return cmp.Compare(made.At, at) })

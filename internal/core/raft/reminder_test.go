@@ -2,7 +2,6 @@ package raft
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -155,7 +154,7 @@ func TestAStampShowsARevertThoughItsTimeIsUsedAgain(t *testing.T) {
 				to := one.boot
 				if pulse, isPulse := body.(*wire.Pulse); isPulse {
 					two.notePulseSent()
-					pulse.SentAt, pulse.ReadsReminders = uint64(at), true
+					pulse.SentAt = uint64(at)
 					if name != "a pulse" {
 						to = 0
 					}
@@ -221,42 +220,5 @@ func TestAnOldStampAccusesNobody(t *testing.T) {
 		if two.Receive(one.say(two, &wire.HeartbeatReply{})); two.Reverted() {
 			t.Fatal("a sound replica has stopped")
 		}
-	}
-}
-
-// An earlier release takes a pulse's digest for a sighting of some replica, which may by chance be a real one.
-func TestASightingThatHasReachedNothingIsPassedOver(t *testing.T) {
-	c := &cluster{t: t}
-	c.run("cluster 3; elect 1; wait 100ms")
-	one := c.machine("1")
-	before := one.Sightings()
-	for id := range wire.NodeID(5) {
-		one.recordSighting(wire.Sighting{Node: id})
-	}
-	if !slices.Equal(one.Sightings(), before) || one.hard.Standing != wire.Proven {
-		t.Errorf("it is %v, and its sightings are %v", one.hard.Standing, one.Sightings())
-	}
-}
-
-// 2 runs an earlier release, which would refuse an envelope with a reminder, and sends none.
-func TestAnEarlierReleaseIsSentNoReminder(t *testing.T) {
-	c := &cluster{t: t}
-	c.run("cluster 3; elect 1; wait 100ms; kill 2")
-	ended := c.machine("2").boot
-	c.intercept = func(envelope *wire.Envelope) {
-		if envelope.To == 2 && envelope.ToBoot != ended && !envelope.Reminder.IsEmpty() {
-			t.Fatalf("a %T has a reminder", envelope.Body)
-		}
-		if envelope.From == 2 {
-			envelope.Reminder = wire.Reminder{}
-			if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-				pulse.ReadsReminders, pulse.Digest = false, 0
-			}
-		}
-		c.deliver(envelope)
-	}
-	c.run("start 2; wait 2s; kill 3; propose 1; read 1; wait 200ms")
-	if one := c.machine("1"); one.ticket != 0 || one.log.Commit() != one.log.Last() {
-		t.Errorf("%s\nthe earlier release does not count for commits and reads", &c.output)
 	}
 }

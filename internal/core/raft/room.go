@@ -65,32 +65,22 @@ func (l *leader) filesBefore(p *progress) int64 {
 		if !l.inTouch(peer) || l.straggles(p) || l.isTooSmall(peer.pulse.Room) {
 			return 0
 		}
-		isFull = peer.pulse.DiskFull
-		// The disk of an earlier release, which does not tell, is taken to be like the leader's.
-		if files, told := peer.pulse.FreeFiles(); told {
-			room, free = peer.pulse.Room, files
-		}
+		room, free, isFull = peer.pulse.Room, int64(peer.pulse.FreeFiles), peer.pulse.DiskFull
 	}
 	switch {
 	case isFull || free == 0:
 		return 0
-	case free == wire.ManyFiles || room.Before > l.log.Last().End.Segment()+wire.ManyFiles:
+	case free >= wire.ManyFiles || room.Before > l.log.Last().End.Segment()+wire.ManyFiles:
 		return math.MaxInt64
 	}
 	return int64(room.Before) + free
 }
 
 // OthersHaveRoom reports whether no replica in touch has said that it has few files free, and enough for a majority with this one
-// have said that they have many. A leader does not say, so its disk may be short.
+// have said that they have many.
 func (n *Node) OthersHaveRoom() bool {
-	isShort := func(p *peer) bool {
-		files, told := p.pulse.FreeFiles()
-		return told && files < wire.ManyFiles && n.inTouch(p)
-	}
-	hasMany := func(p *peer) bool {
-		files, _ := p.pulse.FreeFiles()
-		return files == wire.ManyFiles
-	}
+	hasMany := func(p *peer) bool { return p.pulse.FreeFiles >= wire.ManyFiles }
+	isShort := func(p *peer) bool { return p.pulsed && !hasMany(p) && n.inTouch(p) }
 	return !slices.ContainsFunc(n.peers, isShort) && n.majorityAmong(hasMany)
 }
 

@@ -25,15 +25,12 @@ func TestALeaderThatCannotLearnOfRoomIsDistrusted(t *testing.T) {
 
 func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 	const fileBytes, reserved, unknown = 1 << 20, 1 + wire.SpareSegments, -1
-	has := func(files int64) wire.Pulse {
-		pulse := wire.Pulse{Room: wire.Room{Before: reserved, FileBytes: fileBytes}}
-		pulse.SetFreeFiles(files)
-		return pulse
+	has := func(files uint16) wire.Pulse {
+		return wire.Pulse{Room: wire.Room{Before: reserved, FileBytes: fileBytes}, FreeFiles: files}
 	}
-	full, earlier, absurd, stale, smallFiles := has(50), has(0), has(1), has(1), has(50)
+	full, absurd, stale, smallFiles := has(50), has(math.MaxUint16), has(1), has(50)
 	full.DiskFull = true
-	earlier.WantedRoom = 0
-	absurd.WantedRoom, absurd.Room.Before = math.MaxUint64, ^wire.Segment(0)
+	absurd.Room.Before = ^wire.Segment(0)
 	stale.Room.Before = 0
 	smallFiles.Room.FileBytes /= 2
 	for name, row := range map[string]struct {
@@ -43,14 +40,13 @@ func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 	}{
 		"the leader has most":     {wire.ManyFiles, has(5), has(7), 7},
 		"the leader has least":    {1, has(5), has(7), 5},
-		"a majority has many":     {1, has(wire.ManyFiles), has(1 << 40), unknown},
+		"a majority has many":     {1, has(wire.ManyFiles), has(1 << 15), unknown},
 		"one has none":            {9, has(0), has(7), 7},
 		"a majority has none":     {9, has(0), has(0), unknown},
 		"one is full":             {9, full, has(7), 7},
 		"one has too small files": {9, smallFiles, has(7), 7},
 		"one is absurd":           {9, absurd, has(7), 9},
 		"one is stale":            {9, stale, has(7), 7},
-		"an earlier release":      {9, earlier, earlier, 9},
 	} {
 		c := &cluster{t: t}
 		c.run("cluster 3; elect 1; wait 100ms")
@@ -65,21 +61,5 @@ func TestHeadroomIsWhatAMajorityHas(t *testing.T) {
 		if files != row.want {
 			t.Errorf("%s: there is room for %d files, want %d", name, files, row.want)
 		}
-	}
-}
-
-// A follower can hear from a new leader before it gets that one's next pulse.
-func TestFreeFilesAreNoRequestForRoom(t *testing.T) {
-	c := &cluster{t: t}
-	c.run("cluster 3; elect 1; wait 100ms")
-	follower := c.machine("2")
-	pulse := &follower.find(1).pulse
-	pulse.Leads = false
-	pulse.SetFreeFiles(wire.ManyFiles - 1)
-	if wanted := follower.WantedRoom(); wanted != 0 {
-		t.Errorf("it widens a file to %v", wanted)
-	}
-	if pulse.WantedRoom > wire.BlockBytes {
-		t.Errorf("an earlier release would widen a file to %v", pulse.WantedRoom)
 	}
 }

@@ -190,16 +190,14 @@ func (n *Node) pulseFor(p *peer) *wire.Pulse {
 		HearsYou: n.heardWithin(p, n.timers.ElectionTimeout), Leads: n.Role() == wire.Leader,
 		SyncTime: uint64(n.Conditions.SyncTime), DiskFull: n.Conditions.DiskFull, SeesRoom: n.seesRoom(),
 		CacheStart: n.log.CacheStart(), StateBytes: n.Conditions.StateBytes,
-		AtSnapshot: n.endsAtSnapshot(), ReadsReminders: true,
-		Sightings: n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
+		AtSnapshot: n.endsAtSnapshot(),
+		Sightings:  n.Sightings(), Evidence: n.evidence, ProofKey: n.proofs.key, KeyGeneration: n.config.KeyGeneration,
 	}
 	pulse.SnapshotFrom, pulse.SnapshotAfter = n.snapshotAsked()
 	pulse.AdmittedAt = n.admittedAt
-	pulse.Room = n.Conditions.Room
+	pulse.Room, pulse.FreeFiles = n.Conditions.Room, uint16(n.Conditions.FreeFiles)
 	if pulse.Leads {
 		pulse.WantedRoom = n.WantedRoom()
-	} else {
-		pulse.SetFreeFiles(n.Conditions.FreeFiles)
 	}
 	if n.hard.Standing == wire.Lost {
 		pulse.OnceHeld = n.furthestHeld()

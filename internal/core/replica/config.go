@@ -111,7 +111,6 @@ type Limits struct {
 	LoosePostings     int // Postings held in memory, beyond three for each stream, before they are written out early.
 	CachedRows        int // Rows of each of the state's tables that are kept decoded. 0 leaves that to the state.
 	IssuedClients     int // Issued client IDs kept before those that have been idle for minutes expire.
-	NonceBits         int // Of the clock, in a forwarded write's ID, if the upstream sends no reminders. With 0, writes and queries count from 1.
 }
 
 // Timing is how long things take. Promise 5 holds with the defaults.
@@ -149,7 +148,6 @@ func DefaultLimits() Limits {
 		IndexFanout:       128,
 		LoosePostings:     256 << 10,
 		IssuedClients:     1 << 20,
-		NonceBits:         24,
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"tideline/internal/core/state"
 	"tideline/internal/core/wire"
@@ -90,15 +89,6 @@ func (r *Replica) freeFiles() int64 {
 func (r *Replica) watchShortDisk() {
 	if r.freeFiles() < wire.ManyFiles && r.store.HasSpareRoom() {
 		r.store.MeasureAgain(r.now)
-	}
-}
-
-// passOnForRoom follows a refusal. A follower of an earlier release does not tell its room, so this disk may be the only short one,
-// and the next replica may serve the user. A leader tries that seldom, since usually all are short.
-func (r *Replica) passOnForRoom() {
-	const passOnEvery = 10 * time.Minute
-	if r.now >= r.writes.passOnAt && r.node.PassOn("it is short of room for a user, and another replica may not be") {
-		r.writes.passOnAt = r.now + passOnEvery
 	}
 }
 

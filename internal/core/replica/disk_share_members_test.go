@@ -53,13 +53,6 @@ func TestALearnersRoomForgivesNoShare(t *testing.T) {
 func TestNobodyStaysRefusedByAReplicaThatCouldNotForgive(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*cramped){
-		"earlier release": func(c *cramped) {
-			c.Alter = func(envelope *wire.Envelope) {
-				if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse && !pulse.Leads {
-					pulse.WantedRoom = 0
-				}
-			}
-		},
 		"one is down": func(c *cramped) {
 			c.Members = slices.DeleteFunc(c.Members, func(m *lockstep.Member) bool { return m.Status().Node == 2 })
 		},

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -197,26 +196,21 @@ func TestALeaderWithTheSmallestDiskMakesWay(t *testing.T) {
 	}
 }
 
-func TestEachLeaderThatRefusesAUserHandsOverOnceInTenMinutes(t *testing.T) {
+func TestAUserThatIsRefusedCausesNoHandover(t *testing.T) {
 	t.Parallel()
 	c := newShared(t, 10)
-	term, began := c.leader().Term, c.Now()
+	term := c.leader().Term
 	c.fillAs("mallory")
-	for _, step := range []struct {
-		until time.Duration
-		terms wire.Term
-	}{{time.Minute, 3}, {9*time.Minute + 50*time.Second, 3}, {12 * time.Minute, 6}} {
-		for c.Now() < began+step.until {
-			check(t, c.Wait(5*time.Second))
-			c.appendAs("mallory", wire.BlockBytes)
-		}
-		if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms != step.terms {
-			t.Fatalf("after %v and %d changes of leader, another user's append gave %v", step.until, terms, code)
-		}
+	for until := c.Now() + time.Minute; c.Now() < until; {
+		check(t, c.Wait(5*time.Second))
+		c.appendAs("mallory", wire.BlockBytes)
+	}
+	if code, terms := c.appendAs("alice", 0), c.leader().Term-term; code != wire.OK || terms != 0 {
+		t.Errorf("after %d changes of leader, another user's append gave %v", terms, code)
 	}
 }
 
-// fillUnder has one leader save a user's appends until it refuses one. It hands over then, and is made to lead again.
+// fillUnder has one leader save a user's appends until it refuses one.
 func (c *cramped) fillUnder(leader wire.NodeID, user string) {
 	c.Helper()
 	c.untilRefused(func() wire.Code {
@@ -225,8 +219,6 @@ func (c *cramped) fillUnder(leader wire.NodeID, user string) {
 		}
 		return c.appendAs(user, wire.BlockBytes)
 	})
-	check(c.T, c.Wait(time.Second))
-	c.handOverTo(leader)
 }
 
 func TestOneUserCannotFillDisksThatAreSmallerThanTheLeaders(t *testing.T) {
@@ -475,7 +467,7 @@ func TestAFollowerThatRetainsMoreCountsForWhenItLeads(t *testing.T) {
 	}
 }
 
-// A leader's pulse does not tell its room. Replica 2 is down, so replica 3 hears of no short disk while it follows.
+// Replica 2 is down, so the only short disk that replica 3 hears of is its leader's.
 func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
 	t.Parallel()
 	c := newCrampedWith(t, func(config *replica.Config) {
@@ -492,51 +484,6 @@ func TestAFollowerThatRetainsMoreCountsBesideALeaderThatIsShort(t *testing.T) {
 		c.fillAs("mallory")
 		if code := c.appendAs("alice", 0); code != wire.OK {
 			t.Fatalf("after a handover to %d another user's append gave %v", to, code)
-		}
-	}
-}
-
-// newUpgrading has a leader with a short disk. The followers' pulses are those of e42393b, so it takes their disks to be like its own.
-func newUpgrading(t *testing.T) (c *cramped, short wire.NodeID) {
-	c = newShared(t, 1000)
-	c.Alter = func(envelope *wire.Envelope) {
-		if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse && !pulse.Leads {
-			pulse.WantedRoom = 0
-		}
-	}
-	short = c.leader().Node
-	c.leaveRoom(10, int(short)-1)
-	return c, short
-}
-
-func TestALeaderWithTheSmallestDiskRefusesNobodyDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	c, short := newUpgrading(t)
-	c.fillAs("alice")
-	check(t, c.Wait(10*time.Second))
-	if code := c.appendAs("alice", 0); code != wire.OK {
-		t.Errorf("her append gave %v, though a majority had room", code)
-	}
-	c.handOverTo(short%3 + 1)
-	if code := c.appendAs("alice", 0); code != wire.OK {
-		t.Errorf("after a handover her append gave %v", code)
-	}
-}
-
-// It has had its one handover, and cannot tell this from a round of handovers among disks that are all short.
-func TestALeaderWithTheSmallestDiskMakesWayAgainDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "S12")
-	c, short := newUpgrading(t)
-	c.fillUnder(short, "alice")
-	for _, wait := range []time.Duration{0, 10 * time.Minute} {
-		check(t, c.Wait(wait))
-		c.appendAs("alice", 0)
-		check(t, c.Wait(5*time.Second))
-		if code := c.appendAs("alice", 0); code != wire.OK && wait == 0 {
-			bug.Errorf("her append gave %v, though a majority had room", code)
-		} else if code != wire.OK {
-			t.Errorf("after ten minutes her append gave %v", code)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		Cluster: config.Cluster, ID: config.Node, Boot: wire.Boot(random.Uint64() | 1), Seeds: config.Seeds,
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
-		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld, DatesQueries: limits.NonceBits > 0,
+		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld,
 		Legacy:   config.MemoryMark.legacyFor(manifest),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
@@ -128,7 +128,6 @@ func (r *Replica) openDataPath() {
 		MaxWindowBytes:   max(limits.UsualFlightBytes, limits.WindowBytes),
 		Timeout:          timing.ProxyTimeout,
 		HandoverGrace:    2 * timing.Heartbeat,
-		NonceBits:        limits.NonceBits,
 	}, r.deliver)
 
 	receiving := frameref.Config{

@@ -45,9 +45,6 @@ func (r *Replica) advanceProxy() {
 	if p.hasUpstream {
 		ready := p.Redirect(r.now, upstream, r.node.Reaches(p.Upstream().Node))
 		if ready && upstream.Node != r.config.Node && r.leaving == nil {
-			if !r.node.IsRemindedBy(upstream.Node, upstream.Boot) {
-				p.UseNonces()
-			}
 			r.sendBundles()
 		}
 	}

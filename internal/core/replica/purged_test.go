@@ -54,7 +54,7 @@ func TestAMalformedBatchThatAsksForASightingIsRefused(t *testing.T) {
 	t.Parallel()
 	f := newForgetful(t, 9)
 	request := &wire.AppendRequest{ToTopic: true}
-	request.Persistence.ShowSighting(wire.SightedOnConnecting)
+	request.Persistence.MayStartAgain, request.Persistence.Sighted = true, wire.SightedOnConnecting
 	if results, err := f.Write(request); err != nil || results[0].Code != wire.Invalid {
 		t.Errorf("it got %+v, %v", results, err)
 	}

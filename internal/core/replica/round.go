@@ -309,7 +309,6 @@ func (r *Replica) decide(w write, hasRoom, beyondShare bool, frameBytes int) (de
 	if decision.Result.Code == wire.DiskFull && beyondShare {
 		// The log goes on, perhaps under another leader that has saved this very append. So the refusal waits for its round.
 		decision.Result.Detail = r.explainDiskShare(w.request)
-		r.passOnForRoom()
 		return decision, true
 	}
 	if decision.Result.Code == wire.DiskFull { // It rests on nothing in the log, which may be unable to commit.

@@ -39,12 +39,12 @@ func (s *session) date(shown *wire.Persistence) {
 
 // fillInSighting replaces wire.SightedOnConnecting.
 func (r *Replica) fillInSighting(s *session, request *wire.AppendRequest) {
-	if request.Persistence.HeardUntil&wire.SightedOnConnecting == 0 || request.Check() != nil {
+	if request.Persistence.Sighted != wire.SightedOnConnecting || request.Check() != nil {
 		return
 	}
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
-	request.Persistence.ShowSighting(r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd))
+	request.Persistence.Sighted = r.state.EndOfRowBegunBy(mark.ID, request.Owner, part.Stream, s.logEnd)
 }
 
 func (r *Replica) fromClient(connection Connection, message wire.Message) {
@@ -128,9 +128,6 @@ func (r *Replica) greet(connection Connection, message wire.Message) {
 	switch hello, isHello := message.(*wire.Hello); {
 	case !isHello:
 		r.reject(connection, wire.Invalid, "a connection must begin with a Hello")
-	case hello.Version != wire.ProtocolVersion:
-		r.reject(connection, wire.WrongVersion,
-			fmt.Sprintf("the client speaks version %d of the protocol, and this replica version %d", hello.Version, wire.ProtocolVersion))
 	case hello.Cluster != 0 && hello.Cluster != r.config.Cluster:
 		code := wire.WrongCluster
 		if slices.Contains(r.Forebears(), hello.Cluster) {

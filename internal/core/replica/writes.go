@@ -40,7 +40,6 @@ type writes struct {
 	expireAt  time.Duration
 	choresAt  time.Duration
 	ageAt     time.Duration
-	passOnAt  time.Duration // See passOnForRoom.
 	readsSeen raft.ReadTicket
 	// repeatsRead is readsSeen as of the last look-up of the repeats.
 	repeatsRead raft.ReadTicket

@@ -113,7 +113,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 		time = batch.FirstTime() // New records may have joined those that are saved.
 	}
 	mayBeSaved := time <= sender.newest || sender.hasUndatedBatch() && !p.inherited().rulesOut(time, p.state.clock.date)
-	mayBeRedatedCopy := shown.HeardUntil&wire.MayRedate != 0 && sender.known() && !sender.wasHeard(shown)
+	mayBeRedatedCopy := shown.MayRedate && sender.known() && !sender.wasHeard(shown)
 	if mayBeRedatedCopy && slices.Contains(sender.digests[:], request.Digest) {
 		mayBeSaved = true // Its date proves nothing.
 	}

@@ -59,13 +59,11 @@ func (s *State) mayRepeatForgottenRow(key string, mark wire.Producer, batch wire
 
 // askForSighting stands in for an expired row that may be missing. It puts off a batch that the producer's present row expects, if a
 // forgotten row can have saved it, until the door shows that the client sent it after the present row began. Else it returns nil.
-//
-// A door of e42393b cannot show that, and to put its batches off would stop every old producer of late events.
 func (p *Planner) askForSighting(request *wire.AppendRequest, sender *producer) *wire.Result {
 	part := request.Batches[0]
 	mark, _ := part.Batch.Producer()
-	seen, canBeAsked := request.Persistence.Sighting(mark)
-	if !canBeAsked || mark.ID > p.state.expiredRows.missingID || sender.hasBatchEndingAt(seen) {
+	shown := &request.Persistence
+	if !shown.MayStartAgain || mark.ID > p.state.expiredRows.missingID || sender.hasBatchEndingAt(shown.Sighted) {
 		return nil
 	}
 	time := part.Batch.MaxTime()

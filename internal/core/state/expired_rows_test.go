@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -62,7 +61,7 @@ func TestOnlyTheLatestExpiredRowsAreKept(t *testing.T) {
 
 // sighted is a batch from a door that can be asked what its connection has seen.
 func sighted(end wire.Offset, request *wire.AppendRequest) *wire.AppendRequest {
-	request.Persistence.ShowSighting(end)
+	request.Persistence.MayStartAgain, request.Persistence.Sighted = true, end
 	return request
 }
 
@@ -98,16 +97,6 @@ func TestALeaderThatHasEveryExpiredRowAsksForNoSighting(t *testing.T) {
 	l.commit()
 	l.expect(wire.OK, batchOf(1, 0, "new", 100))
 	l.expect(wire.OK, sighted(0, batchOf(1, 1, "dated long ago", 0)))
-}
-
-// That door sends the same bytes for a late event of a producer that never purged.
-func TestALateCopyIsNotSavedThroughADoorOfTheLastRelease(t *testing.T) {
-	bug := knownbug.Expect(t, "W31")
-	l := expiring(t).succeeded()
-	l.expect(wire.OK, fromFranz(0, "new 0", 100))
-	if l.decide(fromFranz(1, "old 1", 1)).Code == wire.OK {
-		bug.Errorf("the batch is saved twice")
-	}
 }
 
 // forgetting plans and applies the expiry of producer 1's row.

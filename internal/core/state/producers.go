@@ -122,7 +122,7 @@ func (p *producer) mayHoldCopyOf(request *wire.AppendRequest) bool {
 
 // wasHeard reports whether the door's receipt reaches the end of the last batch saved.
 func (p *producer) wasHeard(shown wire.Persistence) bool {
-	return shown.HeardUntil&^(wire.MayRedate|wire.MayReorder) == p.end()
+	return shown.HeardUntil == p.end()
 }
 
 // end is where the last batch saved ends.
@@ -304,7 +304,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 			return Decision{Result: *refusal}
 		}
 	}
-	if request.Persistence.HeardUntil&wire.MayReorder != 0 && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
+	if request.Persistence.MayReorder && sender.expects(mark) && sender.isEarlyInEpoch(mark) {
 		return Decision{Result: *askToReadBack(request, &sender)}
 	}
 	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.

@@ -5,7 +5,6 @@ import (
 	"os"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -307,29 +306,4 @@ func replayedWithALaterDate(t *testing.T) (*State, *wire.AppendRequest) {
 	l.commands, l.entries = []wire.Command{&old}, 1
 	l.commit()
 	return s, persisting(batch(), wire.Persistence{KeepsTimes: true})
-}
-
-// ae7ce19 sealed these frames after a6f969f's, with no checkpoint: the one that replayedWithALaterDate adds, those in which the
-// producer is forgotten, and its decision on the retry. A replica of this release has to apply what that leader decided.
-func TestALaterDatedBatchIsNotSavedTwiceUnderALeaderOfTheLastRelease(t *testing.T) {
-	bug := knownbug.Expect(t, "W2")
-	s, _ := replayedWithALaterDate(t)
-	before := s.Entries()
-	for rest := readFixture(t, "v4-doubled.frames"); len(rest) > 0; {
-		frame, err := wire.ParseFrame(rest)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if rest = rest[len(frame):]; frame.End() <= s.Mark.End {
-			continue
-		}
-		entries := s.Entries()
-		s.Apply(frame, func(string) {})
-		if s.Entries() > entries && !bytes.Contains(frame, []byte("once")) {
-			t.Fatal("the fixture has an entry that is not the retry")
-		}
-	}
-	if s.Entries() > before {
-		bug.Errorf("the batch was saved twice")
-	}
 }

@@ -136,21 +136,6 @@ func (c *Codec) Bool(field *bool) {
 	}
 }
 
-// BoolPair codes two flags in one byte.
-func (c *Codec) BoolPair(low, high *bool) {
-	var value uint8
-	if *low {
-		value |= 1
-	}
-	if *high {
-		value |= 2
-	}
-	if Uint(c, &value); c.decoding {
-		c.Require(value <= 3)
-		*low, *high = value&1 != 0, value&2 != 0
-	}
-}
-
 // Flags codes up to seven flags in one byte, the first in its lowest bit.
 func (c *Codec) Flags(fields ...*bool) {
 	var value uint8

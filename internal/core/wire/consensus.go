@@ -24,14 +24,12 @@ type Pulse struct {
 	DiskFull      bool
 	SeesRoom      bool // The sender is in touch with a majority whose disks have room, its own among them.
 	Room          Room
-	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0. If not Leads, see FreeFiles.
+	WantedRoom    Position // A leader wants the file of this segment to reach so far, or 0.
+	FreeFiles     uint16   // How many more files its disk would hold beyond Room, up to ManyFiles.
 	Sightings     []Sighting
 	Removed       []NodeID    // By the sender's committed log.
 	Relays        []RelaySeen // Only now and then.
 	AdmittedAt    Mark        // A committed log that names the sender's run, if that is Proven.
-
-	ReadsReminders bool   // The sender can decode a Reminder.
-	Digest         uint32 // With SentAt, the stamp of an envelope that has no reminder. It is sent only with ReadsReminders.
 
 	OnceHeld   Mark     // If the sender is Lost, the furthest that its log is known to have reached.
 	CacheStart Position // The sender could feed a follower from here on, if it led.
@@ -60,32 +58,6 @@ const SpareSegments = 2
 
 // ManyFiles stands for that many free files or more.
 const ManyFiles = 512
-
-// A replica that does not lead wants no room, so it uses WantedRoom for its free files. Releases up to e42393b send 0 there.
-// They may take the number for a request, which is then within the log's first block, and so has been met.
-const (
-	toldNothing = iota
-	toldManyFiles
-	toldNoFiles // And one more for each file.
-)
-
-// SetFreeFiles is for a pulse whose sender does not lead.
-func (p *Pulse) SetFreeFiles(files int64) {
-	if p.WantedRoom = toldManyFiles; files < ManyFiles {
-		p.WantedRoom = toldNoFiles + Position(files)
-	}
-}
-
-// FreeFiles is how many more files the sender's disk would hold beyond its Room, up to ManyFiles.
-func (p *Pulse) FreeFiles() (files int64, told bool) {
-	switch {
-	case p.Leads || p.WantedRoom == toldNothing:
-		return 0, false
-	case p.WantedRoom == toldManyFiles:
-		return ManyFiles, true
-	}
-	return int64(min(p.WantedRoom-toldNoFiles, ManyFiles)), true
-}
 
 // Outline is enough of a log to rank it against another.
 type Outline struct {
@@ -273,7 +245,8 @@ func (p *Pulse) Fields(c *Codec) {
 	Uint(c, &p.Room.Widened)
 	c.Fixed32(&p.Room.FileBytes)
 	Uint(c, &p.WantedRoom)
-	p.codeSightings(c)
+	Uint(c, &p.FreeFiles)
+	List(c, &p.Sightings)
 	Each(c, &p.Removed, Uint)
 	List(c, &p.Relays)
 	p.AdmittedAt.Fields(c)

@@ -21,8 +21,8 @@ type Message interface {
 }
 
 const (
-	// ProtocolVersion is the version of all messages. A connection's first message states it. Raise it with
-	// any change to a message's fields.
+	// ProtocolVersion is the version of all messages. A connection's first message states it, and any other is refused.
+	// Codec.More says what can change without a new one.
 	ProtocolVersion = 8
 	// MessageHeaderBytes is the size of the header before a message's body.
 	MessageHeaderBytes = 12
@@ -226,6 +226,9 @@ func (c *Coder) decode(data []byte, fresh func(tag uint8) Message) (Message, err
 	}
 	c.codec = Codec{data: encoded, decoding: true, maxElements: MaxMessageBytes / BatchHeaderBytes}
 	tagged(&c.codec, &c.message, Message.messageTag, fresh)
+	if c.codec.remaining() > 0 && mayIgnore(c.message, c.codec.Rest()) {
+		c.codec.at = len(encoded)
+	}
 	message, err := c.message, c.codec.finish()
 	if *c = (Coder{}); err != nil {
 		return nil, fmt.Errorf("%w: the message's fields do not parse", err)

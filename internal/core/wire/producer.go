@@ -55,17 +55,9 @@ const ProducerWindow = 5
 // Undated is a door's Persistence.ConnectedAt for a batch that may have been sent before its connection was accepted.
 const Undated Sequence = 1 << 31
 
-// MayRedate is set in Persistence.HeardUntil for a batch that may have been dated anew when it was renumbered. No stream
-// reaches such an offset, so to a leader of ae7ce19 it says no more than 0 does.
-const MayRedate Offset = 1 << 63
-
-// MayReorder is set in Persistence.HeardUntil for a batch that may repeat records of an earlier epoch, though newer ones have been saved
-// since. It asks the leader to have the door read back first. To earlier leaders it too says no more than 0 does.
-const MayReorder Offset = 1 << 62
-
-// SightedOnConnecting is what a door gives to Persistence.ShowSighting to have its own replica fill in the end of the producer's row,
+// SightedOnConnecting is a door's Persistence.Sighted that has its own replica fill in the end of the producer's row,
 // if that row is older than the connection. It goes no further than that replica.
-const SightedOnConnecting Offset = 1 << 61
+const SightedOnConnecting = ^Offset(0)
 
 // ReadBack names one of the latest batches that a user's Kafka producer has saved. The door compares it with a batch that may be
 // a retry, and shows it to nobody, so the right to append is enough.
@@ -97,13 +89,22 @@ type Persistence struct {
 	// saved, it has had that answer, and another number 0 is no retry.
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
-	// For any other number see ShowSighting.
 	HeardOpening bool
 	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
 	Rebatches bool
 	// HeardUntil is the offset up to which this very connection has acknowledged its batches or read them back, if this batch
-	// repeats none of them. Otherwise it is 0. MayRedate and MayReorder may be set. It is sent only with Rebatches.
+	// repeats none of them. Otherwise it is 0.
 	HeardUntil Offset
+	// MayRedate says that the batch may have been dated anew when it was renumbered.
+	MayRedate bool
+	// MayReorder says that the batch may repeat records of an earlier epoch, though newer ones have been saved since. It asks the
+	// leader to have the door read back first.
+	MayReorder bool
+	// MayStartAgain, for a batch whose number is not 0, says that it can go back to 0 within an epoch. The door can then be asked
+	// whether the connection had seen the producer's present row before this batch.
+	MayStartAgain bool
+	// Sighted, if it is not 0, says that the connection had seen the row that has a batch ending there.
+	Sighted Offset
 	// ConnectedAt is the log's age in minutes when its connection began, so the batch was sent no earlier. The door's replica sets it,
 	// to 0 if the door has said Undated.
 	ConnectedAt Sequence
@@ -112,39 +113,15 @@ type Persistence struct {
 	Doubted Digest
 }
 
-// ShowSighting is for a batch whose number is not 0. It says that the door can be asked whether the connection had seen the producer's
-// present row before this batch. If end is not 0, it had seen the row that has a batch ending there.
-//
-// It uses HeardOpening and the offset in HeardUntil, which leaders up to e42393b read only for number 0.
-func (p *Persistence) ShowSighting(end Offset) {
-	p.HeardOpening = true
-	p.HeardUntil = p.HeardUntil&(MayRedate|MayReorder) | end
-	p.Rebatches = p.Rebatches || end != 0 // Or HeardUntil is not sent. It makes a leader doubt more, and never less.
-}
-
-// Sighting returns what ShowSighting was given, and whether it was called.
-func (p *Persistence) Sighting(mark Producer) (end Offset, canBeAsked bool) {
-	return p.HeardUntil &^ (MayRedate | MayReorder), p.HeardOpening && mark.Sequence != 0
-}
-
 func (p *Persistence) code(c *Codec) {
 	if c.decoding {
 		*p = Persistence{}
 	}
-	hasAge := p.ConnectedAt != 0
-	c.Bool(&p.PastDoubts)
-	c.Bool(&p.KeepsNumbers)
-	c.Bool(&p.ReusesNumbers)
-	c.Bool(&p.KeepsTimes)
-	c.BoolPair(&p.OpensAlone, &hasAge)
-	c.BoolPair(&p.HeardOpening, &p.Rebatches)
-	if hasAge {
-		Uint(c, &p.ConnectedAt)
-		c.Require(p.ConnectedAt != 0)
-	}
-	if p.Rebatches {
-		Uint(c, &p.HeardUntil)
-	}
+	c.Flags(&p.PastDoubts, &p.KeepsNumbers, &p.ReusesNumbers, &p.KeepsTimes, &p.OpensAlone, &p.HeardOpening, &p.Rebatches)
+	c.Flags(&p.MayRedate, &p.MayReorder, &p.MayStartAgain)
+	Uint(c, &p.ConnectedAt)
+	Uint(c, &p.HeardUntil)
+	Uint(c, &p.Sighted)
 	if p.PastDoubts {
 		Uint(c, &p.DoubtedSince)
 		Uint(c, &p.DoubtedAt)

@@ -221,7 +221,7 @@ func (r *ReadRequest) Fields(c *Codec) {
 	Uint(c, &r.Until)
 	c.Bool(&r.Linearizable)
 	Uint(c, &r.Credit)
-	c.BoolPair(&r.Stripe, &r.SkipRemoved)
+	c.Flags(&r.Stripe, &r.SkipRemoved)
 	Each(c, &r.Addressing, Uint)
 }
 

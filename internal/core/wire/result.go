@@ -91,7 +91,7 @@ type Result struct {
 	ID       RequestID
 	Code     Code
 	Index    Index    // Of a saved append's first entry. The others follow it without a gap.
-	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and to ShowSighting with Busy.
+	Offset   Offset   // Of that same entry. If not 0, it asks a Kafka door for a ReadBack with Unchecked, and for Persistence.Sighted with Busy.
 	Sequence Sequence // The client's last saved sequence number, where that was asked or is the trouble. Or the log's age: see Persistence.
 	Repeat   bool     // With success: an earlier try saved the append, and this one added nothing.
 	NoRow    bool     // With Unchecked or Busy: the log remembers nothing of what this Kafka producer sent to the stream.
@@ -118,7 +118,7 @@ func (r *Result) Fields(c *Codec) {
 	Uint(c, &r.Index)
 	Uint(c, &r.Offset)
 	Uint(c, &r.Sequence)
-	c.BoolPair(&r.Repeat, &r.NoRow)
+	c.Flags(&r.Repeat, &r.NoRow)
 	c.Text(&r.Client)
 	c.Text(&r.Stream)
 	c.Text(&r.Detail)

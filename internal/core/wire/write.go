@@ -210,7 +210,7 @@ func (r *AppendRequest) Fields(c *Codec) {
 	c.Require(len(r.Owner) <= MaxNameBytes)
 	List(c, &r.Conditions)
 	List(c, &r.Targets)
-	c.BoolPair(&r.ToTopic, &r.Keyless)
+	c.Flags(&r.ToTopic, &r.Keyless)
 	if r.ToTopic {
 		r.Persistence.code(c)
 	} else if c.decoding {

@@ -146,8 +146,7 @@ func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
 func (m *Mesh) vet(hello *wire.PeerHello) *wire.Result {
 	switch {
 	case hello.Version != wire.ProtocolVersion:
-		return refuse(wire.WrongVersion, "replica %d speaks version %d of the protocol, not %d",
-			m.Node, wire.ProtocolVersion, hello.Version)
+		return refuse(wire.WrongVersion, "%v", wire.ProtocolError(hello.Version))
 	case hello.Cluster != m.Cluster:
 		return refuse(wire.WrongCluster, "%s belongs to cluster %v, not %v", m.Address, m.Cluster, hello.Cluster)
 	case hello.To != m.Node:

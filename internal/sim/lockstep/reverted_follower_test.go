@@ -12,17 +12,9 @@ import (
 	"tideline/internal/sim/disk"
 )
 
-// withoutReminders makes an envelope what e42393b would have sent.
-func withoutReminders(envelope *wire.Envelope) {
-	envelope.Reminder = wire.Reminder{}
-	if pulse, isPulse := envelope.Body.(*wire.Pulse); isPulse {
-		pulse.ReadsReminders, pulse.Digest = false, 0
-	}
-}
-
 // withFollowerLast has four replicas, of which the last does not lead. Like withRelay, it always comes out the same.
-func withFollowerLast(t *testing.T, alter func(*wire.Envelope)) *Cluster {
-	c := &Cluster{Transit: 2 * time.Millisecond, Alter: alter}
+func withFollowerLast(t *testing.T) *Cluster {
+	c := &Cluster{Transit: 2 * time.Millisecond}
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	for _, member := range members {
 		devices := store.Devices{Disk: disk.New(uint64(member.ID))}
@@ -46,21 +38,16 @@ func withFollowerLast(t *testing.T, alter func(*wire.Envelope)) *Cluster {
 	return c
 }
 
-// withEachRelease runs a test under a leader that sends reminders, where the follower must stop, and under one that does not.
-func withEachRelease(t *testing.T, test func(t *testing.T, c *Cluster, reverted *Member) error) {
-	for name, alter := range map[string]func(*wire.Envelope){"this release": nil, "e42393b": withoutReminders} {
-		t.Run(name, func(t *testing.T) {
-			reverted := withFollowerLast(t, alter).Members[3]
-			err := test(t, withFollowerLast(t, alter), reverted)
-			if alter == nil && err == nil {
-				t.Errorf("the follower was not stopped")
-			}
-		})
+// withRevertedFollower runs a test in which the follower must stop.
+func withRevertedFollower(t *testing.T, test func(t *testing.T, c *Cluster, reverted *Member) error) {
+	reverted := withFollowerLast(t).Members[3]
+	if test(t, withFollowerLast(t), reverted) == nil {
+		t.Errorf("the follower was not stopped")
 	}
 }
 
 func TestARevertedFollowerTakesNoForgottenResultForANewWrite(t *testing.T) {
-	withEachRelease(t, func(t *testing.T, c *Cluster, reverted *Member) error {
+	withRevertedFollower(t, func(t *testing.T, c *Cluster, reverted *Member) error {
 		c.Members[3].submitValue("forgotten")
 		late := stopLastBefore[*wire.Forwarded](t, c)
 
@@ -78,7 +65,7 @@ func TestARevertedFollowerTakesNoForgottenResultForANewWrite(t *testing.T) {
 }
 
 func TestARevertedFollowerTakesNoForgottenAnswerForANewRead(t *testing.T) {
-	withEachRelease(t, func(t *testing.T, c *Cluster, reverted *Member) error {
+	withRevertedFollower(t, func(t *testing.T, c *Cluster, reverted *Member) error {
 		c.Members[3].Tell(&wire.ReadRequest{ID: 1, Linearizable: true, Credit: 1 << 30})
 		late := stopLastBefore[*wire.ReadAnswer](t, c)
 		_, err := c.Write(Append("", 0, "s", []byte("second")))

@@ -145,7 +145,7 @@ func (s *Settings) list() []setting {
 		{"convoy-reads", &limits.ConvoyReads},
 		{"served-fetches", &limits.ServedFetches}, {"missing-ranges", &limits.MissingRanges}, {"slice-bytes", &limits.SliceBytes},
 		{"index-fanout", &limits.IndexFanout}, {"loose-postings", &limits.LoosePostings}, {"cached-rows", &limits.CachedRows},
-		{"issued-clients", &limits.IssuedClients}, {"wide-batches", &limits.WideBatches}, {"nonce-bits", &limits.NonceBits},
+		{"issued-clients", &limits.IssuedClients}, {"wide-batches", &limits.WideBatches},
 
 		{"round-trip", &timing.RoundTrip}, {"distance", &s.Distance},
 		{"delivery-pause", &timing.DeliveryPause}, {"checkpoint-pause", &timing.Checkpoint},

@@ -83,7 +83,9 @@ func (p *purging) decide(sent *wire.AppendRequest) *wire.Result {
 	}
 	request := decoded.(*wire.AppendRequest)
 	request.Check()
-	request.Persistence.HeardUntil &^= wire.SightedOnConnecting // As a replica does that is behind, or knows the connection to be old.
+	if request.Persistence.Sighted == wire.SightedOnConnecting {
+		request.Persistence.Sighted = 0 // As a replica does that is behind, or knows the connection to be old.
+	}
 	decision := p.planner.Append(request, true)
 	p.commit(decision)
 	p.tries++

@@ -68,7 +68,7 @@ func (c *comparison) read() {
 // readFurther is an ordinary read, for which the user needs the right. Out here a batch with the same producer ID may be
 // another user's, and the answer would tell what is in it.
 func (c *comparison) readFurther() {
-	if c.sent.persistence.HeardUntil&wire.MayReorder == 0 || c.further == furtherBatches || c.reached == 0 {
+	if !c.sent.persistence.MayReorder || c.further == furtherBatches || c.reached == 0 {
 		c.vouch()
 		return
 	}
@@ -169,12 +169,12 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 // five, but each of those matches further on in the log than the one before. That must end, so the producer is not stuck.
 func (c *comparison) yields() bool {
 	shown := c.sent.persistence
-	return shown.PastDoubts && shown.HeardUntil&wire.MayReorder != 0 && c.matched <= c.receipts.furthestMatch(c.sent.stream)
+	return shown.PastDoubts && shown.MayReorder && c.matched <= c.receipts.furthestMatch(c.sent.stream)
 }
 
 // resubmitOnItsCount gives no receipt, since only the log knows whether a batch has been saved since those failures.
 func (c *comparison) resubmitOnItsCount() {
-	c.sent.persistence.HeardUntil &^= wire.MayReorder
+	c.sent.persistence.MayReorder = false
 	c.resubmit(c.sent)
 	c.next()
 }
@@ -190,7 +190,8 @@ func (c *comparison) refuse() {
 // resubmitAsNew says that a batch repeats nothing up to an offset. If the producer has had another saved meanwhile, the log sees that
 // this falls short.
 func (c *Conversation) resubmitAsNew(sent *submission, until wire.Offset) {
-	sent.persistence.HeardUntil = until | wire.MayRedate
+	shown := &sent.persistence
+	shown.HeardUntil, shown.MayRedate, shown.MayReorder = until, true, false
 	c.resubmit(sent)
 }
 

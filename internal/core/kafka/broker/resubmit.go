@@ -61,10 +61,10 @@ func (c *Conversation) save(x *exchange, stream string, batch wire.Batch, then f
 		mayRedate := hasRaisedEpoch(batch) && !c.library.keepsDates()
 		repeatsItself := s.persistence.PastDoubts && c.streaks.hasEqualBatches(stream)
 		if mayRedate && !repeatsItself && c.receipts.mayLookFurther(stream) {
-			s.persistence.HeardUntil |= wire.MayReorder
+			s.persistence.MayReorder = true
 		}
 		if mayRedate && s.mark.Sequence == 0 {
-			s.persistence.HeardUntil |= wire.MayRedate // Only the log knows whether the receipt covers all that is saved.
+			s.persistence.MayRedate = true // Only the log knows whether the receipt covers all that is saved.
 		}
 		if s.idempotent && !c.library.waitsForVersions() && !c.backlog.drained {
 			s.persistence.ConnectedAt = wire.Undated
@@ -80,7 +80,7 @@ func (c *Conversation) submit(s *submission) {
 	request := &wire.AppendRequest{ToTopic: true, Persistence: s.persistence}
 	if s.idempotent && s.mark.Sequence != 0 && c.library.mayStartAgain() {
 		s.sighted = c.sightings.before(s.sentBatch)
-		request.Persistence.ShowSighting(s.sighted)
+		request.Persistence.MayStartAgain, request.Persistence.Sighted = true, s.sighted
 	}
 	request.Batches = []wire.StreamBatch{{Stream: s.stream, Batch: s.batch}}
 	c.write(s.exchange, request, func(result *wire.Result) { c.takeResult(s, result) })

@@ -9,8 +9,7 @@ import (
 )
 
 func (b *bench) sendOne(request wire.Write) {
-	b.Add(b.now, len(b.results), wire.BundledWrite{Request: request}, 100)
-	b.results = append(b.results, nil)
+	b.add(request, 100)
 	b.Seal(b.now)
 }
 
@@ -18,9 +17,9 @@ func TestALateIDGoesToOneRequestOfItsOwnUser(t *testing.T) {
 	b := newBench()
 	b.SetSyncTime(3 * time.Second)
 	timely, late := wire.WithOwner("~1", "alice"), wire.WithOwner("~2", "alice")
-	results := []wire.Result{{ID: 1, Client: timely}, {ID: 2, Client: late}}
 	b.sendOne(&wire.ClientRequest{Action: wire.OpenID})
 	b.sendOne(&wire.ClientRequest{Action: wire.OpenID})
+	results := []wire.Result{{ID: b.ids[0], Client: timely}, {ID: b.ids[1], Client: late}}
 	b.Receive(b.now, leader, results[:1])
 	b.wait(5 * time.Second)
 	b.Receive(b.now, leader, results)

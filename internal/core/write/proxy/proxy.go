@@ -17,10 +17,11 @@ type Config struct {
 	Timeout time.Duration
 	// HandoverGrace is how long a former leader that is still alive has to answer the writes that it was sent.
 	HandoverGrace time.Duration
-	// NonceBits of the clock end each write's ID, after UseNonces. A machine that is reverted with its memory gives the same numbers
-	// to other writes, and must not take the results of those that it has forgotten for theirs.
-	NonceBits int
 }
+
+// nonceBits of the clock end each write's ID. A machine that is reverted with its memory gives the same numbers to other writes,
+// and must not take the results of those that it has forgotten for theirs.
+const nonceBits = 24
 
 func (c Config) newWindow() flow.Window { return flow.NewWindow(c.UsualWindowBytes, c.MaxWindowBytes) }
 
@@ -41,9 +42,8 @@ type Proxy[Ticket any] struct {
 	lostAt     time.Duration // When a write that went to this upstream last ended as unknown. Otherwise 0.
 
 	// Writes are numbered consecutively. The first of inFlight is unanswered, and has the number firstID.
-	inFlight  []forwarded[Ticket]
-	firstID   wire.RequestID
-	nonceBits int // 0, or Config.NonceBits.
+	inFlight []forwarded[Ticket]
+	firstID  wire.RequestID
 	// timedOut is a write that was lately given up. If its result comes after all, the timeout was too short.
 	timedOut struct {
 		id     wire.RequestID
@@ -158,24 +158,16 @@ func (p *Proxy[Ticket]) Add(now time.Duration, ticket Ticket, write wire.Bundled
 	p.openBytes += bytes
 }
 
-// UseNonces is for an upstream that would not notice a revert. It lasts, so that IDs only rise, and acts only on an idle proxy,
-// as one is after a change of upstream.
-func (p *Proxy[Ticket]) UseNonces() {
-	if p.Idle() {
-		p.nonceBits = p.config.NonceBits
-	}
-}
-
 // nextID is the next write's number, and then its nonce. That is odd, so that no ID is 0 when the number wraps round.
 func (p *Proxy[Ticket]) nextID(now time.Duration) wire.RequestID {
 	number := p.firstID + wire.RequestID(len(p.inFlight))
-	nonce := wire.RequestID(now<<1|1) & (1<<p.nonceBits - 1)
-	return number<<p.nonceBits | nonce
+	nonce := wire.RequestID(now<<1|1) & (1<<nonceBits - 1)
+	return number<<nonceBits | nonce
 }
 
 // find returns the write in flight that has this ID, or nil.
 func (p *Proxy[Ticket]) find(id wire.RequestID) *forwarded[Ticket] {
-	at := (id - p.firstID<<p.nonceBits) >> p.nonceBits
+	at := (id - p.firstID<<nonceBits) >> nonceBits
 	if at >= wire.RequestID(len(p.inFlight)) || p.inFlight[at].id != id {
 		return nil
 	}

@@ -16,11 +16,12 @@ const (
 
 var leader, successor = Run{Node: 1, Boot: 10}, Run{Node: 2, Boot: 20}
 
-// bench is a proxy whose tickets are the numbers 0, 1, 2 and so on. Write number n has the ID n+1.
+// bench is a proxy whose tickets are the numbers 0, 1, 2 and so on.
 type bench struct {
 	*Proxy[int]
 	now     time.Duration
 	results [][]wire.Code // Those of each ticket.
+	ids     []wire.RequestID
 }
 
 func newBench() *bench {
@@ -31,11 +32,15 @@ func newBench() *bench {
 	return b
 }
 
+func (b *bench) add(request wire.Write, size int) {
+	b.Add(b.now, len(b.results), wire.BundledWrite{Request: request}, size)
+	b.results, b.ids = append(b.results, nil), append(b.ids, request.Routing().ID)
+}
+
 // send forwards one bundle, with writes of these sizes.
 func (b *bench) send(sizes ...int) *wire.Forward {
 	for _, size := range sizes {
-		b.Add(b.now, len(b.results), wire.BundledWrite{Request: new(wire.ClientRequest)}, size)
-		b.results = append(b.results, nil)
+		b.add(new(wire.ClientRequest), size)
 	}
 	return b.Seal(b.now)
 }
@@ -43,7 +48,11 @@ func (b *bench) send(sizes ...int) *wire.Forward {
 func (b *bench) answer(from Run, code wire.Code, tickets ...int) {
 	var results []wire.Result
 	for _, ticket := range tickets {
-		results = append(results, wire.Result{ID: wire.RequestID(ticket + 1), Code: code})
+		id := wire.RequestID(ticket+1)<<nonceBits | 1 // For a write that was never sent.
+		if ticket < len(b.ids) {
+			id = b.ids[ticket]
+		}
+		results = append(results, wire.Result{ID: id, Code: code})
 	}
 	b.Receive(b.now, from, results)
 }
@@ -71,8 +80,7 @@ func TestResultsMayComeInAnyOrderAndTwice(t *testing.T) {
 
 func TestResultsAreMatchedWhileNumbersWithNoncesWrapRound(t *testing.T) {
 	b := newBench()
-	b.config.NonceBits, b.firstID = 24, 1<<40-2
-	b.UseNonces()
+	b.firstID = 1<<40 - 2
 	writes := b.send(10, 10, 10, 10).Open(1).Writes
 	for _, at := range []int{3, 0, 2} {
 		id := writes[at].Request.Routing().ID
@@ -147,7 +155,7 @@ func TestTheLeadersQueueIsAllowedForByEveryRoute(t *testing.T) {
 			b.send(10)
 			b.wait(queue)
 			b.Redirect(b.now, follower, true)
-			b.Receive(b.now, leader, []wire.Result{{ID: 1, Code: wire.OK, LeaderTime: queue}})
+			b.Receive(b.now, leader, []wire.Result{{ID: b.ids[0], Code: wire.OK, LeaderTime: queue}})
 			test.meanwhile(b)
 			b.send(10)
 			b.wait(queue)

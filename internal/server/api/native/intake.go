@@ -139,8 +139,13 @@ func (in *intake) decode(admitted int) error {
 	if err != nil {
 		return err
 	}
-	if ping, ok := request.(*wire.Ping); ok && ping.Watch {
-		in.watching = true
+	switch request := request.(type) {
+	case *wire.Ping:
+		in.watching = in.watching || request.Watch
+	case *wire.Hello: // The requests behind it would otherwise be refused as malformed.
+		if request.Version != wire.ProtocolVersion {
+			return wire.ProtocolError(request.Version)
+		}
 	}
 	cost := session.Cost(request)
 	if isCompressed(request) || cost > admitted+largeBytes && !in.client.Admits(in.cost+cost) {

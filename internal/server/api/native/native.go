@@ -55,6 +55,9 @@ func converse(connection net.Conn, reader *socket.Reader, user *security.User, h
 
 // complaintTo says why a connection is being ended. With security, a message that only replicas may send is a matter of rights.
 func complaintTo(user *security.User, err error) *wire.Result {
+	if errors.As(err, new(wire.ProtocolError)) {
+		return &wire.Result{Code: wire.WrongVersion, Detail: err.Error()}
+	}
 	complaint := socket.Complaint(err)
 	loggedIn := user.Name != ""
 	if loggedIn && errors.Is(err, wire.ErrNotARequest) {
