@@ -129,7 +129,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		Relays: firstRelays(p.Relays), Gateways: gateways,
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
-	if p.KafkaClients > 0 {
+	if p.TopicUser {
 		w.topicUser = w.traffic.StartTopicUser()
 	}
 	return w

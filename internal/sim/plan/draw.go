@@ -151,6 +151,7 @@ func (d *drawing) drawDistance() {
 func DrawWithKafka(seed uint64) *Plan {
 	p := Draw(seed)
 	p.KafkaClients = chance.Between(chance.New(seed, "kafka", 0), 2, 4)
+	p.TopicUser = chance.New(seed, "topic-user", 0).OneIn(2)
 	return p
 }
 

@@ -32,6 +32,8 @@ type Settings struct {
 	Traffic  traffic.Mix
 	// KafkaClients is how many Kafka producers there are, and how many members of a consumer group.
 	KafkaClients int
+	// TopicUser adds native clients that append to a growing topic by key, and follow it.
+	TopicUser bool
 
 	// ByReference spares the network from encoding frames and entries.
 	// With it, and with one replica read back in place of five, a plan took 12 s of processor time for 32. Its gain was not
@@ -162,6 +164,7 @@ func (s *Settings) list() []setting {
 		{"read-window-bytes", &mix.ReadWindowBytes}, {"longest-read-bytes", &mix.LongestReadBytes},
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
+		{"topic-user", &s.TopicUser},
 		{"striped-reads", &mix.StripedReads},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
