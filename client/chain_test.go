@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tideline/client"
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -42,7 +41,6 @@ func TestARefusedConditionStopsABlockingAppendBehindIt(t *testing.T) {
 }
 
 func TestConditionalAppendsThatRetryFromTheirCallbacksAreSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "H56")
 	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
 	log := patientClient(t, client.Config{Addrs: cluster.Addrs()})
 	release := holdCallbacks(t, log, "s")
@@ -57,7 +55,7 @@ func TestConditionalAppendsThatRetryFromTheirCallbacksAreSaved(t *testing.T) {
 			case tries < 100:
 				try(refusal.NextOffset, tries+1)
 			default:
-				bug.Errorf("an append was refused %d times, with no rival but one that was refused too", tries)
+				t.Errorf("an append was refused %d times, with no rival but one that was refused too", tries)
 			}
 		})
 	}

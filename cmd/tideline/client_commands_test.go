@@ -8,7 +8,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"tideline/client"
 	"tideline/internal/core/wire"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -137,6 +142,53 @@ func TestAppendTakesInputAsPeopleSendIt(t *testing.T) {
 	sh.ends("", "read --node 4294967297", "", exitRefused, "no node can have")
 }
 
+func TestReadingAPartAndListing(t *testing.T) {
+	cluster, ctx := localtest.Start(t, local.Options{Replicas: 1}), t.Context()
+	sh, kafka := shellFor(t, cluster), localtest.Get(kgo.NewClient(kgo.SeedBrokers(cluster.Node(1).Config.Kafka)))(t)
+	defer kafka.Close()
+	localtest.Get(kadm.NewClient(kafka).CreateTopic(ctx, 12, -1, nil, "t"))(t)
+	for i, value := range []string{"a", "b", "c", "d", "e"} {
+		record := &kgo.Record{Topic: "t", Key: []byte(value), Value: []byte(value), Timestamp: time.Unix(int64(i+1), 0)}
+		localtest.Must(t, kafka.ProduceSync(ctx, record).FirstErr())
+	}
+	sh.prints("f\ng\n", "append --topic t --key HF-17", "5\n6\n")
+	sh.prints("x\ny\n", "append --stream s", "7\n8\n")
+	for line, want := range map[string]string{
+		"--topic t --last 4": "defg", "--topic t --last 99": "abcdefg", "--last 3": "gxy", "--last 0": "",
+		"--stream s --last 1": "y", "--stream s --topic t --last 3 --count 2 --follow": "gx", "--stream s --offset 1": "y",
+		"--topic t --since 1970-01-01T00:00:03Z --count 2": "cd", "--topic t --since 1h": "fg",
+	} {
+		if got, complaint, code := sh.run("", "read "+line); strings.ReplaceAll(got, "\n", "") != want || code != 0 || complaint != "" {
+			t.Errorf("read %s: exit %d, printed %q and %q; wanted %q", line, code, got, complaint, want)
+		}
+	}
+	sh.ends("", "read --stream s --stream typo", "x\ny\n", 0, `ever been appended to stream "typo"`)
+	sh.ends("", "read --stream t", "", exitRefused, "topic of 12 partitions")
+
+	var offsets kadm.Offsets
+	offsets.AddOffset("s", 0, 1, -1)
+	localtest.Must(t, kadm.NewClient(kafka).CommitAllOffsets(ctx, "g", offsets))
+	sh.prints("", "groups g --json", `{"name":"g","offsets":[{"topic":"s","partition":0,"offset":1,"lag":1}]}`+"\n")
+	sh.prints("", "topics", "TOPIC  PARTITIONS  ENTRIES  SETTINGS\nt      12          7        \ns      1           2        \n")
+	sh.prints("", "streams s --json", `{"name":"s","next_offset":2}`+"\n")
+	for _, noun := range []string{"streams", "topics", "groups"} {
+		sh.ends("", noun+" typo", "", exitRefused, `"typo"`)
+	}
+
+	log := localtest.Get(client.New(client.Config{Addrs: cluster.Addrs()}))(t)
+	defer log.Close()
+	records := make([]client.Record, 2*wire.SampledStreams)
+	for i := range records {
+		records[i].Stream = fmt.Sprint("many-", i)
+	}
+	localtest.Get(log.Append(ctx, records...))(t)
+	t.Setenv("TIDELINE_ADDR", sh.addr)
+	listed := localtest.Get(exec.CommandContext(ctx, localtest.Binary(t), "streams").Output())(t)
+	if got := bytes.Count(listed, []byte("many-")); got != len(records) {
+		t.Errorf("%d of %d streams were listed", got, len(records))
+	}
+}
+
 func TestBadUsageOfClientCommands(t *testing.T) {
 	sh := shell{t, "127.0.0.1:1"}
 	for line, complaint := range map[string]string{
@@ -152,6 +204,8 @@ func TestBadUsageOfClientCommands(t *testing.T) {
 		"append --topic t --if-next-offset 0":     "needs --partition",
 		"read --partition 0":                      "either a stream, or a topic",
 		"read --topic a/b":                        "cannot be a topic",
+		"read --last 1 --from 1":                  "none of the others",
+		"read --since 01/02/2027":                 "with its zone",
 		"read --node 0":                           "--node",
 		"read --addr nowhere":                     "host:port",
 		"member add":                              "--config is required",

@@ -3,11 +3,14 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tideline/client"
+	"tideline/internal/tools/local"
 )
 
 // connection is the flags of every command that talks to a cluster.
@@ -18,7 +21,7 @@ type connection struct {
 }
 
 func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
-	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (required)")
+	command.Flags().StringSliceVar(&c.config.Addrs, "addr", nil, "some replicas, as host:port,host:port (default: TIDELINE_ADDR, or those of 'tideline dev')")
 	command.Flags().DurationVar(&c.config.Timeout, "timeout", 10*time.Second, timeoutHelp)
 	c.credentials.addFlags(command)
 	// Lets a command use and show the relays. Off, since a relay may be less well guarded than the password. Use it if yours
@@ -28,9 +31,12 @@ func (c *connection) addFlags(command *cobra.Command, timeoutHelp string) {
 
 // with runs some work with a client, and gives its error an exit code and advice.
 func (c *connection) with(work func(*client.Client) error) error {
+	if c.config.Addrs == nil { // An empty --addr is more likely a forgotten variable than a wish for another cluster.
+		c.config.Addrs = defaultAddrs()
+	}
 	switch {
 	case len(c.config.Addrs) == 0:
-		return usageErrorf("--addr is required: give the address of one or more replicas, as host:port,host:port")
+		return usageErrorf("--addr is empty: give the address of one or more replicas, as host:port,host:port")
 	case c.config.Timeout <= 0:
 		return usageErrorf("--timeout must be more than zero")
 	}
@@ -46,6 +52,17 @@ func (c *connection) with(work func(*client.Client) error) error {
 	}
 	defer log.Close()
 	return explain(work(log))
+}
+
+// defaultAddrs are those in the environment, or else a majority of the replicas that "tideline dev" starts.
+func defaultAddrs() (addrs []string) {
+	if given, isSet := os.LookupEnv("TIDELINE_ADDR"); isSet {
+		return strings.Split(strings.ReplaceAll(given, " ", ""), ",")
+	}
+	for replica := range 3 {
+		addrs = append(addrs, fmt.Sprintf("127.0.0.1:%d", local.DefaultPort+replica))
+	}
+	return addrs
 }
 
 func usageErrorf(format string, args ...any) error {
@@ -82,7 +99,7 @@ func adviceFor(err error) string {
 	case errors.Is(err, client.ErrClientRetired):
 		return "A retired ID can never be used again: choose another --client-id."
 	case errors.Is(err, client.ErrBeyondEnd):
-		return fmt.Sprintf("The log has %d entries: choose a smaller --from.", failure.End)
+		return fmt.Sprintf("The log has %d entries: choose a smaller --from or --offset.", failure.End)
 	case errors.Is(err, client.ErrGone):
 		return "Leave out --from to start at the oldest entry that is kept."
 	case errors.Is(err, client.ErrDiskFull):

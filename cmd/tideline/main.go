@@ -23,12 +23,17 @@ func newRootCommand() *cobra.Command {
 			"Exit codes: 0 done, 1 failed, 2 bad usage, 3 refused, 4 unknown.",
 		Example: `  tideline dev --demo                   # a whole cluster on this machine
   source <(tideline completion bash)    # or zsh; see 'tideline completion --help'`,
+		Version:       describeVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(
 		newAppendCommand(),
 		newReadCommand(),
+		newStreamsCommand(),
+		newTopicsCommand(),
+		newGroupsCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),
 		newHandoverCommand(),

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -19,7 +20,7 @@ import (
 func newReadCommand() *cobra.Command {
 	var cluster connection
 	var query client.Query
-	var from uint64
+	var span readSpan
 	var asJSON bool
 	var skipRemoved bool
 	command := &cobra.Command{
@@ -31,6 +32,7 @@ With --json each line is an object with index, stream, offset, time, key, value 
 absent is null. One that is not UTF-8 is null too, and is given in key_base64 or value_base64 instead.`,
 		Example: `  tideline read --addr 127.0.0.1:7100 --stream orders --linearizable
   tideline read --addr 127.0.0.1:7100 --from 1000 --follow --json
+  tideline read --topic shipments --last 10
   tideline read --addr 127.0.0.1:7100 --node 3 | sha256sum`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,16 +44,21 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 			if command.Flags().Changed("node") && query.Node < 1 {
 				return usageErrorf("--node is a replica's ID, from 1")
 			}
-			if command.Flags().Changed("from") {
-				query.From = client.AtIndex(from)
+			var err error
+			if query.From, err = span.start(command.Flags().Changed); err != nil {
+				return err
 			}
 			if skipRemoved || query.From == (client.Start{}) {
 				query.OnRemoved = noteRemovals(command.ErrOrStderr())
 			}
 			cluster.trustRelays = cluster.trustRelays || wire.NodeID(query.Node).IsRelay() // To name one is to choose it.
 			return cluster.with(func(log *client.Client) error {
-				ctx := command.Context()
-				err := printEntries(ctx, log, query, cluster.config.Timeout, command.OutOrStdout(), asJSON)
+				if command.Flags().Changed("last") {
+					if err := aimAtLast(command.Context(), log, &query, span.last); err != nil {
+						return err
+					}
+				}
+				err := printEntries(command, log, query, &span, cluster.config.Timeout, asJSON)
 				if query.Follow && errors.Is(err, context.Canceled) {
 					return nil // Ctrl-C is how following ends.
 				}
@@ -64,7 +71,7 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 	flags.StringArrayVar(&query.Streams, "stream", nil, "read only this stream; may be repeated")
 	flags.StringArrayVar(&query.Topics, "topic", nil, "read all the partitions of this topic; may be repeated")
 	flags.IntSliceVar(&query.Partitions, "partition", nil, "with --topic, read only these partitions")
-	flags.Uint64Var(&from, "from", 0, "the index to start at")
+	span.addFlags(command)
 	// For what these two gain, why they are off, when to use them and their journal entries, see client.Query.
 	flags.BoolVar(&query.Linearizable, "linearizable", false, "include every append that was acknowledged before now")
 	flags.BoolVarP(&query.Follow, "follow", "f", false, "wait for new entries, until Ctrl-C")
@@ -77,8 +84,9 @@ absent is null. One that is not UTF-8 is null too, and is given in key_base64 or
 }
 
 func printEntries(
-	ctx context.Context, log *client.Client, query client.Query, timeout time.Duration, output io.Writer, asJSON bool,
+	command *cobra.Command, log *client.Client, query client.Query, span *readSpan, timeout time.Duration, asJSON bool,
 ) error {
+	ctx := command.Context()
 	opening, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reader, err := log.Open(opening, query)
@@ -86,25 +94,32 @@ func printEntries(
 		return err
 	}
 	defer reader.Close()
-	buffer := bufio.NewWriterSize(output, 64<<10)
+	unseen := slices.Clone(query.Streams)
+	if query.Follow {
+		warnOfUnwritten(ctx, log, unseen, command.ErrOrStderr())
+	}
+	buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 	encoder := json.NewEncoder(buffer)
 	encoder.SetEscapeHTML(false)
 	for entry, err := range reader.All(ctx) {
 		switch {
 		case err != nil:
+		case !span.takes(entry):
 		case asJSON:
 			err = encoder.Encode(entryAsJSON(entry))
 		default:
 			buffer.Write(entry.Value)
 			err = buffer.WriteByte('\n')
 		}
-		if err == nil && reader.Buffered() == 0 {
+		if err == nil && (reader.Buffered() == 0 || span.count == 0) {
 			err = buffer.Flush()
 		}
-		if err != nil {
+		if err != nil || span.count == 0 {
 			return err
 		}
+		unseen = slices.DeleteFunc(unseen, func(stream string) bool { return stream == entry.Stream })
 	}
+	warnOfUnwritten(ctx, log, unseen, command.ErrOrStderr())
 	return nil
 }
 

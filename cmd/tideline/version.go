@@ -16,13 +16,14 @@ func newVersionCommand() *cobra.Command {
 		Short:   "Print the version of this program and of its protocol",
 		Example: "  tideline version",
 		Args:    cobra.NoArgs,
-		Run: func(command *cobra.Command, _ []string) {
-			version := "unknown"
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = build.Main.Version
-			}
-			fmt.Fprintf(command.OutOrStdout(), "tideline %s, protocol %d, %s %s/%s\n",
-				version, wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		},
+		Run:     func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), describeVersion()) },
 	}
+}
+
+func describeVersion() string {
+	version := "unknown"
+	if build, ok := debug.ReadBuildInfo(); ok {
+		version = build.Main.Version
+	}
+	return fmt.Sprintf("tideline %s, protocol %d, %s %s/%s", version, wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -14,11 +15,39 @@ import (
 type chainLink struct {
 	order   uint64   // Of submission.
 	streams []string // Those that it requires or writes.
-	follows bool     // It has a condition on a stream of one that had not ended when it was submitted.
-	alone   bool     // Its user waits for it, so no later append counts on it.
-	ended   bool
-	failure *wire.Result // Its own. Nil unless it has ended without success.
-	stopper *wire.Result // The failure of one that it depends on.
+	// requires is its conditions, and moves is those of them whose streams it writes.
+	requires, moves []wire.Condition
+	follows         bool // It has a condition on a stream of one that had not ended when it was submitted.
+	alone           bool // Its user waits for it, so no later append counts on it.
+	ended           bool
+	failure         *wire.Result // Its own. Nil unless it has ended without success.
+	stopper         *wire.Result // The failure of one that it depends on.
+}
+
+// isRivalOf reports whether the append requires the very offset at which an earlier one would write. Only one of them can be
+// saved, so it cannot be counting on that one. Two workers that retry from their callbacks would otherwise stop each other for ever.
+func (link *chainLink) isRivalOf(earlier *chainLink) bool {
+	return slices.ContainsFunc(link.requires, func(required wire.Condition) bool {
+		_, isMoved := slices.BinarySearchFunc(earlier.moves, required, compareConditions)
+		return isMoved
+	})
+}
+
+func compareConditions(a, b wire.Condition) int {
+	return cmp.Or(cmp.Compare(a.Stream, b.Stream), cmp.Compare(a.NextOffset, b.NextOffset))
+}
+
+// movedBy lists an append's conditions on the streams that it is sure to write, in order.
+func movedBy(request *wire.AppendRequest) []wire.Condition {
+	written := make(map[string]bool)
+	for i, part := range request.Batches {
+		if len(request.Targets) == 0 || request.Targets[i].Addressing != wire.AsTopic {
+			written[part.Stream] = true
+		}
+	}
+	moves := slices.DeleteFunc(slices.Clone(request.Conditions), func(c wire.Condition) bool { return !written[c.Stream] })
+	slices.SortFunc(moves, compareConditions)
+	return moves
 }
 
 // chain is all that a stream's appends need to know of each other. The last link would not do: it may only write the
@@ -42,12 +71,12 @@ func (c *Caller) addLink(call *Call, alone bool) {
 		return
 	}
 	c.appends.chained++
-	link := &chainLink{order: c.appends.chained, alone: alone}
+	link := &chainLink{order: c.appends.chained, alone: alone, requires: request.Conditions, moves: movedBy(request)}
 	for _, condition := range request.Conditions {
 		chain := c.chainOf(condition.Stream)
 		link.follows = link.follows || chain.open > 0
-		if len(chain.failed) > 0 {
-			link.stopper = chain.failed[0].failure
+		if at := slices.IndexFunc(chain.failed, func(failed *chainLink) bool { return !link.isRivalOf(failed) }); at >= 0 {
+			link.stopper = chain.failed[at].failure
 		} else {
 			chain.waiting = append(chain.waiting, link)
 		}
@@ -130,9 +159,11 @@ func (c *Caller) noteOutcome(link *chainLink, outcome *Outcome) {
 	for _, stream := range link.streams {
 		chain := c.chainOf(stream)
 		chain.failed = append(chain.failed, link)
-		for last := len(chain.waiting) - 1; last >= 0 && chain.waiting[last].order > link.order; last-- {
-			chain.waiting[last].stopper = link.failure
-			chain.waiting = chain.waiting[:last]
+		for at := len(chain.waiting) - 1; at >= 0 && chain.waiting[at].order > link.order; at-- {
+			if later := chain.waiting[at]; !later.isRivalOf(link) {
+				later.stopper = link.failure
+				chain.waiting = slices.Delete(chain.waiting, at, at+1)
+			}
 		}
 	}
 }

@@ -50,7 +50,7 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 		submit := func() {
 			e, request := new(entry), new(wire.AppendRequest)
 			for i := range 1 + random.IntN(2) {
-				request.Conditions = append(request.Conditions, wire.Condition{Stream: stream()})
+				request.Conditions = append(request.Conditions, wire.Condition{Stream: stream(), NextOffset: wire.Offset(random.IntN(4))})
 				request.Batches = append(request.Batches, wire.StreamBatch{Stream: stream()})
 				e.requires, e.writes = e.requires+request.Conditions[i].Stream, e.writes+request.Batches[i].Stream
 			}
@@ -61,6 +61,13 @@ func TestAnAppendIsStoppedExactlyAsSubmitSays(t *testing.T) {
 		}
 		advance := func(e *entry) {
 			wanted := slices.ContainsFunc(e.untold, func(ahead *entry) bool {
+				for _, own := range e.call.Request.(*wire.AppendRequest).Conditions {
+					for _, other := range ahead.call.Request.(*wire.AppendRequest).Conditions {
+						if own == other && strings.Contains(ahead.writes, own.Stream) {
+							return false
+						}
+					}
+				}
 				return ahead.call.Outcome.Verdict == Refused && strings.ContainsAny(ahead.requires+ahead.writes, e.requires)
 			})
 			switch {

@@ -43,6 +43,8 @@ func checkCatalogRequest(request *wire.CatalogRequest) *wire.Result {
 		return &wire.Result{Code: wire.TooLarge, Detail: fmt.Sprintf("a request names at most %d topics", wire.MaxCatalogTopics)}
 	case request.ListTopics && request.ListGroups:
 		return &wire.Result{Code: wire.Invalid, Detail: "a request lists topics or groups, but not both"}
+	case request.ListStreams && (request.ListTopics || len(request.Topics) > 0), request.ListGroups && request.Group != "":
+		return &wire.Result{Code: wire.Invalid, Detail: "a listing of streams takes the place of topics, and one of groups that of a group"}
 	}
 	return nil
 }
@@ -69,7 +71,7 @@ func (b *catalogBuilder) step() (work int, reply wire.Message) {
 	case !b.topicsDone && request.ListTopics:
 		return b.listTopic(), nil
 	case !b.topicsDone && request.ListStreams:
-		return b.sampleStream(), nil
+		return b.listStream(), nil
 	case !b.topicsDone:
 		return b.describeTopic(), nil
 	case !b.groupsDone && request.ListGroups:
@@ -121,11 +123,17 @@ func (b *catalogBuilder) listTopic() (work int) {
 	return topicWork + len(view.Ends)
 }
 
-// sampleStream describes the oldest streams, whatever their names, as topics of one partition.
-func (b *catalogBuilder) sampleStream() (work int) {
-	catalog := b.catalog
-	name, found := b.state.StreamAt(uint64(len(catalog.Topics)))
+// listStream describes streams, whatever their names, as topics of one partition.
+func (b *catalogBuilder) listStream() (work int) {
+	catalog, slot, isPaged := b.catalog, uint64(len(b.catalog.Topics)), !b.request.ListGroups
+	if isPaged {
+		slot += b.request.From
+	}
+	name, found := b.state.StreamAt(slot)
 	if !found || len(catalog.Topics) == wire.SampledStreams {
+		if found && isPaged {
+			catalog.Next = slot
+		}
 		b.topicsDone = true
 		return 0
 	}

@@ -19,7 +19,8 @@ type CatalogRequest struct {
 	From       uint64
 	Group      string // If not empty, asks for this group's bookmarks, but for those in deleted topics.
 	ListGroups bool   // Asks for a page of whole groups instead, beginning at From. It cannot go with ListTopics.
-	// ListStreams asks for the first SampledStreams streams instead of topics, each shown as a topic of one partition.
+	// ListStreams asks for a page of SampledStreams streams instead of topics, each shown as a topic of one partition.
+	// With ListGroups it is only the first page.
 	ListStreams bool
 }
 
@@ -72,6 +73,16 @@ type TopicView struct {
 
 // Has reports whether the topic exists and has the partition.
 func (v *TopicView) Has(partition int) bool { return 0 <= partition && partition < int(v.Partitions) }
+
+// Lag is how many entries lie beyond a bookmark in this topic, if the topic has its partition.
+func (v *TopicView) Lag(bookmark Bookmark) (lag uint64, exists bool) {
+	partition := int(bookmark.Partition)
+	if !v.Has(partition) {
+		return 0, false
+	}
+	end := v.Ends[partition]
+	return uint64(end - min(end, max(Offset(max(bookmark.Offset, 0)), v.Start(partition)))), true
+}
 
 // Offsets is how many starts and ends the view holds.
 func (v *TopicView) Offsets() int { return len(v.Starts) + len(v.Ends) }

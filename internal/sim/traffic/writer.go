@@ -252,6 +252,12 @@ func (w *writer) conditionalAhead(sent *attempt) *attempt {
 	if ahead == nil || !ahead.open || ahead.request.Conditions[0].Stream != sent.request.Conditions[0].Stream {
 		return nil
 	}
+	for _, earlier := range ahead.request.Conditions {
+		moves := slices.ContainsFunc(ahead.request.Batches, func(part wire.StreamBatch) bool { return part.Stream == earlier.Stream })
+		if moves && slices.Contains(sent.request.Conditions, earlier) {
+			return nil // It can be saved only without that one.
+		}
+	}
 	return ahead
 }
 

@@ -183,9 +183,8 @@ func lagOf(group wire.GroupView, topics map[string]wire.TopicView) groupLag {
 	for _, bookmark := range group.Bookmarks {
 		topic, asked := topics[bookmark.Topic]
 		known = known && asked && !topic.Denied
-		if partition := int(bookmark.Partition); topic.Has(partition) {
-			end := topic.Ends[partition]
-			lag += uint64(end - min(end, max(wire.Offset(bookmark.Offset), topic.Start(partition))))
+		if behind, exists := topic.Lag(bookmark); exists {
+			lag += behind
 			row.Topics = append(row.Topics, bookmark.Topic)
 		}
 	}

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tideline/client"
+)
+
+// readSpan is the flags that say where a read starts and how much it prints.
+type readSpan struct {
+	from, offset, last, count uint64
+	since                     string
+
+	awaited time.Time // That of --since, until an entry has reached it.
+}
+
+func (s *readSpan) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Uint64Var(&s.from, "from", 0, "the index to start at")
+	flags.Uint64Var(&s.offset, "offset", 0, "the offset to start at, in the one stream or partition")
+	flags.Uint64Var(&s.last, "last", 0, "start with the last `N` entries")
+	flags.StringVar(&s.since, "since", "", "start at the first entry dated so late: a `time` such as 2027-01-08T09:00:00Z, or an age such as 15m")
+	flags.Uint64Var(&s.count, "count", 0, "stop after `N` entries")
+	command.MarkFlagsMutuallyExclusive("from", "offset", "last", "since")
+}
+
+// start is where the read begins, unless that is by --last, which needs the cluster.
+func (s *readSpan) start(given func(flag string) bool) (start client.Start, err error) {
+	if !given("count") {
+		s.count = math.MaxUint64
+	}
+	switch {
+	case s.count == 0:
+		return start, usageErrorf("--count is at least 1")
+	case given("from"):
+		return client.AtIndex(s.from), nil
+	case given("offset"):
+		return client.AtOffset(s.offset), nil
+	case !given("since"):
+		return start, nil
+	}
+	if age, err := time.ParseDuration(s.since); err == nil && age > 0 {
+		s.awaited = time.Now().Add(-age)
+	} else if s.awaited, err = time.Parse(time.RFC3339, s.since); err != nil {
+		return start, usageErrorf("--since is a time with its zone, such as 2027-01-08T09:00:00Z, or an age such as 15m or 48h, unlike %q", s.since)
+	}
+	return client.AtTime(s.awaited), nil
+}
+
+// takes reports whether to print an entry, and counts it. A read by time starts with the whole append that reaches the time.
+func (s *readSpan) takes(entry client.Entry) bool {
+	if !s.awaited.IsZero() && entry.Time.Before(s.awaited) {
+		return false
+	}
+	s.awaited = time.Time{}
+	s.count--
+	return true
+}
+
+// aimAtLast makes a query start with the last of its entries, and unless it follows, end where the log does now.
+func aimAtLast(ctx context.Context, log *client.Client, query *client.Query, count uint64) error {
+	tails, end, err := tailsOf(ctx, log, *query, count)
+	if err != nil {
+		return err
+	}
+	if query.From = client.AtIndex(end); !query.Follow {
+		query.Until = end
+	}
+	if count == 0 {
+		return nil
+	}
+	var indexes []uint64
+	for _, tail := range tails {
+		tail.Until, tail.Node = end, query.Node
+		found, err := indexesOf(ctx, log, tail)
+		if errors.Is(err, client.ErrGone) { // It has fewer left.
+			tail.From = client.Start{}
+			found, err = indexesOf(ctx, log, tail)
+		}
+		if err != nil {
+			return err
+		}
+		indexes = append(indexes, found...)
+	}
+	slices.Sort(indexes)
+	indexes = slices.Compact(indexes)
+	if query.From = (client.Start{}); uint64(len(indexes)) >= count {
+		query.From = client.AtIndex(indexes[uint64(len(indexes))-count])
+	}
+	return nil
+}
+
+// tailsOf gives a query for the last entries of each stream that another reads, and where the log ends.
+func tailsOf(ctx context.Context, log *client.Client, query client.Query, count uint64) (tails []client.Query, logEnd uint64, err error) {
+	back := func(end uint64) uint64 { return end - min(end, count) }
+	for _, name := range query.Topics {
+		topic, err := log.Topic(ctx, name)
+		if err != nil {
+			return nil, 0, err
+		}
+		for number, partition := range topic.Partitions {
+			if len(query.Partitions) == 0 || slices.Contains(query.Partitions, number) {
+				tails = append(tails, client.Query{Topics: []string{name}, Partitions: []int{number}, From: client.AtOffset(back(partition.NextOffset))})
+			}
+		}
+	}
+	end, err := log.End(ctx, query.Streams...)
+	for i, next := range end.Offsets {
+		tails = append(tails, client.Query{Streams: query.Streams[i : i+1], From: client.AtOffset(back(next))})
+	}
+	if len(query.Streams)+len(query.Topics) == 0 {
+		tails = []client.Query{{From: client.AtIndex(back(end.Index))}}
+	}
+	return tails, end.Index, err
+}
+
+func indexesOf(ctx context.Context, log *client.Client, query client.Query) (indexes []uint64, err error) {
+	for entry, err := range log.Read(ctx, query) {
+		if err != nil {
+			return nil, err
+		}
+		indexes = append(indexes, entry.Index)
+	}
+	return indexes, nil
+}
+
+// warnOfUnwritten points out streams that may be misspelt. That is no failure, since a script may read before anything is
+// written, and it is not worth a long wait for a leader.
+func warnOfUnwritten(ctx context.Context, log *client.Client, streams []string, diagnostics io.Writer) {
+	if len(streams) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	end, _ := log.End(ctx, streams...)
+	for i, next := range end.Offsets {
+		if next == 0 {
+			fmt.Fprintln(diagnostics, "tideline:", errNeverWritten(streams[i]))
+		}
+	}
+}
