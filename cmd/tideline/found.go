@@ -27,6 +27,8 @@ func newFoundCommand() *cobra.Command {
 		switch {
 		case seed != "":
 			err = host.Plant(settings, seed, trustUnchecked, command.ErrOrStderr())
+		case trustUnchecked:
+			err = usageErrorf("--trust-unchecked goes with --seed")
 		case config.IsSeeded(settings.Cluster):
 			err = usageErrorf("cluster %v starts from a seed: give it with --seed", settings.Cluster)
 		default:
