@@ -4,12 +4,15 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
@@ -76,4 +79,32 @@ func TestNoClientTakesALogFromACopiedConfigForTheFirst(t *testing.T) {
 	if end, err := c.client(client.Config{Cluster: second}).End(patient(t)); err != nil || end.Index != 3 {
 		t.Errorf("the second log should have 3 entries, and ends at %+v: %v", end, err)
 	}
+}
+
+// Neither copy has served, so the archive has nothing else of the cluster.
+func TestACopiedConfigFoundsNoSecondDisk(t *testing.T) {
+	t.Parallel()
+	founded, err := local.Open(local.Options{Dir: t.TempDir(), Replicas: 1, Binary: localtest.Binary(t)})
+	must(t, err)
+	defer founded.Close()
+	node := founded.Node(1)
+	node.Config.DataDir += "-copy"
+	must(t, node.Config.Save(node.ConfigPath))
+	run(t, "", "found", "--config", node.ConfigPath).fails(1, store.ErrAlreadyFounded.Error())
+}
+
+func TestAClusterGainsAnArchiveOnceThatIsMarked(t *testing.T) {
+	t.Parallel()
+	c := cluster{localtest.Start(t, local.Options{Replicas: 1}), t}
+	node := c.Node(1)
+	c.Kill()
+	node.Config.Archive.Dir, node.Config.SegmentMB = t.TempDir(), 1
+	must(t, node.Config.Save(node.ConfigPath))
+	c.start(node)
+	c.appendLines(1, 30).done()
+	if markers, _ := os.ReadDir(filepath.Join(node.Config.Archive.Dir, store.MarkerFolder)); len(markers) > 0 {
+		t.Errorf("the replica has made the marker %v", markers)
+	}
+	run(t, "", "mark-archive", "--config", node.ConfigPath).done()
+	until(t, node, "has archived a segment", func(s *wire.Status) bool { return s.Archived > 0 })
 }

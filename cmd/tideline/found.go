@@ -48,6 +48,28 @@ func newFoundCommand() *cobra.Command {
 	return command
 }
 
+func newMarkArchiveCommand() *cobra.Command {
+	return withConfig(&cobra.Command{
+		Use:   "mark-archive --config FILE",
+		Short: "Make the config's [archive] one that a cluster which is already founded may use",
+		Long: "Make the config's [archive] one that a cluster which is already founded may use. Run it once, on any machine\n" +
+			"where the archive is mounted. 'tideline found' does the same for a new cluster. Replicas never do, since an\n" +
+			"empty mount point looks like a new archive.",
+		Example: "  tideline mark-archive --config /etc/tideline.toml",
+	}, func(command *cobra.Command, settings config.Config) error {
+		id, isNew, err := host.MarkArchive(settings)
+		if err != nil {
+			return err
+		}
+		format := "That is archive %v already.\n"
+		if isNew {
+			format = "That is now archive %v. Replicas that are configured with it need no restart.\n"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), format, id)
+		return err
+	})
+}
+
 // describeAnchor leaves an anchor of this cluster as it is, since it may be all that knows of the replica's earlier life.
 func describeAnchor(out io.Writer, settings config.Config) error {
 	anchor, err := host.InspectAnchor(settings)

@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 		newUserCommand(),
 		newServeCommand(),
 		newWatchdogCommand(),
-		newFoundCommand(),
+		newFoundCommand(), newMarkArchiveCommand(),
 		newInspectCommand(),
 		newVouchCommand(),
 		newDropMarkCommand(),

@@ -184,7 +184,7 @@ func (w *world) copyArchive() store.Archive {
 	if w.site.Archive == nil {
 		return nil
 	}
-	copied := disk.NewArchive(w.plan.Seed)
+	copied := disk.NewBareArchive(w.plan.Seed)
 	for _, name := range w.site.Archive.Names() {
 		_ = copied.Put(name, w.site.Archive.Stored(name, 0, math.MaxInt)) // Without hooks it cannot fail.
 	}

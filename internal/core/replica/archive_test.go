@@ -95,12 +95,12 @@ func TestAnUnmountedArchiveTakesNoSegments(t *testing.T) {
 	for odd := range 3 { // One of them leads.
 		shared := disk.NewArchive(1)
 		c := newTrio(t, shared)
-		c.archives[odd] = disk.NewArchive(2)
+		c.archives[odd] = disk.NewBareArchive(2)
 		c.retain(2, false, 0, 1, 2)
 		c.restart((odd+1)%3, (odd+2)%3, odd)
 		c.grow(12)
 		c.expectDroppedAreIn(shared, 10)
-		if stray := c.archives[odd].Names(); len(stray) > 1 || c.firstLocal()[2] != 0 {
+		if stray := c.archives[odd].Names(); len(stray) > 0 || c.firstLocal()[2] != 0 {
 			t.Errorf("replica %d dropped the segments before %d, and has %q beneath its mount point", odd+1, c.firstLocal()[2], stray)
 		}
 	}
@@ -131,7 +131,7 @@ func TestUploadsToACopyOfTheArchiveAreMadeAgain(t *testing.T) {
 	c.restart(0, 1, 2)
 	c.grow(4)
 	for _, odd := range []int{1, 2} { // At least one of them does not lead, and so gets orders.
-		c.archives[odd] = disk.NewArchive(2)
+		c.archives[odd] = disk.NewBareArchive(2)
 		for _, name := range shared.Names() {
 			check(t, c.archives[odd].Put(name, shared.Stored(name, 0, math.MaxInt)))
 		}

@@ -17,6 +17,14 @@ import (
 
 // Found prepares an empty directory as one of a new cluster's first members. It refuses any other directory.
 func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []wire.Member) error {
+	if err := CheckFounders(node, members); err != nil {
+		return err
+	}
+	return store.Found(disk, store.Owner{Cluster: cluster, Node: node}, state.New(wire.Membership{Members: members}).Freeze().Encode())
+}
+
+// CheckFounders says why a replica cannot found a cluster of these members, if it cannot.
+func CheckFounders(node wire.NodeID, members []wire.Member) error {
 	if node.IsRelay() {
 		return fmt.Errorf("%d is a relay's ID, and a relay is not founded: it needs only `tideline serve`", node)
 	}
@@ -30,7 +38,7 @@ func Found(disk store.Disk, cluster wire.ClusterID, node wire.NodeID, members []
 	if !membership.IsVoter(node) || len(members) > wire.MaxMembers {
 		return fmt.Errorf("a new cluster has at most %d members, and replica %d must be one of them", wire.MaxMembers, node)
 	}
-	return store.Found(disk, store.Owner{Cluster: cluster, Node: node}, state.New(membership).Freeze().Encode())
+	return nil
 }
 
 // Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
@@ -86,7 +94,8 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	}, hard, manifest.Sightings, log, r.store, &r.board, random)
 	r.node.RecordEvidence(&manifest.Evidence)
 	r.upkeep = upkeep.New(upkeep.Config{
-		Node: config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
+		Cluster: config.Cluster,
+		Node:    config.Node, HasArchive: config.HasArchive, RetainBytes: config.RetainBytes, DeleteOld: config.DeleteOld,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, CacheBytes: limits.CacheBytes, StrictRecovery: config.StrictRecovery,
 		CheckpointBytes: limits.CheckpointBytes, ChunkBytes: limits.ChunkBytes, ServedFetches: limits.ServedFetches,
 		StateQuota: int(config.Quotas.TotalBytes),

@@ -26,7 +26,6 @@ import (
 	"tideline/internal/server/api/native"
 	"tideline/internal/server/api/web"
 	"tideline/internal/server/config"
-	"tideline/internal/server/disk"
 	"tideline/internal/server/peer"
 	"tideline/internal/server/session"
 )
@@ -37,22 +36,6 @@ const (
 	// partingTime lets the messages of a replica that has halted leave before their connections close.
 	partingTime = 50 * time.Millisecond
 )
-
-// Found prepares the configured directory as one of a new cluster's first members.
-func Found(settings config.Config) error {
-	if err := checkArchiveUnused(settings); err != nil {
-		return fmt.Errorf("%s was left as it is: %w", settings.DataDir, err)
-	}
-	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := replica.Found(directory, settings.Cluster, settings.ID, settings.WireMembers()); err != nil {
-		return fmt.Errorf("%s: %w", settings.DataDir, err)
-	}
-	return reserveCheckpoint(directory, settings)
-}
 
 func reserveCheckpoint(founded store.Disk, settings config.Config) error {
 	if err := store.ReserveCheckpoint(founded); err != nil {

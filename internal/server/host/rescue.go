@@ -42,14 +42,6 @@ func openExisting(path string) (*disk.Disk, error) {
 	return disk.OpenToRead(path)
 }
 
-func checkArchiveUnused(settings config.Config) error {
-	shared, err := archive.Open(settings.Archive, disk.Objects{})
-	if err != nil || shared == nil {
-		return err
-	}
-	return store.CheckArchiveUnused(shared, settings.Cluster)
-}
-
 // Rescue is the options of a restore or a forced restart. Beside their flags, cmd/tideline/restore.go says what each gains, why it
 // is off, when to turn it on, and where the journal has it.
 type Rescue struct {

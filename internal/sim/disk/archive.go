@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tideline/internal/core/wire"
 	"tideline/internal/core/storage/store"
 )
 
@@ -22,8 +23,15 @@ type Archive struct {
 	spoilt  map[string]int64 // A byte of each of these objects cannot be read.
 }
 
-// NewArchive returns an empty archive. The seed decides what its failures do.
+// NewArchive returns an archive as `tideline found` leaves it, with only a marker. The seed decides that, and what its failures do.
 func NewArchive(seed uint64) *Archive {
+	a := NewBareArchive(seed)
+	_, _ = store.MarkArchive(a, wire.ArchiveID(seed<<1|1)) // Without hooks it cannot fail.
+	return a
+}
+
+// NewBareArchive returns a place with no object at all, such as a mount point.
+func NewBareArchive(seed uint64) *Archive {
 	return &Archive{random: rand.New(rand.NewPCG(seed, 1)), objects: map[string][]byte{}, spoilt: map[string]int64{}}
 }
 

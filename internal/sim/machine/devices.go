@@ -123,7 +123,7 @@ func (m mountPoint) target() store.Archive {
 		return m.site.Archive
 	}
 	if m.beneathMount == nil {
-		m.beneathMount = disk.NewArchive(0)
+		m.beneathMount = disk.NewBareArchive(0)
 		m.beneathMount.Hooks = m.site.Archive.Hooks
 	}
 	return m.beneathMount

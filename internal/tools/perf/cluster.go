@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"tideline/internal/core/replica"
+	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/sim/disk"
@@ -18,7 +19,7 @@ const voters = 5
 func (r *run) startCluster() {
 	r.nodeByID = make(map[wire.NodeID]*node)
 	r.nodeByAddr = make(map[string]*node)
-	r.archive = &archive{run: r, objects: make(map[string]archivedObject)}
+	r.archive = &archive{run: r, objects: map[string]archivedObject{store.MarkerName(1): {}}}
 	r.entriesPerAppend = r.workload.MeanEntriesPerAppend()
 
 	sizes := r.profile.Machines

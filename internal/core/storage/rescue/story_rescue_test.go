@@ -98,7 +98,7 @@ func (w *world) drawFate() *attempt {
 		}
 	}
 	if w.archive != nil {
-		r.archive = disk.NewArchive(w.Uint64())
+		r.archive = disk.NewBareArchive(w.Uint64())
 		for _, name := range w.archive.Names() {
 			w.must(r.archive.Put(name, w.archive.Stored(name, 0, 1<<30)))
 		}

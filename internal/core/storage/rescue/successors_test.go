@@ -187,7 +187,7 @@ func TestAFounderDoesNotTakeABareMountPointForTheArchive(t *testing.T) {
 	s := newSite(t, disk.NewArchive(1), 20)
 	s.die(0, 1, 2, 3, 4)
 	seed := s.fromArchive().Seed(77, members)
-	seed.Archive = disk.NewArchive(2)
+	seed.Archive = disk.NewBareArchive(2)
 	if _, err := seed.YoungForebears(); err == nil {
 		t.Error("the founder is not warned")
 	}

@@ -55,11 +55,14 @@ var ErrOwnCopy = errors.New("this replica's own copy")
 var ErrArchiveTaken = errors.New("the archive already holds an earlier log of this cluster")
 
 // CheckArchiveUnused returns ErrArchiveTaken if the archive has any object of the cluster. Until a segment is sealed,
-// the copies of its anchors are all that there is.
+// its claim and the copies of its anchors are all that there is.
 func CheckArchiveUnused(archive Archive, cluster wire.ClusterID) error {
 	names, err := archive.List(cluster.String() + "/")
 	if err == nil && len(names) == 0 {
 		names, err = archive.List(anchorsPrefix(cluster))
+	}
+	if err == nil && len(names) == 0 {
+		names, err = archive.List(folderClaim(cluster))
 	}
 	if err != nil {
 		return fmt.Errorf("the archive must be reachable, to check that it holds no earlier log of this cluster: %w", err)

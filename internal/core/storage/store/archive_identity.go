@@ -34,25 +34,24 @@ func CheckIdentity(archive Archive, id wire.ArchiveID) error {
 	return err
 }
 
-// FindMarker returns the archive's lowest marker, durably. If there is none it makes the fresh one, provided that the
-// archive has one of the expected objects or none is expected. Replicas that do so at once agree on their next call.
+// FindMarker returns the archive's lowest marker, durably, or ErrOtherArchive if it has none.
+func FindMarker(archive Archive) (wire.ArchiveID, error) {
+	id, err := lowestMarker(archive)
+	if id == 0 && err == nil {
+		err = fmt.Errorf("%w: it has no marker in %s/. Mount or configure the right one. If this is it, run `tideline mark-archive` once",
+			ErrOtherArchive, MarkerFolder)
+	}
+	return id, err
+}
+
+// MarkArchive makes a place an archive, with the fresh ID, unless it is one. Only an operator's command may call it: to a replica,
+// an empty mount point looks like a new archive. Commands that run at once may each leave a marker, and the lowest counts.
 //
 // No marker is ever written twice. The archive may be unmounted between two calls, and another place would then have it too.
-func FindMarker(archive Archive, fresh wire.ArchiveID, expected []string) (wire.ArchiveID, error) {
+func MarkArchive(archive Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) {
 	id, err := lowestMarker(archive)
 	if id != 0 || err != nil {
 		return id, err
-	}
-	for _, name := range expected {
-		if _, err = archive.Get(name, 0, 0); !errors.Is(err, ErrNotFound) {
-			break
-		}
-	}
-	if errors.Is(err, ErrNotFound) {
-		return 0, fmt.Errorf("%w: it lacks the segments that were archived last. Mount or configure the archive that has them. "+
-			"Only if that is lost for good, make an empty object %s in this one", ErrOtherArchive, MarkerName(1))
-	} else if err != nil {
-		return 0, err
 	}
 	if err := archive.Put(MarkerName(fresh), []byte(markerText)); err != nil {
 		return 0, err

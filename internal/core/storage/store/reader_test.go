@@ -19,7 +19,7 @@ func TestAReadFindsASegmentThatWasDroppedAfterItBegan(t *testing.T) {
 	r := writeSlowly(t)
 	devices, frame := store.Devices{Disk: r.disk, Archive: disk.NewArchive(1)}, r.log[0]
 	reader := &store.Reader{Devices: devices, Archive: store.ArchiveReader{History: historyOf(r.log)}}
-	id, err := store.FindMarker(devices.Archive, 1, nil)
+	id, err := store.MarkArchive(devices.Archive, 1)
 	r.must(err)
 	record, err := store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
 	r.must(err)
@@ -39,7 +39,7 @@ func TestAFrameThatChangedInMemoryIsNotArchived(t *testing.T) {
 	r, archive := writeSlowly(t), disk.NewArchive(1)
 	changed := bytes.Clone(r.log[2])
 	changed[len(changed)-1] ^= 1
-	id, err := store.FindMarker(archive, 1, nil)
+	id, err := store.MarkArchive(archive, 1)
 	r.must(err)
 	upload := store.Upload{ID: id, History: historyOf(r.log), Cached: []wire.Frame{changed}, ChunkBytes: segmentBytes}
 	_, err = upload.Run(store.Devices{Disk: r.disk, Archive: archive})
@@ -68,9 +68,9 @@ func (b *blinking) Get(name string, offset int64, length int) ([]byte, error) {
 
 func TestAnUploadWithinAShortUnmountIsNotVerified(t *testing.T) {
 	r, mounted := writeSlowly(t), disk.NewArchive(1)
-	id, err := store.FindMarker(mounted, 1, nil)
+	id, err := store.MarkArchive(mounted, 1)
 	r.must(err)
-	devices := store.Devices{Disk: r.disk, Archive: &blinking{mounted, mounted, disk.NewArchive(2)}}
+	devices := store.Devices{Disk: r.disk, Archive: &blinking{mounted, mounted, disk.NewBareArchive(2)}}
 	if _, err := (store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}).Run(devices); err == nil {
 		t.Errorf("the upload is verified, and the archive has %q", mounted.Names())
 	}
@@ -95,7 +95,7 @@ func (f *fibbing) Get(name string, offset int64, length int) ([]byte, error) {
 func TestAReadAsksAgainWhenTheArchiveGivesWrongBytes(t *testing.T) {
 	r, archive := writeSlowly(t), &fibbing{Archive: disk.NewArchive(1)}
 	devices, frame := store.Devices{Disk: r.disk, Archive: archive}, r.log[0]
-	id, err := store.FindMarker(archive, 1, nil)
+	id, err := store.MarkArchive(archive, 1)
 	r.must(err)
 	record, err := store.Upload{ID: id, History: historyOf(r.log), ChunkBytes: segmentBytes}.Run(devices)
 	r.must(err)

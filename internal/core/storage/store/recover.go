@@ -162,20 +162,25 @@ func checkStrayFrames(disk Disk, owner Owner) error {
 	return err
 }
 
-// Found makes an empty directory one of a new cluster's first, with the state that the cluster starts from.
-func Found(disk Disk, owner Owner, state []byte) error {
+// CheckUnused says why a directory cannot be founded, if it cannot.
+func CheckUnused(disk Disk) error {
 	m, err := readManifest(disk)
 	if err != nil {
 		return err
 	}
 	present, err := ListSegments(disk)
-	if err != nil {
+	if err == nil && (m != nil || len(present) > 0) {
+		err = errors.New("the data directory has been used before, and a cluster is founded only on empty ones")
+	}
+	return err
+}
+
+// Found makes an empty directory one of a new cluster's first, with the state that the cluster starts from.
+func Found(disk Disk, owner Owner, state []byte) (err error) {
+	if err := CheckUnused(disk); err != nil {
 		return err
 	}
-	if m != nil || len(present) > 0 {
-		return errors.New("the data directory has been used before, and a cluster is founded only on empty ones")
-	}
-	m = &Manifest{
+	m := &Manifest{
 		Generation: 1, Cluster: owner.Cluster, Node: owner.Node,
 		Hard: raft.HardState{Standing: wire.Unproven},
 	}

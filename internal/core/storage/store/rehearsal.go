@@ -30,7 +30,7 @@ type confinedArchive struct {
 func mayWrite(archive Archive, name string) bool {
 	confined, isConfined := archive.(confinedArchive)
 	folder, _, _ := strings.Cut(name, "/")
-	return !isConfined || folder == confined.cluster.String() || folder == MarkerFolder
+	return !isConfined || folder == confined.cluster.String() || name == folderClaim(confined.cluster)
 }
 
 func (a confinedArchive) Put(name string, parts ...[]byte) error {

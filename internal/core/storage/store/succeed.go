@@ -22,7 +22,7 @@ func Succeed(disk Disk, owner Owner, dead wire.ClusterID, last wire.Tip, state [
 	var doubted Ranges
 	switch {
 	case survey == nil:
-		err = checkNoSegments(disk)
+		err = CheckNoSegments(disk)
 	case survey.Manifest.Cluster == owner.Cluster:
 		err = errors.New("the data directory is already the new cluster's, and needs only `tideline serve`")
 	case survey.Manifest.Cluster != dead:
@@ -57,9 +57,9 @@ func (s *Survey) doubtedBeneath(seed wire.Tip) Ranges {
 	return s.Doubted().Without(Range{seed.End, ^wire.Position(0)}).bounded(MaxDoubted)
 }
 
-// checkNoSegments keeps segments that have lost their manifest from being written over. The key that sealed them went
+// CheckNoSegments keeps segments that have lost their manifest from being written over. The key that sealed them went
 // with it, so the new cluster could use none of them.
-func checkNoSegments(disk Disk) error {
+func CheckNoSegments(disk Disk) error {
 	present, err := ListSegments(disk)
 	if err == nil && len(present) > 0 {
 		err = errors.New("the data directory has segments but no manifest; move it away, and found on an empty one")

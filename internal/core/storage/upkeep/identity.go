@@ -7,19 +7,18 @@ import (
 	"tideline/internal/core/wire"
 )
 
-const (
-	// complaintPause is how long the leader waits for the voters to agree before it says that they do not, in retries.
-	complaintPause = 30
-	// expectedSegments is how many of the latest archived segments are looked for in an archive that has no marker.
-	expectedSegments = 8
-)
+// complaintPause is how long the leader waits for the voters to agree before it says that they do not, in retries.
+const complaintPause = 30
 
 // adopting is how the log comes to name its archive. A config only says where to look, and an empty mount point or a
 // mistyped prefix takes uploads as readily as the real thing. So each voter reports the marker that it finds there, and the
 // leader records the one that a majority find. Nothing is uploaded to, or dropped on the word of, a place without it.
+//
+// A voter first claims the cluster's folder for its log. It does so at the first commit, so that the first log to serve has it.
 type adopting struct {
-	looking bool
-	lookAt  time.Duration
+	hasClaimed bool
+	looking    bool
+	lookAt     time.Duration
 }
 
 // adoption is the leader's side, for one term.
@@ -36,36 +35,31 @@ func (u *Upkeep) needsArchiveID() bool {
 
 func (u *Upkeep) lookForMarker() {
 	a := &u.adopting
-	if !u.config.HasArchive || !u.needsArchiveID() || a.looking || u.now < a.lookAt || u.Node.Leader() == 0 ||
-		!u.Node.Log().Membership().IsVoter(u.config.Node) {
+	if !u.config.HasArchive || u.State.ArchiveID != 0 || a.hasClaimed && !u.needsArchiveID() || a.looking || u.now < a.lookAt ||
+		u.Node.Leader() == 0 || !u.Node.Log().Membership().IsVoter(u.config.Node) {
+		return
+	}
+	log := wire.LogIdentity{Cluster: u.config.Cluster, Founding: u.State.History.Founding(u.config.Cluster)}
+	if log.Founding == 0 {
 		return
 	}
 	a.looking = true
-	fresh, expected := wire.ArchiveID(u.Random.Uint64()|1), u.latestArchived()
 	store.Start(u.Jobs, store.JobArchive, func(devices store.Devices) (wire.ArchiveID, error) {
-		return store.FindMarker(devices.Archive, fresh, expected)
+		id, err := store.FindMarker(devices.Archive)
+		if err != nil {
+			return 0, err
+		}
+		return id, store.ClaimFolder(devices.Archive, log)
 	}, func(id wire.ArchiveID, err error) {
-		a.looking, a.lookAt = false, u.now+u.config.Retry/2
+		a.looking, a.hasClaimed = false, err == nil
 		if err != nil {
 			a.lookAt = u.now + 2*u.config.Retry
 			u.reportStall(u.nextToArchive(), "could not identify the archive: "+err.Error())
-			return
+		} else if u.needsArchiveID() {
+			a.lookAt = u.now + u.config.Retry/2
+			u.tell(u.Node.Leader(), &wire.ArchiveSeen{ID: id})
 		}
-		u.tell(u.Node.Leader(), &wire.ArchiveSeen{ID: id})
 	})
-}
-
-// latestArchived names the last few segments that this cluster archived under a release that had no markers.
-func (u *Upkeep) latestArchived() (names []string) {
-	history := u.State.History
-	own := history.ReignEnding(u.State.Mark.End).Cluster
-	for after := u.State.Archived; after > u.State.Deleted && len(names) < expectedSegments; after-- {
-		if history.ReignEnding(after.Start()).Cluster != own {
-			break
-		}
-		names = append(names, store.ArchiveName(history, after-1))
-	}
-	return names
 }
 
 func (u *Upkeep) receiveSeen(from wire.NodeID, id wire.ArchiveID) {

@@ -32,6 +32,7 @@ import (
 
 // Config is upkeep's sizes, times and policy.
 type Config struct {
+	Cluster     wire.ClusterID
 	Node        wire.NodeID
 	HasArchive  bool
 	RetainBytes int64
