@@ -26,7 +26,7 @@ func newFoundCommand() *cobra.Command {
 	}, func(command *cobra.Command, settings config.Config) (err error) {
 		switch {
 		case seed != "":
-			err = host.Plant(settings, seed, trustUnchecked, command.ErrOrStderr())
+			err = host.Plant(settings, seed, trustUnchecked)
 		case trustUnchecked:
 			err = usageErrorf("--trust-unchecked goes with --seed")
 		case config.IsSeeded(settings.Cluster):

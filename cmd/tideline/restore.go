@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -25,6 +24,7 @@ const seedHelp = `
 
 Give it a config with the dead cluster's ID and the new cluster's [[members]]. It changes no replica and replaces nothing in
 the archive. It says what is kept and what is lost, writes a seed for a cluster with a new ID, and prints the next steps.
+It records that in the archive, after which no earlier seed of this log can be used.
 docs/runbook.md has the whole procedure.`
 
 var errUnsigned = errors.New("no seed was written, because the unsigned objects may be forged: put back their true versions, " +
@@ -114,11 +114,19 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
 	// old cluster is to live on. No gain to measure. See journal/S2-false-successor.md.
 	rehearsal := command.Flags().Bool("rehearsal", false, "the old cluster lives on, and the new one must never stop it")
+	named := command.Flags().StringSlice("predecessor", nil, "also stop the replicas of this cluster, which the archive has no record of")
 	return withConfig(command, func(command *cobra.Command, settings config.Config) error {
+		predecessors := make([]wire.ClusterID, len(*named))
+		for i, id := range *named {
+			if predecessors[i].UnmarshalText([]byte(id)) != nil || predecessors[i] == 0 {
+				return usageErrorf("--predecessor takes a cluster's ID, not %q", id)
+			}
+		}
 		salvage, err := find(settings, options)
 		if err != nil {
 			return err
 		}
+		salvage.AddPredecessors(predecessors...)
 		describeLoss(command.OutOrStdout(), salvage, options)
 		describeSignatures(command.OutOrStdout(), salvage, settings)
 		if len(salvage.Unsigned) > 0 && !*trustUnsigned {
@@ -138,17 +146,20 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		if *rehearsal {
 			cluster = config.NewRehearsalID()
 		}
-		seed := salvage.Seed(cluster, settings.WireMembers())
-		err = writeNew(*path, func(out io.Writer) error {
-			_, err := out.Write(seed.Encode())
+		var seed *rescue.Seed
+		// The file comes first, since a path that is refused must not overtake the seed that is there.
+		err = writeNew(*path, func(out io.Writer) (err error) {
+			if seed, err = host.MakeSeed(settings, salvage, cluster); err == nil {
+				_, err = out.Write(seed.Encode())
+			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		describeNextSteps(command.OutOrStdout(), *path, seed, salvage.State.History, settings)
+		describeNextSteps(command.OutOrStdout(), *path, seed, salvage.Predecessors, settings)
 		describeGivenUpSegments(command.OutOrStdout(), salvage, seed)
-		describeUnplaced(command.OutOrStdout(), salvage.Unplaced, seed, settings)
+		describeUnplaced(command.OutOrStdout(), salvage.Unplaced, seed)
 		return nil
 	})
 }
@@ -258,12 +269,12 @@ func describeSignatures(out io.Writer, salvage *rescue.Salvage, settings config.
 	}
 }
 
-func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, history wire.History, settings config.Config) {
+func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, predecessors []wire.ClusterID, settings config.Config) {
 	if seed.Cluster.IsRehearsal() {
 		fmt.Fprintf(out, "\nThis is a rehearsal. It will stop no replica of cluster %v, so never use it in that one's place.\n", seed.Dead)
 	} else {
-		fmt.Fprintf(out, "\nThe new cluster will stop any replica of %v that reaches it. If that one is to live on, "+
-			"make another seed with --rehearsal.\n", seed.Dead)
+		fmt.Fprintf(out, "\nThe new cluster will stop any replica of %v that reaches it. If one of those is to live on, "+
+			"make another seed with --rehearsal.\n", predecessors)
 	}
 	fmt.Fprintf(out, "\nNo replica has changed yet. To go on, copy %s to each of\n\n", path)
 	for _, member := range settings.Members {
@@ -275,7 +286,7 @@ func describeNextSteps(out io.Writer, path string, seed *rescue.Seed, history wi
 	}
 	if settings.Security != nil && !seed.Cluster.IsRehearsal() {
 		var quoted []string
-		for _, dead := range slices.Compact(append(history.Forebears(seed.Cluster), seed.Dead)) {
+		for _, dead := range predecessors {
 			quoted = append(quoted, strconv.Quote(dead.String()))
 		}
 		certify = fmt.Sprintf(", and forebears = [%s] in its [security]%s", strings.Join(quoted, ", "), certify)
@@ -289,26 +300,12 @@ and on each of them:
 `, seed.Cluster, certify, path)
 }
 
-// describeUnplaced leaves those with no note to the operator, since a cluster that merely shares the archive must not be stopped.
-func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.Seed, settings config.Config) {
-	var quoted []string
+// describeUnplaced leaves those with no record to the operator, since a cluster that merely shares the archive must not be stopped.
+func describeUnplaced(out io.Writer, unplaced []wire.ClusterID, seed *rescue.Seed) {
 	for _, cluster := range unplaced {
-		if config.IsSuccessor(cluster) {
-			quoted = append(quoted, strconv.Quote(cluster.String()))
+		if config.IsSuccessor(cluster) && !seed.Cluster.IsRehearsal() {
+			fmt.Fprintf(out, "\nCluster %v also began from a seed, and the archive does not say from which log. If it carried on from %v,\n"+
+				"make another seed with --predecessor %[1]v, so that its replicas are stopped too.\n", cluster, seed.Dead)
 		}
-	}
-	if len(quoted) == 0 || seed.Cluster.IsRehearsal() {
-		return
-	}
-	fmt.Fprintf(out, `
-The archive also knows of clusters that began from a seed and have archived no segment. If they carried on from %v,
-the new cluster must stop their replicas too. Step 2 finds only those that left a note of that there. In step 1, put this next to the key cluster:
-
-  forebears = [%s]
-
-Leave out any that only shares the archive, and is to live on.
-`, seed.Dead, strings.Join(quoted, ", "))
-	if settings.Security != nil {
-		fmt.Fprintln(out, "Add the same IDs to the forebears in [security], before you make the certificates.")
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -27,6 +28,7 @@ type disaster struct {
 	members   []wire.Member
 	disks     []store.Disk // Of each member.
 	surviving []store.Disk
+	abandoned *rescue.Seed // One that the operator made earlier, or nil.
 }
 
 func (w *world) imagineDisaster(survivors place.Set) *disaster {
@@ -39,6 +41,7 @@ func (w *world) imagineDisaster(survivors place.Set) *disaster {
 			d.surviving = append(d.surviving, copied)
 		}
 	})
+	d.abandonASeed()
 	return d
 }
 
@@ -164,6 +167,9 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 	if salvage.State.Mark.End < owed {
 		return fmt.Errorf("%s has the log to %v, and %v is owed", salvage.Source, salvage.State.Mark, owed)
 	}
+	if err := salvage.Record(d.archive, successor, 1); err != nil {
+		return err
+	}
 	kept, seed := salvage.State.Entries(), salvage.Seed(successor, d.members)
 	seed.Archive, seed.RefuseUnchecked = d.archive, true
 	var next lockstep.Cluster
@@ -177,7 +183,10 @@ func (d *disaster) carryOn(salvage *rescue.Salvage, owed wire.Position) error {
 			return err
 		}
 	}
-	return d.checkSuccessor(&next, kept, d.ledger.IndexAt(owed))
+	if err := d.checkSuccessor(&next, kept, d.ledger.IndexAt(owed)); err != nil {
+		return err
+	}
+	return cmp.Or(d.checkAbandonedSeed(&next), d.checkCopiedSeed(seed))
 }
 
 func (w *world) copyArchive() store.Archive {

@@ -5,6 +5,7 @@ import (
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
+	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
 	"tideline/internal/sim/plan"
 )
@@ -101,6 +102,9 @@ func (w *world) retireTwin(first *node, keepsTwin bool) {
 func (w *world) refound(n *node, a action) bool {
 	if !w.founders.Has(n.Place) {
 		return false
+	}
+	if err := w.judgeFolderClaim(); err != nil {
+		failure.Raise(failure.Recoverable, "%v", err)
 	}
 	w.cutPower(n)
 	w.ledger.Harm(n.Place, func() {

@@ -152,9 +152,9 @@ func survivors(c *cluster) {
 	folder := "archive/" + c.id
 	whole, disks := strings.Split(fingerprint(folder), "\n"), fingerprint(worse.data())+fingerprint(better.data())
 	must(os.Remove(hole))
+	c.mustCommand("restore", "--config", worse.config(), "--seed", "unused.seed", "--despite-damage")
 	out := c.mustCommand("force-restart", "--config", worse.config(), "--seed", "worse.seed", "--may-lose-acknowledged-appends")
 	c.mustCommand("inspect", worse.data())
-	c.mustCommand("restore", "--config", worse.config(), "--seed", "unused.seed", "--despite-damage")
 	_, err := os.Stat(hole)
 	now := strings.Split(fingerprint(folder), "\n")
 	c.probe("P94", err == nil, "force-restart did not upload %s: %s", hole, out)

@@ -23,7 +23,7 @@ func seeds(c *cluster) {
 		out := c.mustCommand("force-restart", "--config", n.config(), "--seed", name, "--may-lose-acknowledged-appends")
 		return newClusterID.FindStringSubmatch(out)[1]
 	}
-	ids := map[string]string{"4.seed": seedBy(earlierProgram(thirdRelease), "4.seed"), "5.seed": seedBy(present, "5.seed")}
+	ids := map[string]string{"4.seed": seedBy(earlierProgram(thirdRelease), "4.seed"), "stale.seed": seedBy(present, "stale.seed"), "6.seed": seedBy(present, "6.seed")}
 	founds := func(want int, what, program, seed string, flags ...string) {
 		defer images(n)()
 		c.program, c.id = program, ids[seed]
@@ -31,20 +31,21 @@ func seeds(c *cluster) {
 		out, code := c.command(time.Minute, "", append([]string{"found", "--config", n.config(), "--seed", seed}, flags...)...)
 		c.note("found %s: exit %d: %s", what, code, out)
 		c.probe("P107", code == want, "found exited with %d %s: %s", code, what, out)
-		sh("rm -f %s.used-*", seed)
+		sh("rm -rf %s.used-* archive/.foundings/%s", seed, c.id)
 	}
-	founds(1, "as ae7ce19, with version 5", earlierProgram(thirdRelease), "5.seed")
+	founds(1, "as ae7ce19, with version 6", earlierProgram(thirdRelease), "6.seed")
 	founds(1, "with version 4", present, "4.seed")
-	founds(0, "with version 4, on trust", present, "4.seed", "--trust-unchecked")
-	founds(0, "with version 5", present, "5.seed")
+	founds(1, "with version 4, on trust", present, "4.seed", "--trust-unchecked")
+	founds(1, "with an overtaken seed", present, "stale.seed")
+	founds(0, "with version 6", present, "6.seed")
 	c.plan.archive = false
-	founds(1, "without the archive", present, "5.seed")
-	founds(0, "without the archive, on trust", present, "5.seed", "--trust-unchecked")
+	founds(1, "without the archive", present, "6.seed")
+	founds(1, "without the archive, on trust", present, "6.seed", "--trust-unchecked")
 
 	// The log has the hash of a segment that the archive lacks. That vouches for a whole copy, and for no part of one.
 	c.plan.archive = true
 	must(os.Remove(segments[1]))
-	founds(0, "beside a missing segment", present, "5.seed")
+	founds(0, "beside a missing segment", present, "6.seed")
 	undo := images(n)
 	c.fault("damage", n)
 	own := filepath.Join(n.data(), filepath.Base(segments[1]))
@@ -53,7 +54,7 @@ func seeds(c *cluster) {
 	content[64] ^= 1 // In its first frame. Other bytes may be padding, or the stamp before a frame.
 	must(os.WriteFile(own, content, 0))
 	sh("sync -f %s", n.disk.mount)
-	founds(1, "beside a missing segment, of which it has only a part", present, "5.seed")
+	founds(1, "beside a missing segment, of which it has only a part", present, "6.seed")
 	undo()
 
 	c.id = dead

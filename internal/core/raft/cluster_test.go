@@ -110,6 +110,8 @@ type machine struct {
 
 // cluster runs nodes on a network that takes no time. No follower stands until the script says so.
 type cluster struct {
+	leapPerBoot wire.Term // Gives each run a FoundingLeap of its own. At 0 terms begin at 1, which is easier to read.
+
 	accusation string // The text of the latest notice that a disk is old.
 
 	t      *testing.T
@@ -146,7 +148,7 @@ func (c *cluster) start(m *machine) {
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
 		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
-		Timers: scriptTimers, LoadBytes: 1 << 20,
+		Timers: scriptTimers, LoadBytes: 1 << 20, FoundingLeap: c.leapPerBoot * wire.Term(c.boots),
 		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},
 	}, m.disk.saved.hard, nil, log, m.disk, &m.notices, rand.New(rand.NewPCG(uint64(c.boots), 0))), c.now, nil, false, 0
 }

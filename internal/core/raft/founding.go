@@ -18,6 +18,8 @@ import (
 //     founded too late. It is Lost, like any empty disk.
 //
 // Neither applies to a cluster that is founded from a seed. Its log is not blank, and after a disaster a majority must do.
+// The archive lets each of its replicas be founded only once (store.FoundOnce). A seed that was made without one names a sponsor
+// instead: a survivor that is founded only on its own disk, and that the first majority must include.
 //
 // No rule can stop founders that never exchange a message with the real cluster. So a log is known by more than its cluster's ID:
 // its first term is drawn at random, and is its wire.Founding. Two logs that were founded apart then have no term in common, and no
@@ -104,9 +106,24 @@ func (n *Node) refusesToFound(request *wire.VoteRequest) bool {
 	return n.hard.Standing == wire.Lost || !isBlank(n.log.history) || !slices.Equal(request.Founders, n.founders())
 }
 
+// lacksSponsor reports whether these votes could all come from disks that were founded from a copy of a used seed.
+func (p *poll) lacksSponsor(votes []vote) bool {
+	sponsor := p.config.Sponsor
+	return sponsor != 0 && p.log.history.Before(p.log.Commit().End).Founding(p.config.Cluster) == 0 &&
+		!slices.ContainsFunc(votes, func(v vote) bool { return v.from == sponsor && v.granted && !v.abstains() })
+}
+
 // reportMissingFounders tells the operator what a first election is waiting for.
 func (p *poll) reportMissingFounders() {
-	if !isBlank(p.log.history) || p.now < 2*p.timers.Grace || p.now < p.nextFounderAlarmAt || p.awaitsAnswer() {
+	if p.now < 2*p.timers.Grace || p.now < p.nextFounderAlarmAt || p.awaitsAnswer() {
+		return
+	}
+	if p.lacksSponsor(p.votes) {
+		p.nextFounderAlarmAt = p.now + alarmInterval
+		p.board.Warn(notice.FoundersAwaited, "this cluster starts only with replica %d, on the disk that its seed was made from: see "+
+			"'Waiting for founders' in the runbook", p.config.Sponsor)
+	}
+	if !isBlank(p.log.history) {
 		return
 	}
 	missing := slices.DeleteFunc(p.founders(), func(id wire.NodeID) bool {

@@ -58,14 +58,3 @@ func TestAReplacedMachineThatRestartsForksNoLogThoughAVoterRestartsToo(t *testin
 		bug.Errorf("two logs accept appends")
 	}
 }
-
-// Three machines are founded under the ID of a cluster that is running, and list only each other.
-func TestFoundersThatListNoRealMemberStartNoSecondLog(t *testing.T) {
-	bug := knownbug.Expect(t, "L11")
-	c := &cluster{t: t, forked: true}
-	c.run("cluster 3; elect 1; newcomers 4 5 6; wait 2s; stand 4; wait 200ms")
-	n1, n4 := c.machine("1"), c.machine("4")
-	if n1.Accepting() && n4.Accepting() && !slices.Equal(n1.disk.saved.frames[0], n4.disk.saved.frames[0]) {
-		bug.Errorf("two logs accept appends under one cluster ID")
-	}
-}

@@ -43,6 +43,8 @@ type Config struct {
 	KeyGeneration uint32
 	// FoundingLeap is how many terms a cluster's first election skips. It is random, and below MaxFoundingLeap. See founding.go.
 	FoundingLeap wire.Term
+	// Sponsor, if not 0, must vote for any leader until the cluster has committed a frame. See founding.go.
+	Sponsor wire.NodeID
 	// Relays is what an earlier run remembered. See relay_recall.go.
 	Relays []wire.RelaySeen
 

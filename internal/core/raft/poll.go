@@ -137,7 +137,7 @@ func (p *poll) answered(id wire.NodeID) bool {
 
 func (p *poll) tally(votes []vote) mandate {
 	won := tally(doubtMemories(p.doubtDisplaced(votes)), p.log.seats, len(p.learners) == 0)
-	if won != byAll && isBlank(p.log.history) {
+	if won != byAll && isBlank(p.log.history) || p.lacksSponsor(votes) {
 		return noMandate // See founding.go.
 	}
 	lacksFrames := len(p.unheld) > 0

@@ -13,8 +13,6 @@ import (
 type Config struct {
 	Cluster wire.ClusterID
 	Node    wire.NodeID
-	// Forebears are dead clusters that this one carries on from, besides those that its log names.
-	Forebears []wire.ClusterID
 	// Seeds are replicas to call on while the directory holds no membership. They confer no votes.
 	Seeds []wire.NodeID
 	// Self is how a relay is found. Follow is the source that it prefers: a replica, an earlier relay, or 0.

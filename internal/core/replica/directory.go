@@ -64,7 +64,10 @@ func (r *Replica) Forebears() []wire.ClusterID {
 	if r.config.Cluster.IsRehearsal() {
 		return nil
 	}
-	return append(r.state.History.Forebears(r.config.Cluster), r.config.Forebears...)
+	if len(r.state.Predecessors) > 0 {
+		return r.state.Predecessors
+	}
+	return r.state.History.Forebears(r.config.Cluster) // A state before version 5 lists none.
 }
 
 // crowded reports whether to ask a reader to try another relay. Left to chance, the busiest of 32 has a quarter more

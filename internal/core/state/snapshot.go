@@ -141,6 +141,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 // fieldsOfVersion5 are zero in the state of an older release.
 func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Scrub.Fields(c)
+	s.Succession.code(c)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

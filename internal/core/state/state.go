@@ -38,6 +38,8 @@ type Summary struct {
 	Consents  Consents       // To deletion.
 	Scrub     wire.Scrub     // How far the archive has been read back.
 
+	Succession
+
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
 	Hashes hashtree.Forest // Of the archived segments.

@@ -9,6 +9,19 @@ import (
 // leastIssuedLeap is more client IDs than the lost part of any history can have handed out.
 const leastIssuedLeap, leapSpread = 1 << 40, 1 << 48
 
+// Succession is what a seed says of the cluster that starts from it. No frame changes it.
+type Succession struct {
+	// Predecessors is the clusters whose place this one takes. Some may have left no frame in its log.
+	Predecessors []wire.ClusterID
+	// Sponsor is the replica whose vote the first leader needs, or 0. See raft.Config.
+	Sponsor wire.NodeID
+}
+
+func (s *Succession) code(c *wire.Codec) {
+	wire.Each(c, &s.Predecessors, wire.Uint)
+	wire.Uint(c, &s.Sponsor)
+}
+
 // Succeed makes this the first state of a cluster that carries on from a dead one.
 //
 // Every issued client ID ends, since its holder may have been told of appends that are now lost. The count of issued
@@ -21,7 +34,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 		}
 	}
 	s.Issued += leapOf(cluster)
-	s.Membership = membership
+	s.Membership, s.Sponsor = membership, 0
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents = 0, nil
 	s.Scrub = wire.Scrub{}

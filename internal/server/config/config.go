@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"time"
 
@@ -20,10 +19,6 @@ import (
 // Config is one replica's configuration file.
 type Config struct {
 	Cluster wire.ClusterID `toml:"cluster"`
-	// Forebears stops the replicas of dead clusters that this one's log does not name, since a restore kept nothing that they
-	// wrote. It is unset because the log names all others. Set it as the restore says. There is no gain to measure. See
-	// journal/L65-a-forebear-that-left-no-frame.md.
-	Forebears []wire.ClusterID `toml:"forebears,omitempty"`
 	Member
 	// Bind is the host to listen on, where that is not the one that others dial.
 	Bind    string `toml:"bind,omitempty"`
@@ -215,7 +210,6 @@ func (c Config) Listening(address string) string {
 func (c Config) Replica() replica.Config {
 	config := replica.Config{
 		Cluster:            c.Cluster,
-		Forebears:          c.Forebears,
 		Node:               c.ID,
 		Self:               c.Wire(),
 		Follow:             c.Follow,
@@ -251,8 +245,6 @@ func (c Config) Check() error {
 	case c.Cluster == 0:
 		return fmt.Errorf("the key cluster is missing: give every replica of a new cluster the same random ID, such as %q",
 			NewClusterID())
-	case len(c.Forebears) > 0 && (!IsSeeded(c.Cluster) || slices.Contains(c.Forebears, c.Cluster)):
-		return errors.New("forebears is for a cluster that began from a seed, and lists other clusters, which are dead")
 	case c.DataDir == "":
 		return errors.New("the key data_dir is missing")
 	case c.Follow != 0 && (!c.ID.IsRelay() || c.Follow >= c.ID):

@@ -63,9 +63,6 @@ func Serve(ctx context.Context, settings config.Config, log *slog.Logger) error 
 	replicaConfig.ReserveAtStart = !settings.ID.IsGateway()
 	replicaConfig.RationShortLog = !settings.ID.IsGateway()
 	replicaConfig.Relays = machine.relays.read(log)
-	if replicaConfig.Forebears, err = allForebears(settings); err != nil {
-		return err
-	}
 	core, err := machine.openReplica(settings, replicaConfig, log)
 	if errors.Is(err, replica.ErrRemoved) {
 		log.Info("stopped", "reason", replica.ErrRemoved, "recorded_in", machine.anchor.Name())
@@ -120,7 +117,6 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 		Node:        settings.ID,
 		Address:     settings.Peer,
 		Configured:  settings.WireMembers(),
-		Forebears:   owner.replica.Forebears(),
 		WindowBytes: settings.Replica().Limits.WindowBytes,
 		Network:     machine.network,
 		Keyring:     machine.keyring,
@@ -132,6 +128,7 @@ func connect(ctx context.Context, owner *loop, machine *machine, settings config
 	mesh.Learn(settings.WireMembers())
 	mesh.Follow(0, owner.replica.Removed())
 	owner.mesh = mesh
+	owner.publishIdentity()
 	owner.courier = startCourier(ctx, hub)
 	owner.notices = startNoticeLog(log, owner.monitor)
 

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -109,8 +108,20 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	return salvage, checkSignatures(salvage, settings)
 }
 
+// MakeSeed records the new cluster's succession in the configured archive, if there is one, and uses up the salvage.
+func MakeSeed(settings config.Config, salvage *rescue.Salvage, cluster wire.ClusterID) (*rescue.Seed, error) {
+	shared, err := archive.Open(settings.Archive, disk.Objects{})
+	if err == nil {
+		err = salvage.Record(shared, cluster, wire.ArchiveID(freshID()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no seed was written: %w", err)
+	}
+	return salvage.Seed(cluster, settings.WireMembers()), nil
+}
+
 // Plant prepares the configured directory as a first member of the cluster in a seed's file.
-func Plant(settings config.Config, path string, trustUnchecked bool, warnings io.Writer) error {
+func Plant(settings config.Config, path string, trustUnchecked bool) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -119,10 +130,16 @@ func Plant(settings config.Config, path string, trustUnchecked bool, warnings io
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if err := security.CheckForebear(settings, seed.Dead); err != nil && settings.Cluster == seed.Cluster {
-		return err
+	predecessors, err := seed.Predecessors()
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
-	// A replica that has lost its disk and its anchor would otherwise vote as if it had never served.
+	for _, dead := range predecessors {
+		if err := security.CheckForebear(settings, dead); err != nil && settings.Cluster == seed.Cluster {
+			return err
+		}
+	}
+	// Without an archive, nothing else stops a backup of a survivor's directory from being founded too.
 	used := fmt.Sprintf("%s.used-%v-%d", path, seed.Cluster, settings.ID)
 	if _, err := os.Stat(used); err == nil {
 		return fmt.Errorf("replica %d has been founded from this seed already, and needs only `tideline serve`, even if it has "+
@@ -131,16 +148,7 @@ func Plant(settings config.Config, path string, trustUnchecked bool, warnings io
 	if seed.Archive, err = archive.Open(settings.Archive, disk.Objects{}); err != nil {
 		return err
 	}
-	seed.RefuseUnchecked = !trustUnchecked
-	// An archive that does not answer must not hold up a rescue.
-	young, archiveErr := seed.YoungForebears()
-	for _, dead := range young {
-		// Anyone who can write to the archive can leave a note there, so only the operator can put one in a certificate.
-		if err := security.CheckForebear(settings, dead); err != nil && settings.Cluster == seed.Cluster {
-			return fmt.Errorf("%w. The archive's %s/%v-after-* says that it carried on from this log: if that is false, remove it",
-				err, store.AnchorsFolder, dead)
-		}
-	}
+	seed.RefuseUnchecked, seed.DiskID = !trustUnchecked, freshID()
 	directory, err := disk.Open(settings.DataDir, settings.DirectIO)
 	if err != nil {
 		return err
@@ -152,16 +160,6 @@ func Plant(settings config.Config, path string, trustUnchecked bool, warnings io
 	// The seed may be where nothing can be written, and that must not hold up a rescue.
 	if os.WriteFile(used, nil, 0o600) == nil {
 		disk.SyncPath(filepath.Dir(used))
-	}
-	if err := saveForebears(settings, young); err != nil {
-		return err
-	}
-	if archiveErr == nil {
-		archiveErr = seed.NoteDescent(young...)
-	}
-	if archiveErr != nil {
-		fmt.Fprintf(warnings, "The archive could not be used: %v. So if the command that made the seed printed a line with "+
-			"forebears, be sure to add it to the config.\n", archiveErr)
 	}
 	return reserveCheckpoint(directory, settings)
 }

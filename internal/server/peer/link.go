@@ -142,7 +142,7 @@ func (l *link) open(ctx context.Context, settings *tls.Config) (*stream, error) 
 
 // greetOtherCluster sends nothing but a hello, to hear whether that cluster carries on from this one.
 func (l *link) greetOtherCluster(ctx context.Context) {
-	connection, err := l.open(ctx, l.mesh.Keyring.ToOtherCluster(l.mesh.Forebears))
+	connection, err := l.open(ctx, l.mesh.Keyring.ToOtherCluster(l.mesh.superseded()))
 	if err != nil {
 		return
 	}

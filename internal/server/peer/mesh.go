@@ -30,8 +30,6 @@ type Options struct {
 	// Configured is the members as the config lists them. It may be out of date, or know better than the log: a disk can
 	// move to another machine while there is no leader to record that.
 	Configured []wire.Member
-	// Forebears are the dead clusters that this one carries on from. Their replicas are told so, and stop.
-	Forebears []wire.ClusterID
 	// WindowBytes is the most that the replica sends to one follower before it hears back.
 	WindowBytes int
 	Network     socket.Network
@@ -54,6 +52,8 @@ type Mesh struct {
 
 	leader  atomic.Uint64 // These two are as Follow was last told.
 	removed atomic.Pointer[[]wire.NodeID]
+
+	predecessors atomic.Value // What Supersede was given.
 
 	mutex     sync.Mutex
 	addresses map[wire.NodeID]string
@@ -85,6 +85,14 @@ func (m *Mesh) Follow(leader wire.NodeID, removed []wire.NodeID) {
 	if known := m.removed.Load(); known == nil || !slices.Equal(*known, removed) {
 		m.removed.Store(new(removed))
 	}
+}
+
+// Supersede names the dead clusters that this one carries on from. Their replicas are told so, and stop.
+func (m *Mesh) Supersede(predecessors []wire.ClusterID) { m.predecessors.Store(predecessors) }
+
+func (m *Mesh) superseded() []wire.ClusterID {
+	predecessors, _ := m.predecessors.Load().([]wire.ClusterID)
+	return predecessors
 }
 
 // IsRemoved reports whether a replica is known to have been removed from the cluster.

@@ -120,7 +120,7 @@ func readHello(reader *socket.Reader) (*wire.PeerHello, error) {
 
 // admit holds a replica to the ID in its certificate, since every envelope must then come from that ID.
 func (m *Mesh) admit(connection net.Conn, hello *wire.PeerHello) *wire.Result {
-	if slices.Contains(m.Forebears, hello.Cluster) {
+	if slices.Contains(m.superseded(), hello.Cluster) {
 		refusal := refuse(wire.Superseded, "cluster %v, at %s, carries on from cluster %v", m.Cluster, m.Address, hello.Cluster)
 		refusal.Leader = wire.NodeID(m.leader.Load())
 		return refusal

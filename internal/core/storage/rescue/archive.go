@@ -69,6 +69,7 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	s.nameDamagedStates(salvage)
 	s.findUnplaced(salvage)
 	s.findSuccessors(salvage)
+	salvage.findPredecessors(archive)
 	return salvage, nil
 }
 

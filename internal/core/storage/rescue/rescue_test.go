@@ -306,20 +306,21 @@ func TestTwoSeedingsNeverMix(t *testing.T) {
 	s := newSite(t, nil, 0)
 	s.die(1, 2, 3, 4)
 	seed := s.seed(s.fromSurvivor(0))
+	clone := s.disks[0].AfterPowerLoss(1) // Only with a copy of the survivor's disk too can the seed start a second log.
 	for i := range s.disks {
 		must(t, s.plant(seed, i))
 	}
 	s.start(0, 1, 2, 3, 4)
 	s.append(2)
 
-	s.die(2, 3, 4)
-	s.values = nil
-	for _, i := range []int{2, 3, 4} {
+	s.die(3, 4)
+	s.values, s.disks[0] = nil, clone
+	for _, i := range []int{0, 3, 4} {
 		must(t, s.plant(seed, i))
 	}
-	s.start(2, 3, 4)
+	s.start(0, 3, 4)
 	s.append(3)
-	s.start(0, 1)
+	s.start(1, 2)
 	s.append(1)
 	for _, first := range s.Members[3:] {
 		if status := first.Status(); status.Leader != 0 || status.Entries != 2 {

@@ -40,12 +40,18 @@ type Salvage struct {
 	OutOfReach []wire.Segment
 	// Tail is nil unless the state is ahead of the archive.
 	Tail *Tail
-	// Unplaced is the clusters of which the archive has only anchors. Any of them may have carried on from this one.
+	// Predecessors is the clusters whose replicas the new one will stop.
+	Predecessors []wire.ClusterID
+	// Unplaced is the others of which the archive has only anchors. Any of them may have carried on from this one.
 	Unplaced []wire.ClusterID
 	// OtherCopies is the archived states that were not used, since the log records another replica's copy. A replay agrees with them.
 	OtherCopies []string
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
 	Unsigned []string
+
+	lastSuccession uint64 // The highest number of a record in the archive.
+	unrecordable   error  // Why that is not known.
+	recordedAs     recording
 
 	roots      roots
 	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.

@@ -288,11 +288,8 @@ func (s *Seed) checkSameLog(from survivor, first *state.State) error {
 }
 
 func (s *Seed) whyUnchecked(found differences, first *state.State) error {
-	switch {
-	case found.unchecked[0].From < unarchived(first):
+	if found.unchecked[0].From < unarchived(first) {
 		return cmp.Or(found.trouble, errors.New("they are archived, and the config has no [archive]"))
-	case s.version < SeedVersion:
-		return errors.New("an earlier release made the seed")
 	}
 	return errors.New("the seed was made without them")
 }

@@ -16,26 +16,14 @@ import (
 	"tideline/internal/sim/lockstep"
 )
 
-func TestASeedOfVersion4IsStillPlanted(t *testing.T) {
-	data, err := os.ReadFile("testdata/version4.seed") // Release ae7ce19 wrote it.
+// Nothing ties it to its disks. What it was made from is still there, and gives a new one.
+func TestASeedOfAnEarlierReleaseIsRefused(t *testing.T) {
+	data, err := os.ReadFile("testdata/version4.seed")
 	must(t, err)
-	if old, err := DecodeSeed(data); err != nil || !bytes.Equal(old.Encode(), data) {
-		t.Fatalf("it is not read and written as it was: %v", err)
+	var version *wire.VersionError
+	if _, err := DecodeSeed(data); !errors.As(err, &version) || version.Found != 4 {
+		t.Errorf("it gave %v", err)
 	}
-	s := newSite(t, nil, 5)
-	s.die(1, 2, 3, 4)
-	seed := s.seed(s.fromSurvivor(0))
-	seed.version = printlessVersion
-	seed, err = DecodeSeed(seed.Encode())
-	must(t, err)
-	if err := s.plant(seed, 0); !errors.Is(err, ErrUnchecked) {
-		t.Fatalf("it has no fingerprints, and founding the survivor gave %v", err)
-	}
-	for i := range s.disks {
-		s.trustsUnchecked = i == 0
-		must(t, s.plant(seed, i))
-	}
-	s.works()
 }
 
 // A crash can leave such a hole, so it is no damage.

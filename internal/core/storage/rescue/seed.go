@@ -18,7 +18,6 @@ package rescue
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,10 +29,7 @@ import (
 
 // SeedVersion is the version of an encoded seed. Four little-endian bytes of CRC cover all that follows them, which is
 // the fields of Seed, beginning with this.
-const SeedVersion = 5
-
-// printlessVersion is still read. It has no fingerprints.
-const printlessVersion = 4
+const SeedVersion = 6
 
 const checksumBytes = 4
 
@@ -61,10 +57,14 @@ type Seed struct {
 	// prints identifies the frames that are kept and are not in the archive.
 	prints fingerprints
 
+	recordedAs recording
+
 	// The rest is not encoded. It is set by whoever plants the seed.
 
-	// Archive, if not nil, is what a survivor's archived frames are compared with.
+	// Archive, if not nil, has the seed's record, and is what a survivor's archived frames are compared with.
 	Archive store.Archive
+	// DiskID is fresh entropy, by which the archive will know the disk.
+	DiskID uint64
 	// RefuseUnchecked has Plant return ErrUnchecked, where otherwise it refuses only what it knows to be a loss.
 	RefuseUnchecked bool
 }
@@ -79,22 +79,23 @@ func (s *Seed) Fields(c *wire.Codec) {
 	wire.Each(c, &s.setAside, wire.Uint[wire.NodeID])
 	wire.List(c, &s.holders)
 	wire.Each(c, &s.unsealed, (*wire.Codec).Bytes)
-	hasPrints := s.version != printlessVersion
-	if hasPrints || len(s.contradicted) > 0 || c.Decoding() && len(c.Rest()) > 0 {
-		wire.Each(c, &s.contradicted, wire.Uint[wire.NodeID])
-	}
-	if hasPrints {
-		wire.List(c, (*[]stretch)(&s.prints))
-	}
+	wire.Each(c, &s.contradicted, wire.Uint[wire.NodeID])
+	wire.List(c, (*[]stretch)(&s.prints))
+	wire.Uint(c, &s.recordedAs.archive)
+	wire.Uint(c, &s.recordedAs.number)
 }
 
 // Seed uses up the salvage to make the seed of a new cluster, whose ID must be fresh entropy.
 func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 	s.State.Succeed(cluster, wire.Membership{Members: members})
+	s.State.Predecessors = s.Predecessors
+	if s.recordedAs.number == 0 && len(s.holders) > 0 {
+		s.State.Sponsor = s.holders[len(s.holders)-1].node
+	}
 	seed := &Seed{
 		version: SeedVersion, Cluster: cluster, Dead: s.Cluster, state: s.State.Freeze().Encode(),
 		commit: s.commit, setAside: s.setAside, holders: s.holders, contradicted: s.contradicted,
-		prints: s.prints,
+		prints: s.prints, recordedAs: s.recordedAs,
 	}
 	for _, frame := range s.unsealed {
 		seed.unsealed = append(seed.unsealed, frame)
@@ -103,20 +104,25 @@ func (s *Salvage) Seed(cluster wire.ClusterID, members []wire.Member) *Seed {
 }
 
 // Encode is the content of a seed's file.
-func (s *Seed) Encode() []byte {
-	data := wire.Marshal(make([]byte, checksumBytes), s)
-	binary.LittleEndian.PutUint32(data, wire.Checksum(data[checksumBytes:]))
-	return data
+func (s *Seed) Encode() []byte { return withChecksum(s) }
+
+// Predecessors lists the clusters whose replicas the new one will stop.
+func (s *Seed) Predecessors() ([]wire.ClusterID, error) {
+	first, err := state.Decode(s.state)
+	if err != nil {
+		return nil, err
+	}
+	return first.Predecessors, nil
 }
 
 // DecodeSeed reads what Encode wrote.
 func DecodeSeed(data []byte) (*Seed, error) {
-	if len(data) < checksumBytes || binary.LittleEndian.Uint32(data) != wire.Checksum(data[checksumBytes:]) {
+	if !hasChecksum(data) {
 		return nil, fmt.Errorf("%w: this is not a seed, or not all of one", wire.ErrMalformed)
 	}
 	seed := new(Seed)
 	err := wire.Unmarshal(data[checksumBytes:], seed)
-	if seed.version != SeedVersion && seed.version != printlessVersion {
+	if seed.version != SeedVersion {
 		return nil, &wire.VersionError{Format: "seed", Found: seed.version, Known: SeedVersion}
 	}
 	return seed, err
@@ -140,12 +146,18 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 		slices.ContainsFunc(members, func(member wire.Member) bool { return !slices.Contains(seeded.Members, member) }):
 		return fmt.Errorf("the config's [[members]] differ from those that the seed was made with: %+v", seeded.Members)
 	}
+	isRecorded := s.recordedAs.number != 0
+	if isRecorded {
+		if err := s.checkNotOvertaken(); err != nil {
+			return err
+		}
+	}
 	var from survivor
 	survey, err := store.TakeSurvey(disk)
 	switch {
 	case err != nil:
 	case survey == nil:
-		err = s.checkHoldsItsPart(nil, owner.Node, first)
+		err = cmp.Or(s.checkHoldsItsPart(nil, owner.Node, first), store.CheckNoSegments(disk))
 	case survey.Manifest.Cluster == s.Dead:
 		if from, err = newSurvivor(survey, disk); err == nil {
 			err = s.prepareSurvivor(from, owner.Node, first)
@@ -156,7 +168,13 @@ func (s *Seed) Plant(disk store.Disk, owner store.Owner, members []wire.Member) 
 	}
 	isNeeded := slices.ContainsFunc(s.holders, func(h holder) bool { return h.node == owner.Node }) &&
 		!slices.Contains(s.contradicted, owner.Node)
-	return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
+	succeed := func() error {
+		return store.Succeed(disk, owner, s.Dead, wire.Tip{Mark: first.Mark, Digest: first.Digest}, s.state, from.committed.End, isNeeded)
+	}
+	if !isRecorded || survey != nil && survey.Manifest.Cluster != s.Dead { // A directory that will be refused must claim nothing.
+		return succeed()
+	}
+	return store.FoundOnce(s.Archive, disk, owner, s.DiskID, succeed)
 }
 
 // prepareSurvivor makes sure that a directory of the dead cluster loses nothing to the seed, and has what the seed needs of it.

@@ -114,12 +114,14 @@ func (s *site) plant(seed *Seed, i int) error {
 	if seed.RefuseUnchecked = !s.trustsUnchecked; s.archive != nil {
 		seed.Archive = s.archive
 	}
+	seed.DiskID++
 	return seed.Plant(s.disks[i], store.Owner{Cluster: seed.Cluster, Node: members[i].ID}, members)
 }
 
 // seed passes through a file's bytes, and cuts what the log should hold down to what the salvage says it keeps.
 func (s *site) seed(salvage *Salvage) *Seed {
 	s.values, s.id = s.values[:salvage.State.Entries()], s.id+1<<32
+	must(s.T, salvage.Record(s.devices(0).Archive, s.id, 1))
 	seed, err := DecodeSeed(salvage.Seed(s.id, members).Encode())
 	must(s.T, err)
 	return seed

@@ -296,6 +296,9 @@ func (w *world) plant(r *attempt) {
 		r.voters, r.disks[id] = append(r.voters, id), disk.New(uint64(id))
 	}
 	list := membersOf(r.voters)
+	if r.archive != nil {
+		w.must(r.report.Record(r.archive, w.id+1<<32, 1))
+	}
 	var err error
 	r.seed, err = DecodeSeed(r.report.Seed(w.id+1<<32, list).Encode())
 	w.must(err)
@@ -305,7 +308,10 @@ func (w *world) plant(r *attempt) {
 	for _, id := range r.voters {
 		r.seed.RefuseUnchecked = true
 		held := w.onDisks(r.disks[id])
-		plant := func() { err = r.seed.Plant(r.disks[id], store.Owner{Cluster: r.seed.Cluster, Node: id}, list) }
+		plant := func() {
+			r.seed.DiskID++
+			err = r.seed.Plant(r.disks[id], store.Owner{Cluster: r.seed.Cluster, Node: id}, list)
+		}
 		if !w.oneIn(4) || crashes(r.disks[id], w.IntN(60), w.oneIn(2), plant) {
 			plant()
 		}
@@ -332,6 +338,26 @@ func (w *world) plant(r *attempt) {
 			r.disks[id] = disk.New(uint64(id))
 			plant()
 			w.must(err)
+		}
+	}
+	w.judgeSuccession(r)
+}
+
+// judgeSuccession requires that the new cluster knows of all before it, and that a copy of its seed could not start another.
+func (w *world) judgeSuccession(r *attempt) {
+	r.seed.DiskID++
+	for _, id := range r.voters {
+		isTied := r.archive != nil || id == r.report.State.Sponsor
+		if isTied && r.seed.Plant(disk.New(0), store.Owner{Cluster: r.seed.Cluster, Node: id}, membersOf(r.voters)) == nil {
+			w.fail("copied: replica %d is founded a second time", id)
+		}
+	}
+	if r.archive == nil && r.report.State.Sponsor == 0 && len(r.report.Holders()) > 0 {
+		w.fail("copied: the seed is tied to no disk")
+	}
+	for _, earlier := range w.reports {
+		if (r.archive != nil || !w.wasHarmed && !r.isHarmed && len(r.report.Damage) == 0) && !slices.Contains(r.report.Predecessors, earlier.Cluster) {
+			w.fail("forgotten: cluster %v is not among the predecessors, %v", earlier.Cluster, r.report.Predecessors)
 		}
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
-	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/disk"
@@ -53,7 +51,7 @@ func TestAClusterThatArchivedNothingCanBeNamedAsAForebear(t *testing.T) {
 	}
 	s.die(0, 1, 2, 3, 4)
 	salvage := s.fromArchive()
-	s.adjust = func(config *replica.Config) { config.Forebears = salvage.Unplaced }
+	salvage.AddPredecessors(salvage.Unplaced...)
 	s.carryOn(salvage)
 	if got := s.Members[0].Forebears(); !slices.Equal(got, []wire.ClusterID{first, second}) {
 		t.Errorf("the new cluster stops the replicas of %v", got)
@@ -76,59 +74,6 @@ func TestAForcedRestartNamesTheClustersThatCarriedOnFromThisOne(t *testing.T) {
 	}
 	if !slices.Equal(salvage.Unplaced, []wire.ClusterID{young}) {
 		t.Errorf("the clusters with only anchors are given as %v", salvage.Unplaced)
-	}
-}
-
-// L65.
-func TestAFounderLearnsOfYoungForebearsAndOfNoOtherCluster(t *testing.T) {
-	s := newSite(t, disk.NewArchive(1), 20)
-	first := s.id
-	s.die(0, 1, 2, 3, 4)
-	const young, younger, grown, stranger, unrelated, rehearsal = 71, 70, 72, 73, 74, wire.RehearsalPrefix
-	for _, founded := range [][2]wire.ClusterID{{young, first}, {younger, young}, {grown, first}, {stranger, unrelated}, {rehearsal, first}} {
-		must(t, (&Seed{Cluster: founded[0], Dead: founded[1], Archive: s.archive}).NoteDescent())
-	}
-	must(t, s.archive.Put(store.StateName(grown, 9), []byte("state")))
-	for cluster, want := range map[wire.ClusterID][]wire.ClusterID{80: {young, younger}, rehearsal + 1: nil} {
-		seed := s.fromArchive().Seed(cluster, members)
-		seed.Archive = s.archive
-		for founder := range 3 {
-			got, err := seed.YoungForebears()
-			if err != nil || !slices.Equal(got, want) {
-				t.Errorf("founder %d of cluster %v is to stop the replicas of %v: %v", founder, cluster, got, err)
-			}
-			must(t, seed.NoteDescent(got...))
-		}
-	}
-}
-
-// H72. One machine is down while its cluster is founded, given up and replaced. Then it is founded from the stale seed.
-func TestALateFounderDoesNotTakeALaterClusterForItsForebear(t *testing.T) {
-	for _, leftNote := range []bool{true, false} {
-		s := newSite(t, disk.NewArchive(1), 20)
-		s.die(0, 1, 2, 3, 4)
-		abandoned, live := s.fromArchive().Seed(77, members), s.fromArchive().Seed(78, members)
-		found := func(seed *Seed) []wire.ClusterID {
-			seed.Archive = s.archive
-			young, err := seed.YoungForebears()
-			must(t, err)
-			must(t, seed.NoteDescent(young...))
-			return young
-		}
-		if leftNote {
-			found(abandoned)
-		} else {
-			must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: abandoned.Cluster, Node: 1}), []byte("anchor")))
-		}
-		found(live)
-		for range 2 {
-			if young := found(abandoned); young != nil {
-				t.Errorf("note left: %t. The abandoned cluster is to stop the replicas of %v", leftNote, young)
-			}
-		}
-		if young := found(live); leftNote && !slices.Equal(young, []wire.ClusterID{abandoned.Cluster}) {
-			t.Errorf("a late founder of the live cluster is to stop the replicas of %v", young)
-		}
 	}
 }
 
@@ -164,33 +109,6 @@ func TestAnUnreadableStateOfAnotherClusterIsOnlyDamage(t *testing.T) {
 	wreck := s.wreck(s.id, 0)
 	wreck.Archive = archive
 	check(FromSurvivors(wreck))
-}
-
-// The second cluster leaves only anchors, as one does that e42393b founded.
-func TestAYoungForebearThatLeftNoNoteIsFound(t *testing.T) {
-	bug := knownbug.Expect(t, "L65")
-	s := newSite(t, disk.NewArchive(1), 20)
-	s.die(0, 1, 2, 3, 4)
-	second := s.fromArchive().Seed(77, members)
-	must(t, s.plant(second, 0))
-	must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: second.Cluster, Node: 1}), []byte("anchor")))
-	third := s.fromArchive().Seed(78, members)
-	third.Archive = s.archive
-	young, err := third.YoungForebears()
-	if must(t, err); !slices.Contains(young, second.Cluster) {
-		bug.Errorf("the third cluster does not stop the replicas of the second")
-	}
-}
-
-// H72.
-func TestAFounderDoesNotTakeABareMountPointForTheArchive(t *testing.T) {
-	s := newSite(t, disk.NewArchive(1), 20)
-	s.die(0, 1, 2, 3, 4)
-	seed := s.fromArchive().Seed(77, members)
-	seed.Archive = disk.NewBareArchive(2)
-	if _, err := seed.YoungForebears(); err == nil {
-		t.Error("the founder is not warned")
-	}
 }
 
 func TestASuccessorWhoseObjectsCannotBeReadIsNotLeftOutInSilence(t *testing.T) {

@@ -75,6 +75,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		shelf.findSuccessors(best)
 		shelf.findUnplaced(best)
 	}
+	best.findPredecessors(wreck.Archive)
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {
 		best.damaged("segments %d to %d were archived, and the config has no [archive]", log.Deleted, log.Archived-1)
 	}

@@ -1,0 +1,204 @@
+package rescue
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
+)
+
+// A cluster that is lost before it has archived a segment leaves no frame in the next one's log, which must stop its replicas all
+// the same. So each rescue records its succession in the archive before it writes a seed. A record is created under the next free
+// number, and never replaced. All rescues therefore have one order, and each knows of all before it.
+
+// SuccessionsFolder has the records of every cluster in an archive.
+const SuccessionsFolder = ".successions"
+
+// ErrOvertaken refuses a seed whose cluster another has replaced.
+var ErrOvertaken = errors.New("a later seed has been made from the same log")
+
+// succession is one record. It is a CRC, and then the fields.
+type succession struct {
+	number       uint64 // From 1.
+	cluster      wire.ClusterID
+	predecessors []wire.ClusterID
+}
+
+func (r *succession) Fields(c *wire.Codec) {
+	wire.Uint(c, &r.number)
+	wire.Uint(c, &r.cluster)
+	wire.Each(c, &r.predecessors, wire.Uint)
+}
+
+func successionName(number uint64) string { return fmt.Sprintf("%s/%010d", SuccessionsFolder, number) }
+
+func withChecksum(value wire.Value) []byte {
+	data := wire.Marshal(make([]byte, checksumBytes), value)
+	binary.LittleEndian.PutUint32(data, wire.Checksum(data[checksumBytes:]))
+	return data
+}
+
+func hasChecksum(data []byte) bool {
+	return len(data) >= checksumBytes && binary.LittleEndian.Uint32(data) == wire.Checksum(data[checksumBytes:])
+}
+
+func listSuccessions(archive store.Archive) (numbers []uint64, err error) {
+	names, err := archive.List(SuccessionsFolder + "/")
+	for _, name := range names {
+		if number, _ := strconv.ParseUint(strings.TrimPrefix(name, SuccessionsFolder+"/"), 10, 64); name == successionName(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func readSuccession(archive store.Archive, number uint64) (record succession, err error) {
+	for range tries {
+		data, err := archive.Get(successionName(number), 0, math.MaxInt)
+		if err != nil {
+			return record, err
+		}
+		if hasChecksum(data) && wire.Unmarshal(data[checksumBytes:], &record) == nil && record.number == number {
+			return record, nil
+		}
+	}
+	return succession{}, fmt.Errorf("%w: the archive's %s", store.ErrDamaged, successionName(number))
+}
+
+// AddPredecessors has the new cluster stop the replicas of these too.
+func (s *Salvage) AddPredecessors(clusters ...wire.ClusterID) {
+	for _, cluster := range clusters {
+		if !s.isPredecessor(cluster) {
+			s.Predecessors = append(s.Predecessors, cluster)
+		}
+	}
+	s.Unplaced = slices.DeleteFunc(s.Unplaced, s.isPredecessor)
+}
+
+func (s *Salvage) isPredecessor(cluster wire.ClusterID) bool {
+	return slices.Contains(s.Predecessors, cluster)
+}
+
+// findPredecessors lists every cluster that has had this log, or some beginning of it. The archive may be nil.
+func (s *Salvage) findPredecessors(archive store.Archive) {
+	s.AddPredecessors(slices.Concat(s.State.History.Forebears(s.Cluster), s.State.Predecessors, []wire.ClusterID{s.Cluster})...)
+	if archive == nil {
+		return
+	}
+	var records []succession
+	records, s.unrecordable = s.readSuccessions(archive)
+	for known := 0; known < len(s.Predecessors); {
+		known = len(s.Predecessors)
+		for _, record := range records {
+			if family := append(record.predecessors, record.cluster); slices.ContainsFunc(family, s.isPredecessor) {
+				s.AddPredecessors(family...)
+			}
+		}
+	}
+	s.Unplaced = slices.DeleteFunc(s.Unplaced, func(cluster wire.ClusterID) bool {
+		return slices.ContainsFunc(records, func(record succession) bool { return record.cluster == cluster })
+	})
+}
+
+func (s *Salvage) readSuccessions(archive store.Archive) (records []succession, err error) {
+	numbers, err := listSuccessions(archive)
+	if err != nil {
+		return nil, err
+	}
+	for _, s.lastSuccession = range numbers {
+		if record, err := readSuccession(archive, s.lastSuccession); err != nil {
+			s.damaged("could not tell which cluster an earlier rescue made: %v. If it had this log, name it with --predecessor", err)
+		} else {
+			records = append(records, record)
+		}
+	}
+	// Before there were records, founders left notes named CLUSTER-after-DEAD.
+	names, err := archive.List(store.AnchorsFolder + "/")
+	for _, name := range names {
+		var dead wire.ClusterID
+		_, after, _ := strings.Cut(name, "-after-")
+		if cluster, valid := store.ParseAnchorName(name); valid && dead.UnmarshalText([]byte(after)) == nil {
+			records = append(records, succession{cluster: cluster, predecessors: []wire.ClusterID{dead}})
+		}
+	}
+	return records, err
+}
+
+// Record says in the archive that a new cluster takes the place of the predecessors. It comes before Seed, and no earlier seed of
+// this log can be planted afterwards. The fresh ID is for an archive that has the log and no marker. A rehearsal takes no place.
+func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wire.ArchiveID) error {
+	if archive == nil || cluster.IsRehearsal() {
+		return nil
+	}
+	id, err := s.identify(archive, fresh)
+	record := succession{s.lastSuccession + 1, cluster, s.Predecessors}
+	if err == nil {
+		err = store.Claim(archive, successionName(record.number), withChecksum(&record))
+	}
+	if errors.Is(err, store.ErrExists) {
+		return fmt.Errorf("another rescue has used this archive meanwhile, so run this one again: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("the succession could not be recorded in the archive: %w. A forced restart can do without, if its config "+
+			"has no [archive]", err)
+	}
+	s.recordedAs = recording{id, record.number}
+	return nil
+}
+
+// identify marks no place that lacks the log, since a record beneath a mount point would never be seen.
+func (s *Salvage) identify(archive store.Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) {
+	if s.unrecordable != nil {
+		return 0, s.unrecordable
+	}
+	if log := s.State; log.Archived > log.Deleted {
+		if _, err := archive.Get(store.ArchiveName(log.History, log.Archived-1), 0, 0); err == nil {
+			return store.MarkArchive(archive, fresh)
+		}
+	}
+	return store.FindMarker(archive)
+}
+
+// recording is where a seed's succession is recorded. It is zero if that is nowhere.
+type recording struct {
+	archive wire.ArchiveID
+	number  uint64
+}
+
+// checkNotOvertaken needs the archive that has the seed's record, since no other would have the later ones.
+func (s *Seed) checkNotOvertaken() error {
+	if s.Archive == nil {
+		return fmt.Errorf("%w: the seed is recorded in archive %v, and the config has no [archive]", store.ErrOtherArchive, s.recordedAs.archive)
+	}
+	if err := store.CheckIdentity(s.Archive, s.recordedAs.archive); err != nil {
+		return err
+	}
+	numbers, err := listSuccessions(s.Archive)
+	if err != nil {
+		return err
+	}
+	hasOwn := false
+	for _, number := range numbers {
+		if number < s.recordedAs.number {
+			continue
+		}
+		record, err := readSuccession(s.Archive, number)
+		if err != nil {
+			return fmt.Errorf("could not tell whether the seed is the latest: %w. If that lasts, make another", err)
+		}
+		if slices.Contains(record.predecessors, s.Cluster) {
+			return fmt.Errorf("%w, for cluster %v. Use that one, or make another", ErrOvertaken, record.cluster)
+		}
+		hasOwn = hasOwn || record.cluster == s.Cluster
+	}
+	if !hasOwn {
+		return fmt.Errorf("%w: it lacks the seed's record, %s, and may be a copy from before that", store.ErrOtherArchive,
+			successionName(s.recordedAs.number))
+	}
+	return nil
+}
