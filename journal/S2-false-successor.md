@@ -52,3 +52,11 @@ In run A, 373dcb2 restores this cluster as X, and certifies X. In run B it resto
 This cluster's disks, and every byte that it receives, are the same in both runs. The successor may still run 373dcb2, so it can be asked for no further proof. A must stop, so B does.
 The same holds for a rehearsal that 373dcb2 made. To stop in both costs an outage that needs a thief or a mistake. To go on in both loses acknowledged entries.
 `TestAnUnrelatedClusterThatAnEarlierReleaseCertifiedIsNotHeard` is expected to fail. Such certificates last two years.
+
+## Closed by refusing old programs
+
+The proof above needs a successor that still runs 373dcb2. Older peers are now refused at the handshake, so run A can be changed: a seeded replica refuses to start, or to reload, with a certificate
+that names no predecessor, and nobody hears one. To stop hearing it without the refusal would have left a dead cluster taking appends. The cost is one `certify` for each replica of such a cluster, at the upgrade.
+
+`TestACertificateThatNamesNoPredecessorIsNeitherHeardNorUsed` replaces the expected failure. `TestASuccessorThatAnEarlierReleaseCertifiedIsHeard` and
+`TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear` required the opposite, of a replica that can no longer run, and are deleted.

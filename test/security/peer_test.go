@@ -255,28 +255,6 @@ func TestOnlyASuccessorsCertificateStopsAReplicaWithNoLeader(t *testing.T) {
 	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
 }
 
-// An earlier release named no forebear in a certificate.
-func TestASuccessorThatAnEarlierReleaseSeededStopsItsForebear(t *testing.T) {
-	c := startCluster(t)
-	c.Node(2).Kill()
-	c.Node(3).Kill()
-	listener := localtest.Get(net.Listen("tcp", c.Node(3).Config.Peer))(t)
-	defer listener.Close()
-	successor := c.files()
-	successor.ID, successor.Forebears = config.NewSeededID(successor.ID), []wire.ClusterID{successor.ID}
-	settings := successor.KeyringOfAnEarlierRelease(3).ForDoors()
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			connection := tls.Server(accepted, settings)
-			if _, err := socket.NewReader(connection, nil).Next(); err == nil {
-				socket.Write(connection, &wire.Result{Code: wire.Superseded, Leader: 1})
-			}
-			connection.Close()
-		}
-	}()
-	c.eventually("the successor stops the replica", func() bool { return !c.Node(1).Running() })
-}
-
 func TestARemovedReplicasKeyOpensNothing(t *testing.T) {
 	c := startCluster(t)
 	removed := c.Node(3)

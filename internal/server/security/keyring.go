@@ -127,7 +127,8 @@ func (k *Keyring) parseCertificates(read texts) (*x509.CertPool, tls.Certificate
 		var chain []*x509.Certificate
 		if chain, err = x509.ParseCertificates(bytes.Join(certificate.Certificate, nil)); err == nil {
 			// A replica is its peers' client too.
-			err = cmp.Or(k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth), k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth))
+			err = cmp.Or(k.self.verify(chain, authorities, x509.ExtKeyUsageServerAuth), k.self.verify(chain, authorities, x509.ExtKeyUsageClientAuth),
+				k.self.checkNamesAPredecessor(chain[0]))
 		}
 	}
 	if err != nil {

@@ -4,9 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
 	"tideline/internal/server/security"
@@ -63,22 +63,17 @@ func TestAnEnrolmentThatIsRefusedLeavesNoConfig(t *testing.T) {
 	}
 }
 
-func TestASuccessorThatAnEarlierReleaseCertifiedIsHeard(t *testing.T) {
-	cluster := securitytest.NewCluster(t, live)
-	successor := cluster
-	successor.ID, successor.Forebears = seeded+1, []wire.ClusterID{live}
-	if !isHeard(cluster, successor.KeyringOfAnEarlierRelease(3)) {
-		t.Error("the dead cluster's replica would go on")
-	}
-}
-
-// This certificate is the same as the one in the test above.
-func TestAnUnrelatedClusterThatAnEarlierReleaseCertifiedIsNotHeard(t *testing.T) {
-	bug := knownbug.Expect(t, "S2")
+// Such a key may be any seeded cluster's. A true successor must not serve with it, or its predecessor would never stop.
+func TestACertificateThatNamesNoPredecessorIsNeitherHeardNorUsed(t *testing.T) {
 	cluster := securitytest.NewCluster(t, live)
 	other := cluster
 	other.ID, other.Forebears = seeded+1, []wire.ClusterID{unrelated}
-	if isHeard(cluster, other.KeyringOfAnEarlierRelease(3)) {
-		bug.Errorf("the thief of its key could stop the cluster")
+	settings, certificate := other.EnrolWithoutPredecessors(3)
+	shown := tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate.Leaf}}
+	if cluster.Keyring(1).ToOtherCluster(nil).VerifyConnection(shown) == nil {
+		t.Error("the thief of its key could stop the cluster")
+	}
+	if _, err := security.Open(settings); err == nil || !strings.Contains(err.Error(), "security.forebears") {
+		t.Errorf("starting with it gave %v", err)
 	}
 }

@@ -146,7 +146,7 @@ func (k *Keyring) ToOtherCluster(forebears []wire.ClusterID) *tls.Config {
 func (k *Keyring) checkSuccessor(certificate *x509.Certificate, forebears []wire.ClusterID) error {
 	for _, named := range identitiesOf(certificate) {
 		mayBeLater := config.IsSuccessor(named.Cluster) && named.Cluster != k.self.Cluster && !slices.Contains(forebears, named.Cluster)
-		if mayBeLater && !named.Node.IsRelay() && mayDescend(certificate, k.self.Cluster) {
+		if mayBeLater && !named.Node.IsRelay() && namesPredecessor(certificate, k.self.Cluster) {
 			return nil
 		}
 	}
@@ -172,18 +172,24 @@ func CheckForebear(settings config.Config, dead wire.ClusterID) error {
 	}
 	own, err := tls.LoadX509KeyPair(settings.Security.Cert, settings.Security.Key)
 	isInPlace := err == nil && Identity{settings.Cluster, settings.ID}.IsNamedBy(own.Leaf) == nil
-	if isInPlace && !mayDescend(own.Leaf, dead) {
+	if isInPlace && !namesPredecessor(own.Leaf, dead) {
 		return fmt.Errorf("%s was made without %q in security.forebears. Run `tideline certify` with it, or that cluster's replicas "+
 			"will not stop for this one", settings.Security.Cert, dead)
 	}
 	return nil
 }
 
-// mayDescend reports whether a certificate names a forebear, or none. That may be a true successor's, since earlier releases
-// named none. To doubt it would leave a dead history taking appends, which is worse than a false stop.
-func mayDescend(certificate *x509.Certificate, dead wire.ClusterID) bool {
-	stated := forebearsOf(certificate)
-	return len(stated) == 0 || slices.Contains(stated, forebearURI(dead).String())
+func namesPredecessor(certificate *x509.Certificate, dead wire.ClusterID) bool {
+	return slices.Contains(forebearsOf(certificate), forebearURI(dead).String())
+}
+
+// checkNamesAPredecessor refuses a certificate with which a successor would not be heard. Its predecessor would go on taking appends.
+func (i Identity) checkNamesAPredecessor(certificate *x509.Certificate) error {
+	if config.IsSuccessor(i.Cluster) && !i.Node.IsRelay() && len(forebearsOf(certificate)) == 0 {
+		return errors.New("this cluster began from a seed, and the certificate names none that it carries on from. List those in " +
+			"security.forebears ('tideline inspect' shows them)")
+	}
+	return nil
 }
 
 // forebearsOf lists a certificate's names of that kind.

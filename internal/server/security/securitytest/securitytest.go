@@ -64,8 +64,8 @@ func (c Cluster) Keyring(id wire.NodeID) *security.Keyring {
 	return keyring
 }
 
-// KeyringOfAnEarlierRelease has a certificate that names the replica, and no forebear.
-func (c Cluster) KeyringOfAnEarlierRelease(id wire.NodeID) *security.Keyring {
+// EnrolWithoutPredecessors gives a replica a certificate that names only itself.
+func (c Cluster) EnrolWithoutPredecessors(id wire.NodeID) (config.Config, tls.Certificate) {
 	settings := c.Enrol(id)
 	authority, err := tls.LoadX509KeyPair(settings.Security.CA, filepath.Join(c.Dir, security.AuthorityKeyFile))
 	c.must(err)
@@ -75,9 +75,9 @@ func (c Cluster) KeyringOfAnEarlierRelease(id wire.NodeID) *security.Keyring {
 	certificate, err := x509.CreateCertificate(rand.Reader, own.Leaf, authority.Leaf, own.Leaf.PublicKey, authority.PrivateKey)
 	c.must(err)
 	c.must(os.WriteFile(settings.Security.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644))
-	keyring, err := security.Open(settings)
+	own, err = tls.LoadX509KeyPair(settings.Security.Cert, settings.Security.Key)
 	c.must(err)
-	return keyring
+	return settings, own
 }
 
 // Password is the admin's.
