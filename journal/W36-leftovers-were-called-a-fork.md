@@ -16,3 +16,9 @@
 
 If such a leftover is the last committed frame on a disk, that disk is still refused, and must be left out. `TestADiskThatEndsInALeftoverIsNotCalledAFork` shows it, and is expected to fail.
 That disk has lost its checkpoints, restarted, and lost its later segments. No fix was tried: to pass over that mark would also pass over a true fork whose last committed frame lies in such a part.
+
+## The last mark too
+
+A leftover and a fork that ends in such a part look the same, so neither verdict is right. `force-restart` now goes on, and lists the disk as `DOUBTED`. Nothing of that part is kept either way. `found` is what would write over
+the frame, so it says that it cannot be compared, and needs `--trust-unchecked` as for any such frame. The marks before and after the part are still compared, so a longer fork is still refused.
+`TestADiskThatEndsInALeftoverIsNotCalledAFork` is now an ordinary test, and checks both reports.

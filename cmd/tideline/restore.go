@@ -241,6 +241,9 @@ CLIENTS  of the old cluster must be restarted. Native ones are turned away; Kafk
 		fmt.Fprintf(out, "DOUBTED  are %d frames without entries. If their replica was reverted with its memory, others were\n"+
 			"         committed in their place. Add another survivor with --with if there is one.\n", salvage.EmptyInDoubt)
 	}
+	for _, node := range salvage.Uncompared {
+		fmt.Fprintf(out, "DOUBTED  is the end of replica %d's log, which cannot be compared since that part was given up. It is not kept.\n", node)
+	}
 	if salvage.Stranded > 0 {
 		fmt.Fprintf(out, "STRANDED %d whole entries lie beyond the damage, and cannot be in the new log.\n", salvage.Stranded)
 	}

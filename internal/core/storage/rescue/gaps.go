@@ -187,7 +187,7 @@ func (s *Salvage) findGaps(survivors []survivor, shelf *shelf) (err error) {
 	finder.meet(log.Mark.End, log.Entries())
 	s.reportSeams(finder.seams)
 	finder.skipTo(log.Mark.End, nil)
-	for _, g := range finder.gaps {
+	for _, g := range finder.unexpected(log) {
 		s.damaged("%s is whole neither here nor in the archive; it cannot be read unless another survivor brings it",
 			g.describe(log))
 	}
@@ -268,7 +268,7 @@ func (s *Salvage) ReadArchive(archive store.Archive) (err error) {
 		}
 	}
 	finder.skipTo(log.Archived.Start(), nil)
-	for _, g := range finder.gaps {
+	for _, g := range finder.unexpected(log) {
 		s.damaged("%s is damaged or absent in the archive", g.describe(log))
 	}
 	return nil

@@ -3,17 +3,17 @@ package rescue
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/sim/disk"
 )
 
 // A deposed leader has a frame that was never committed. The frame that took its place is given up, so nothing replaces it.
 // That disk then loses its checkpoints and its later segments, and takes the leftover for its last committed frame.
 func TestADiskThatEndsInALeftoverIsNotCalledAFork(t *testing.T) {
-	bug := knownbug.Expect(t, "W36")
 	const entries = 10 // The next frame ends a segment.
 	s := newSite(t, nil, entries)
 	deposed := int(s.Members[0].Status().Leader - 1)
@@ -44,12 +44,40 @@ func TestADiskThatEndsInALeftoverIsNotCalledAFork(t *testing.T) {
 			must(t, s.disks[deposed].Remove(store.SegmentName(segment)))
 		}
 	}
-	if _, err = FromSurvivors(s.wreck(s.id, sound, deposed)); errors.Is(err, ErrForked) {
-		bug.Errorf("two disks of one log are refused: %v", err)
-	} else {
-		must(t, err)
+	both := s.fromSurvivor(sound, deposed)
+	if int(both.State.Entries()) != len(s.values) || len(both.Uncompared) != 1 || both.Uncompared[0] != members[deposed].ID {
+		t.Errorf("%d of %d entries are kept, and replicas %v could not be compared", both.State.Entries(), len(s.values), both.Uncompared)
+	}
+	s.trustsUnchecked = false
+	if err := s.plant(both.Seed(77, members), deposed); !errors.Is(err, ErrUnchecked) || !strings.Contains(err.Error(), "given up") {
+		t.Errorf("it may be the end of a fork, and founding it gave %v", err)
 	}
 	if kept := s.fromSurvivor(sound).State.Entries(); int(kept) != len(s.values) {
 		t.Errorf("without that disk, %d of %d entries are kept", kept, len(s.values))
+	}
+}
+
+// The more is appended, the more of the hole's segment, the give-up and a later state has reached the archive.
+func TestAFrameThatWasGivenUpIsNoDamage(t *testing.T) {
+	for _, example := range []struct {
+		archive  *disk.Archive
+		appended int
+	}{{nil, 0}, {disk.NewArchive(1), 0}, {disk.NewArchive(1), 20}} {
+		archive, appended := example.archive, example.appended
+		s := newSite(t, nil, 20)
+		s.die(1, 2, 3, 4)
+		s.harm(0, s.framesOf(0)[9])
+		s.archive = archive
+		s.startDespiteDamage(s.fromSurvivor(0))
+		s.giveUp(s.losses())
+		s.append(appended)
+		s.die()
+		salvage := s.fromSurvivor(1)
+		if archive != nil {
+			must(t, salvage.ReadArchive(archive))
+		}
+		if len(salvage.Damage) > 0 || len(salvage.State.GivenUp) == 0 {
+			t.Errorf("after %d appends: %v was given up, and the damage is %q", appended, salvage.State.GivenUp, salvage.Damage)
+		}
 	}
 }

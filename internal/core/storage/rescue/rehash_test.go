@@ -169,8 +169,8 @@ func TestAPageIsRebuiltBesideASegmentThatWasPartlyGivenUp(t *testing.T) {
 	s.removeObjects(isHashes)
 	salvage := s.fromArchive()
 	must(t, salvage.ReadArchive(s.archive))
-	if len(salvage.Damage) != 1 || !strings.Contains(salvage.Damage[0], "2+4096") {
-		t.Errorf("only the frame that was given up should be missed: %q", salvage.Damage)
+	if len(salvage.Damage) > 0 {
+		t.Errorf("only the frame that was given up is missing, and the damage is %q", salvage.Damage)
 	}
 }
 

@@ -133,6 +133,7 @@ func (r *replay) applySegments() error {
 		})
 		if errors.Is(err, store.ErrDamaged) && log.Mark.End == segment.Start() {
 			r.salvage.damaged("%s is damaged, so the log ends before it: %v", store.ArchiveName(r.lineage, segment), err)
+			r.salvage.haltedBy = r.salvage.Damage[len(r.salvage.Damage)-1]
 			break
 		} else if err != nil {
 			return err

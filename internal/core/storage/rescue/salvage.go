@@ -44,6 +44,8 @@ type Salvage struct {
 	Predecessors []wire.ClusterID
 	// Unplaced is the others of which the archive has only anchors. Any of them may have carried on from this one.
 	Unplaced []wire.ClusterID
+	// Uncompared is the survivors whose last committed frame is not the log's, in a part that was given up.
+	Uncompared []wire.NodeID
 	// OtherCopies is the archived states that were not used, since the log records another replica's copy. A replay agrees with them.
 	OtherCopies []string
 	// Unsigned is what CheckSignatures found. Anyone who can write to the archive may have made each of these objects.
@@ -53,6 +55,7 @@ type Salvage struct {
 	unrecordable   error  // Why that is not known.
 	recordedAs     recording
 
+	haltedBy   string // The Damage that ended a replay, if any.
 	roots      roots
 	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
 	commit     wire.Position  // How far its own frames and disk say that it is committed.

@@ -223,17 +223,14 @@ func (s survivor) checkPassesThrough(log *state.State, commit wire.Position) err
 	// Then the survivor may only have gone further, or have overruled a tail that was never committed. Other checks decide on it.
 	mayExtend := committed.End > max(commit, log.Archived.Start()) && committed.Compare(log.Mark) > 0
 	kept := outline(log, commit)
-	lacks := kept.Lacks
 	// Nothing has replaced the leftovers in a part that was given up, and a disk without its checkpoint takes them for committed.
-	lacksEarlier := func(mark wire.Mark) bool {
-		return mark.End > 0 && lacks(mark) && !log.GivenUp.Overlaps(mark.End-1, mark.End)
-	}
+	lacks := func(mark wire.Mark) bool { return mark.End > 0 && kept.Lacks(mark) && !isGivenUp(log, mark) }
 	// Even one that has gone further must agree with what the log has committed, and terms only rise along a log.
 	contradicts := func(mark wire.Mark) bool {
-		return lacksEarlier(mark) && (mark.End <= commit || mark.Term < kept.Commit.Term)
+		return lacks(mark) && (mark.End <= commit || mark.Term < kept.Commit.Term)
 	}
-	hasForked := s.own.HasForkedFrom(kept) || slices.ContainsFunc(s.earlier, contradicts)
-	if hasForked || !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacksEarlier)) {
+	hasForked := s.own.HasForkedFrom(kept) && !isGivenUp(log, s.own.Commit) || slices.ContainsFunc(s.earlier, contradicts)
+	if hasForked || !mayExtend && (lacks(committed) || slices.ContainsFunc(s.earlier, lacks)) {
 		return fmt.Errorf("%w: replica %d has committed a log to %v, which the seed's does not pass through", ErrForked, s.Manifest.Node, committed)
 	}
 	return nil
@@ -275,6 +272,9 @@ func (s *Seed) checkSameLog(from survivor, first *state.State) error {
 			ErrForked, found.committed[0].From, advice)
 	case !s.RefuseUnchecked:
 		return nil
+	case from.endsUncompared(first):
+		return fmt.Errorf("%w: its log ends at %v, in a part that was given up, and cannot be compared there. If no machine was ever "+
+			"rolled back or reverted, that is only a leftover: add --trust-unchecked", ErrUnchecked, from.committed)
 	case len(found.doubted) > 0:
 		return fmt.Errorf("%w: it has another frame of the same term at %v, and does not know whether that was committed. If this "+
 			"is the replica that was reverted, add --trust-unchecked. See 'Two frames under one mark' in the runbook",
@@ -316,6 +316,9 @@ func (s *Salvage) checkOneSide(survivors []survivor) error {
 	for _, from := range survivors {
 		if err := cmp.Or(from.checkPassesThrough(s.State, s.committed()), from.checkCheckpointAgrees(s.State, s.prints)); err != nil {
 			return fmt.Errorf("%w. Make the seed from one side alone", err)
+		}
+		if from.endsUncompared(s.State) {
+			s.Uncompared = append(s.Uncompared, from.Manifest.Node)
 		}
 		found, err := from.compareWith(s.State, unarchived(s.State).Segment(), s.prints, nil)
 		if err != nil {

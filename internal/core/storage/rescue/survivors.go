@@ -159,6 +159,7 @@ func (w Wreck) longestLog(survivors []survivor) (*Salvage, *shelf, error) {
 	isEmpty := errors.Is(archiveErr, ErrNothingArchived)
 	switch log := best.State; {
 	case archiveErr == nil && archived != nil:
+		shelf.excuseGivenUp(archived, log)
 		best.Damage, best.OtherCopies = append(best.Damage, archived.Damage...), archived.OtherCopies
 		if end := archived.State.Mark.End; starter == nil || archived.State.Archived > log.Archived {
 			best.origins.archived = wire.Tip{Mark: archived.State.Mark, Digest: archived.State.Digest}
