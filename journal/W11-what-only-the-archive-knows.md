@@ -83,3 +83,25 @@ is to turn security on. An anchor or a witness holds terms and positions, which 
 
 The same two runs show that the thief of a replica's key can forge an archive for as long as its authority is trusted. And if an editor destroys a segment together with its page of hashes,
 the command reports that the older hashes are lost. `--despite-damage` then takes those segments on their CRCs, as it says.
+
+## Two of the three, narrowed
+
+An independent review found that two of those proofs assume too much.
+
+**Deleted segments.** The proof has an editor who winds everything back. An accident, such as a lifecycle rule or a partial copy, leaves the anchors. So each anchor has the state's `Archived`, and a rescue that keeps less reports `DAMAGE`
+(`rescue/anchors.go`). It cannot check a copy's signature, whose key died with the machine, and need not: a forged number only asks for `--despite-damage`. A copy lags by up to a second, so a segment of that last second can go unnoticed.
+An editor who winds the anchors back too remains.
+
+**No security.** "It has no secret that outlives its machines" was wrong: its config does. Three places for a key were weighed, and the last was built.
+
+| the key | why not, or why |
+| --- | --- |
+| Drawn by the first leader, with its fingerprint in the config. | The config is written before that. Someone must copy the fingerprint into it, and whoever forgets is not protected. |
+| A line in the config, as the cluster's ID is. | Every config that was written by hand would be refused until it had one. |
+| A file beside the config, drawn by `found`. | No step is added. Without security the replicas are on one machine unless told otherwise, and so usually share the file. |
+
+It is an HMAC, since whoever verifies has the file anyway. A restore with no key refuses, where it used to print a warning. The cost is one small object for each upload, as with security. A replica that can neither read nor
+write the file warns and signs nothing, since to archive nothing would be worse.
+
+`TestRestoreNoticesThatTheNewestSegmentsWereDeleted` now passes, with one segment deleted where it had four. `TestRestoreNoticesARewrittenArchiveWithoutSecurity` replaces the other expected failure.
+`TestARestoreWithoutSecurityChecksSignaturesAndAnchors` has both on real processes.

@@ -5,15 +5,19 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/client"
+	"tideline/internal/core/base/timing"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 	"tideline/internal/server/config"
+	"tideline/internal/server/security"
 	"tideline/internal/tools/local"
 	"tideline/internal/tools/local/localtest"
 )
@@ -107,4 +111,35 @@ func TestAClusterGainsAnArchiveOnceThatIsMarked(t *testing.T) {
 	}
 	run(t, "", "mark-archive", "--config", node.ConfigPath).done()
 	until(t, node, "has archived a segment", func(s *wire.Status) bool { return s.Archived > 0 })
+}
+
+func TestARestoreWithoutSecurityChecksSignaturesAndAnchors(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, retainLittle)
+	c.appendLines(1, 45).done()
+	until(t, c.leader(), "has archived all it can", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })
+	time.Sleep(2 * timing.AnchorArchivePause)
+	c.Kill()
+	node := c.Node(1)
+	refuses := func(why string) {
+		t.Helper()
+		if got := run(t, "", "restore", "--config", node.ConfigPath, "--seed", filepath.Join(t.TempDir(), "seed")); got.code != 1 || !strings.Contains(got.out, why) {
+			t.Errorf("it should refuse with %q, and exited with %d:\n%s%s", why, got.code, got.out, got.errors)
+		}
+	}
+
+	key := filepath.Join(node.Config.Dir, security.ArchiveKeyFile)
+	must(t, os.Rename(key, key+".away"))
+	refuses("UNSIGNED")
+	must(t, os.Rename(key+".away", filepath.Join(node.Config.Dir, "archive-signing-2.key")))
+	c.salvage(node, "restore")
+
+	segments, err := filepath.Glob(filepath.Join(node.Config.Archive.Dir, node.Config.Cluster.String(), "*.segment"))
+	must(t, err)
+	newest, err := filepath.Glob(strings.TrimSuffix(segments[len(segments)-1], "segment") + "*")
+	must(t, err)
+	for _, path := range newest {
+		must(t, os.Remove(path))
+	}
+	refuses("DAMAGE   the anchors")
 }

@@ -39,6 +39,11 @@ func newFoundCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s is now replica %d of the %d that found cluster %v.\n",
 			settings.DataDir, settings.ID, len(settings.Members), settings.Cluster)
+		if key, err := host.DrawArchiveKey(settings); err != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "It will sign nothing in the archive until %s has 26 or more random characters: %v\n", key, err)
+		} else if key != "" {
+			fmt.Fprintf(command.OutOrStdout(), "It signs the archive with %s. Keep a copy with the config: a restore needs it.\n", key)
+		}
 		return describeAnchor(command.OutOrStdout(), settings)
 	})
 	command.Flags().StringVar(&seed, "seed", "", "start from this file, which restore or force-restart made")

@@ -18,6 +18,7 @@ import (
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
 	"tideline/internal/server/host"
+	"tideline/internal/server/security"
 )
 
 const seedHelp = `
@@ -28,8 +29,9 @@ It records that in the archive, after which no earlier seed of this log can be u
 docs/runbook.md has the whole procedure.`
 
 var errUnsigned = errors.New("no seed was written, because the unsigned objects may be forged: put back their true versions, " +
-	"or move them away and lose their entries. If the authority has been replaced, add the former one to security.ca. Add " +
-	"--trust-unsigned only if you know that they were archived by a release that did not sign, or without security")
+	"or move them away and lose their entries. If the authority has been replaced, add the former one to security.ca. " +
+	"Without security, put the replicas' " + security.ArchiveKeyFile + " beside the config. Add --trust-unsigned only if that is lost, " +
+	"or you know that they were archived by a release that did not sign")
 
 func newRestoreCommand() *cobra.Command {
 	return withSeed(&cobra.Command{
@@ -108,7 +110,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 	// rehearsals. Neither gain nor time was measured. See journal/L16-forced-restart-keeps-all.md.
 	command.Flags().BoolVar(&options.ReadArchive, "read-archive", false, "read every archived segment, to find damage in the older ones")
 	// Restores an archive that is older than its signatures. Off, since anyone who could write there could forge it. Use it
-	// only for objects of a release that did not sign, or from before security. No gain to measure. See
+	// only for objects of a release that did not sign, or whose key is lost. See
 	// journal/W11-what-only-the-archive-knows.md.
 	trustUnsigned := command.Flags().Bool("trust-unsigned", false, "keep archived objects that no replica has signed, though they may be forged")
 	// Makes a trial harmless to the live cluster. Off, since a true successor must stop the old replicas. Use it whenever the
@@ -128,7 +130,7 @@ func withSeed(command *cobra.Command, find func(config.Config, host.Rescue) (*re
 		}
 		salvage.AddPredecessors(predecessors...)
 		describeLoss(command.OutOrStdout(), salvage, options)
-		describeSignatures(command.OutOrStdout(), salvage, settings)
+		describeSignatures(command.OutOrStdout(), salvage)
 		if len(salvage.Unsigned) > 0 && !*trustUnsigned {
 			return errUnsigned
 		}
@@ -263,10 +265,7 @@ func describeGivenUpSegments(out io.Writer, salvage *rescue.Salvage, seed *rescu
 		salvage.OutOfReach)
 }
 
-func describeSignatures(out io.Writer, salvage *rescue.Salvage, settings config.Config) {
-	if settings.Security == nil && salvage.TakesArchivesWord() {
-		fmt.Fprintln(out, "TRUSTED  is whoever could write to the archive. With no [security] in the config, no signature is checked.")
-	}
+func describeSignatures(out io.Writer, salvage *rescue.Salvage) {
 	for _, object := range salvage.Unsigned {
 		fmt.Fprintf(out, "UNSIGNED %s\n", object)
 	}

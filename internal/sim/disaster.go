@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -80,10 +81,16 @@ func (w *world) rehearseWhatIsOwed() error {
 }
 
 func (d *disaster) restore() error {
+	for _, id := range slices.Sorted(maps.Keys(d.site.Anchors)) { // The site keeps their contents apart.
+		if err := d.archive.Put(store.AnchorName(store.Owner{Cluster: cluster, Node: id})); err != nil {
+			return err
+		}
+	}
 	salvage, err := rescue.FromArchive(d.archive, cluster)
 	if err != nil {
 		return err
 	}
+	salvage.CompareWithAnchors(func(owner store.Owner) (store.Anchor, error) { return d.site.Anchors[owner.Node], nil })
 	return d.carryOnUndamaged(salvage, d.ledger.Archived().Start())
 }
 

@@ -13,6 +13,7 @@ func (r *Replica) Anchor() store.Anchor { return r.anchor }
 func (r *Replica) advanceAnchor() {
 	if reached := r.node.Acknowledged(); reached != (wire.Mark{}) {
 		r.anchor.Reached, r.anchor.Held = reached, reached
+		r.anchor.Archived = r.state.Archived
 	}
 	if counted := r.node.Counted(); counted.Compare(r.anchor.Held) > 0 {
 		r.anchor.Held = counted

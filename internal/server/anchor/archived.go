@@ -61,6 +61,16 @@ func (f *File) Recall(archive store.Archive, log *slog.Logger) {
 	f.Found = f.Found.Recalling(copied.anchor)
 }
 
+// ReadCopy returns the archive's copy of a replica's anchor, whoever signed it.
+func ReadCopy(archive store.Archive, owner store.Owner) (store.Anchor, error) {
+	data, err := archive.Get(store.AnchorName(owner), 0, wire.BlockBytes)
+	copied, whole := decode(data, owner)
+	if err == nil && !whole {
+		err = store.ErrDamaged
+	}
+	return copied.anchor, err
+}
+
 // Mirror copies the anchor to the archive as it changes, and once more when the context ends. It leaves the copy alone until
 // this run is admitted, since Recall may have missed a better one.
 func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logger) {
@@ -71,7 +81,7 @@ func (f *File) Mirror(ctx context.Context, archive store.Archive, log *slog.Logg
 		case <-time.After(timing.AnchorArchivePause):
 		}
 		latest := f.current()
-		if latest.anchor.Reached == mirrored.Reached && latest.anchor.Removed == mirrored.Removed {
+		if !latest.anchor.IsNewsTo(mirrored) {
 			continue
 		}
 		err := putUntil(ctx, archive, latest)

@@ -1,6 +1,14 @@
 package host
 
-import "sync/atomic"
+import (
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+
+	"tideline/internal/core/storage/store"
+	"tideline/internal/server/config"
+	"tideline/internal/server/security"
+)
 
 // identity is what other goroutines know of which log this is. A replica with an empty disk learns that while it runs.
 type identity struct {
@@ -17,4 +25,33 @@ func (l *loop) publishIdentity() {
 		l.meshHasPredecessors = true
 		l.mesh.Supersede(l.replica.Forebears())
 	}
+}
+
+func signsWithArchiveKey(settings config.Config) bool {
+	return settings.Security == nil && settings.Archive != config.Archive{} && !settings.ID.IsRelay() && settings.Dir != ""
+}
+
+// signerOf is nil if there is no key. An archive that is unsigned is better than none.
+func signerOf(keyring *security.Keyring, settings config.Config, log *slog.Logger) store.Signer {
+	if keyring != nil {
+		return keyring
+	}
+	if !signsWithArchiveKey(settings) {
+		return nil
+	}
+	signer, err := security.OpenArchiveSigner(settings)
+	if err != nil {
+		log.Warn("uploads to the archive are not signed, so a restore will need --trust-unsigned", "error", err)
+		return nil
+	}
+	return signer
+}
+
+// DrawArchiveKey returns the path of the key that the replica will sign with, or "" if it needs none.
+func DrawArchiveKey(settings config.Config) (string, error) {
+	if !signsWithArchiveKey(settings) {
+		return "", nil
+	}
+	_, err := security.OpenArchiveSigner(settings)
+	return filepath.Join(settings.Dir, security.ArchiveKeyFile), err
 }

@@ -75,9 +75,7 @@ func (m *machine) acquire(settings config.Config, log *slog.Logger) error {
 	if m.keyring, err = security.Open(settings); err != nil {
 		return err
 	}
-	if m.keyring != nil {
-		m.devices.archiving.Signer = m.keyring
-	}
+	m.devices.archiving.Signer = signerOf(m.keyring, settings, log)
 	if address := settings.Testing.FaultAddr; address != "" {
 		log.Warn("FOR TESTING ONLY: anyone on this machine can inject faults", "fault_addr", address)
 		if err := m.exposeToFaults(settings.Testing, log); err != nil {

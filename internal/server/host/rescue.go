@@ -9,6 +9,7 @@ import (
 	"tideline/internal/core/storage/rescue"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/anchor"
 	"tideline/internal/server/archive"
 	"tideline/internal/server/config"
 	"tideline/internal/server/disk"
@@ -65,13 +66,28 @@ func SalvageArchive(settings config.Config, options Rescue) (*rescue.Salvage, er
 	if err != nil {
 		return nil, err
 	}
-	return salvage, checkSignatures(salvage, settings)
+	return salvage, checkArchive(salvage, shared, settings)
+}
+
+// checkArchive looks for objects that have been deleted or forged.
+func checkArchive(salvage *rescue.Salvage, shared store.Archive, settings config.Config) error {
+	if shared != nil {
+		salvage.CompareWithAnchors(func(owner store.Owner) (store.Anchor, error) { return anchor.ReadCopy(shared, owner) })
+	}
+	return checkSignatures(salvage, settings)
 }
 
 // checkSignatures goes by the operator's config alone. What the archive says of its own signing could be forged.
 func checkSignatures(salvage *rescue.Salvage, settings config.Config) error {
-	if settings.Security == nil || !salvage.TakesArchivesWord() {
+	if !salvage.TakesArchivesWord() {
 		return nil
+	}
+	if settings.Security == nil {
+		keys, err := security.ReadArchiveKeys(settings.Dir)
+		if err != nil {
+			return err
+		}
+		return salvage.CheckSignatures(keys.Verify)
 	}
 	authorities, err := security.ReadAuthorities(settings.Security.CA)
 	if err != nil {
@@ -105,7 +121,7 @@ func SalvageSurvivors(settings config.Config, options Rescue, others []string, s
 	if err != nil {
 		return nil, err
 	}
-	return salvage, checkSignatures(salvage, settings)
+	return salvage, checkArchive(salvage, shared, settings)
 }
 
 // MakeSeed records the new cluster's succession in the configured archive, if there is one, and uses up the salvage.

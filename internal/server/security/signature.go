@@ -19,7 +19,9 @@ import (
 const signatureBlock = "TIDELINE SIGNATURE"
 
 // SignerName is the replica's cluster and ID.
-func (k *Keyring) SignerName() string { return fmt.Sprintf("%v-%d", k.self.Cluster, k.self.Node) }
+func (k *Keyring) SignerName() string { return k.self.signerName() }
+
+func (i Identity) signerName() string { return fmt.Sprintf("%v-%d", i.Cluster, i.Node) }
 
 // Sign signs with the replica's present key.
 func (k *Keyring) Sign(statement []byte) ([]byte, error) {

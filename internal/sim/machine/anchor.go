@@ -85,7 +85,7 @@ func (p *process) mirrorAnchor(mirrored store.Anchor) {
 			return
 		}
 		latest := m.Anchor()
-		if !p.frozen && m.seesAnchors() && (latest.Reached != mirrored.Reached || latest.Removed != mirrored.Removed) {
+		if !p.frozen && m.seesAnchors() && latest.IsNewsTo(mirrored) {
 			m.site.Anchors[m.config.Node], mirrored = latest, latest
 		}
 		p.mirrorAnchor(mirrored)

@@ -70,6 +70,7 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	s.findUnplaced(salvage)
 	s.findSuccessors(salvage)
 	salvage.findPredecessors(archive)
+	salvage.anchored = s.anchoredReplicas(cluster)
 	return salvage, nil
 }
 

@@ -120,21 +120,6 @@ func TestAForcedRestartTakesNoNewHashOnTheArchivesWord(t *testing.T) {
 	}
 }
 
-// The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one. That has no
-// security, so it signed nothing.
-func TestRestoreNoticesAnUnsignedArchiveThatWasRewrittenConsistently(t *testing.T) {
-	bug := knownbug.Expect(t, "W11")
-	s := newSite(t, disk.NewArchive(1), 40)
-	s.die(0, 1, 2, 3, 4)
-	forged := newSite(t, disk.NewArchive(1), 0)
-	forged.write(&wire.ClientRequest{Action: wire.OpenID})
-	forged.append(60)
-	s.archive = forged.archive
-	if got := s.fromArchive(); int(got.State.Entries()) > len(s.values) && got.Damage == nil {
-		bug.Errorf("a restore keeps %d entries of a log that had %d", got.State.Entries(), len(s.values))
-	}
-}
-
 // No replica has the segment, and nothing but CRCs was ever recorded of it.
 func TestAnEditFromBeforeASegmentHadAHashIsNotServed(t *testing.T) {
 	bug := knownbug.Expect(t, "W11")

@@ -55,7 +55,8 @@ type Salvage struct {
 	unrecordable   error  // Why that is not known.
 	recordedAs     recording
 
-	haltedBy   string // The Damage that ended a replay, if any.
+	anchored   []store.Owner // Those of which the archive has an anchor.
+	haltedBy   string        // The Damage that ended a replay, if any.
 	roots      roots
 	withheld   []wire.Segment // Whole on the survivors, and not put back since they could not be checked.
 	commit     wire.Position  // How far its own frames and disk say that it is committed.

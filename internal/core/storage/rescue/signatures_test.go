@@ -1,16 +1,17 @@
 package rescue
 
 import (
+	"errors"
 	"math"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/storage/hashtree"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
 	"tideline/internal/server/security"
 	"tideline/internal/server/security/securitytest"
 	"tideline/internal/sim/disk"
@@ -185,15 +186,43 @@ func TestAForcedRestartNeedsSignaturesBeyondTheSurvivorsLog(t *testing.T) {
 	}
 }
 
-// What is left is just what the archive held a little earlier.
+// But for the anchors, what is left is just what the archive held a little earlier.
 func TestRestoreNoticesThatTheNewestSegmentsWereDeleted(t *testing.T) {
-	bug := knownbug.Expect(t, "W11")
-	s, authority := newSecureSite(t, 40)
+	s := newSite(t, disk.NewArchive(1), 40)
+	anchor := s.Members[2].Anchor()
+	must(t, s.archive.Put(store.AnchorName(store.Owner{Cluster: s.id, Node: 3})))
+	restore := func() *Salvage {
+		salvage := s.fromArchive()
+		salvage.CompareWithAnchors(func(store.Owner) (store.Anchor, error) { return anchor, nil })
+		return salvage
+	}
 	s.die(0, 1, 2, 3, 4)
-	whole := s.fromArchive().State
-	first, _ := strings.CutSuffix(s.objectOf(whole.Archived-4), "segment")
+	whole := restore()
+	first, _ := strings.CutSuffix(s.objectOf(whole.State.Archived-1), "segment")
 	s.removeObjects(func(name string) bool { return name >= first && strings.HasPrefix(name, s.id.String()) })
-	if got := s.fromArchive(); got.State.Entries() < whole.Entries() && got.Damage == nil && s.unsigned(got, authority) == nil {
-		bug.Errorf("a restore keeps %d of %d archived entries, and finds nothing wrong", got.State.Entries(), whole.Entries())
+	if got := restore(); whole.Damage != nil || len(got.Damage) != 1 || !strings.Contains(got.Damage[0], "anchors") {
+		t.Errorf("a restore reports %q of the whole archive, and %q without its last segment", whole.Damage, got.Damage)
+	}
+}
+
+// The forger runs a cluster of his own under the same ID, and puts its archive in place of the real one. Neither has security.
+func TestRestoreNoticesARewrittenArchiveWithoutSecurity(t *testing.T) {
+	withKeyIn := func(dir string, entries int) *Salvage {
+		s := newSite(t, disk.NewArchive(1), 0)
+		s.signer = func(cluster wire.ClusterID, node wire.NodeID) store.Signer {
+			signer, err := security.OpenArchiveSigner(config.Config{Dir: dir, Cluster: cluster, Member: config.Member{ID: node}})
+			must(t, err)
+			return signer
+		}
+		s.restartAll()
+		s.append(entries)
+		return s.fromArchive()
+	}
+	dir := t.TempDir()
+	own, forged := withKeyIn(dir, 40), withKeyIn(t.TempDir(), 60)
+	keys, err := security.ReadArchiveKeys(dir)
+	must(t, errors.Join(err, own.CheckSignatures(keys.Verify), forged.CheckSignatures(keys.Verify)))
+	if own.Unsigned != nil || forged.Unsigned == nil {
+		t.Errorf("unsigned are %q in the true archive, and %q in the forged one", own.Unsigned, forged.Unsigned)
 	}
 }

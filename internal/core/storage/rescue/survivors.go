@@ -74,6 +74,7 @@ func FromSurvivors(wreck Wreck) (*Salvage, error) {
 		err = errors.Join(shelf.findHoles(best), shelf.compareWithRestore(best))
 		shelf.findSuccessors(best)
 		shelf.findUnplaced(best)
+		best.anchored = shelf.anchoredReplicas(wreck.Cluster)
 	}
 	best.findPredecessors(wreck.Archive)
 	if log := best.State; wreck.Archive == nil && log.Archived > log.Deleted {

@@ -27,6 +27,8 @@ type Anchor struct {
 	Held wire.Mark
 	// Voted is the term of the replica's latest vote, which the driver records for each flush as it does Held.
 	Voted wire.Term
+	// Archived is the state's. From the archive's copy, a restore learns how many segments it should find.
+	Archived wire.Segment
 	// Removed says that the replica has been told of its removal. It never serves again, whatever its disk holds.
 	Removed bool
 	// ProofKey is the key of the proofs of commits, and KeyGeneration its generation. It is kept here because the data directory is
@@ -44,6 +46,7 @@ func (a *Anchor) Fields(c *wire.Codec) {
 	a.ProofKey.Fields(c)
 	wire.Uint(c, &a.KeyGeneration)
 	wire.Uint(c, &a.Voted)
+	wire.Uint(c, &a.Archived)
 }
 
 // Holding is the anchor with Held at least at a frame.
@@ -67,6 +70,11 @@ func (a Anchor) Recalling(copied Anchor) Anchor {
 	}
 	a.Removed = a.Removed || copied.Removed
 	return a
+}
+
+// IsNewsTo reports whether the archive's copy should be replaced by this anchor.
+func (a Anchor) IsNewsTo(copied Anchor) bool {
+	return a.Reached != copied.Reached || a.Removed != copied.Removed || a.Archived != copied.Archived
 }
 
 // Accuses reports whether a disk has lost something, given its restarted manifest. An intact disk has held the anchor's frame,

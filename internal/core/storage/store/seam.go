@@ -68,7 +68,7 @@ type Archive interface {
 type Devices struct {
 	Disk    Disk
 	Archive Archive // Nil if the cluster has none.
-	Signer  Signer  // Nil without security.
+	Signer  Signer  // Nil if the replica has no key.
 	// Together, if set, calls task with each number below count at the same time, and waits. The calls share nothing.
 	Together func(count int, task func(int))
 	// Anchor, if set, begins to raise the durable Anchor.Held to a frame that is synced, and to record the term of a vote that is.
