@@ -1,6 +1,6 @@
 # H30: a sole voter adopts the directory beneath a mount point
 
-2027-01-05. **Open.**
+2027-01-05.
 
 **How it showed.** `tideline sim --seed 300688`, at `e42393b`. One replica's archive was unmounted, and the other two were removed. Segment 0 was never archived, though the archive was mounted again.
 
@@ -18,3 +18,5 @@ It then uploads and drops nothing, and logs `archive.failed`. What it archived m
 **To prevent it,** make `archive.dir` a directory within the mounted file system. A replica never creates that directory, and takes its absence for an unmount. [The runbook](../docs/runbook.md#a-sole-voter) has the remedy.
 
 **Test.** `TestASoleVoterArchivesOnceItsArchiveIsMounted`, which is expected to fail. It also shows that nothing more is dropped, and that the remedy works.
+
+**Since then.** [Drawn identities](drawn-identities.md) closed what this entry left open, and says which of its tests were replaced.

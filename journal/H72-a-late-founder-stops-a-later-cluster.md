@@ -17,3 +17,5 @@ The order is that in which the archive learnt of the clusters, and not that of t
 
 The same tester saw `found --seed` leave its note in an empty mount point, without a warning. If the log has archived segments, an empty archive now counts as one that does not answer
 (`TestAFounderDoesNotTakeABareMountPointForTheArchive`). A wrong archive that is not empty still passes, since a seed does not carry the archive's identity.
+
+**Since then.** [Drawn identities](drawn-identities.md) closed what this entry left open, and says which of its tests were replaced.

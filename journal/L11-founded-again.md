@@ -47,3 +47,5 @@ in a place that cannot be written. The cost is that a founder which loses its di
 
 A later review found that `found` looked only in the cluster's own folder of the archive, which is empty until a segment is sealed. Founders with other node IDs read none of
 the first cluster's anchors either. `found` now looks for those too, with one more listing (`TestACopyOfAnAnchorShowsThatAClusterIDIsInUse`). It also found that a rescue [mixed two foundings](L26-a-rescue-mixed-two-foundings.md).
+
+**Since then.** [Drawn identities](drawn-identities.md) closed what this entry left open, and says which of its tests were replaced.

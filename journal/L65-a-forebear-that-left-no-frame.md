@@ -22,3 +22,5 @@ which earlier releases ignore. They do not know the key. Of two young clusters f
 A cluster that e42393b founded left no note. Its anchors are the same as those of a cluster that was restored from another log in the same archive, so only the operator can tell.
 `TestAYoungForebearThatLeftNoNoteIsFound` is expected to fail. The config's line is also needed if the archive did not answer at either founding, if `found` was cut short just as it ended, and on a replica that
 is rebuilt or added later.
+
+**Since then.** [Drawn identities](drawn-identities.md) closed what this entry left open, and says which of its tests were replaced.
