@@ -49,6 +49,7 @@ and it drops nothing meanwhile. A sole voter that is *founded* beside an empty m
 | --- | --- |
 | `TestFoundersThatListNoRealMemberStartNoSecondLog` | It asked for what is proved impossible. `TestFoundersThatListNoRealMemberDrawAnotherIdentity`, `TestNoClientTakesALogFromACopiedConfigForTheFirst`, `TestACopiedConfigFoundsNoSecondDisk` and `TestASecondFoundingArchivesNothingInTheFirstsFolder` replace it. |
 | `TestTwoSeedingsNeverMix` | Its second log no longer starts. It now also copies the sponsor's disk, and asserts the same. |
+| `TestPlantingASeedAgainDoesNotOverwriteTheArchive` | Likewise. It deletes the disks' claims first. |
 | The three tests of notes | `succession_test.go` asks the same of records, and more. |
 | `TestAYoungForebearThatLeftNoNoteIsFound` | It was about a founder running e42393b, which left nothing to go by. `TestEveryReplicaKnowsOfAPredecessorThatLeftNoFrame` replaces it. |
 | `TestASeedOfVersion4IsStillPlanted`, and the promises' round `seeds` | Old seeds, and recorded ones without their archive, must now be refused. |

@@ -114,7 +114,6 @@ func TestAClusterGainsAnArchiveOnceThatIsMarked(t *testing.T) {
 }
 
 func TestARestoreWithoutSecurityChecksSignaturesAndAnchors(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, retainLittle)
 	c.appendLines(1, 45).done()
 	until(t, c.leader(), "has archived all it can", func(s *wire.Status) bool { return s.Archived == s.Commit.Segment() })

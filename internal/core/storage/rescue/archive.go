@@ -69,7 +69,9 @@ func FromArchive(archive store.Archive, cluster wire.ClusterID) (*Salvage, error
 	s.nameDamagedStates(salvage)
 	s.findUnplaced(salvage)
 	s.findSuccessors(salvage)
-	salvage.findPredecessors(archive)
+	if salvage.findPredecessors(archive); salvage.unrecordable != nil {
+		return nil, salvage.unrecordable
+	}
 	salvage.anchored = s.anchoredReplicas(cluster)
 	return salvage, nil
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -88,6 +89,7 @@ func (s *Salvage) isPredecessor(cluster wire.ClusterID) bool {
 // findPredecessors lists every cluster that has had this log, or some beginning of it. The archive may be nil.
 func (s *Salvage) findPredecessors(archive store.Archive) {
 	s.AddPredecessors(slices.Concat(s.State.History.Forebears(s.Cluster), s.State.Predecessors, []wire.ClusterID{s.Cluster})...)
+	s.State.Succession = state.Succession{} // It was the dead cluster's, and a replay would not have it.
 	if archive == nil {
 		return
 	}
@@ -112,9 +114,12 @@ func (s *Salvage) readSuccessions(archive store.Archive) (records []succession, 
 		return nil, err
 	}
 	for _, s.lastSuccession = range numbers {
-		if record, err := readSuccession(archive, s.lastSuccession); err != nil {
+		switch record, err := readSuccession(archive, s.lastSuccession); {
+		case errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrUnreadable):
 			s.damaged("could not tell which cluster an earlier rescue made: %v. If it had this log, name it with --predecessor", err)
-		} else {
+		case err != nil:
+			return nil, err
+		default:
 			records = append(records, record)
 		}
 	}
@@ -153,6 +158,11 @@ func (s *Salvage) Record(archive store.Archive, cluster wire.ClusterID, fresh wi
 
 // identify marks no place that lacks the log, since a record beneath a mount point would never be seen.
 func (s *Salvage) identify(archive store.Archive, fresh wire.ArchiveID) (wire.ArchiveID, error) {
+	if reported := len(s.Damage); s.unrecordable != nil { // The archive may be back.
+		if s.findPredecessors(archive); len(s.Damage) > reported {
+			return 0, errors.New(s.Damage[reported])
+		}
+	}
 	if s.unrecordable != nil {
 		return 0, s.unrecordable
 	}

@@ -201,15 +201,18 @@ func TestPlantingASeedAgainDoesNotOverwriteTheArchive(t *testing.T) {
 	s.die(0, 1, 2, 3, 4)
 	seed := s.seed(s.fromArchive())
 	kept := len(s.values)
-	for range 2 {
+	for _, isSecond := range []bool{false, true} {
 		for i := range s.disks {
 			must(t, s.plant(seed, i))
+		}
+		if isSecond {
+			s.forbidPuts()
 		}
 		s.values = s.values[:kept]
 		s.start(0, 1, 2, 3, 4)
 		s.append(20)
 		s.die(0, 1, 2, 3, 4)
-		s.forbidPuts()
+		s.removeObjects(func(name string) bool { return strings.Contains(name, "/replica-") }) // Or it would not be planted.
 	}
 }
 
