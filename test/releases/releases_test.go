@@ -46,6 +46,7 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 		for _, node := range c.Nodes() {
 			moveDisk(t, node)
 		}
+		run(t, "mark-archive", "--config", c.Node(1).ConfigPath) // The first release left no marker.
 		u := r.start(t, c)
 		for _, node := range c.Nodes() {
 			for _, name := range []notice.Name{notice.DiskCopied, notice.DiskDamaged, notice.DiskRolledBack, notice.AnchorMissing} {
@@ -89,7 +90,7 @@ func TestAnOldArchiveIsRestored(t *testing.T) {
 	forEachRelease(t, func(t *testing.T, r release) {
 		c, written := r.unpack(t)
 		const archivedRounds = 2
-		u := r.restore(t, c, written.Contents[wholeLog], int(written.Receipts[archivedRounds-1].Index)+1)
+		u := r.restore(t, c, written.Contents[wholeLog], int(written.Receipts[archivedRounds-1].Index)+1, "--trust-unsigned")
 		restored := u.contents(0)
 		for name, want := range written.Archived {
 			requireEqual(t, name, restored[name], want)
@@ -116,7 +117,7 @@ func (r release) start(t *testing.T, c *local.Cluster) user {
 }
 
 // restore loses every disk, and begins again from the archive. That must give at least so much of the log.
-func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast int) user {
+func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast int, flags ...string) user {
 	t.Helper()
 	c.Kill()
 	seed := filepath.Join(t.TempDir(), "new.seed")
@@ -124,7 +125,7 @@ func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast i
 		localtest.Must(t, node.Wipe())
 		localtest.Must(t, os.RemoveAll(node.Config.AnchorFile))
 	}
-	report := run(t, "restore", "--config", c.Node(1).ConfigPath, "--seed", seed, "--read-archive")
+	report := run(t, append([]string{"restore", "--config", c.Node(1).ConfigPath, "--seed", seed, "--read-archive"}, flags...)...)
 	found := regexp.MustCompile(`(?s)the first (\d+) entries.*cluster = "(\w+)"`).FindStringSubmatch(report)
 	if found == nil {
 		t.Fatal("the report names no entries or cluster:", report)

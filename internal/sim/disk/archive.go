@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"tideline/internal/core/wire"
 	"tideline/internal/core/storage/store"
+	"tideline/internal/core/wire"
 )
 
 // Archive is a simulated object store. It implements store.Archive.

@@ -58,6 +58,8 @@ func (u *Upkeep) lookForMarker() {
 		} else if u.needsArchiveID() {
 			a.lookAt = u.now + u.config.Retry/2
 			u.tell(u.Node.Leader(), &wire.ArchiveSeen{ID: id})
+		} else {
+			u.archiving.stall = "" // No upload will come soon to clear it.
 		}
 	})
 }
