@@ -65,7 +65,9 @@ func TestAnUpgradeKeepsEverything(t *testing.T) {
 		u.writeRound(len(written.Receipts))
 		u.fill(5)
 		longer := u.contents(0)
-		requireEqual(t, "the old part of the log", longer[wholeLog][:len(written.Contents[wholeLog])], written.Contents[wholeLog])
+		// That round deleted the first six records of a partition. Earlier releases only hid such records from Kafka's clients.
+		kept := slices.DeleteFunc(slices.Clone(written.Contents[wholeLog]), regexp.MustCompile(` shipments#1@[0-5] `).MatchString)
+		requireEqual(t, "the old part of the log", entriesBefore(len(written.Contents[wholeLog]), longer[wholeLog]), kept)
 		localtest.Must(t, c.Stop())
 		u = r.start(t, c)
 		u.expect(longer)
@@ -136,8 +138,15 @@ func (r release) restore(t *testing.T, c *local.Cluster, log []string, atLeast i
 		run(t, "found", "--config", node.ConfigPath, "--seed", seed)
 	}
 	u := r.start(t, c)
-	requireEqual(t, "the restored log", u.contents(0)[wholeLog], log[:max(atLeast, localtest.Get(strconv.Atoi(found[1]))(t))])
+	requireEqual(t, "the restored log", u.contents(0)[wholeLog], entriesBefore(max(atLeast, localtest.Get(strconv.Atoi(found[1]))(t)), log))
 	return u
+}
+
+func entriesBefore(end int, log []string) []string {
+	return slices.DeleteFunc(slices.Clone(log), func(entry string) bool {
+		index, _ := strconv.Atoi(strings.Fields(entry)[0])
+		return index >= end
+	})
 }
 
 func run(t *testing.T, arguments ...string) string {
