@@ -7,6 +7,9 @@ An independent review ran L1, L58, W12, W50 and W51 against Apache Kafka 4.4, wh
 So to copy Kafka's rules would be worse. To add guesses cannot finish the job, since the same bytes are a retry from one client and a new batch from another,
 and each guess widens W15. To delete them would bring back doubles, such as sarama 1.43's. They stay as they are, with their tests, and no more are added.
 
+They now live in package `core/kafka/quirks`, behind `quirks.Client`: seven fields of the broker's conversation became one. The broker keeps the two parts that
+need the replica or the clock, reading batches back and waiting for a lull, and tests no library's name. The log hears only `wire.Persistence`.
+
 ## Retries
 
 A retry of one of a producer's last five batches is compared with the original. If it is the same, its success carries the

@@ -22,6 +22,7 @@ var layers = [][]string{
 	{"core/storage/scrub"},
 	{"core/feed", "core/storage/upkeep", "core/storage/rescue"},
 	{"core/kafka/protocol"},
+	{"core/kafka/quirks"},
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},
 	{"check"},
 	{"sim", "net"}, // So the simulator cannot reach a socket.

@@ -11,6 +11,7 @@ import (
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
@@ -29,7 +30,7 @@ type forgetful struct {
 	version int16
 
 	doorTime time.Duration
-	contests broker.Contests // For the connections that connect opens. It may be nil.
+	contests quirks.Contests // For the connections that connect opens. It may be nil.
 	// losesResults tells the door "unknown", too late for it to try again.
 	losesResults bool
 	// afterReadBack happens once, before a batch that the door has compared is decided.

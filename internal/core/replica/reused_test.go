@@ -10,8 +10,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/check/knownbug"
-	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -234,11 +234,11 @@ func (f *forgetful) reconnectAfter(pause time.Duration) {
 	f.connect("")
 }
 
-type waits map[broker.Number]broker.Wait
+type waits map[quirks.Number]quirks.Wait
 
-func (w waits) Remember(number broker.Number, wait broker.Wait) { w[number] = wait }
-func (w waits) Forget(number broker.Number)                     { delete(w, number) }
-func (w waits) Recall(number broker.Number) (broker.Wait, bool) {
+func (w waits) Remember(number quirks.Number, wait quirks.Wait) { w[number] = wait }
+func (w waits) Forget(number quirks.Number)                     { delete(w, number) }
+func (w waits) Recall(number quirks.Number) (quirks.Wait, bool) {
 	wait, found := w[number]
 	return wait, found
 }

@@ -71,7 +71,7 @@ func (p *Planner) forgottenOf(user string, producerID uint64) forgottenBatches {
 	return forgotten
 }
 
-// mayBeRedated reports whether a batch may be kafkajs's retry of its very first, whose date then proves nothing. That client
+// mayBeRedated reports whether a batch may be the retry of a producer's very first, dated anew. A client that does that
 // never raises its epoch, and has one batch in doubt. So once that has failed, another under its number is new.
 func mayBeRedated(mark wire.Producer, shown wire.Persistence) bool {
 	return mark.Epoch == 0 && mark.Sequence == 0 && !shown.KeepsTimes && !shown.KeepsNumbers
@@ -136,7 +136,7 @@ func (p *Planner) screen(request *wire.AppendRequest, sender *producer) *wire.Re
 	case mayBeRedatedCopy && !shown.PastDoubts:
 		return askToReadBack(request, sender) // Its records may have been in other batches, which no digest shows.
 	case mark.Sequence != 0 && !shown.KeepsNumbers:
-		// Java, librdkafka and franz-go send the batch again as number 0 of a new epoch. Other clients fail it.
+		// Most clients send the batch again as number 0 of a new epoch. Others fail it.
 		return new(refusal(wire.ClientRetired, "what producer %d sent to %q has expired", mark.ID, stream))
 	case mayBeLate && !shown.PastDoubts && !shown.KeepsNumbers:
 		// This batch is new, but a frozen node may have held it since before its producer raised its epoch and was forgotten. It would

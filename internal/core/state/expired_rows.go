@@ -5,7 +5,7 @@ import "tideline/internal/core/wire"
 // expiredRowsPerGeneration bounds the memory: between one and two generations are kept.
 const expiredRowsPerGeneration = 1 << 13
 
-// expiredRow is how far a forgotten row had come. Its producer may start the same epoch again at 0, as franz-go does after a purge.
+// expiredRow is how far a forgotten row had come. Its producer may start the same epoch again at 0, as some do after a purge.
 // The new row then expects numbers that the old one had saved, and a late copy of an old batch would fit.
 type expiredRow struct {
 	epoch  uint16

@@ -149,7 +149,7 @@ func (p *producer) add(mark wire.Producer, batch wire.Batch, digest wire.Digest)
 }
 
 // judge answers a batch that the producer does not expect. A lower number alone proves nothing, since a client may start
-// again at 0 with the same ID and epoch: franz-go does when it is told that a topic is gone. So only a batch that is in
+// again at 0 with the same ID and epoch: some do when they are told that a topic is gone. So only a batch that is in
 // the window with the same digest is a success.
 //
 // start is the partition's first offset. What lies before it has been deleted.
@@ -308,7 +308,7 @@ func (p *Planner) produce(request *wire.AppendRequest, hasRoom bool) Decision {
 		return Decision{Result: *askToReadBack(request, &sender)}
 	}
 	// Such a client would otherwise be refused for ever. The date rules out a late copy of the batch that it gave up on.
-	// kafkajs never raises its epoch. A client that has done so may have rebuilt the saved batch with more records or fewer.
+	// A client that reuses numbers never raises its epoch. One that has may have rebuilt the saved batch with more records or fewer.
 	reuses := request.Persistence.ReusesNumbers && mark.Epoch == 0 && sender.isLatest(mark) &&
 		request.Digest != sender.digests[0] && part.Batch.MaxTime() > sender.newest
 	if mayBeForgotten || reuses || sender.expects(mark) {

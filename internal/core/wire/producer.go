@@ -71,6 +71,7 @@ type ReadBack struct {
 }
 
 // Persistence is what a door knows of a producer, for the batches whose bytes cannot show whether they are retries.
+// Package kafka/quirks works it out, and says which clients have each habit.
 type Persistence struct {
 	// PastDoubts says that it has been told of as many failures as it can have had batches in doubt. So this one is new.
 	PastDoubts bool
@@ -80,17 +81,17 @@ type Persistence struct {
 	DoubtedAt Sequence
 	// KeepsNumbers says that it has gone on to another batch without raising its epoch. So it will never send number 0.
 	KeepsNumbers bool
-	// ReusesNumbers says that it gives the number of a send that failed to the next one, as kafkajs does, even if the batch
+	// ReusesNumbers says that it gives the number of a send that failed to the next one, even if the batch
 	// was saved and only another partition's failed. It is set only if the send that had this number is not expected back.
 	ReusesNumbers bool
-	// KeepsTimes says that it is not kafkajs, the one client known to date each try anew. So a batch with other times may be new.
+	// KeepsTimes says that it does not date each try anew. So a batch with other times may be new.
 	KeepsTimes bool
-	// OpensAlone says that it is franz-go, which sends nothing behind number 0 until that is answered. So if a later batch is
+	// OpensAlone says that it sends nothing behind number 0 until that is answered. So if a later batch is
 	// saved, it has had that answer, and another number 0 is no retry.
 	OpensAlone bool
 	// HeardOpening says that it has been told on this very connection that number 0 is saved, with the same conclusion.
 	HeardOpening bool
-	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch, as librdkafka does.
+	// Rebatches says that it may put the records of a batch into other batches when it raises its epoch.
 	Rebatches bool
 	// HeardUntil is the offset up to which this very connection has acknowledged its batches or read them back, if this batch
 	// repeats none of them. Otherwise it is 0.

@@ -37,8 +37,8 @@ type RawRecord struct {
 
 	headers     []byte
 	headerBytes int // Of their names and values.
-	// unreadable says that some stock Kafka consumer would fail on the record. Java's throws at a varint of over five
-	// bytes, unless it is the time, and Python's at a header's name that is not UTF-8.
+	// unreadable says that some stock Kafka consumer would fail on the record. One throws at a varint of over five
+	// bytes, unless it is the time, and another at a header's name that is not UTF-8.
 	unreadable bool
 }
 
@@ -150,7 +150,7 @@ func (r *RawRecord) readNumber(c *Codec) (number int) {
 	return number
 }
 
-// without is the record less every header that a consumer could see under that name. librdkafka ends a name at a NUL.
+// without is the record less every header that a consumer could see under that name. Some end a name at a NUL.
 func (r *RawRecord) without(unwanted string) RawRecord {
 	passesFor := func(name []byte) bool {
 		seen, _, _ := bytes.Cut(name, []byte{0})

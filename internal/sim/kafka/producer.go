@@ -7,8 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/core/kafka/broker"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/chance"
 	"tideline/internal/sim/machine"
@@ -204,7 +204,7 @@ func (p *producer) presume(q *queue, b *batch, code protocol.Code, sentAt time.D
 		q.presumed = b.sequence + int32(len(b.records))
 	case protocol.OutOfOrderSequenceNumber:
 		// The model's timeouts can be far shorter than librdkafka's.
-		if b.tries == 1 && !q.purged && b.sequence == q.presumed && sentAt-q.savedAt >= broker.HardOnTheHeels {
+		if b.tries == 1 && !q.purged && b.sequence == q.presumed && sentAt-q.savedAt >= quirks.HardOnTheHeels {
 			p.wrong("%v overtook a batch in doubt and was called out of order, which stops librdkafka", b)
 		}
 	}

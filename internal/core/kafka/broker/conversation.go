@@ -16,6 +16,7 @@ import (
 
 	"tideline/internal/core/access"
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -55,7 +56,7 @@ type Config struct {
 	// Progress may be nil. Every search then begins afresh.
 	Progress Progress
 	// Contests is shared by the user's conversations, which must have one clock. If it is nil each waits afresh.
-	Contests Contests
+	Contests quirks.Contests
 	// Software is what the client called itself before its login, if there was one.
 	Software string
 	// Crowded sends a consumer elsewhere at its first fetch. Otherwise it is served for a while first.
@@ -76,17 +77,10 @@ type Conversation struct {
 	lastID      wire.RequestID
 	questions   map[wire.RequestID]question
 	fetcher     fetcher
-	batches     int // How many have been produced.
-	resubmitted int // How many times one has been sent again.
-	gaps        gaps
-	streaks     streaks
-	reuse       reuse
-	openings    openings
-	receipts    receipts
-	sightings   sightings
+	resubmitted int           // How many times one has been sent again.
 	comparisons []*comparison // The first is under way.
 	backlog     backlog
-	library     library
+	client      quirks.Client
 	producerIDs producerIDs
 	steering    steering
 
@@ -122,10 +116,9 @@ type exchange struct {
 	awaited   int
 	deadline  time.Duration
 
-	inPieces      bool         // It is a long produce, and Request is its latest piece.
-	awaitsLull    bool         // Its response is held back. See backlog.
-	expandedBytes int          // Of its batches that were compared with receipts.
-	saved         []savedBatch // Its batches that are in the log, if the client may be kafkajs. See reuse.
+	inPieces   bool // It is a long produce, and Request is its latest piece.
+	awaitsLull bool // Its response is held back. See backlog.
+	produce    quirks.Produce
 }
 
 // question is a message to the replica that awaits its reply.
@@ -142,8 +135,8 @@ func New(config Config) *Conversation {
 	}
 	c := &Conversation{config: config, questions: make(map[wire.RequestID]question)}
 	c.fetcher = newFetcher(c)
-	c.reuse.shared = config.Contests
-	c.recognize(config.Software)
+	c.client = quirks.NewClient(config.Contests)
+	c.client.Recognize(config.Software)
 	c.tell(&wire.Hello{Version: wire.ProtocolVersion})
 	return c
 }
@@ -153,7 +146,7 @@ func (c *Conversation) Full() bool { return len(c.exchanges) >= maxExchanges || 
 
 // Held is about how much memory the conversation holds. A response counts until Flush has returned it.
 func (c *Conversation) Held() int {
-	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.openings.bytes() + c.receipts.bytes + c.sightings.bytes
+	return c.exchangeBytes + c.fetcher.held + c.fetcher.catalogBytes + c.client.Bytes()
 }
 
 func (c *Conversation) grow(x *exchange, bytes int) {
@@ -215,12 +208,14 @@ func (c *Conversation) beginEarly() {
 	for c.unbegun > 0 {
 		at := len(c.exchanges) - c.unbegun
 		x := c.exchanges[at]
-		if _, isProduce := x.Body.(*kmsg.ProduceRequest); !isProduce && !(at > 0 && asksEnds(x) && asksEnds(c.exchanges[at-1])) {
+		if !isProduce(x) && !(at > 0 && asksEnds(x) && asksEnds(c.exchanges[at-1])) {
 			return
 		}
 		c.begin(x)
 	}
 }
+
+func isProduce(x *exchange) bool { return x.Body.Key() == kmsg.Produce.Int16() }
 
 // begin is the one place that every request passes before it has any effect.
 func (c *Conversation) begin(x *exchange) {
@@ -233,7 +228,7 @@ func (c *Conversation) begin(x *exchange) {
 		c.fetcher.begin(x, request)
 	case *kmsg.ApiVersionsRequest:
 		x.response = protocol.Versions(request)
-		c.recognize(request.ClientSoftwareName)
+		c.client.Recognize(request.ClientSoftwareName)
 	case *kmsg.MetadataRequest:
 		c.metadata(x, request)
 	case *kmsg.DescribeClusterRequest:
@@ -349,7 +344,7 @@ func (c *Conversation) Flush(now time.Duration) Effects {
 				joinTopics(x.response.(*kmsg.ProduceResponse))
 			}
 			c.effects.ToClient = append(c.effects.ToClient, protocol.Response{Correlation: x.Correlation, Body: x.response, Bytes: x.bytes})
-			c.reuse.answered(x, c.exchanges[1:])
+			c.client.Answered(&x.produce, x.response, func() bool { return slices.ContainsFunc(c.exchanges[1:], isProduce) })
 		}
 		c.served = c.served || x.Body.Key() != kmsg.ApiVersions.Int16()
 		c.exchangeBytes -= x.bytes

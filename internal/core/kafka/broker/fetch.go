@@ -7,6 +7,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -213,7 +214,7 @@ func (f *fetcher) findStart(r *cursor) {
 // steer chooses another node for a consumer to fetch from, or returns -1. It takes them in turn, so that a consumer that
 // is sent back by one gets another.
 func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
-	if !mayBeSentOn(request) {
+	if !quirks.MayBeSentOn(request) {
 		return -1
 	}
 	sources := f.betterSources(f.catalog)
@@ -226,10 +227,6 @@ func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
 	}
 	return -1
 }
-
-// mayBeSentOn reports whether a consumer may be given a preferred replica. Version 11 has the field, but kafkajs, which goes no
-// higher, keeps to that replica for five minutes even once it is down. So there, as in Kafka, only a rack asks for one.
-func mayBeSentOn(request *kmsg.FetchRequest) bool { return request.Version >= 12 || request.Rack != "" }
 
 // seek returns a cursor that stands at the offset. The replica refuses a read as beyond the end only after a majority
 // has confirmed where that is, so a consumer that is ahead of this replica waits.

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"strconv"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -36,16 +35,5 @@ func TestTheLogIsToldThatAConnectionHasHadTheAnswerToNumberZero(t *testing.T) {
 		send("after the success", 0, true, wire.Busy)
 		send("after the success and a refusal", 0, true, wire.Unchecked)
 		send("in a new epoch", 1, false, wire.OK)
-	}
-}
-
-func TestOpeningsAreBoundedAndThenErrOnTheSideOfDoubt(t *testing.T) {
-	var o openings
-	batch := func(stream int) sentBatch { return sentBatch{stream: strconv.Itoa(stream), mark: wire.Producer{ID: 1}} }
-	for stream := range 2 * maxOpenings {
-		o.note(protocol.None, batch(stream))
-		if !o.wasSaved(batch(stream)) || len(o.byStream) > maxOpenings {
-			t.Fatalf("stream %d is not known, or there are too many: %d", stream, len(o.byStream))
-		}
 	}
 }

@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"tideline/internal/core/kafka/quirks"
 	"tideline/internal/core/wire"
 )
 
@@ -35,12 +36,12 @@ func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
 		c.conclude(sent, &wire.Result{Code: wire.Busy, Detail: "this batch has yet to be compared with the producer's last ones"})
 		return
 	}
-	if c.receipts.keepsMatching(sent.stream) {
+	if c.client.KeepsMatching(sent.Stream) {
 		c.resubmitAsNew(sent, refusal.Offset)
 		return
 	}
 	sent.exchange.awaited++
-	c.grow(sent.exchange, len(sent.batch)) // The session stopped counting it at the refusal.
+	c.grow(sent.exchange, len(sent.Records)) // The session stopped counting it at the refusal.
 	c.comparisons = append(c.comparisons, &comparison{Conversation: c, sent: sent, refusal: refusal})
 	if len(c.comparisons) == 1 {
 		c.comparisons[0].start()
@@ -49,8 +50,8 @@ func (c *Conversation) readBack(sent *submission, refusal wire.Result) {
 
 func (c *comparison) start() {
 	var records []uint64
-	_ = c.sent.batch.Scan(func(record wire.RawRecord) { // The log has checked it.
-		records = append(records, undatedFingerprint(record))
+	_ = c.sent.Records.Scan(func(record wire.RawRecord) { // The log has checked it.
+		records = append(records, quirks.UndatedFingerprint(record))
 	})
 	slices.Sort(records)
 	c.records = slices.Clone(slices.Compact(records)) // A small batch can expand to a million equal records.
@@ -59,7 +60,7 @@ func (c *comparison) start() {
 }
 
 func (c *comparison) read() {
-	back := &wire.ReadBack{Producer: c.sent.mark.ID, Stream: c.sent.stream, Until: c.refusal.Offset, Back: c.back}
+	back := &wire.ReadBack{Producer: c.sent.Mark.ID, Stream: c.sent.Stream, Until: c.refusal.Offset, Back: c.back}
 	request := &wire.ReadRequest{ReadBack: back, Credit: 1}
 	c.back++
 	c.ask(c.sent.exchange, request, &request.ID, c.receive)
@@ -68,11 +69,11 @@ func (c *comparison) read() {
 // readFurther is an ordinary read, for which the user needs the right. Out here a batch with the same producer ID may be
 // another user's, and the answer would tell what is in it.
 func (c *comparison) readFurther() {
-	if !c.sent.persistence.MayReorder || c.further == furtherBatches || c.reached == 0 {
+	if !c.sent.Persistence.MayReorder || c.further == furtherBatches || c.reached == 0 {
 		c.vouch()
 		return
 	}
-	request := &wire.ReadRequest{Streams: []string{c.sent.stream}, Origin: wire.FromOffset, From: uint64(c.reached - 1), Credit: 1}
+	request := &wire.ReadRequest{Streams: []string{c.sent.Stream}, Origin: wire.FromOffset, From: uint64(c.reached - 1), Credit: 1}
 	c.further++
 	c.ask(c.sent.exchange, request, &request.ID, c.receive)
 }
@@ -118,7 +119,7 @@ func (c *comparison) receive(reply wire.Message) {
 // catchUp reads again once this node has all that is committed. A follower often hears of a batch's success before it has applied it.
 func (c *comparison) catchUp() {
 	c.back, c.waited = 0, true
-	request := &wire.EndRequest{Streams: []string{c.sent.stream}, Linearizable: true}
+	request := &wire.EndRequest{Streams: []string{c.sent.Stream}, Linearizable: true}
 	c.ask(c.sent.exchange, request, &request.ID, func(wire.Message) { c.read() })
 }
 
@@ -135,13 +136,13 @@ func (c *comparison) compare(entries *wire.Entries) {
 	}
 	c.reached = saved.Offset()
 	mark, _ := saved.Producer()
-	isOwn := mark.ID == c.sent.mark.ID
+	isOwn := mark.ID == c.sent.Mark.ID
 	switch {
 	case !isOwn && c.further == 0:
 		c.refuse() // The batch that should be here has been given up.
-	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.batch.FirstTime()-furtherMillis:
+	case isOwn && c.further > 0 && saved.MaxTime() < c.sent.Records.FirstTime()-furtherMillis:
 		c.vouch()
-	case isOwn && mark.Epoch < c.sent.mark.Epoch && c.mayBeIn(saved):
+	case isOwn && mark.Epoch < c.sent.Mark.Epoch && c.mayBeIn(saved):
 		c.refuse()
 	case c.further > 0:
 		c.readFurther()
@@ -155,7 +156,7 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 	end := saved.Offset()
 	err := saved.Scan(func(record wire.RawRecord) {
 		if !found {
-			_, found = slices.BinarySearch(c.records, undatedFingerprint(record))
+			_, found = slices.BinarySearch(c.records, quirks.UndatedFingerprint(record))
 			end++
 		}
 	})
@@ -168,13 +169,13 @@ func (c *comparison) mayBeIn(saved wire.Batch) (found bool) {
 // yields reports whether five failures outweigh what the comparison has found. One saved batch can come back in more pieces than
 // five, but each of those matches further on in the log than the one before. That must end, so the producer is not stuck.
 func (c *comparison) yields() bool {
-	shown := c.sent.persistence
-	return shown.PastDoubts && shown.MayReorder && c.matched <= c.receipts.furthestMatch(c.sent.stream)
+	shown := c.sent.Persistence
+	return shown.PastDoubts && shown.MayReorder && c.matched <= c.client.FurthestMatch(c.sent.Stream)
 }
 
 // resubmitOnItsCount gives no receipt, since only the log knows whether a batch has been saved since those failures.
 func (c *comparison) resubmitOnItsCount() {
-	c.sent.persistence.MayReorder = false
+	c.sent.Persistence.MayReorder = false
 	c.resubmit(c.sent)
 	c.next()
 }
@@ -190,7 +191,7 @@ func (c *comparison) refuse() {
 // resubmitAsNew says that a batch repeats nothing up to an offset. If the producer has had another saved meanwhile, the log sees that
 // this falls short.
 func (c *Conversation) resubmitAsNew(sent *submission, until wire.Offset) {
-	shown := &sent.persistence
+	shown := &sent.Persistence
 	shown.HeardUntil, shown.MayRedate, shown.MayReorder = until, true, false
 	c.resubmit(sent)
 }
@@ -203,7 +204,7 @@ func (c *comparison) vouch() {
 func (c *comparison) finish(result *wire.Result) {
 	c.conclude(c.sent, result)
 	if result.Code == wire.Unchecked {
-		c.receipts.noteMatch(c.sent.stream, c.matched)
+		c.client.NoteMatch(c.sent.Stream, c.matched)
 	}
 	c.next()
 }

@@ -38,8 +38,6 @@ type steering struct {
 	toldAt time.Duration // When it was first given that answer for these topics.
 	topics uint32        // A checksum of their names.
 	pinned bool
-	// asksAtRandom is so of sarama, once it has its first list of all topics.
-	asksAtRandom bool
 
 	// An evicted client is refused until this time. It is Never until the first refusal has told the client.
 	refusedUntil time.Duration
@@ -67,7 +65,7 @@ func (c *Conversation) partitionLeader(catalog *wire.Catalog, topics []string) w
 		s.leader = c.config.Node
 		s.pinned = true
 		s.refusedUntil = 0
-	case s.asksAtRandom && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
+	case c.client.AsksAtRandom() && len(topics) > 0 && s.refusedUntil == 0 && slices.Contains(candidates, c.config.Node):
 		s.leader = c.config.Node
 	case !stillServes:
 		s.leader = c.nextInTurn(candidates)

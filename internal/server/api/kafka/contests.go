@@ -4,17 +4,17 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"tideline/internal/core/kafka/broker"
+	"tideline/internal/core/kafka/quirks"
 )
 
 // contestsKept is how many of a user's latest waits are sure to be remembered. Twice as many may be.
 const contestsKept = 4096
 
-// contests is one user's broker.Contests. It keeps hashes, so that a long name costs no more than a short one.
+// contests is one user's quirks.Contests. It keeps hashes, so that a long name costs no more than a short one.
 type contests struct {
 	seed         maphash.Seed
 	mutex        sync.Mutex
-	newer, older map[uint64]broker.Wait
+	newer, older map[uint64]quirks.Wait
 }
 
 func (d *door) contestsOf(user string) *contests {
@@ -22,7 +22,7 @@ func (d *door) contestsOf(user string) *contests {
 	return kept.(*contests)
 }
 
-func (c *contests) Recall(number broker.Number) (wait broker.Wait, found bool) {
+func (c *contests) Recall(number quirks.Number) (wait quirks.Wait, found bool) {
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -32,17 +32,17 @@ func (c *contests) Recall(number broker.Number) (wait broker.Wait, found bool) {
 	return wait, found
 }
 
-func (c *contests) Remember(number broker.Number, wait broker.Wait) {
+func (c *contests) Remember(number quirks.Number, wait quirks.Wait) {
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.newer == nil || len(c.newer) == contestsKept {
-		c.newer, c.older = make(map[uint64]broker.Wait), c.newer
+		c.newer, c.older = make(map[uint64]quirks.Wait), c.newer
 	}
 	c.newer[key] = wait
 }
 
-func (c *contests) Forget(number broker.Number) {
+func (c *contests) Forget(number quirks.Number) {
 	key := maphash.Comparable(c.seed, number)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"time"
@@ -27,40 +27,32 @@ type gap struct {
 	stands         bool // The client has been told so, and may have given the lowest up.
 }
 
-// sentBatch is what is kept of a batch while the replica decides.
-type sentBatch struct {
-	stream  string
-	mark    wire.Producer
-	ordinal int // Among the batches of the connection.
-	at      time.Duration
-}
-
 // revise lets a gap stand if the client insists on it, or if nothing can have come between it and a saved batch.
 func (g *gaps) revise(code protocol.Code, batch sentBatch) protocol.Code {
 	if code != protocol.OutOfOrderSequenceNumber {
-		if delete(g.doubted, batch.stream); code == protocol.None {
+		if delete(g.doubted, batch.Stream); code == protocol.None {
 			g.saved = batch
 		}
 		return code
 	}
-	known, doubted := g.doubted[batch.stream]
+	known, doubted := g.doubted[batch.Stream]
 	lowest := known.lowest
-	if doubted && (lowest == batch.mark || known.stands && known.latest == batch.mark) {
+	if doubted && (lowest == batch.Mark || known.stands && known.latest == batch.Mark) {
 		known.stands = true
-		g.doubted[batch.stream] = known
+		g.doubted[batch.Stream] = known
 		return code
 	}
-	adjacent := g.saved.stream == batch.stream && g.saved.ordinal+1 == batch.ordinal
-	if adjacent && batch.at-g.saved.at < HardOnTheHeels {
+	adjacent := g.saved.Stream == batch.Stream && g.saved.ordinal+1 == batch.ordinal
+	if adjacent && batch.ArrivedAt-g.saved.ArrivedAt < HardOnTheHeels {
 		return code
 	}
 	if g.doubted == nil || len(g.doubted) > maxDoubts {
 		g.doubted = make(map[string]gap)
 	}
-	if sameRun := lowest.ID == batch.mark.ID && lowest.Epoch == batch.mark.Epoch; !sameRun || lowest.Sequence > batch.mark.Sequence {
-		known = gap{lowest: batch.mark}
+	if sameRun := lowest.ID == batch.Mark.ID && lowest.Epoch == batch.Mark.Epoch; !sameRun || lowest.Sequence > batch.Mark.Sequence {
+		known = gap{lowest: batch.Mark}
 	}
-	known.latest = batch.mark
-	g.doubted[batch.stream] = known
+	known.latest = batch.Mark
+	g.doubted[batch.Stream] = known
 	return protocol.NotEnoughReplicas
 }

@@ -1,7 +1,6 @@
-package broker
+package quirks
 
 import (
-	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -65,35 +64,35 @@ type contest struct {
 }
 
 func (r *reuse) allows(next sentBatch) bool {
-	waited := r.contested[next.stream]
-	return r.abandoned[next.stream] == next.mark || waited.mark == next.mark && next.at-waited.since >= retryComesWithin
+	waited := r.contested[next.Stream]
+	return r.abandoned[next.Stream] == next.Mark || waited.mark == next.Mark && next.ArrivedAt-waited.since >= retryComesWithin
 }
 
 // wasFreed reports whether the wait for a batch's number has ended already, on whichever connection. A producer that connects for each
 // send can show in no other way that it reuses numbers. The date rules out a copy of the batch that failed last, or of an earlier one.
-func (r *reuse) wasFreed(next *submission) bool {
+func (r *reuse) wasFreed(next *Batch) bool {
 	if !r.isShared(next) {
 		return false
 	}
-	wait, found := r.shared.Recall(Number{next.stream, next.mark})
-	return found && wait.Length >= retryComesWithin && next.batch.MaxTime() > wait.Date
+	wait, found := r.shared.Recall(Number{next.Stream, next.Mark})
+	return found && wait.Length >= retryComesWithin && next.Records.MaxTime() > wait.Date
 }
 
 // isShared reports whether a batch may be from kafkajs. The others are spared the cost.
-func (r *reuse) isShared(s *submission) bool {
-	return r.shared != nil && s.idempotent && s.mark.Epoch == 0 && !s.persistence.KeepsTimes
+func (r *reuse) isShared(s *Batch) bool {
+	return r.shared != nil && s.Idempotent && s.Mark.Epoch == 0 && !s.Persistence.KeepsTimes
 }
 
 // note takes in the verdict on one batch.
 func (r *reuse) note(code protocol.Code, sent sentBatch) {
 	if code == protocol.None || code == protocol.RequestTimedOut {
 		// This batch may hold the number now, and its send has yet to end.
-		delete(r.abandoned, sent.stream)
-		delete(r.contested, sent.stream)
+		delete(r.abandoned, sent.Stream)
+		delete(r.contested, sent.Stream)
 		return
 	}
-	earlier, found := r.contested[sent.stream]
-	if !isFinal(code) || earlier.mark == sent.mark {
+	earlier, found := r.contested[sent.Stream]
+	if !isFinal(code) || earlier.mark == sent.Mark {
 		return
 	}
 	if r.contested == nil {
@@ -102,47 +101,46 @@ func (r *reuse) note(code protocol.Code, sent sentBatch) {
 	if !found && len(r.contested) >= maxDoubts {
 		delete(r.contested, r.newest) // As in streaks, so that the older waits can finish.
 	}
-	r.contested[sent.stream], r.newest = contest{sent.mark, sent.at}, sent.stream
+	r.contested[sent.Stream], r.newest = contest{sent.Mark, sent.ArrivedAt}, sent.Stream
 }
 
 // share follows note. It adds what earlier connections have waited to this one's contest, and leaves the sum for the next.
-func (r *reuse) share(code protocol.Code, sent *submission) {
+func (r *reuse) share(code protocol.Code, sent *Batch) {
 	if !r.isShared(sent) {
 		return
 	}
-	number := Number{sent.stream, sent.mark}
+	number := Number{sent.Stream, sent.Mark}
 	if code == protocol.None || code == protocol.RequestTimedOut {
 		r.shared.Forget(number)
 	}
-	current, contested := r.contested[sent.stream]
+	current, contested := r.contested[sent.Stream]
 	if !contested || !isFinal(code) {
 		return
 	}
-	justBegun := current.since == sent.at
+	justBegun := current.since == sent.ArrivedAt
 	if earlier, found := r.shared.Recall(number); found && justBegun {
-		current.since -= earlier.Length + min(sent.at-earlier.FailedAt, breakCountsFor)
-		r.contested[sent.stream] = current
+		current.since -= earlier.Length + min(sent.ArrivedAt-earlier.FailedAt, breakCountsFor)
+		r.contested[sent.Stream] = current
 	}
-	r.shared.Remember(number, Wait{Length: sent.at - current.since, FailedAt: sent.at, Date: sent.batch.MaxTime()})
+	r.shared.Remember(number, Wait{Length: sent.ArrivedAt - current.since, FailedAt: sent.ArrivedAt, Date: sent.Records.MaxTime()})
 }
 
-// answered takes in a response as it is sent. later is the requests that have come since its own.
-func (r *reuse) answered(x *exchange, later []*exchange) {
-	if len(x.saved) == 0 || !isFinal(firstError(x.response.(*kmsg.ProduceResponse))) {
+func (r *reuse) answered(request *Produce, response kmsg.Response, followed func() bool) {
+	if len(request.saved) == 0 || !isFinal(firstError(response.(*kmsg.ProduceResponse))) {
 		return
 	}
-	if slices.ContainsFunc(later, func(next *exchange) bool { return next.Body.Key() == x.Body.Key() }) {
+	if followed() {
 		return // kafkajs sends a broker one produce at a time, so it has timed this one out, and will retry.
 	}
 	if r.abandoned == nil || len(r.abandoned) > maxDoubts {
 		r.abandoned = make(map[string]wire.Producer)
 	}
-	for _, batch := range x.saved[:min(len(x.saved), maxDoubts)] {
-		r.abandoned[batch.stream] = batch.mark
+	for _, batch := range request.saved[:min(len(request.saved), maxDoubts)] {
+		r.abandoned[batch.Stream] = batch.Mark
 		// This answer may be lost, so other connections wait for the number. But they do so only once. Otherwise the partitions of
 		// a send could take turns to fail it, each waiting anew while another's batch is saved.
 		if batch.mayReuse && r.shared != nil {
-			r.shared.Remember(Number{batch.stream, batch.mark}, Wait{Length: retryComesWithin, FailedAt: batch.at, Date: batch.date})
+			r.shared.Remember(Number{batch.Stream, batch.Mark}, Wait{Length: retryComesWithin, FailedAt: batch.ArrivedAt, Date: batch.date})
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"slices"
@@ -52,7 +52,8 @@ type sample struct {
 	checksum uint32   // See wire.Batch.RecordsChecksum.
 }
 
-func undatedFingerprint(record wire.RawRecord) uint64 {
+// UndatedFingerprint is the same for a record and for its retry, even if the client has dated that anew.
+func UndatedFingerprint(record wire.RawRecord) uint64 {
 	record.Time = 0
 	return record.Fingerprint()
 }
@@ -66,31 +67,31 @@ func sampleOf(batch wire.Batch) sample {
 	_ = batch.Scan(func(record wire.RawRecord) { // The log has checked it.
 		if seen++; seen%s.stride == 0 || seen == count {
 			s.records = append(s.records, record.Fingerprint())
-			s.contents = append(s.contents, undatedFingerprint(record))
+			s.contents = append(s.contents, UndatedFingerprint(record))
 		}
 	})
 	return s
 }
 
 // add reports which kinds of repeat the batch shows.
-func (r *receipt) add(sent *submission, offset wire.Offset) (repeats, repeatsContents bool) {
-	newest := sampleOf(sent.batch)
-	if sent.mark != r.next && sent.mark.Epoch <= r.next.Epoch {
+func (r *receipt) add(sent *Batch, offset wire.Offset) (repeats, repeatsContents bool) {
+	newest := sampleOf(sent.Records)
+	if sent.Mark != r.next && sent.Mark.Epoch <= r.next.Epoch {
 		r.latest = nil // It may be a retry of one of them, and that is no repeat.
 	}
 	repeats = hasRepeat(fingerprintsOf(append(r.latest, newest)))
 	repeatsContents = slices.ContainsFunc(r.latest, newest.endsLike)
-	if sent.mark != r.next {
-		r.latest, r.whole = nil, sent.mark.Sequence == 0
+	if sent.Mark != r.next {
+		r.latest, r.whole = nil, sent.Mark.Sequence == 0
 	}
 	if len(r.latest) == wire.ProducerWindow {
 		r.latest = slices.Delete(r.latest, 0, 1)
 	}
 	r.latest = append(r.latest, newest)
 	r.whole = r.whole || len(r.latest) == wire.ProducerWindow
-	r.until, r.failed = offset+wire.Offset(sent.batch.Count()), wire.Producer{}
-	r.next = sent.mark
-	r.next.Sequence += uint32(sent.batch.Count())
+	r.until, r.failed = offset+wire.Offset(sent.Records.Count()), wire.Producer{}
+	r.next = sent.Mark
+	r.next.Sequence += uint32(sent.Records.Count())
 	return repeats, repeatsContents
 }
 
@@ -126,9 +127,9 @@ func (r *receipt) sampleBytes() (bytes int) {
 	return bytes
 }
 
-func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset) {
+func (r *receipts) note(code protocol.Code, sent *Batch, offset wire.Offset) {
 	const bytesEach = 160
-	last, found := r.byStream[sent.stream]
+	last, found := r.byStream[sent.Stream]
 	if !found && len(r.byStream) == maxOpenings {
 		return
 	}
@@ -136,9 +137,9 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 		r.byStream = make(map[string]receipt)
 	}
 	if !found {
-		r.bytes += bytesEach + len(sent.stream)
+		r.bytes += bytesEach + len(sent.Stream)
 	}
-	followsAFailure := last.failed.ID == sent.mark.ID && last.failed.Epoch == sent.mark.Epoch && last.failed != sent.mark
+	followsAFailure := last.failed.ID == sent.Mark.ID && last.failed.Epoch == sent.Mark.Epoch && last.failed != sent.Mark
 	switch {
 	case followsAFailure:
 	case code == protocol.None:
@@ -148,9 +149,9 @@ func (r *receipts) note(code protocol.Code, sent *submission, offset wire.Offset
 		r.repeats = r.repeats || repeats
 		r.repeatsContents = r.repeatsContents || repeatsContents
 	default:
-		last.failed = sent.mark
+		last.failed = sent.Mark
 	}
-	r.byStream[sent.stream] = last
+	r.byStream[sent.Stream] = last
 }
 
 // noteMatch follows the note of the batch's failure.
@@ -165,9 +166,6 @@ func (r *receipts) noteMatch(stream string, end wire.Offset) {
 	last.furthestMatch = max(last.furthestMatch, end)
 	r.byStream[stream] = last
 }
-
-// furthestMatch returns 0 if no comparison has matched a batch.
-func (r *receipts) furthestMatch(stream string) wire.Offset { return r.byStream[stream].furthestMatch }
 
 // keepsMatching reports whether to stop comparing a stream's batches. Each match makes the client raise its epoch in every partition,
 // which brings more comparisons. So without a limit a producer that repeats its contents could fail for good.
@@ -187,24 +185,24 @@ func (r *receipts) heardUntil(stream string) wire.Offset { return r.byStream[str
 // showNew reports whether a batch begins an epoch, and has no record of the batches up to heardUntil.
 //
 // The batch is not checked or paid for yet. So expandedBytes counts the work for its request, and bounds it.
-func (r *receipts) showNew(next *submission, client library, expandedBytes *int) bool {
-	if next.mark.Sequence != 0 {
+func (r *receipts) showNew(next *Batch, client library, expandedBytes *int) bool {
+	if next.Mark.Sequence != 0 {
 		return false
 	}
-	last := r.byStream[next.stream]
-	if !last.whole || next.mark.Epoch <= last.next.Epoch {
+	last := r.byStream[next.Stream]
+	if !last.whole || next.Mark.Epoch <= last.next.Epoch {
 		return false
 	}
 	if r.repeats {
 		// Only librdkafka is believed even if the whole batch is one of them, since its defaults make it hang up.
-		checksum := next.batch.RecordsChecksum()
+		checksum := next.Records.RecordsChecksum()
 		return client == librdkafka || !slices.ContainsFunc(last.latest, func(s sample) bool { return s.checksum == checksum })
 	}
-	fitsBetweenSamples := slices.ContainsFunc(last.latest, func(s sample) bool { return next.batch.Count() < s.stride })
-	if fitsBetweenSamples || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.batch.Intact() {
+	fitsBetweenSamples := slices.ContainsFunc(last.latest, func(s sample) bool { return next.Records.Count() < s.stride })
+	if fitsBetweenSamples || *expandedBytes >= wire.MaxEncodedAppendBytes || !next.Records.Intact() {
 		return false
 	}
-	records, err := next.batch.Expand()
+	records, err := next.Records.Expand()
 	if err != nil {
 		*expandedBytes = wire.MaxEncodedAppendBytes
 		return false
@@ -217,7 +215,7 @@ func (r *receipts) showNew(next *submission, client library, expandedBytes *int)
 	}
 	err = records.Scan(func(record wire.RawRecord) {
 		_, found := slices.BinarySearch(sampled, record.Fingerprint())
-		_, mayBeRedated := slices.BinarySearch(contents, undatedFingerprint(record))
+		_, mayBeRedated := slices.BinarySearch(contents, UndatedFingerprint(record))
 		isNew = isNew && !found && !mayBeRedated
 	})
 	return isNew && err == nil

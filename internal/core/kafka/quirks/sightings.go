@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import "tideline/internal/core/wire"
 
@@ -40,28 +40,28 @@ func (s *sightings) set(stream string, seen sighting) {
 
 // arrive takes in a batch from the client.
 func (s *sightings) arrive(next sentBatch) {
-	if seen := s.byStream[next.stream]; seen.putOffAt != 0 && seen.putOff == next.mark {
-		s.set(next.stream, sighting{end: seen.putOffAt, from: next.ordinal, wanted: true})
+	if seen := s.byStream[next.Stream]; seen.putOffAt != 0 && seen.putOff == next.Mark {
+		s.set(next.Stream, sighting{end: seen.putOffAt, from: next.ordinal, wanted: true})
 	}
 }
 
 // note takes in what the client is about to be told. A repeat shows nothing, since a late copy may equal a batch of the new row.
-func (s *sightings) note(sent *submission, result *wire.Result) {
-	seen := s.byStream[sent.stream]
+func (s *sightings) note(sent *Batch, result *wire.Result) {
+	seen := s.byStream[sent.Stream]
 	switch {
 	case result.Code == wire.OK:
-		seen.end, seen.from = result.Offset+wire.Offset(sent.batch.Count()), sent.ordinal+1
+		seen.end, seen.from = result.Offset+wire.Offset(sent.Records.Count()), sent.ordinal+1
 	case asksForSighting(result):
-		seen.putOff, seen.putOffAt = sent.mark, result.Offset
+		seen.putOff, seen.putOffAt = sent.Mark, result.Offset
 	default:
 		return
 	}
-	s.set(sent.stream, seen)
+	s.set(sent.Stream, seen)
 }
 
 // before returns what to show for a batch.
 func (s *sightings) before(sent sentBatch) wire.Offset {
-	switch seen := s.byStream[sent.stream]; {
+	switch seen := s.byStream[sent.Stream]; {
 	case !seen.wanted:
 		return 0
 	case seen.end != 0 && sent.ordinal >= seen.from:
@@ -71,12 +71,12 @@ func (s *sightings) before(sent sentBatch) wire.Offset {
 }
 
 // want takes in that the log has asked, and reports whether there is something else to show than at the last try.
-func (s *sightings) want(sent *submission) bool {
-	seen := s.byStream[sent.stream]
+func (s *sightings) want(sent *Batch) bool {
+	seen := s.byStream[sent.Stream]
 	seen.wanted = true
 	if seen.end == sent.sighted {
 		seen.end = 0 // The row is another, or has gone on without this connection.
 	}
-	s.set(sent.stream, seen)
+	s.set(sent.Stream, seen)
 	return s.before(sent.sentBatch) != sent.sighted
 }

@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"tideline/internal/core/kafka/protocol"
@@ -21,23 +21,23 @@ type openings struct {
 func (o *openings) note(code protocol.Code, sent sentBatch) {
 	switch {
 	case code != protocol.None:
-	case sent.mark.Sequence != 0:
-		delete(o.byStream, sent.stream) // From now on the log's own row shows it.
+	case sent.Mark.Sequence != 0:
+		delete(o.byStream, sent.Stream) // From now on the log's own row shows it.
 	case len(o.byStream) == maxOpenings:
 		o.overflowed = true
 	case o.byStream == nil:
-		o.byStream = map[string]wire.Producer{sent.stream: sent.mark}
+		o.byStream = map[string]wire.Producer{sent.Stream: sent.Mark}
 	default:
-		o.byStream[sent.stream] = sent.mark
+		o.byStream[sent.Stream] = sent.Mark
 	}
 }
 
 func (o *openings) wasSaved(next sentBatch) bool {
-	if next.mark.Sequence != 0 {
+	if next.Mark.Sequence != 0 {
 		return false
 	}
-	saved, found := o.byStream[next.stream]
-	return o.overflowed || found && saved == next.mark
+	saved, found := o.byStream[next.Stream]
+	return o.overflowed || found && saved == next.Mark
 }
 
 func (o *openings) bytes() int {

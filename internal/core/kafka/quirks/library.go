@@ -1,6 +1,10 @@
-package broker
+package quirks
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
 
 // library is the client's, where its habits matter. It names itself in ApiVersions.
 type library int
@@ -25,10 +29,20 @@ func (l library) mayStartAgain() bool { return l != java && l != sarama }
 // waitsForVersions reports whether the library is known to send nothing until its ApiVersions is answered.
 func (l library) waitsForVersions() bool { return l == java || l == franzGo || l == librdkafka }
 
-func (c *Conversation) recognize(software string) {
-	c.library = libraryOf(software)
-	c.steering.asksAtRandom = c.library == sarama
+// keepsTimes reports whether a producer is known not to be kafkajs, which dates each try anew and gives no name.
+func (l library) keepsTimes(produceVersion int16) bool {
+	const lastKafkaJSProduce = 7
+	return produceVersion > lastKafkaJSProduce || l == librdkafka
 }
+
+// opensAlone reports whether the library sends nothing behind number 0 until that is answered.
+func (l library) opensAlone() bool { return l == franzGo }
+
+// Recognize takes in what the client calls its software.
+func (c *Client) Recognize(software string) { c.library = libraryOf(software) }
+
+// AsksAtRandom reports whether the client asks a broker drawn at random who leads, once it has its first list of all topics.
+func (c *Client) AsksAtRandom() bool { return c.library == sarama }
 
 func libraryOf(software string) library {
 	switch {
@@ -43,3 +57,7 @@ func libraryOf(software string) library {
 	}
 	return otherLibrary
 }
+
+// MayBeSentOn reports whether a consumer may be given a preferred replica. Version 11 has the field, but kafkajs, which goes no
+// higher, keeps to that replica for five minutes even once it is down. So there, as in Kafka, only a rack asks for one.
+func MayBeSentOn(request *kmsg.FetchRequest) bool { return request.Version >= 12 || request.Rack != "" }

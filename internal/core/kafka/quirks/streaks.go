@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"cmp"
@@ -77,22 +77,22 @@ func (t *turnedAway) firstUnder(mark wire.Producer) wire.Digest {
 	return 0
 }
 
-func (s *streaks) note(code protocol.Code, sent *submission) {
+func (s *streaks) note(code protocol.Code, sent *Batch) {
 	if code == protocol.None || code == protocol.RequestTimedOut {
 		// A batch that timed out may be saved, and the failures before it must not vouch for its retry.
-		delete(s.byStream, sent.stream)
+		delete(s.byStream, sent.Stream)
 	}
 	final := []protocol.Code{
 		protocol.UnknownServerError, protocol.UnknownProducerID, protocol.InvalidRecord, protocol.OutOfOrderSequenceNumber,
 	}
-	if sent.idempotent && slices.Contains(final, code) {
-		s.failed = failedBatch{sent.stream, sent.mark, sent.checksum}
+	if sent.Idempotent && slices.Contains(final, code) {
+		s.failed = failedBatch{sent.Stream, sent.Mark, sent.checksum}
 	}
-	if !sent.idempotent || code != protocol.UnknownServerError && code != protocol.UnknownProducerID {
+	if !sent.Idempotent || code != protocol.UnknownServerError && code != protocol.UnknownProducerID {
 		return
 	}
-	run := s.byStream[sent.stream]
-	if run == nil || run.first.ID != sent.mark.ID {
+	run := s.byStream[sent.Stream]
+	if run == nil || run.first.ID != sent.Mark.ID {
 		if run == nil && len(s.byStream) >= maxDoubts {
 			// To drop the oldest would let no run finish for a producer that goes round more streams than this.
 			delete(s.byStream, s.newest)
@@ -100,13 +100,13 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 		if s.byStream == nil {
 			s.byStream = make(map[string]*streak)
 		}
-		run = &streak{first: sent.mark}
-		s.byStream[sent.stream], s.newest = run, sent.stream
+		run = &streak{first: sent.Mark}
+		s.byStream[sent.Stream], s.newest = run, sent.Stream
 	}
-	if run.first.Epoch != sent.mark.Epoch {
-		run.first, run.inEpoch = sent.mark, nil
+	if run.first.Epoch != sent.Mark.Epoch {
+		run.first, run.inEpoch = sent.Mark, nil
 	}
-	batch := doubtedBatch{sent.mark, sent.contents, sent.batch.RecordsChecksum(), sent.forgotten}
+	batch := doubtedBatch{sent.Mark, sent.contents, sent.Records.RecordsChecksum(), sent.forgotten}
 	if code == protocol.UnknownServerError {
 		run.countUnchecked(batch, sent)
 	}
@@ -115,15 +115,15 @@ func (s *streaks) note(code protocol.Code, sent *submission) {
 	}
 }
 
-func (run *streak) countUnchecked(batch doubtedBatch, sent *submission) {
+func (run *streak) countUnchecked(batch doubtedBatch, sent *Batch) {
 	if sent.logAge >= run.logAge+wire.Sequence(countLapses/time.Minute) {
 		run.unchecked = nil // This node's own clock may have stood still with it.
 	}
-	run.failedAt, run.logAge = sent.at, sent.logAge
+	run.failedAt, run.logAge = sent.ArrivedAt, sent.logAge
 	if run.unchecked.hasTry(batch) || run.unchecked.hasRecords(batch.records) {
 		return
 	}
-	if sent.persistence.PastDoubts && run.unchecked.isFull() {
+	if sent.Persistence.PastDoubts && run.unchecked.isFull() {
 		run.unchecked = nil // The count fell short: a batch may have been saved after it began, or have come back in pieces.
 	}
 	run.unchecked.add(batch)
@@ -144,27 +144,27 @@ func (s *streaks) hasEqualBatches(stream string) bool {
 }
 
 // persistence takes in a batch that has just arrived.
-func (s *streaks) persistence(next *submission) (shown wire.Persistence) {
-	if next.stream == s.failed.stream && next.mark == s.failed.mark && next.checksum != s.failed.checksum {
-		s.reuser = next.mark.ID
+func (s *streaks) persistence(next *Batch) (shown wire.Persistence) {
+	if next.Stream == s.failed.stream && next.Mark == s.failed.mark && next.checksum != s.failed.checksum {
+		s.reuser = next.Mark.ID
 	}
-	shown.ReusesNumbers = s.reuser != 0 && s.reuser == next.mark.ID
-	run := s.byStream[next.stream]
-	if run == nil || run.first.ID != next.mark.ID {
+	shown.ReusesNumbers = s.reuser != 0 && s.reuser == next.Mark.ID
+	run := s.byStream[next.Stream]
+	if run == nil || run.first.ID != next.Mark.ID {
 		return shown
 	}
-	if next.at-run.failedAt >= countLapses {
+	if next.ArrivedAt-run.failedAt >= countLapses {
 		run.unchecked = nil
 	}
-	if run.unchecked.isFull() && !run.unchecked.hasRecords(next.batch.RecordsChecksum()) {
+	if run.unchecked.isFull() && !run.unchecked.hasRecords(next.Records.RecordsChecksum()) {
 		shown.PastDoubts = true
 		shown.DoubtedSince, shown.DoubtedAt = run.unchecked[0].mark.Epoch, run.logAge
 	}
-	if run.first.Epoch == next.mark.Epoch {
+	if run.first.Epoch == next.Mark.Epoch {
 		// kafkajs gives the number of a batch that failed to the next one.
-		shown.KeepsNumbers = run.inEpoch.isFull() || next.mark == run.first
+		shown.KeepsNumbers = run.inEpoch.isFull() || next.Mark == run.first
 	}
 	// Only the log can compare the contents, since that may take decompressing them.
-	shown.Doubted = cmp.Or(run.inEpoch.firstUnder(next.mark), run.unchecked.firstUnder(next.mark))
+	shown.Doubted = cmp.Or(run.inEpoch.firstUnder(next.Mark), run.unchecked.firstUnder(next.Mark))
 	return shown
 }

@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"strconv"
@@ -9,13 +9,13 @@ import (
 )
 
 func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
-	batch := func(epoch uint16, sequence, checksum uint32) *submission {
+	batch := func(epoch uint16, sequence, checksum uint32) *Batch {
 		mark := wire.Producer{ID: 1, Epoch: epoch, Sequence: sequence}
-		return &submission{sentBatch: sentBatch{stream: "t", mark: mark}, idempotent: true, checksum: checksum,
-			contents: wire.Digest(checksum), batch: wire.NewBatch(wire.Record{Time: int64(checksum)})}
+		return &Batch{sentBatch: sentBatch{Stream: "t", Mark: mark}, Idempotent: true, checksum: checksum,
+			contents: wire.Digest(checksum), Records: wire.NewBatch(wire.Record{Time: int64(checksum)})}
 	}
 	var s streaks
-	expect := func(when string, next *submission, want wire.Persistence) {
+	expect := func(when string, next *Batch, want wire.Persistence) {
 		t.Helper()
 		if got := s.persistence(next); got != want {
 			t.Errorf("%s: got %+v, want %+v", when, got, want)
@@ -45,27 +45,27 @@ func TestAProducerThatIsTurnedAwayComesToBeBelieved(t *testing.T) {
 }
 
 func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
-	batch := func(epoch uint16) *submission {
-		return &submission{sentBatch: sentBatch{stream: "t", mark: wire.Producer{ID: 1, Epoch: epoch}}, idempotent: true,
-			logAge: wire.Sequence(epoch), contents: 1, batch: wire.NewBatch(wire.Record{Time: int64(epoch)})}
+	batch := func(epoch uint16) *Batch {
+		return &Batch{sentBatch: sentBatch{Stream: "t", Mark: wire.Producer{ID: 1, Epoch: epoch}}, Idempotent: true,
+			logAge: wire.Sequence(epoch), contents: 1, Records: wire.NewBatch(wire.Record{Time: int64(epoch)})}
 	}
-	for name, befalls := range map[string]func(s *streaks, sixth, seventh *submission){
-		"a timeout":       func(s *streaks, sixth, _ *submission) { s.note(protocol.RequestTimedOut, sixth) },
-		"the log's doubt": func(s *streaks, sixth, _ *submission) { s.note(protocol.UnknownServerError, sixth) },
-		"a frozen clock": func(s *streaks, sixth, _ *submission) {
-			sixth.persistence, sixth.logAge = wire.Persistence{}, 10
+	for name, befalls := range map[string]func(s *streaks, sixth, seventh *Batch){
+		"a timeout":       func(s *streaks, sixth, _ *Batch) { s.note(protocol.RequestTimedOut, sixth) },
+		"the log's doubt": func(s *streaks, sixth, _ *Batch) { s.note(protocol.UnknownServerError, sixth) },
+		"a frozen clock": func(s *streaks, sixth, _ *Batch) {
+			sixth.Persistence, sixth.logAge = wire.Persistence{}, 10
 			s.note(protocol.UnknownServerError, sixth)
 		},
-		"a long silence": func(_ *streaks, _, seventh *submission) { seventh.at = countLapses },
+		"a long silence": func(_ *streaks, _, seventh *Batch) { seventh.ArrivedAt = countLapses },
 	} {
 		var s streaks
 		for epoch := range uint16(wire.ProducerWindow) {
 			s.note(protocol.UnknownServerError, batch(1+epoch))
 		}
 		sixth, seventh := batch(6), batch(7)
-		sixth.persistence = s.persistence(sixth)
-		if sixth.persistence != (wire.Persistence{PastDoubts: true, DoubtedSince: 1, DoubtedAt: 5}) {
-			t.Fatalf("the sixth batch shows %+v", sixth.persistence)
+		sixth.Persistence = s.persistence(sixth)
+		if sixth.Persistence != (wire.Persistence{PastDoubts: true, DoubtedSince: 1, DoubtedAt: 5}) {
+			t.Fatalf("the sixth batch shows %+v", sixth.Persistence)
 		}
 		if befalls(&s, sixth, seventh); s.persistence(seventh).PastDoubts {
 			t.Errorf("the count outlasts %s", name)
@@ -75,9 +75,9 @@ func TestFiveFailuresDoNotVouchForEver(t *testing.T) {
 
 func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
 	var s streaks
-	batch := func(stream int) *submission {
-		return &submission{sentBatch: sentBatch{stream: strconv.Itoa(stream), mark: wire.Producer{ID: 1}}, idempotent: true,
-			batch: wire.NewBatch(wire.Record{})}
+	batch := func(stream int) *Batch {
+		return &Batch{sentBatch: sentBatch{Stream: strconv.Itoa(stream), Mark: wire.Producer{ID: 1}}, Idempotent: true,
+			Records: wire.NewBatch(wire.Record{})}
 	}
 	for stream := range 2 * maxDoubts {
 		s.note(protocol.UnknownServerError, batch(stream))
@@ -85,7 +85,7 @@ func TestStreamsThatAreNeverTriedAgainHoldUpNoOther(t *testing.T) {
 	for _, stream := range []int{0, 3 * maxDoubts} {
 		for contents := range wire.Digest(wire.ProducerWindow) {
 			sent := batch(stream)
-			sent.contents, sent.batch = contents, wire.NewBatch(wire.Record{Value: []byte{byte(contents)}})
+			sent.contents, sent.Records = contents, wire.NewBatch(wire.Record{Value: []byte{byte(contents)}})
 			s.note(protocol.UnknownServerError, sent)
 		}
 		if !s.persistence(batch(stream)).PastDoubts || len(s.byStream) > maxDoubts {

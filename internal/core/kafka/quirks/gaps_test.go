@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ func TestAGapStandsForTheBatchAfterOneThatWasGivenUp(t *testing.T) {
 		sequence uint32
 		want     protocol.Code
 	}{{5, retry}, {6, retry}, {6, retry}, {5, final}, {7, retry}, {7, final}, {8, retry}, {8, final}, {3, retry}, {4, retry}, {4, retry}} {
-		batch := sentBatch{stream: "t", mark: wire.Producer{ID: 1, Sequence: step.sequence}, ordinal: i}
+		batch := sentBatch{Stream: "t", Mark: wire.Producer{ID: 1, Sequence: step.sequence}, ordinal: i}
 		if got := g.revise(final, batch); got != step.want {
 			t.Errorf("try %d, of number %d, got %v and not %v", i, step.sequence, got, step.want)
 		}

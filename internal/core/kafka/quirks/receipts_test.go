@@ -1,4 +1,4 @@
-package broker
+package quirks
 
 import (
 	"testing"
@@ -23,7 +23,7 @@ func TestNoReceiptCoversABatchThatFailed(t *testing.T) {
 		{1, 0, protocol.None, 13, 14},
 	} {
 		mark := wire.Producer{ID: 1, Epoch: step.epoch, Sequence: step.sequence}
-		r.note(step.code, &submission{sentBatch: sentBatch{stream: "t", mark: mark}, batch: wire.NewBatch(wire.Record{})}, step.offset)
+		r.note(step.code, &Batch{sentBatch: sentBatch{Stream: "t", Mark: mark}, Records: wire.NewBatch(wire.Record{})}, step.offset)
 		if until := r.heardUntil("t"); until != step.until {
 			t.Errorf("after step %d the receipt is up to %d, not %d", i, until, step.until)
 		}
