@@ -218,12 +218,20 @@ func (w *world) checkSuccessor(next *lockstep.Cluster, kept, owed wire.Index) er
 		if err := next.Until(func() bool { return member.Status().MissingBytes == 0 }); err != nil {
 			return fmt.Errorf("waiting for %+v to be whole: %w", member.Status(), err)
 		}
-		batches, err := next.Read(member)
+		batches, err := next.ReadWith(member, wire.ReadRequest{Linearizable: true, SkipRemoved: true, Credit: 1 << 30})
 		if err != nil {
 			return err
 		}
 		var lacking error
 		w.ledger.Batches(func(want wire.Delivery) {
+			least, most := w.ledger.RescuedStart(want.Stream, owed)
+			isServed := len(batches) > 0 && batches[0].Index == want.Index
+			if !isServed && want.Batch.Offset()+wire.Offset(want.Batch.Count()) <= most {
+				return
+			}
+			if isServed && want.Batch.Offset()+wire.Offset(batches[0].Removed) < least {
+				lacking = fmt.Errorf("the new replica %d has brought back index %d", member.Status().Node, want.Index)
+			}
 			if lacking == nil && want.Index < owed && (len(batches) == 0 || !bytes.Equal(batches[0].Batch, want.Batch)) {
 				lacking = fmt.Errorf("the new replica %d lacks the batch at index %d", member.Status().Node, want.Index)
 			}

@@ -44,7 +44,8 @@ func (w *world) upsetMachines(a action) bool {
 	case plan.Leap:
 		do = func(n *node) { n.Clock.Leap(a.Time) }
 	case plan.Skew:
-		do, undo = func(n *node) { n.Clock.Skew(a.Time) }, func(n *node) { n.Clock.Skew(0) }
+		do = func(n *node) { n.Clock.Skew(a.Time); w.ledger.Skewed(n.Place, a.Time) }
+		undo = func(n *node) { n.Clock.Skew(0) }
 	case plan.SlowDisk:
 		do, undo = func(n *node) { n.SlowDisk(a.Time) }, func(n *node) { n.SlowDisk(0) }
 	case plan.HangDisk:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/ledger"
@@ -18,6 +19,24 @@ func (w *world) checkRetained(n *node, before *wire.Status) {
 		first > w.ledger.RetainedFrom(w.ledger.End()) {
 		failure.Raise(failure.Retained, "replica %v keeps the segments from %d, and the log ends at %v",
 			n.Place, first, w.ledger.End())
+	}
+}
+
+// checkWithheld sees that a replica or relay sends no entry whose removal it knew to be committed before this round.
+func (w *world) checkWithheld(n *node, before *wire.Status, effects *replica.Effects) {
+	if !w.plan.Trims || before == nil || w.ledger.Forked() {
+		return
+	}
+	for _, out := range effects.ToClients {
+		entries, isRead := out.Message.(*wire.Entries)
+		if !isRead {
+			continue
+		}
+		for _, sent := range entries.Lent() {
+			if start := w.ledger.Start(sent.Stream, before.Commit); sent.Batch.Offset()+wire.Offset(sent.Removed) < start {
+				failure.Raise(failure.RightAnswer, "node %v sends index %d of %q, which starts at offset %d", n.Place, sent.Index, sent.Stream, start)
+			}
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/kafka"
+	"tideline/internal/sim/ledger"
 	"tideline/internal/sim/plan"
 	"tideline/internal/sim/timeline"
 	"tideline/internal/sim/trace"
@@ -89,14 +90,16 @@ func (w *world) audit() {
 	history := w.traffic.History
 	w.kafka.Audit()
 	w.topicUser.Audit()
-	isForeign := func(stream string) bool { return kafka.Writes(stream) || traffic.IsOfTopic(stream) }
+	isForeign := func(stream string) bool {
+		return kafka.Writes(stream) || traffic.IsOfTopic(stream) || ledger.IsTrimmable(stream)
+	}
 	checker := audit.NewChecker(audit.Scope{Foreign: isForeign}, history)
 	w.ledger.Entries(checker.Next)
 	verdict := checker.Finish()
 	if !verdict.OK() {
 		panic(verdict.Err())
 	}
-	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 {
+	if int(verdict.Saved+verdict.Unknown)+len(history.Sightings) <= smallHistory && w.plan.KafkaClients == 0 && !w.plan.Trims {
 		var log []audit.Entry
 		w.ledger.Entries(func(entry *audit.Entry) { log = append(log, *entry) })
 		linearizable, decided := opinion.Within(longestSearch, history, log)

@@ -96,6 +96,7 @@ func (w *world) Flushed(m *machine.Machine, before *wire.Status, events []replic
 	}
 	w.checkAnswers(n, effects)
 	n.noteFlush(effects.Jobs)
+	w.checkWithheld(n, before, effects)
 	w.checkFetches(n, before, events, effects)
 	if w.relays.Has(m.Place) {
 		w.checkRelay(n, before, events, effects)

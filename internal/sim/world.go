@@ -110,6 +110,7 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		w.site.Watcher, w.excuses = outcomeWatcher{w}, newExcuses()
 	}
 	w.ledger = ledger.New(rules, w.recorder)
+	w.ledger.Now = w.now
 	w.ledger.OnFork, w.ledger.InReach = w.endHistory, w.inReach
 	w.conduct = conduct.New(w.ledger, w.timers.Grace, w.timers.ElectionTimeout, w.timers.RoundTrip)
 	w.rehearsals, w.candidacies = chance.New(p.Seed, "rehearsals", 0), map[candidacy]wire.Mark{}
@@ -129,6 +130,9 @@ func newWorld(p *plan.Plan, observer trace.Observer) *world {
 		Relays: firstRelays(p.Relays), Gateways: gateways,
 	}, p.Traffic)
 	w.kafka = kafka.Start(w.traffic, p.KafkaClients)
+	if p.Trims {
+		w.traffic.StartTrimmer()
+	}
 	if p.TopicUser {
 		w.topicUser = w.traffic.StartTopicUser()
 	}

@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"core/raft", "core/state", "core/write/proxy", "core/write/frameref"},
 	{"core/storage/store"},
 	{"core/storage/scrub"},
-	{"core/feed", "core/storage/upkeep", "core/storage/rescue"},
+	{"core/feed", "core/retention", "core/storage/upkeep", "core/storage/rescue"},
 	{"core/kafka/protocol"},
 	{"core/kafka/quirks"},
 	{"core/replica", "core/kafka/broker", "core/kafka/group"},

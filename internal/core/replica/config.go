@@ -44,6 +44,8 @@ type Config struct {
 	// dropped once they are archived, or with DeleteOld, given up for good.
 	RetainBytes int64
 	DeleteOld   bool
+	// KeepsYoung applies Timing.LeastAge even to a log that shows no more than one user.
+	KeepsYoung bool
 	// Format has a new replica write out the room for what it will retain, while it is idle.
 	Format bool
 	// ReserveAtStart has a replica with retention reserve room for its checkpoints at once, and not only when its state has grown.
@@ -120,6 +122,7 @@ type Timing struct {
 	Checkpoint    time.Duration // A quiet log is checkpointed this long after it last was.
 	ScrubPause    time.Duration // Between chunks that the scrub checks.
 	ClientIdle    time.Duration // An issued client ID expires after at least this long unused.
+	LeastAge      time.Duration // DeleteOld gives up nothing younger, so that one user cannot push out another's entries.
 }
 
 // DefaultLimits suit a production machine.
@@ -156,6 +159,7 @@ func DefaultTiming() Timing {
 		DeliveryPause: 18 * time.Millisecond,
 		Checkpoint:    10 * time.Second,
 		ScrubPause:    100 * time.Millisecond,
+		LeastAge:      24 * time.Hour,
 		ClientIdle:    24 * time.Hour,
 	}
 }

@@ -13,7 +13,7 @@ import (
 type Now struct {
 	// Steady measures time since any fixed moment. It may drift or leap forward, but never goes back.
 	Steady time.Duration
-	// Wall is milliseconds since 1970. It may be wrong in any way: it only dates frames.
+	// Wall is milliseconds since 1970. It may be wrong in any way: it dates frames, and retention goes by a majority's.
 	Wall int64
 }
 

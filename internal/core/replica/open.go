@@ -7,6 +7,7 @@ import (
 
 	"tideline/internal/core/feed"
 	"tideline/internal/core/raft"
+	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
@@ -110,6 +111,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		SegmentBytes: limits.SegmentBytes, ChunkBytes: limits.ChunkBytes, ConvoyReads: limits.ConvoyReads,
 		Pause: timing.DeliveryPause, Patience: 3 * timing.ElectionTimeout,
 	}, r.node, r.state, r.upkeep, &r.jobs, &r.board)
+	r.openRetention()
 	r.openDataPath()
 	r.applyAll()
 	r.reportConditions(0)
@@ -125,6 +127,15 @@ func freshProofKey(secret string, seed [2]uint64) (key wire.ProofKey) {
 	digest := sha256.Sum256(fmt.Append(nil, secret, seed))
 	copy(key[:], digest[:])
 	return key
+}
+
+func (r *Replica) openRetention() {
+	config := retention.Config{Node: r.config.Node, Shared: r.config.KeepsYoung}
+	if r.config.DeleteOld {
+		config.LeastAge = r.config.Timing.LeastAge
+	}
+	r.keeper = retention.New(config, retention.Parts{Node: r.node, State: r.state, Readers: r.upkeep, Jobs: &r.jobs, Board: &r.board})
+	r.upkeep.Ages = r.keeper
 }
 
 // openDataPath makes the parts that carry writes to the leader, and frames from it.

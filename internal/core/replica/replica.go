@@ -10,6 +10,7 @@ import (
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/feed"
 	"tideline/internal/core/raft"
+	"tideline/internal/core/retention"
 	"tideline/internal/core/state"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/storage/upkeep"
@@ -55,6 +56,7 @@ type Replica struct {
 	state  *state.State
 	feed   *feed.Feed
 	upkeep *upkeep.Upkeep
+	keeper *retention.Keeper
 	anchor store.Anchor
 
 	compressor *frameref.Sender
@@ -64,6 +66,7 @@ type Replica struct {
 	origin  time.Duration
 	started bool
 	now     time.Duration
+	wall    int64
 
 	sessions map[Connection]*session
 	// leadersAge is the log's age in minutes when a leader last found a connection too old. A node that is behind goes by
@@ -164,6 +167,7 @@ func (r *Replica) toRaft(envelope *wire.Envelope) {
 		r.proxying.Receive(r.now, proxy.Run{Node: envelope.From, Boot: envelope.FromBoot}, body.Results)
 	default:
 		r.upkeep.Receive(envelope)
+		r.keeper.Receive(envelope, r.wall)
 	}
 }
 
@@ -189,6 +193,7 @@ func (r *Replica) Flush(now Now) *Effects {
 		if r.announceLag(); current {
 			r.feed.Advance()
 			r.upkeep.Advance()
+			r.keeper.Advance(r.now)
 		}
 		r.advanceLeaving()
 		r.store.Widen(r.node.WantedRoom())
@@ -234,6 +239,7 @@ func (r *Replica) setTime(now Now) {
 		r.started, r.origin = true, now.Steady
 	}
 	r.now = now.Steady - r.origin
+	r.wall = now.Wall
 	r.node.SetTime(r.now)
 	r.feed.SetTime(r.now)
 	r.upkeep.SetTime(r.now)

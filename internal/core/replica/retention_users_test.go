@@ -5,15 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/wire"
 )
 
-// Retention is of the whole log, and nothing bounds what one user appends while the disks have room.
+// Retention is of the whole log, so only a least age protects her.
 func TestOneUsersEntriesDoNotPushOutAnothers(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "S17")
 	c := newCrampedWith(t, func(config *replica.Config) { config.HasArchive, config.DeleteOld = false, true })
 	if code := c.appendAs("alice", 1); code != wire.OK {
 		t.Fatalf("her only append gave %v", code)
@@ -29,7 +27,7 @@ func TestOneUsersEntriesDoNotPushOutAnothers(t *testing.T) {
 	check(t, c.Wait(time.Minute))
 	switch batches, err := c.Read(c.Members[0], "alice"); {
 	case err != nil && strings.HasPrefix(err.Error(), wire.Gone.String()):
-		bug.Errorf("her only entry was deleted to make room for another user's")
+		t.Errorf("her only entry was deleted to make room for another user's")
 	case err != nil || len(batches) != 1:
 		t.Errorf("she read %d batches: %v", len(batches), err)
 	}

@@ -259,7 +259,8 @@ func (r *Replica) chores(hasRoom bool) (commands []wire.Command) {
 	if !r.store.HasRoom(r.node.Log().Last().End) {
 		return nil
 	}
-	if commands = r.upkeep.Commands(); !hasRoom {
+	commands = append(r.upkeep.Commands(), r.keeper.Commands(w.planner, hasRoom)...)
+	if !hasRoom {
 		return commands
 	}
 	if r.now >= w.choresAt {

@@ -26,6 +26,18 @@ func (p *policies) count(policy topicconfig.Policy, change int) {
 	}
 }
 
+// HasExpiringTopics reports whether any topic has a limit on its records' age or size.
+func (s *State) HasExpiringTopics() bool { return s.policies.expiring > 0 }
+
+// PolicyAt describes the topic in a slot, or reports that the slot is past the last.
+func (s *State) PolicyAt(slot int) (name string, partitions int, policy topicconfig.Policy, found bool) {
+	if slot >= s.topics.used {
+		return "", 0, policy, false
+	}
+	row := s.topics.at(slot)
+	return row.name, int(row.value.Partitions), row.value.policy, true
+}
+
 // TopicsOutliving is how many topics were told that their records last longer than so many milliseconds.
 func (s *State) TopicsOutliving(age int64) int {
 	p := &s.policies
@@ -87,9 +99,6 @@ func (p *Planner) changeSettings(old wire.Settings, request *wire.TopicRequest) 
 	settings, err := topicconfig.Change(base, request.Changes)
 	if err != nil {
 		return nil, &wire.Result{Code: wire.BadSetting, Detail: err.Error()}
-	}
-	if topicconfig.PolicyOf(settings).Expires() {
-		return nil, new(refusal(wire.BadSetting, "retention.ms and retention.bytes can only be -1: records are kept for ever"))
 	}
 	// Such a promise stops all deletion, so one user could fill the disks with it. One that was made earlier may stay.
 	allowed := max(p.limits.LeastAgeMillis, topicconfig.PolicyOf(old).PromisedMillis)

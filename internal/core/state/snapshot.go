@@ -142,6 +142,7 @@ func (s *Summary) code(c *wire.Codec, version uint32) {
 func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Scrub.Fields(c)
 	s.Succession.code(c)
+	wire.List(c, (*[]wire.Milestone)(&s.Milestones))
 }
 
 func (cl *client) Fields(c *wire.Codec) {

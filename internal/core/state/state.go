@@ -39,6 +39,7 @@ type Summary struct {
 	Scrub     wire.Scrub     // How far the archive has been read back.
 
 	Succession
+	Milestones Milestones
 
 	GivenUp wire.Spans // The parts of the log of which no copy is left. Never changed in place.
 
@@ -252,6 +253,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.absorbBlock(command, frame.Address()+wire.Position(command.At))
 	case *wire.SetTopic:
 		s.setTopic(command)
+	case *wire.Milestone:
+		s.Milestones = s.Milestones.with(*command)
 	case *wire.Trim:
 		s.trim(command)
 	case *wire.ChangeGroup:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tideline/internal/core/base/assert"
+	"tideline/internal/core/topicconfig"
 	"tideline/internal/core/wire"
 )
 
@@ -11,10 +12,12 @@ import (
 // rewrites, so streams that are never trimmed pay nothing for it.
 type trimmed struct {
 	start wire.Offset
+	tally wire.Tally
 }
 
 func (t *trimmed) Fields(c *wire.Codec) {
 	wire.Uint(c, &t.start)
+	t.tally.Fields(c)
 }
 
 // HasTrims reports whether any stream has been trimmed.
@@ -31,15 +34,31 @@ func (s *State) Start(stream string) wire.Offset {
 	return 0
 }
 
+// Tally is the latest count of a stream's bytes that the log has.
+func (s *State) Tally(stream string) wire.Tally {
+	if row := s.trims.get(stream); row != nil {
+		return row.tally
+	}
+	return wire.Tally{}
+}
+
+// EndOffset is a stream's next offset. Unlike Stream it leaves a quiet stream's row out of the cache.
+func (s *State) EndOffset(stream string) wire.Offset {
+	_, head, _ := s.streamHead(stream)
+	return head.End.Offset
+}
+
 // trim charges for a new row, but that is never refused: a stream has only one, and a user must always be able to delete.
 func (s *State) trim(command *wire.Trim) {
 	if command.Before <= s.Start(command.Stream) {
 		return
 	}
-	_, head, _ := s.streamHead(command.Stream)
-	assert.That(command.Before <= head.End.Offset, "only entries that exist are trimmed")
+	assert.That(command.Before <= s.EndOffset(command.Stream), "only entries that exist are trimmed")
 	row, created := s.trims.create(command.Stream)
 	row.start = command.Before
+	if command.Tally != (wire.Tally{}) {
+		row.tally = command.Tally
+	}
 	if created {
 		s.accounts.charge(s.accounts.open(command.Owner), usage{stateBytes: trimRowBytes + int64(len(command.Stream))})
 	}
@@ -82,4 +101,15 @@ func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 		decision.Command = p.trims[stream]
 	}
 	return decision
+}
+
+// Expire plans a trim that a topic's policy calls for. It returns nil if that policy no longer holds, or the trim would change nothing.
+func (p *Planner) Expire(stream string, before wire.Offset, tally wire.Tally, policy topicconfig.Policy) *wire.Trim {
+	name, _, _ := wire.StreamPartition(stream)
+	if p.policy(name) != policy || before <= p.start(stream) {
+		return nil
+	}
+	_, user, _ := p.topicRow(name)
+	p.trims[stream] = &wire.Trim{Stream: stream, Before: before, Owner: user, Tally: tally}
+	return p.trims[stream]
 }

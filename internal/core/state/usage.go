@@ -112,6 +112,9 @@ func (s *State) SnapshotBytes() int {
 	return int(s.accounts.total[stateBytes] + resultBytes*s.accounts.total[extraResults])
 }
 
+// HasSeveralUsers reports whether more than one named user has had a row.
+func (s *State) HasSeveralUsers() bool { return len(s.accounts.list[anonymous+1:]) > 1 }
+
 // accountID is a user's place in accounts. Rows that can be removed hold one, so that the right user is refunded.
 type accountID uint32
 

@@ -81,7 +81,7 @@ func everyCommand() []Command {
 		filled(new(Membership)), filled(new(Append)), new(OpenClient), filled(new(RetireClient)),
 		filled(new(IndexBlock)), filled(new(Unconfirmed)), filled(new(Archived)), filled(new(Deleted)),
 		filled(new(GiveUp)), filled(new(AdoptArchive)), filled(new(Consent)),
-		filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
+		filled(new(Trim)), filled(new(Milestone)), filled(new(SetTopic)), filled(new(ChangeGroup)), new(BoundForgotten),
 	}
 }
 

@@ -77,6 +77,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(GiveUp)
 		case tagDeleted:
 			return new(Deleted)
+		case tagMilestone:
+			return new(Milestone)
 		case tagTrim:
 			return new(Trim)
 		case tagSetTopic:

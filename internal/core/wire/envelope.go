@@ -192,6 +192,10 @@ func freshBody(tag uint8) Body {
 		return new(ArchiveChecked)
 	case tagConsentBody:
 		return new(Consent)
+	case tagClockQuery:
+		return new(ClockQuery)
+	case tagClockReading:
+		return new(ClockReading)
 	case tagBorrow:
 		return new(Borrow)
 	case tagLoan:

@@ -7,7 +7,15 @@ const tagTrim = 105
 type Trim struct {
 	Stream string
 	Before Offset
-	Owner  string // The user who asked, if there is security.
+	Owner  string // The user who asked, or whose topic's retention it is, if there is security.
+	// Tally, unless it is zero, replaces the stream's. It spares the next leader from counting for retention.bytes again.
+	Tally Tally
+}
+
+// Tally is the size of a stream's batches with offsets in [From, Until).
+type Tally struct {
+	From, Until Offset
+	Bytes       int64
 }
 
 // Removal tells a reader that a stream's entries with indexes in [From, Until) have been removed. In a read of the whole log
@@ -51,6 +59,13 @@ func (t *Trim) Fields(c *Codec) {
 	c.Text(&t.Stream)
 	Uint(c, &t.Before)
 	c.Text(&t.Owner)
+	t.Tally.Fields(c)
+}
+
+func (t *Tally) Fields(c *Codec) {
+	Uint(c, &t.From)
+	Uint(c, &t.Until)
+	Int(c, &t.Bytes)
 }
 
 func (r *Removal) Fields(c *Codec) {

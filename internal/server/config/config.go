@@ -51,9 +51,11 @@ type Config struct {
 	RetainMB int64 `toml:"retain_mb"`
 	// DeleteOld bounds the disk without an archive. It is off because it destroys acknowledged entries. Turn it on, on every
 	// voter, if nobody needs those beyond RetainMB. The gain was not measured. See journal/L3-deletion-needs-consent.md.
-	DeleteOld bool  `toml:"delete_old"`
-	SegmentMB int64 `toml:"segment_mb,omitempty"`
-	DirectIO  bool  `toml:"direct_io"`
+	DeleteOld bool `toml:"delete_old"`
+	// RetainHours is the least age of what DeleteOld gives up. Unset, it is 24 if there are users, and otherwise 0.
+	RetainHours *int64 `toml:"retain_hours,omitempty"`
+	SegmentMB   int64  `toml:"segment_mb,omitempty"`
+	DirectIO    bool   `toml:"direct_io"`
 	// Prewarm writes out the first segments while a new log is idle, so that its first load meets used blocks: see RetainMB
 	// for the figures. Its own gain was not measured apart. It is off because it writes gigabytes, 7 GB for `tideline dev`.
 	// Turn it on for a server with RetainMB, as `tideline init` does. See journal/used-blocks.md.
@@ -224,6 +226,10 @@ func (c Config) Replica() replica.Config {
 		Timing:             replica.DefaultTiming(),
 	}
 	config.Timing.Timers = timing.For(time.Duration(c.RoundTripMS) * time.Millisecond)
+	config.KeepsYoung = c.Security != nil || c.RetainHours != nil
+	if c.RetainHours != nil {
+		config.Timing.LeastAge = time.Duration(*c.RetainHours) * time.Hour
+	}
 	for _, member := range c.Members {
 		if member.ID != c.ID {
 			config.Seeds = append(config.Seeds, member.ID)
@@ -261,6 +267,8 @@ func (c Config) Check() error {
 		return fmt.Errorf("segment_mb is from 1 to %d, not %d", largestSegmentMB, c.SegmentMB)
 	case c.TopicPartitions < 0 || c.TopicPartitions > wire.MaxPartitions:
 		return fmt.Errorf("topic_partitions is from 1 to %d, not %d", wire.MaxPartitions, c.TopicPartitions)
+	case c.RetainHours != nil && (!c.DeleteOld || *c.RetainHours < 0 || *c.RetainHours > 1e6):
+		return errors.New("retain_hours goes with delete_old, and is from 0 to 1000000")
 	case c.DeleteOld && c.RetainMB == 0:
 		return errors.New("delete_old needs retain_mb, to say what is old")
 	case c.RetainMB > 0 && !c.DeleteOld && c.Archive == Archive{}:

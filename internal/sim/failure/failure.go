@@ -23,6 +23,7 @@ const (
 	ArchivedIntact   Check = "the archive holds what the log says it does"
 	Disposable       Check = "a removed disk may go once the archive has all that it has, and no sooner"
 	DeletedByRule    Check = "the log deletes nothing unless it was asked to"
+	SettingsHold     Check = "a topic takes no record that its settings forbid"
 	Numbered         Check = "a client's numbers enter the log densely, and none after it is retired"
 	StrictWaits      Check = "strict recovery resumes unconfirmed only on the operator's word"
 	SaysWhy          Check = "a cluster that waits after reboots says so"

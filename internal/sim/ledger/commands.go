@@ -13,6 +13,7 @@ import (
 type implied struct {
 	batches  []batch
 	holdings holdings
+	removals removals
 	expiries map[wire.ForgetProducer]int
 	learners place.Set
 	removed  place.Set
@@ -58,6 +59,7 @@ func (l *Ledger) visit(frame *sealed, visit func(wire.Command)) {
 func (l *Ledger) indexCommands(frame *sealed) {
 	index := frame.FirstIndex()
 	l.visit(frame, func(command wire.Command) {
+		l.removals.noteSealed(command)
 		switch command := command.(type) {
 		case *wire.Append:
 			content := ContentOf(command)
@@ -98,10 +100,15 @@ func (l *Ledger) apply(frame *sealed) {
 				l.produce(part, command.Owner)
 				l.useStream(part.Stream, command.Owner, frame)
 				l.addBatch(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
+				l.saveTrimmable(wire.Delivery{Stream: part.Stream, Index: index, Batch: part.Batch})
 				index += wire.Index(part.Batch.Count())
 			}
 		case *wire.ForgetProducer:
 			l.forget(*command, frame)
+		case *wire.SetTopic:
+			l.setTopic(command, frame)
+		case *wire.Trim:
+			l.trim(command, frame)
 		case *wire.OpenClient:
 			l.open(command.Owner, frame)
 		case *wire.RetireClient:

@@ -45,6 +45,8 @@ type Ledger struct {
 	RolledBack place.Set
 	// Retiring are the client IDs that their users have asked to retire.
 	Retiring []string
+	// Now tells the true time.
+	Now func() time.Duration
 
 	rules    Rules
 	recorder *trace.Recorder

@@ -38,7 +38,8 @@ type parcel struct {
 // Member is a replica with one client.
 type Member struct {
 	*replica.Replica
-	IsHung bool // No job that it starts ever ends.
+	IsHung bool          // No job that it starts ever ends.
+	Skew   time.Duration // How far its date is ahead.
 	Posted map[notice.Name]bool
 	Boot   wire.Boot // As its envelopes give it.
 
@@ -97,8 +98,8 @@ func (m *Member) Results() (results []*wire.Result) {
 
 func (c *Cluster) round() error {
 	c.now += roundTime
-	now := replica.Now{Steady: c.now, Wall: c.now.Milliseconds()}
 	for _, m := range c.Members {
+		now := replica.Now{Steady: c.now, Wall: (c.now + m.Skew).Milliseconds()}
 		for _, event := range m.inbox {
 			m.Step(now, event)
 		}

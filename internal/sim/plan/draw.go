@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"tideline/internal/core/replica"
@@ -152,7 +153,20 @@ func DrawWithKafka(seed uint64) *Plan {
 	p := Draw(seed)
 	p.KafkaClients = chance.Between(chance.New(seed, "kafka", 0), 2, 4)
 	p.TopicUser = chance.New(seed, "topic-user", 0).OneIn(2)
+	if trims := chance.New(seed, "trims", 0); trims.OneIn(2) {
+		p.Trims = true
+		p.misdateOne(trims)
+	}
 	return p
+}
+
+// misdateOne sets one replica's date far wrong, soon after the start. Retention must delete nothing for that.
+func (p *Plan) misdateOne(random *chance.Stream) {
+	const opening = 2 // The steps in which the cluster starts.
+	p.Steps = slices.Insert(p.Steps, opening, Step{
+		Verb: Skew, Who: chance.Pick(random, Leader, Follower), For: chance.Scale(random, 2*time.Second, 20*time.Second),
+		Time: chance.Pick[time.Duration](random, -1, 1) * chance.Scale(random, time.Minute, 10_000*time.Hour),
+	})
 }
 
 func drawSettings(seed uint64) Settings {

@@ -34,6 +34,8 @@ type Settings struct {
 	KafkaClients int
 	// TopicUser adds native clients that append to a growing topic by key, and follow it.
 	TopicUser bool
+	// Trims adds a user who changes a topic's settings and retention, trims it and deletes it.
+	Trims bool
 
 	// ByReference spares the network from encoding frames and entries.
 	// With it, and with one replica read back in place of five, a plan took 12 s of processor time for 32. Its gain was not
@@ -165,7 +167,7 @@ func (s *Settings) list() []setting {
 		{"hoarder-streams", &mix.HoarderStreams}, {"hoarder-ids", &mix.HoarderIDs},
 		{"alike", &mix.Alike}, {"miser", &mix.Miser}, {"witnesses", &mix.Witnesses}, {"kafka-clients", &s.KafkaClients},
 		{"topic-user", &s.TopicUser},
-		{"striped-reads", &mix.StripedReads},
+		{"striped-reads", &mix.StripedReads}, {"trims", &s.Trims},
 
 		{"producers", &mix.Load.Producers}, {"entries-a-second", &mix.Load.EntriesPerSecond},
 		{"entries-per-append", &mix.Load.EntriesPerAppend}, {"entry-bytes", &mix.Load.EntryBytes},

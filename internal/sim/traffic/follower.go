@@ -22,7 +22,7 @@ type follower struct {
 }
 
 func (f *follower) begin() {
-	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Forever}
+	request := &wire.ReadRequest{Origin: wire.FromOldest, Until: wire.Forever, SkipRemoved: true}
 	if f.stepwise { // Its end is mostly yet to be written, and may be reached by other streams' entries.
 		request.Until = f.end + wire.Index(chance.Scale(f.random, 1, 100))
 		if last := f.current; last != nil && last.record != nil && last.record.Next == last.until {

@@ -56,7 +56,14 @@ func (r *read) deliver(entries *wire.Entries) {
 	if r.record == nil {
 		r.start(entries)
 	}
+	removed := r.removedEntries(entries)
+	passRemoved := func(before wire.Index) {
+		for ; len(removed) > 0 && removed[0].Index < before; removed = removed[1:] {
+			r.judge(r.record.Deliver(&removed[0]))
+		}
+	}
 	err := caller.Unpack(entries, func(entry caller.Entry) {
+		passRemoved(entry.Index)
 		if entry.Index >= r.until {
 			r.wrong("read %+v and was given index %d, past its end at %d", r.request, entry.Index, r.until)
 		}
@@ -65,6 +72,7 @@ func (r *read) deliver(entries *wire.Entries) {
 	if err != nil {
 		r.wrong("got entries that do not parse: %v", err)
 	}
+	passRemoved(wire.Forever)
 	r.record.Reach(entries.Next)
 	if entries.Next > max(r.until, entries.From) {
 		r.wrong("read %+v and was taken to %d, past %d", r.request, entries.Next, r.until)
@@ -98,7 +106,7 @@ func (r *read) start(first *wire.Entries) {
 			right = right && first.From >= r.known && first.Next == first.From && (request.Until != 0 || first.From >= first.Until)
 		}
 	case wire.FromOldest:
-		right = right && first.From <= r.firstBatch(r.Ledger.Oldest(), 0)
+		right = right && r.hasNothingBefore(first.From)
 	}
 	if !right {
 		r.wrong("read %+v and was given [%d, %d)", request, first.From, first.Until)
@@ -116,6 +124,7 @@ func (r *read) finish(outcome *caller.Outcome) {
 	}
 	switch request, code := r.request, outcome.Result.Code; {
 	case code == wire.Gone && r.Ledger.Oldest() > 0:
+	case code == wire.Gone && (r.stopped || r.stopsAtRemoved(outcome.Result.Index)):
 	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromOffset:
 	case code == wire.BeyondEnd && r.record == nil && request.Origin == wire.FromIndex && wire.Index(request.From) > r.known:
 	default:

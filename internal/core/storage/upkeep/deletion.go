@@ -12,6 +12,13 @@ import (
 // A deletion takes entries from every replica, so it needs the consent of every voter. Each has the log record what its
 // settings allow. That record stands while the replica is down, so one dead machine does not fill the others' disks.
 
+// Ages holds back the deletion of young segments. The disks then fill, and their shares refuse whoever writes most.
+type Ages interface {
+	LeastAge() time.Duration
+	// AgedBefore is the first segment that may be younger than that.
+	AgedBefore() wire.Segment
+}
+
 // consenting is a replica's last request that its consent be recorded.
 type consenting struct {
 	askedTerm wire.Term
@@ -87,7 +94,7 @@ func (u *Upkeep) deletable() wire.Segment {
 		}
 	}
 	if len(keepers) == 0 && u.ownConsent().Beyond > 0 {
-		if topics := u.State.TopicsOutliving(0); topics > 0 {
+		if topics := u.State.TopicsOutliving(u.Ages.LeastAge().Milliseconds()); topics > 0 {
 			if u.complaintDue(&d.complainAt) {
 				u.Board.Warn(notice.DeletionRefused, "nothing is deleted: %d topics are compacted, or have a retention.ms that "+
 					"delete_old would cut short. Change their settings, or use an archive", topics)
@@ -95,7 +102,7 @@ func (u *Upkeep) deletable() wire.Segment {
 			return 0
 		}
 		d.complainAt = 0
-		return u.State.DeletableBefore(int64(kept), u.config.SegmentBytes, u.measured()...)
+		return min(u.Ages.AgedBefore(), u.State.DeletableBefore(int64(kept), u.config.SegmentBytes, u.measured()...))
 	}
 	if u.complaintDue(&d.complainAt) {
 		u.Board.Warn(notice.DeletionRefused, "nothing is deleted: some replicas have delete_old, but %v lack it, have an "+

@@ -65,6 +65,7 @@ type Parts struct {
 	Jobs   *store.Jobs
 	Board  *notice.Board
 	Random *rand.Rand
+	Ages   Ages
 	// Leapt is called when a snapshot has replaced the content of State.
 	Leapt func()
 }

@@ -1,0 +1,114 @@
+package retention
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tideline/internal/core/wire"
+)
+
+const (
+	// idlePeriod is how often a log without retention is dated, so that a retention which is set later knows its entries' ages.
+	idlePeriod = time.Hour
+	// setBackMillis is how far the clocks must be behind the last milestone before it is replaced.
+	setBackMillis = 60_000
+)
+
+// calendar is a leader's knowledge of the date. It polls the voters' clocks, and takes two bounds that no minority can move
+// the wrong way: one that is not too late for the present, and one that is not too early for when entries were saved.
+// With too few right clocks in reach the bounds part, and nothing expires.
+type calendar struct {
+	askedAt time.Duration
+	poll    *poll
+	present int64           // A time that a majority's clocks have reached, or 0.
+	due     *wire.Milestone // Yet to be proposed.
+}
+
+type poll struct {
+	id       uint64
+	reached  wire.Milestone // How far the log had come before any of the clocks was read.
+	awaited  []wire.NodeID
+	majority int
+	times    []int64
+}
+
+// Receive handles the bodies about clocks, and ignores others.
+func (k *Keeper) Receive(envelope *wire.Envelope, wall int64) {
+	switch body := envelope.Body.(type) {
+	case *wire.ClockQuery:
+		k.Node.Send(envelope.From, &wire.ClockReading{ID: body.ID, Time: wall})
+	case *wire.ClockReading:
+		if p := k.calendar.poll; p != nil && p.id == body.ID {
+			p.add(envelope.From, body.Time)
+		}
+	}
+}
+
+func (p *poll) add(voter wire.NodeID, time int64) {
+	if at := slices.Index(p.awaited, voter); at >= 0 {
+		p.awaited, p.times = slices.Delete(p.awaited, at, at+1), append(p.times, time)
+	}
+}
+
+func (k *Keeper) readClocks(now time.Duration) {
+	c := &k.calendar
+	if c.poll != nil && (len(c.poll.awaited) == 0 || now >= c.askedAt+period) {
+		k.closePoll()
+	}
+	if now < c.askedAt+period || now < c.askedAt+idlePeriod && !k.State.HasExpiringTopics() && k.LeastAge() == 0 {
+		return
+	}
+	voters := k.Node.Log().Membership().Voters()
+	c.askedAt = now
+	c.poll = &poll{
+		id: uint64(now), awaited: slices.Clone(voters), majority: len(voters)/2 + 1,
+		reached: wire.Milestone{Entries: k.State.Entries(), Segment: k.State.Mark.End.Segment()},
+	}
+	for _, voter := range voters {
+		if voter == k.config.Node {
+			c.poll.add(voter, k.Node.Conditions.Wall)
+		} else {
+			k.Node.Send(voter, &wire.ClockQuery{ID: c.poll.id})
+		}
+	}
+}
+
+func (k *Keeper) closePoll() {
+	c, p := &k.calendar, k.calendar.poll
+	c.poll, c.present = nil, 0
+	if len(p.times) < p.majority {
+		return
+	}
+	slices.Sort(p.times)
+	c.present = p.times[len(p.times)-p.majority]
+	p.reached.Time = p.times[p.majority-1]
+	last := k.State.Milestones.At(math.MaxInt64)
+	if p.reached.Entries > last.Entries || p.reached.Segment > last.Segment || p.reached.Time < last.Time-setBackMillis {
+		c.due = &p.reached
+	}
+}
+
+// reached is how far the log is sure to have come so many milliseconds ago.
+func (k *Keeper) reached(ago int64) wire.Milestone {
+	if k.calendar.present <= ago {
+		return wire.Milestone{}
+	}
+	return k.State.Milestones.At(k.calendar.present - ago)
+}
+
+// LeastAge is how long delete_old must keep every entry. A sole user pushes out only its own, so it is not held back.
+func (k *Keeper) LeastAge() time.Duration {
+	if k.config.Shared || k.State.HasSeveralUsers() {
+		return k.config.LeastAge
+	}
+	return 0
+}
+
+// AgedBefore is the first segment that may be younger than LeastAge.
+func (k *Keeper) AgedBefore() wire.Segment {
+	if k.LeastAge() == 0 {
+		return k.State.Mark.End.Segment()
+	}
+	return k.reached(k.LeastAge().Milliseconds()).Segment
+}

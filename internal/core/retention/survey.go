@@ -1,0 +1,123 @@
+package retention
+
+import (
+	"errors"
+
+	"tideline/internal/core/storage/index"
+	"tideline/internal/core/topicconfig"
+	"tideline/internal/core/wire"
+)
+
+// sizeSlack lets a stream pass retention.bytes by a 32nd, so that its oldest index blocks, which may be in the archive, are seldom read.
+const sizeSlack = 32
+
+// progress is what one survey of a stream leaves for the next.
+type progress struct {
+	tally wire.Tally
+	// settled is the tally and the limit with which the last survey could trim no more.
+	settled      wire.Tally
+	settledLimit int64
+	// nextExpiry is how much of the log must have expired before more of the stream has.
+	nextExpiry wire.Index
+}
+
+// survey finds how far one stream can be trimmed. It holds only snapshots, so any thread can run it.
+type survey struct {
+	stream  string
+	policy  topicconfig.Policy
+	tree    index.Tree
+	floor   wire.Position // Where the log begins, if delete_old has taken its start.
+	expired wire.Index    // The log's entries before this are older than the policy keeps.
+
+	progress
+	before wire.Offset // The stream's start, and then what that can become. It holds even if there is an error.
+	err    error
+}
+
+func (s *survey) mayHaveExpired() bool { return s.expired > 0 && s.expired >= s.nextExpiry }
+
+func (s *survey) mayBeTooLarge(end wire.Offset) bool {
+	limit := s.policy.RetainBytes
+	return limit != topicconfig.Unlimited && (s.tally.Until < end || s.tally != s.settled || limit != s.settledLimit)
+}
+
+func (s *survey) run(source index.Source, pointers int) {
+	// What delete_old has taken is passed over. Offsets are dense, so the next pointer shows that.
+	walk := index.Walk{Source: source, Stream: s.stream, Floor: s.floor, Gone: func() error { return nil }}
+	if s.mayHaveExpired() {
+		s.err = s.findExpired(walk)
+	}
+	if s.mayBeTooLarge(s.tree.End.Offset) {
+		s.err = errors.Join(s.err, s.countNewest(walk, pointers), s.dropOldest(walk, pointers))
+	}
+}
+
+func firstOffset(pointer index.Pointer) wire.Offset {
+	return pointer.End.Offset - wire.Offset(pointer.Count)
+}
+
+func (s *survey) findExpired(walk index.Walk) error {
+	if s.tree.End.Index <= s.expired {
+		s.before = s.tree.End.Offset
+		return nil
+	}
+	overtaken := false
+	walk.Wanted = func(end index.Place) bool { return end.Index > s.expired }
+	walk.Gone = func() error {
+		overtaken, s.nextExpiry = true, s.expired+1 // All that has expired is deleted already.
+		return nil
+	}
+	walk.Visit = func(oldestKept index.Pointer) bool {
+		if !overtaken {
+			s.before, s.nextExpiry = max(s.before, firstOffset(oldestKept)), oldestKept.End.Index
+		}
+		return false
+	}
+	return s.tree.Walk(walk)
+}
+
+// countNewest extends the tally toward the stream's end. One that stops short is too low, and so trims too little.
+func (s *survey) countNewest(walk index.Walk, pointers int) error {
+	from := max(s.tally.Until, s.before)
+	if from == s.tree.End.Offset && from > s.tally.Until {
+		s.tally = wire.Tally{From: from, Until: from}
+	}
+	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
+	walk.Visit = func(pointer index.Pointer) bool {
+		if first := firstOffset(pointer); first != s.tally.Until {
+			s.tally = wire.Tally{From: first}
+		}
+		s.tally.Until = pointer.End.Offset
+		s.tally.Bytes += int64(pointer.Length)
+		pointers--
+		return pointers > 0
+	}
+	return s.tree.Walk(walk)
+}
+
+// dropOldest takes batches out of the tally: those that are trimmed already, and then as many as leave the limit.
+func (s *survey) dropOldest(walk index.Walk, pointers int) (err error) {
+	limit, from := s.policy.RetainBytes, s.tally.From
+	walk.Wanted = func(end index.Place) bool { return end.Offset > from }
+	walk.Visit = func(pointer index.Pointer) bool {
+		if first := firstOffset(pointer); first != s.tally.From {
+			s.tally = wire.Tally{From: first, Until: first} // The sizes of what delete_old took are not known: count again.
+			return false
+		}
+		rest := s.tally.Bytes - int64(pointer.Length)
+		if pointer.End.Offset > s.tally.Until || pointer.End.Offset > s.before && rest < limit {
+			return false
+		}
+		s.tally.From, s.tally.Bytes = pointer.End.Offset, rest
+		s.before = max(s.before, pointer.End.Offset)
+		pointers--
+		return pointers > 0
+	}
+	if s.tally.Bytes-limit > limit/sizeSlack {
+		err = s.tree.Walk(walk)
+	}
+	if err == nil && pointers > 0 {
+		s.settled, s.settledLimit = s.tally, limit
+	}
+	return err
+}

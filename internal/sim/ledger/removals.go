@@ -1,0 +1,217 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"tideline/internal/check/audit"
+	"tideline/internal/core/wire"
+	"tideline/internal/sim/failure"
+	"tideline/internal/sim/place"
+)
+
+// TrimmedTopic is the only topic whose settings are changed, and whose entries may be removed.
+const TrimmedTopic = "trimmed"
+
+// IsTrimmable reports whether a stream is a partition of that topic.
+func IsTrimmable(stream string) bool { return strings.HasPrefix(stream, TrimmedTopic) }
+
+// removals derives what may be removed from what users asked, the settings and the true time. It ignores the log's milestones and tallies.
+type removals struct {
+	partitions map[string]*partition
+	settings   map[string]string
+	deletable  bool // A user has asked to delete the topic.
+	// The furthest that each machine's date has been ahead of the truth, and behind it.
+	ahead, behind [place.Limit]time.Duration
+}
+
+type partition struct {
+	entries []savedEntry // By offset.
+	asked   wire.Offset  // The furthest that a user has asked to trim it.
+	sealed  wire.Offset  // The furthest that any frame trims it, committed or not.
+	trims   []committedTrim
+}
+
+type savedEntry struct {
+	audit.Entry
+	savedAt   time.Duration
+	bytesUpTo int // Of the partition's batches, up to and with its own.
+}
+
+type committedTrim struct {
+	by    wire.Position // The end of its frame.
+	after wire.Index    // The log's entries by then.
+	start wire.Offset
+}
+
+func (r *removals) partition(stream string) *partition {
+	if r.partitions == nil {
+		r.partitions = map[string]*partition{}
+	}
+	if r.partitions[stream] == nil {
+		r.partitions[stream] = new(partition)
+	}
+	return r.partitions[stream]
+}
+
+// Requested notes what a user is about to ask of the topic.
+func (l *Ledger) Requested(request *wire.TopicRequest) {
+	l.removals.deletable = l.removals.deletable || request.Action == wire.DeleteTopic
+	if request.Action == wire.TrimTopic {
+		p := l.removals.partition(wire.PartitionStream(request.Name, int(request.Partition)))
+		p.asked = max(p.asked, request.Before)
+	}
+}
+
+// Skewed notes that a machine's date has been set wrong.
+func (l *Ledger) Skewed(where place.Place, by time.Duration) {
+	r := &l.removals
+	r.ahead[where], r.behind[where] = max(r.ahead[where], by), max(r.behind[where], -by)
+}
+
+// misdating is how much too old a majority's wrong clocks can have made an entry seem. A minority's count for nothing.
+func (l *Ledger) misdating() time.Duration {
+	majority := int(place.Limit)
+	for _, sides := range l.electorates {
+		majority = min(majority, sides[0].Count()/2+1)
+	}
+	ahead, behind := l.removals.ahead, l.removals.behind
+	slices.Sort(ahead[:])
+	slices.Sort(behind[:])
+	return ahead[len(ahead)-majority] + behind[len(behind)-majority]
+}
+
+func (l *Ledger) saveTrimmable(delivery wire.Delivery) {
+	if !IsTrimmable(delivery.Stream) {
+		return
+	}
+	p, settings := l.removals.partition(delivery.Stream), l.removals.settings
+	if most, err := strconv.Atoi(settings["max.message.bytes"]); err == nil && len(delivery.Batch) > most {
+		l.fail(failure.SettingsHold, "the batch at index %d has %d bytes, and the limit is %d", delivery.Index, len(delivery.Batch), most)
+	}
+	next := savedEntry{Entry: audit.Entry{Index: delivery.Index, Stream: delivery.Stream}, savedAt: l.Now()}
+	next.bytesUpTo = p.bytes() + len(delivery.Batch)
+	_ = slices.Clone(delivery.Batch).Records(func(record wire.Record) { // addBatch has parsed it.
+		if record.Key == nil && strings.Contains(settings["cleanup.policy"], "compact") {
+			l.fail(failure.SettingsHold, "index %d is in a compacted topic, and has no key", next.Index)
+		}
+		next.Offset, next.Record = wire.Offset(len(p.entries)), record
+		p.entries = append(p.entries, next)
+		next.Index++
+	})
+}
+
+func (p *partition) bytes() int {
+	if len(p.entries) == 0 {
+		return 0
+	}
+	return p.entries[len(p.entries)-1].bytesUpTo
+}
+
+func (l *Ledger) setTopic(command *wire.SetTopic, frame *sealed) {
+	if command.Trimmed > 0 && (command.Name != TrimmedTopic || !l.removals.deletable || command.Partitions > 0) {
+		l.fail(failure.DeletedByRule, "the frame %v removes the records of topic %q", frame.Mark(), command.Name)
+	}
+	if command.Name != TrimmedTopic {
+		return
+	}
+	l.removals.settings = map[string]string{}
+	for _, setting := range command.Settings {
+		l.removals.settings[setting.Name] = setting.Value
+	}
+	if command.Partitions > 0 {
+		return
+	}
+	for _, p := range l.removals.partitions { // Whatever the command says of them.
+		p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), wire.Offset(len(p.entries))})
+	}
+}
+
+func (l *Ledger) trim(command *wire.Trim, frame *sealed) {
+	p, start := l.removals.partition(command.Stream), l.Start(command.Stream, frame.End())
+	if command.Before <= start {
+		return
+	}
+	if command.Before > wire.Offset(len(p.entries)) || command.Before > p.asked && !l.hasExpired(p, p.entries[command.Before-1]) {
+		l.fail(failure.DeletedByRule, "the frame %v trims %q to offset %d, under the settings %v",
+			frame.Mark(), command.Stream, command.Before, l.removals.settings)
+		return
+	}
+	p.trims = append(p.trims, committedTrim{frame.End(), frame.EndIndex(), command.Before})
+}
+
+func (l *Ledger) hasExpired(p *partition, entry savedEntry) bool {
+	settings := l.removals.settings
+	passes := func(name string, value int64) bool {
+		limit, err := strconv.ParseInt(settings[name], 10, 64)
+		return err == nil && limit >= 0 && value >= limit
+	}
+	const rounding = 2 * time.Millisecond
+	age := l.Now() - entry.savedAt + l.misdating() + rounding
+	return settings["cleanup.policy"] != "compact" &&
+		(passes("retention.ms", age.Milliseconds()) || passes("retention.bytes", int64(p.bytes()-entry.bytesUpTo)))
+}
+
+// Start is a stream's first offset that the log up to a position has not removed.
+func (l *Ledger) Start(stream string, asOf wire.Position) wire.Offset {
+	if p := l.removals.partitions[stream]; p != nil {
+		for _, trim := range slices.Backward(p.trims) {
+			if trim.by <= asOf {
+				return trim.start
+			}
+		}
+	}
+	return 0
+}
+
+func (r *removals) noteSealed(command wire.Command) {
+	raise := func(stream string, start wire.Offset) {
+		r.partition(stream).sealed = max(r.partition(stream).sealed, start)
+	}
+	switch command := command.(type) {
+	case *wire.Trim:
+		raise(command.Stream, command.Before)
+	case *wire.SetTopic:
+		for number := range int(command.Trimmed) {
+			raise(wire.PartitionStream(command.Name, number), command.Start(number))
+		}
+	}
+}
+
+// RescuedStart bounds a stream's start in a log that was rescued with at least so many entries, and perhaps an uncommitted tail.
+func (l *Ledger) RescuedStart(stream string, entries wire.Index) (least, most wire.Offset) {
+	p := l.removals.partitions[stream]
+	if p == nil {
+		return 0, 0
+	}
+	for _, trim := range p.trims {
+		if trim.after < entries {
+			least = trim.start
+		}
+	}
+	return least, p.sealed
+}
+
+// RemovedEntries returns the entries that a reader is told it will not get, in order. It reports false unless there are some,
+// and the committed log has removed every one.
+func (l *Ledger) RemovedEntries(removal wire.Removal) (entries []audit.Entry, justified bool) {
+	for stream, p := range l.removals.partitions {
+		if removal.Stream != "" && removal.Stream != stream {
+			continue
+		}
+		offsetAt := func(index wire.Index) int {
+			return sort.Search(len(p.entries), func(i int) bool { return p.entries[i].Index >= index })
+		}
+		for _, entry := range p.entries[offsetAt(removal.From):offsetAt(removal.Until)] {
+			if entry.Offset >= l.Start(stream, l.End()) {
+				return nil, false
+			}
+			entries = append(entries, entry.Entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b audit.Entry) int { return int(a.Index) - int(b.Index) })
+	return entries, len(entries) > 0 && (removal.Stream != "" || len(entries) == int(removal.Until-removal.From))
+}
