@@ -30,6 +30,9 @@ whatever range is hashed. So a reply stands for the removed indexes in its own r
 
 **Found by reasoning, before any run.** A stripe that leapt over a removed batch at its end would leave the rest of that batch unreported, since the next stripe drops it. Stripes do not leap.
 
+**Found by the simulator** (`--kafka` seed 38 at the time). A leap knows its first removed entry and the first kept one, and nothing between. A job that split its pull into several messages
+reported the range's tail in the second, though no entry lay there. Such a pull now ends with the message that cuts the range.
+
 **For the step that frees bytes.** Telling whether a read at an index has missed anything reads the index block there, and a whole-log read reads the frames.
 Once those can be freed, `Trim` needs the index of the last removed entry, and thinned segments their own ranges.
 

@@ -175,7 +175,7 @@ func (f *Feed) startCold(r *read, l *lane) {
 		}
 		matched = len(whole.matches)
 		if parcels = pull.split(whole, chunkBytes); err == nil && len(parcels) == 1 {
-			return pull.fetch(source, whole)
+			return pull.fetch(source, parcels[0])
 		}
 		return entries, err
 	}, func(done *result) {

@@ -179,6 +179,9 @@ func (p *pull) split(rest parcel, bytes int) (parcels []parcel) {
 		if size += p.cost(rest.matches[i]); size >= bytes {
 			boundary := rest.matches[i].End.Index
 			parcels = append(parcels, parcel{rest.matches[:i+1], rest.from, boundary})
+			if slices.ContainsFunc(p.removed, func(r wire.Removal) bool { return r.From < boundary && boundary < r.Until }) {
+				return parcels // Only another look can tell whether the rest of that range has any entry.
+			}
 			rest, size, i = parcel{rest.matches[i+1:], boundary, rest.next}, 0, -1
 		}
 	}
