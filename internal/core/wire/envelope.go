@@ -174,6 +174,31 @@ func freshBody(tag uint8) Body {
 		return new(Forward)
 	case tagForwarded:
 		return new(Forwarded)
+	case tagBorrow:
+		return new(Borrow)
+	case tagLoan:
+		return new(Loan)
+	case tagBallast:
+		return new(Ballast)
+	case tagBallastAck:
+		return new(BallastAck)
+	case tagVisit:
+		return new(Visit)
+	case tagBeacon:
+		return new(Beacon)
+	case tagBundleCopy:
+		return new(BundleCopy)
+	case tagRepairRequest:
+		return new(RepairRequest)
+	case tagRepair:
+		return new(Repair)
+	}
+	return freshRetentionBody(tag)
+}
+
+// freshRetentionBody makes the bodies about archiving and deleting old entries.
+func freshRetentionBody(tag uint8) Body {
+	switch tag {
 	case tagArchiveOrder:
 		return new(ArchiveOrder)
 	case tagArchiveReport:
@@ -196,24 +221,6 @@ func freshBody(tag uint8) Body {
 		return new(ClockQuery)
 	case tagClockReading:
 		return new(ClockReading)
-	case tagBorrow:
-		return new(Borrow)
-	case tagLoan:
-		return new(Loan)
-	case tagBallast:
-		return new(Ballast)
-	case tagBallastAck:
-		return new(BallastAck)
-	case tagVisit:
-		return new(Visit)
-	case tagBeacon:
-		return new(Beacon)
-	case tagBundleCopy:
-		return new(BundleCopy)
-	case tagRepairRequest:
-		return new(RepairRequest)
-	case tagRepair:
-		return new(Repair)
 	}
 	return nil
 }
