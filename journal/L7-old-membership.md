@@ -6,7 +6,7 @@ old membership, won an election "by all", and gave an acknowledged index to anot
 **The cause.** A replica believed its own disk unless a peer had seen it further along, and an old disk does not know the peers that joined
 later. A replica that was told of its removal recorded nothing. No rule of elections can help: to those machines it is an ordinary power cut.
 
-**The fix.** Each replica keeps an [anchor](../docs/architecture.md#the-anchor) off its data disk: its latest acknowledgement, and whether it
+**The fix.** Each replica keeps an [anchor](../docs/recovery.md#the-anchor) off its data disk: its latest acknowledgement, and whether it
 has been removed. The verdict is pure (`store/anchor.go`), and `host/anchor` only keeps the file.
 
 - It names an acknowledged frame, and not the replica's term. A term that nobody else heard of could accuse a rebuilt disk.

@@ -14,33 +14,34 @@ import (
 
 // No peer within reach has seen the disk go beyond the image, and the clients have gone.
 func TestAnchorGivesAwayAnUnwitnessedRollback(t *testing.T) {
-	c := startCluster(t)
-	nodes := c.Nodes()
-	kill(nodes[3:]...)
-	c.command("first\n", "append", "--stream", "s").done()
-	image := c.image(nodes[2])
-	c.command("second\n", "append", "--stream", "s").done()
-	kill(nodes[:2]...)
-	must(t, nodes[2].Stop())
+	inBothModes(t, func(t *testing.T, c cluster) {
+		nodes := c.Nodes()
+		kill(nodes[3:]...)
+		c.command("first\n", "append", "--stream", "s").done()
+		image := c.image(nodes[2])
+		c.command("second\n", "append", "--stream", "s").done()
+		kill(nodes[:2]...)
+		must(t, nodes[2].Stop())
 
-	c.rollBackDisk(nodes[2], image)
-	must(t, os.RemoveAll(archivedAnchorOf(nodes[2])))
-	c.start(nodes[2:]...)
-	if standing := c.status(nodes[2]).Standing; standing != wire.Lost {
-		t.Fatalf("the disk is behind its anchor, and is %v", standing)
-	}
-	c.notices(nodes[2], notice.DiskRolledBack)
-	must(t, nodes[2].Stop())
-	run(t, "", "vouch", "--config", nodes[2].ConfigPath, risk).fails(1, "nobody can vouch")
+		c.rollBackDisk(nodes[2], image)
+		must(t, os.RemoveAll(archivedAnchorOf(nodes[2])))
+		c.start(nodes[2:]...)
+		if standing := c.status(nodes[2]).Standing; standing != wire.Lost {
+			t.Fatalf("the disk is behind its anchor, and is %v", standing)
+		}
+		c.notices(nodes[2], notice.DiskRolledBack)
+		must(t, nodes[2].Stop())
+		run(t, "", "vouch", "--config", nodes[2].ConfigPath, risk).fails(1, "nobody can vouch")
 
-	c.start(nodes[1:3]...)
-	if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\nsecond\n" {
-		t.Errorf("read %q", got)
-	}
-	c.whole(nodes[2])
-	// Status leaves out a replica that is slow to answer.
-	eventually(t, "status warns of the shared devices", func() bool {
-		return strings.Contains(c.command("", "status").done(), "shares a device with the data on: 2, 3, 4, 5")
+		c.start(nodes[1:3]...)
+		if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\nsecond\n" {
+			t.Errorf("read %q", got)
+		}
+		c.whole(nodes[2])
+		// Status leaves out a replica that is slow to answer.
+		eventually(t, "status warns of the shared devices", func() bool {
+			return strings.Contains(c.command("", "status").done(), "shares a device with the data on: 2, 3, 4, 5")
+		})
 	})
 }
 

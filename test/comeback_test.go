@@ -20,6 +20,21 @@ func strictly(strict bool) func(*config.Config) {
 	return func(settings *config.Config) { settings.StrictRecovery = strict }
 }
 
+// inBothModes runs a test with strict recovery off, and its twin under the default.
+func inBothModes(t *testing.T, test func(t *testing.T, c cluster)) {
+	t.Parallel()
+	for name, strict := range map[string]bool{"betting": false, "by default": true} {
+		t.Run(name, func(t *testing.T) { test(t, startCluster(t, strictly(strict))) })
+	}
+}
+
+// giveWord is the resume that a majority needs by default, and makes by itself without strict recovery.
+func (c cluster) giveWord() {
+	if c.Node(1).Config.StrictRecovery {
+		eventually(c.t, "a resume is taken", func() bool { return c.command("", "resume", operatorsWord).code == 0 })
+	}
+}
+
 // The replica must count again after its torn tail is cut off, because two others are down.
 func TestOwnDiskRejoins(t *testing.T) {
 	load := startCluster(t).startLoad()
@@ -61,26 +76,28 @@ func TestSpoiledDiskCountsOnlyOnceRebuilt(t *testing.T) {
 		}, notice.DiskDamaged},
 	} {
 		t.Run(name, func(t *testing.T) {
-			load := startCluster(t).startLoad()
-			nodes := load.roles()
-			victim, image := nodes[1], load.image(nodes[1])
-			load.flows()
-			kill(nodes[3:]...)
-			load.flows() // Which needs the victim, so its peers see its disk go beyond the image.
-			victim.Kill()
-			row.spoil(load.cluster, victim, image)
-			load.start(victim)
-			load.stalls()
-			load.notices(victim, row.seen)
-			if got := load.command("", "read", "--node", idOf(victim), "--timeout", "1s"); got.code == 0 || got.out != "" {
-				t.Fatalf("the replica answered a reader with exit code %d and %d bytes", got.code, len(got.out))
-			}
-			load.start(nodes[3])
-			load.resumes()
-			load.whole(victim)
-			nodes[2].Kill() // Now it has to count.
-			load.resumes()
-			load.audit()
+			inBothModes(t, func(t *testing.T, c cluster) {
+				load := c.startLoad()
+				nodes := load.roles()
+				victim, image := nodes[1], load.image(nodes[1])
+				load.flows()
+				kill(nodes[3:]...)
+				load.flows() // Which needs the victim, so its peers see its disk go beyond the image.
+				victim.Kill()
+				row.spoil(load.cluster, victim, image)
+				load.start(victim)
+				load.stalls()
+				load.notices(victim, row.seen)
+				if got := load.command("", "read", "--node", idOf(victim), "--timeout", "1s"); got.code == 0 || got.out != "" {
+					t.Fatalf("the replica answered a reader with exit code %d and %d bytes", got.code, len(got.out))
+				}
+				load.start(nodes[3])
+				load.resumes()
+				load.whole(victim)
+				nodes[2].Kill() // Now it has to count.
+				load.resumes()
+				load.audit()
+			})
 		})
 	}
 }
@@ -103,30 +120,36 @@ func TestForgetfulHolderCannotLoseAnEntry(t *testing.T) {
 		"empty":           func(node *local.Node, _ string) error { return node.Wipe() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			load := startCluster(t).startLoad()
-			nodes := load.Nodes()
-			must(t, spoil(nodes[2], load.loseTheHolders(load.flows)))
-			load.start(nodes[2:]...)
-			load.stalls()
-			load.start(nodes[1])
-			load.resumes()
-			load.whole(nodes[1:]...)
-			load.audit()
+			inBothModes(t, func(t *testing.T, c cluster) {
+				load := c.startLoad()
+				nodes := load.Nodes()
+				must(t, spoil(nodes[2], load.loseTheHolders(load.flows)))
+				load.start(nodes[2:]...)
+				load.stalls()
+				load.start(nodes[1])
+				c.giveWord()
+				load.resumes()
+				load.whole(nodes[1:]...)
+				load.audit()
+			})
 		})
 	}
 }
 
 func TestRollbackLosesNothingWhileAHolderIsConnected(t *testing.T) {
-	load := startCluster(t).startLoad()
-	nodes := load.Nodes()
-	load.rollBack(nodes[2], load.loseTheHolders(load.flows))
-	load.start(nodes[0], nodes[2], nodes[3], nodes[4])
-	load.resumes()
-	load.audit()
+	inBothModes(t, func(t *testing.T, c cluster) {
+		load := c.startLoad()
+		nodes := load.Nodes()
+		load.rollBack(nodes[2], load.loseTheHolders(load.flows))
+		load.start(nodes[0], nodes[2], nodes[3], nodes[4])
+		c.giveWord()
+		load.resumes()
+		load.audit()
+	})
 }
 
 func TestStrictRecoveryWaitsOutAnUnwitnessedRollback(t *testing.T) {
-	load := startCluster(t, strictly(true)).startLoad()
+	load := startCluster(t).startLoad()
 	nodes := load.Nodes()
 	load.rollBack(nodes[2], load.loseTheHolders(load.flows))
 	load.start(nodes[2:]...)
@@ -139,9 +162,9 @@ func TestStrictRecoveryWaitsOutAnUnwitnessedRollback(t *testing.T) {
 	}
 }
 
-// This is the one loss that the promises allow. It must be on record, and a holder must keep what it has.
+// This is the loss that turning strict recovery off allows. It must be on record, and a holder must keep what it has.
 func TestUnwitnessedRollbackIsRecordedAndItsEntriesCanBeSaved(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, strictly(false))
 	nodes, values := c.Nodes(), []string{"kept\n", "lost\n"}
 	image := c.loseTheHolders(func() {
 		c.command(values[0], "append", "--stream", "s").done()
@@ -189,16 +212,16 @@ func TestForeignDirectoryIsRefused(t *testing.T) {
 }
 
 func TestAllCrashAndThreeReturn(t *testing.T) {
-	t.Run("by default they resume", func(t *testing.T) {
-		load := startCluster(t).startLoad()
+	t.Run("without strict recovery they resume", func(t *testing.T) {
+		load := startCluster(t, strictly(false)).startLoad()
 		followers := load.roles()[2:]
 		must(t, load.PowerOff())
 		load.start(followers...)
 		load.resumes()
 		load.audit()
 	})
-	t.Run("strictly they wait for all", func(t *testing.T) {
-		load := startCluster(t, strictly(true)).startLoad()
+	t.Run("by default they wait for all", func(t *testing.T) {
+		load := startCluster(t).startLoad()
 		must(t, load.PowerOff())
 		load.start(load.Nodes()[:3]...)
 		load.stalls()

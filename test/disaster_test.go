@@ -85,6 +85,9 @@ func (c cluster) refound(s salvaged, nodes ...*local.Node) {
 		run(c.t, "", "found", "--config", node.ConfigPath, "--seed", s.seed).done()
 	}
 	c.start(nodes...)
+	if all := len(c.Nodes()); len(nodes) > all/2 && len(nodes) < all {
+		c.giveWord()
+	}
 }
 
 // The second restore has to find the first cluster's segments through the second's.

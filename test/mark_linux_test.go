@@ -15,7 +15,7 @@ func TestAnyThreeProcessesResumeWithoutAReboot(t *testing.T) {
 		"stopped": func(c cluster) { must(c.t, c.Stop()) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, strictly(true))
+			c := startCluster(t)
 			nodes := c.Nodes()
 			c.whole(nodes...)
 			c.command("first\n", "append", "--stream", "s").done()
@@ -32,7 +32,7 @@ func TestAnyThreeProcessesResumeWithoutAReboot(t *testing.T) {
 }
 
 func TestADroppedMarkCountsAsAReboot(t *testing.T) {
-	c := startCluster(t, strictly(true))
+	c := startCluster(t)
 	nodes := c.Nodes()
 	c.whole(nodes...)
 	run(t, "", "drop-mark", "--config", nodes[2].ConfigPath).fails(1, "a running replica is using it")

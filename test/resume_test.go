@@ -17,7 +17,7 @@ const operatorsWord = "--no-machine-was-restored"
 
 func TestAWaitAfterRebootsIsExplainedEverywhereAndEndsByResume(t *testing.T) {
 	const why = "waiting for replicas 4, 5"
-	load := startCluster(t, strictly(true)).startLoad()
+	load := startCluster(t).startLoad()
 	nodes, api := load.Nodes(), load.api()
 	if said := load.command("", "resume", operatorsWord).done(); !strings.Contains(said, "nothing is waiting") {
 		t.Errorf("with a leader, resume says %q", said)

@@ -10,20 +10,23 @@ import (
 
 // Nobody within reach knows of the last entries but the load's own clients.
 func TestClientsKeepARolledBackQuorumFromResuming(t *testing.T) {
-	load := startCluster(t).startLoad()
-	nodes := load.Nodes()
-	load.rollBack(nodes[2], load.loseTheHolders(load.flows))
-	load.start(nodes[2:]...)
-	load.stalls()
-	load.notices(nodes[3], notice.HolderAwaited)
-	load.start(nodes[1])
-	load.resumes()
-	load.audit()
+	inBothModes(t, func(t *testing.T, c cluster) {
+		load := c.startLoad()
+		nodes := load.Nodes()
+		load.rollBack(nodes[2], load.loseTheHolders(load.flows))
+		load.start(nodes[2:]...)
+		load.stalls()
+		load.notices(nodes[3], notice.HolderAwaited)
+		load.start(nodes[1])
+		c.giveWord()
+		load.resumes()
+		load.audit()
+	})
 }
 
 // A client that has nothing to do calls on nobody, so it learns of the loss only when it is next used.
 func TestAWitnessThatComesTooLateIsToldOfTheLoss(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, strictly(false))
 	nodes := c.Nodes()
 	witness := c.client(client.Config{})
 	record := client.Record{Stream: "s", Value: []byte("seen")}

@@ -24,6 +24,9 @@ func newServeCommand() *cobra.Command {
 		log, flush := startLog(command.ErrOrStderr())
 		defer flush()
 		tuneRuntime(log)
+		if settings.HasOldDefault {
+			log.Warn(config.OldDefaultAdvice)
+		}
 		return classifyHalt(host.Serve(command.Context(), settings, log))
 	})
 }

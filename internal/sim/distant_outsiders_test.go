@@ -17,6 +17,7 @@ import (
 func distantOutsiders(t *testing.T, delay string) *plan.Plan {
 	t.Helper()
 	written, err := plan.Parse(fmt.Sprintf(`
+set strict-recovery false
 set distance 75ms
 set writers 1
 set readers 0
@@ -76,6 +77,7 @@ func TestAppendsResumeThoughTwoOutsidersLeadInTurn(t *testing.T) {
 func TestAppendsResumeThroughAGatewayThoughTwoOutsidersLeadInTurn(t *testing.T) {
 	t.Parallel()
 	missesLastStep(t, knownbug.Sometimes(t, "H31"), 30, failure.Check(audit.Resumes), `
+set strict-recovery false
 set gateway true
 set distance 75ms
 set writers 1

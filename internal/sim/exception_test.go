@@ -10,11 +10,17 @@ import (
 	"tideline/internal/sim/sweep"
 )
 
-// The checker excuses this loss, since promise 5 leaves no other choice. It breaks promise 1 all the same.
 func TestAWholeMachineRolledBackWithNoWitnessLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
+	if losesEntries(t, "unwinnable-strict", 3) {
+		t.Error("acknowledged entries were lost")
+	}
+}
+
+// The checker excuses this loss, since promise 5 leaves no other choice.
+func TestWithoutStrictRecoveryARestoredMachineCanLoseEntries(t *testing.T) {
+	limit := knownbug.Limit(t)
 	if losesEntries(t, "unwinnable", 1) {
-		bug.Errorf("acknowledged entries were lost")
+		limit.Errorf("acknowledged entries were lost")
 	}
 }
 
@@ -34,6 +40,7 @@ func TestAnAnswerMadeBeforeTheForgottenEnvelopeWasReadStopsNobody(t *testing.T) 
 func TestARevertIsNoticedThoughTheRunSendsAgainInTheSameNanosecond(t *testing.T) {
 	written, err := plan.Parse(`set replicas 3
 set may-lose true
+set strict-recovery false
 set by-outcome true
 set writers 1
 set readers 0

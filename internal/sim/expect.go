@@ -24,6 +24,8 @@ func (w *world) expect(a action) {
 		for made := 0; made < a.N && met; made++ {
 			met = w.probe(w.now()+patience) || w.answersForgottenFrames() && w.probe(w.now()+patience)
 		}
+	case plan.ExpectAppendsOrWait:
+		met = w.appendsOrSaysWhy(a.N)
 	case plan.ExpectSlowAppend:
 		met = w.probe(w.now() + a.Time)
 	case plan.ExpectRecovery:
@@ -94,23 +96,20 @@ func (w *world) probe(deadline time.Duration) (saved bool) {
 	return w.runUntil(deadline, func() bool { return saved })
 }
 
-// expectResumption checks promise 5. Under strict recovery a majority that rests on a restarted replica is meant to wait,
+// expectResumption checks promise 5. Under strict recovery a majority that rests on a rebooted machine is meant to wait,
 // and the outsiders choose when that ends, which may be a moment before the deadline. So an append is then due half of
 // the promised time after the wait, if that is later. A wait that lasts is not excused: all is healed, and it must end.
 func (w *world) expectResumption() {
 	deadline, saved := w.rescuedAt+audit.ResumeWithin, false
-	waits := func() bool {
-		return w.plan.Replica.StrictRecovery && w.rescued != w.machines && !w.areAll(w.rescued, wire.Proven.String())
-	}
 	w.traffic.Probe(func() bool { return w.now() < deadline }, func() { saved = true })
 	waitedAt := w.rescuedAt // A wait can begin late, if one of the majority was shutting down.
 	resumed := w.runUntil(deadline, func() bool {
-		if waits() {
+		if w.mayWait() {
 			waitedAt = w.now()
 		}
 		return saved
 	})
-	if !resumed && waits() {
+	if !resumed && w.mayWait() {
 		if !w.isBehindRelay && (w.plan.Seed+uint64(w.outcome.Step))%2 == 0 && w.ledger.Frames() > 0 {
 			w.expectResumeToEndWait()
 			w.heal()

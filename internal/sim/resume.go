@@ -83,3 +83,16 @@ func (w *world) expectResumeToEndWait() {
 		failure.Raise(failure.Check(audit.Resumes), "{%v} have had the operator's word since %v\n%s", w.rescued, began, w.describe())
 	}
 }
+
+// appendsOrSaysWhy is for a story that was written for a cluster which resumes by itself.
+func (w *world) appendsOrSaysWhy(appends int) bool {
+	for range appends {
+		if w.probe(w.now() + patience) {
+			continue
+		}
+		if !w.resume() || !w.probe(w.now()+patience) {
+			return w.runUntil(w.now()+patience, func() bool { return w.clusterWait().Cause.HasMajority() })
+		}
+	}
+	return true
+}

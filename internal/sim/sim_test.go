@@ -161,7 +161,7 @@ func TestFalseExpectationsFail(t *testing.T) {
 		"set may-halt true; wipe 1,2,3; heal; expect convergence":                    failure.Converges,
 		"wipe 1,2,3; heal; expect 1 appends; expect no append in 1s":                 failure.Expected,
 	} {
-		parsed, err := plan.Parse("expect 5 appends\n" + strings.ReplaceAll(script, "; ", "\n"))
+		parsed, err := plan.Parse("set strict-recovery false\nexpect 5 appends\n" + strings.ReplaceAll(script, "; ", "\n"))
 		if err != nil {
 			t.Fatal(err)
 		}

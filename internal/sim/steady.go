@@ -26,13 +26,13 @@ func (w *world) expectSteadiness(length time.Duration) {
 		w.calmFrom = max(w.calmFrom, w.now()+excused)
 	}
 	for end := w.now() + excused + length; w.now() < end && !w.ledger.Forked(); w.runFor(pauseBetweenAppends) {
-		if w.plan.Replica.StrictRecovery && !w.areAll(w.rescued, wire.Proven.String()) {
+		if w.mayWait() {
 			return // They may rightly be waiting for an outsider.
 		}
 		before := w.settlement()
 		shuttingDown := w.those(w.rescued, func(n *node) bool { return n.parting != nil })
 		if began := w.now(); !w.probe(began+longestSteadyPause) && !w.ledger.Forked() {
-			if w.plan.Replica.StrictRecovery && w.those(shuttingDown, isUnproven) != 0 && w.rescued != w.machines {
+			if w.mayWait() && w.those(shuttingDown, isUnproven) != 0 {
 				// That wait began during the append. It must end once the outsiders are back.
 				w.heal()
 				w.expectResumption()

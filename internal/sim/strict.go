@@ -57,6 +57,19 @@ func (w *world) answersForgottenFrames() bool {
 	return w.overrulesLostDisk()
 }
 
+// mayWait is the table of restarts in docs/guarantees.md. The rescued replicas owe promise 5 unless a voter is away, and
+// reboots have left no majority of them that can prove that it is current.
+func (w *world) mayWait() bool {
+	if !w.plan.Replica.StrictRecovery {
+		return false
+	}
+	current, members := w.those(w.rescued, provesCurrent), w.machines&^w.ledger.Removed()
+	if w.joining()|w.leaving() != 0 { // Nobody knows what a majority is.
+		return members&^w.rescued != 0 && current != w.rescued
+	}
+	return members&^w.rescued != 0 && !w.ledger.IsMajority(current)
+}
+
 func (w *world) isStrict(id wire.NodeID) bool {
 	return w.plan.Replica.StrictRecovery || int(id) <= w.plan.StrictReplicas
 }

@@ -51,6 +51,10 @@ type status struct {
 	FirstLocal  uint64 `json:"first_local_segment"`
 	DiskFull    bool   `json:"disk_full"`
 	Unconfirmed uint64 `json:"unconfirmed_resumes"`
+	Waiting     struct {
+		Cause     string
+		Resumable bool
+	}
 }
 
 func (n *node) String() string { return fmt.Sprint(n.id) }
@@ -187,6 +191,9 @@ func (c *cluster) setUp() {
 	c.start(c.everyone()...)
 	if !c.await(20*time.Second, c.everyone(), c.fit) {
 		panic(unstaged("a new cluster did not come up"))
+	}
+	if c.plan.attended {
+		go c.attend(c.replicas())
 	}
 }
 

@@ -110,7 +110,7 @@ func unconfirmedResume(c *cluster) {
 		}
 	})
 	for _, each := range n {
-		c.configure(each, small)
+		c.configure(each, small+"\nstrict_recovery = false")
 	}
 	c.start(n...)
 	c.settle(n[2:]...)

@@ -63,6 +63,7 @@ func forking(c *cluster) {
 		c.long()
 	case "strict":
 		c.powerless("P21", func() { c.start(back...); c.long() })
+		c.probe("P144", behind[0].status.Load().Waiting.Cause != "", "the cluster waits, and does not say why")
 	}
 	unveil()
 	c.start(without(c.everyone(), holder)...)

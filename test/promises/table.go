@@ -25,6 +25,8 @@ type round struct {
 	nextAuthority bool   // The clients also trust an authority in the directory "next".
 	light         bool   // It has a tenth of the load.
 	alone         bool   // It needs all the cores, so it takes every job.
+	twin          twin   // If it is set, the round has strict_recovery = false.
+	attended      bool   // An operator resumes whenever the cluster waits for one.
 	waits         bool   // It mostly waits, under a tenth of the load, so it counts as no job.
 }
 
@@ -41,13 +43,13 @@ func (r *round) jobs() int {
 
 const small, retaining = "segment_mb = 8", "segment_mb = 2\nretain_mb = 16"
 
-var rounds = []*round{
+var rounds = withTwins([]*round{
 	{name: "producers", about: "idle Kafka producers are forgotten under a quota, which takes six minutes, and then retry", play: forgottenProducers, settings: small, tables: fewIDs, waits: true},
 	{name: "crash", about: "SIGKILL and SIGSTOP of the leader, of two, of three and of all", play: crash, settings: small},
 	{name: "cuts", about: "cuts both ways and one way, a bridge, no majority, a leader hidden from clients", play: cuts, settings: small},
-	{name: "power", about: "power loss of a majority and of all, in a flood; only three return", play: power, settings: small, markApart: true},
+	{name: "power", about: "power loss of a majority and of all, in a flood; only three return", play: power, settings: small, markApart: true, twin: attended},
 	{name: "disks", about: "wipes, old copies, block rollbacks and damage, on one or two", play: disks, settings: small},
-	{name: "votes", about: "an empty or old disk must not make a majority; three lost disks; a foreign directory", play: votes, after: lostMajority, settings: small},
+	{name: "votes", about: "an empty or old disk must not make a majority; three lost disks; a foreign directory", play: votes, after: lostMajority, settings: small, twin: attended},
 	{name: "handover", about: "handovers in a flood, and a rolling restart", play: handovers, settings: small},
 	{name: "members", about: "replacing a dead member, a live one and the leader; removing and adding", play: members, settings: small},
 	{name: "retention", about: "retention with an archive, laggards, wipes and an archive that is away", play: retention, settings: retaining, archive: true},
@@ -57,21 +59,21 @@ var rounds = []*round{
 	{name: "cure", about: "all disks fill up, and the runbook's cure is followed", play: cure, archive: true, diskMB: 620},
 	{name: "frozen", about: "a frozen leader, with Kafka's default timeouts held to P5", play: frozen, settings: small, defaultKafka: true},
 	{name: "twins", about: "two processes with one client ID, through failovers", play: twins, settings: small, twins: true},
-	{name: "holder", about: "an unwitnessed rollback, with the intact holder on a slow link", play: forking, settings: small, fork: "holder"},
-	{name: "unwinnable", about: "an unwitnessed rollback, with every holder down", play: forking, settings: small, fork: "unwinnable"},
+	{name: "holder", about: "an unwitnessed rollback, with the intact holder on a slow link", play: forking, settings: small, fork: "holder", twin: unattended},
+	{name: "unwinnable", about: "an unwitnessed rollback, with every holder down", play: forking, settings: small, fork: "unwinnable", twin: listed},
 	{name: "strict", about: "the same under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict"},
 	{name: "growth", about: "strict_recovery: three replicas become five, and two are rolled back to before that", play: growth, settings: small + "\nstrict_recovery = true", fork: "strict", founders: 3},
 	{name: "restore", about: "a forced restart, and a restore from the archive", play: failovers, after: newHistories, settings: retaining, archive: true},
 	{name: "abuse", about: "a hostile client, with requests that are within the limits", play: abuse, settings: small},
 	{name: "access", about: "TLS, strangers, rights and limits, through failovers", play: access, settings: small, secure: true},
-	{name: "mark", about: "a data disk is rolled back with no witness or holder in reach; its mark of progress is on another device", play: forking, settings: small, fork: "mark", markApart: true, noWitness: true},
-	{name: "machine", about: "a whole machine is rolled back with no witness or holder in reach", play: forking, settings: small, fork: "unwinnable", noWitness: true},
-	{name: "archived", about: "the same by over two seconds, with an archive that has a copy of the mark", play: forking, settings: small, fork: "mark", noWitness: true, archive: true},
-	{name: "lone-holder", about: "a whole machine is rolled back with no witness, and the intact holder is on a slow link", play: forking, settings: small, fork: "holder", noWitness: true},
-	{name: "far-holder", about: "the same, but the holder has a slow disk, and the sites are 150 ms apart", play: forking, settings: small + "\nround_trip_ms = 150", fork: "holder", noWitness: true, far: true},
+	{name: "mark", about: "a data disk is rolled back with no witness or holder in reach; its mark of progress is on another device", play: forking, settings: small, fork: "mark", markApart: true, noWitness: true, twin: unattended},
+	{name: "machine", about: "a whole machine is rolled back with no witness or holder in reach", play: forking, settings: small, fork: "unwinnable", noWitness: true, twin: listed},
+	{name: "archived", about: "the same by over two seconds, with an archive that has a copy of the mark", play: forking, settings: small, fork: "mark", noWitness: true, archive: true, twin: unattended},
+	{name: "lone-holder", about: "a whole machine is rolled back with no witness, and the intact holder is on a slow link", play: forking, settings: small, fork: "holder", noWitness: true, twin: unattended},
+	{name: "far-holder", about: "the same, but the holder has a slow disk, and the sites are 150 ms apart", play: forking, settings: small + "\nround_trip_ms = 150", fork: "holder", noWitness: true, far: true, twin: unattended},
 	{name: "lone-strict", about: "a whole machine is rolled back with no witness or holder, under strict_recovery", play: forking, settings: small + "\nstrict_recovery = true", fork: "strict", noWitness: true},
 	{name: "bit", about: "one bit flips in the last write of one disk, and the other holders are down", play: flippedBit((*cluster).kill), settings: small},
-	{name: "bit-power", about: "the same after a power cut", play: flippedBit((*cluster).powerOff), settings: small, markApart: true},
+	{name: "bit-power", about: "the same after a power cut", play: flippedBit((*cluster).powerOff), settings: small, markApart: true, twin: attended},
 	{name: "removed", about: "a removed replica starts again beside two rolled-back data disks, apart from the rest", play: removed, settings: small, markApart: true},
 	{name: "double", about: "a replica is rebuilt while its old machine lives, and the network splits between the two", play: double, settings: small + "\nstrict_recovery = true"},
 	{name: "recreate", about: "a Kafka topic is deleted and created again, or only purged from its producer", play: recreate, settings: small},
@@ -81,14 +83,14 @@ var rounds = []*round{
 	{name: "expiry", about: "one client takes over a million IDs, while others use theirs", play: expiry, settings: small, founders: 3},
 	{name: "thin", about: "large appends and long reads of clients that share a slow link", play: thinLink, settings: small},
 	{name: "relay-key", about: "a relay's key is used to vote, to be sent the log as a replica, and to stop replicas; a browser's write", play: relayKey, settings: small, secure: true},
-	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150"},
+	{name: "distant", about: "three sites that are 150 ms apart, each lost in turn", play: distant, settings: small + "\nround_trip_ms = 150", twin: attended},
 	{name: "saturated", about: "every link carries 300 Mbit/s: large appends, and a flood that fills the links", play: saturated, settings: "segment_mb = 32"},
 	{name: "laggard", about: "one slow follower, at over 20,000 appends a second", play: laggard, settings: "segment_mb = 32", alone: true},
 	{name: "crowded", about: "every link carries 100 Mbit/s each way, and a crowd of writers fills them", play: crowded, settings: "segment_mb = 32"},
 	{name: "bounded", about: "memory, and what a restart reads, as the log grows threefold", play: (*cluster).short, after: bounded, settings: "segment_mb = 32", founders: 3},
 	{name: "groups", about: "live, static, leaving and dead members of Kafka groups, through elections", play: groups, settings: small},
 	{name: "quotas", about: "a greedy user's connections, reads, flood and lasting state", play: greed, after: lastingGreed, settings: small, tables: tightQuotas, secure: true},
-	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true},
+	{name: "gateways", about: "writes through four gateways while they and the replicas fail; strangers and rights there", play: gateways, settings: small, secure: true, twin: attended},
 	{name: "forged", about: "a client shows forged proofs of commits, through elections, power cuts and wipes", play: forgedProofs, settings: small},
 	{name: "rescue", about: "a forced restart from two damaged survivors; a replica of the dead cluster starts again", play: (*cluster).long, after: twoSurvivors, settings: small},
 	{name: "upgrade", about: "an upgrade from 373dcb2 under load, and going back; versions from the future", play: upgrade, after: otherVersions, settings: retaining, archive: true, earlier: secondRelease},
@@ -101,7 +103,7 @@ var rounds = []*round{
 	{name: "vouch", about: "three anchors are missing; the operator vouches for an intact disk, and for an old one", play: vouching, settings: small, markApart: true},
 	{name: "renewals", about: "TLS handshake messages after a login at each door, at once and a minute later", play: renewals, settings: small, secure: true, waits: true},
 	{name: "three-bits", about: "the latest entries are damaged on three disks, and all five start", play: threeBits, settings: small},
-	{name: "backups", about: "a backup of the directory and the anchor is copied over the files, beside two that are behind", play: backups, settings: small, markApart: true},
+	{name: "backups", about: "a backup of the directory and the anchor is copied over the files, beside two that are behind", play: backups, settings: small, markApart: true, twin: unattended},
 	{name: "objectors", about: "only the anchors of two lost disks know of the last entries, with strict_recovery and without", play: objectors, after: unconfirmedResume, settings: small + "\nstrict_recovery = true", markApart: true},
 	{name: "twice", about: "a second log is founded under the cluster's ID, at a member's address; a seed is used twice", play: foundedTwice, after: seedOnce, settings: retaining, archive: true},
 	{name: "rehearsals", about: "a rehearsal, an unrelated cluster and another's successor, at a member's address", play: rehearsals, after: lastRehearsal, settings: retaining, archive: true, secure: true},
@@ -136,4 +138,4 @@ var rounds = []*round{
 	{name: "refusals", about: "single requests and commands that must be refused; a quiet follow; an orderly exit", play: (*cluster).short, after: refusals, settings: "segment_mb = 1\n" + deleting, light: true},
 	{name: "pipelines", about: "conditional appends behind one that fails, callbacks, and reads that go on from a position, through faults", play: pipelines, settings: small, light: true},
 	{name: "mix", about: "any of the faults, two at a time and overlapping, with retention", play: mix, settings: retaining, archive: true},
-}
+})

@@ -35,7 +35,7 @@ var titles = strings.Split(`confirmed appends are never lost;one order;lineariza
 	`a reverted Go client;hidden records;going back to e42393b;a new authority;a new key of the proofs;a survivor in doubt;`+
 	`a comparison is put off;what Kafka's door leaves out;offsets never expire;other names for the HTTP door;the live page's rights;`+
 	`a quiet follow;configs and exit codes;voters wait for gaps;a gateway refuses reads;`+
-	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays`, ";")
+	`conditions that depend on a failed one;callbacks;AtEnd and Position;reasons and repeats;AvoidRelays;waiting after reboots`, ";")
 
 // unreached are the promises that no round tries. The first two are withdrawn.
 var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P143")
@@ -44,6 +44,7 @@ var unreached = strings.Fields("P111 P126 P128 P129 P130 P132 P134 P137 P142 P14
 // counts only where the narrowing is named: the later promise is then just what that narrowing does not admit.
 var specialCases = []struct{ promise, rounds, older string }{
 	{"P33", "distant", "P1 P2 P3 P4 P5 P6"},
+	{"P144", "power-default votes-default distant-default gateways-default bit-power-default", "P1 P2 P5"},
 	{"P40", "unwinnable", "P1 P1/N1 P2"},
 	{"P40", "forged", "P5 P18"},
 	{"P41", "machine", "P21"},

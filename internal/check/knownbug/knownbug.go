@@ -41,6 +41,20 @@ func Expect(t T, id string) *Bug { return mark(t, id, true) }
 // Sometimes marks a test that shows the bug only in some runs, as with a race.
 func Sometimes(t T, id string) *Bug { return mark(t, id, false) }
 
+// Limit marks a test that shows what no protocol can prevent, and docs/guarantees.md lists. That is no bug, so it is not reported
+// as one. The test fails if the symptom does not show, since the document would then be wrong.
+func Limit(t T) *Bug {
+	limit := new(Bug)
+	t.Cleanup(func() {
+		limit.mutex.Lock()
+		defer limit.mutex.Unlock()
+		if len(limit.symptoms) == 0 && !t.Failed() && !t.Skipped() {
+			t.Errorf("this limit did not show: correct the test, or docs/guarantees.md")
+		}
+	})
+	return limit
+}
+
 // Errorf reports the bug's symptom. The test goes on, and does not fail.
 func (b *Bug) Errorf(format string, args ...any) {
 	b.mutex.Lock()

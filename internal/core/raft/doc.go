@@ -39,8 +39,9 @@
 //     A Lost voter that knows that it held more than the candidate refuses instead (forgotten.go).
 //     With an even number of voters the learners must agree too, since a forgotten promotion could rest on one.
 //   - Unconfirmed. A majority that is not Lost grants, after each has waited a grace period for a better log to come
-//     forward. This is a bet that none of them was rolled back. It is recorded in the log, and strict recovery
-//     forbids it. Meanwhile each fetches what it can of any better log (borrow.go).
+//     forward. This is a bet that none of them was rolled back. It is recorded in the log. Strict recovery,
+//     the default, allows it only on the operator's word (resume.go). Meanwhile each fetches what it can
+//     of any better log (borrow.go).
 //     If Proven replicas won the election, the bet is made only when they then commit nothing (reserve.go).
 //
 // No election of any kind is won by a log that lacks a frame which one of its voters knows to be committed (evidence.go).

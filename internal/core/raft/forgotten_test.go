@@ -3,13 +3,12 @@ package raft
 import (
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
-// Two disks of three are intact, and have every committed frame. But it looks just like TestStrictRecoveryHeedsADamagedHolder.
+// Two disks of three are intact, and have every committed frame. But it looks just like TestStrictRecoveryHeedsADamagedHolder,
+// so it takes the operator's word.
 func TestStrictRecoveryResumesWithoutAFrameThatOnlyALostDiskHad(t *testing.T) {
-	bug := knownbug.Expect(t, "L21")
 	for _, mode := range []string{"", "strict"} {
 		c := &cluster{t: t}
 		c.run("cluster 3 " + mode + "; elect 1; wait 100ms; partition 1; propose 1; kill 1 2 3; heal")
@@ -17,9 +16,9 @@ func TestStrictRecoveryResumesWithoutAFrameThatOnlyALostDiskHad(t *testing.T) {
 		switch {
 		case c.machine("2").Accepting():
 		case mode == "strict":
-			bug.Errorf("nobody is elected")
+			c.requireWaitForLostDisk("2 3")
 		default:
-			t.Errorf("%s\nnobody is elected by default either", &c.output)
+			t.Errorf("%s\nnobody is elected without strict recovery either", &c.output)
 		}
 	}
 }
@@ -55,7 +54,6 @@ func TestALostVoterAcceptsALogWithAllThatItEverHeld(t *testing.T) {
 
 // The leader's last frame reaches only the learner's disk. Every voter is intact, and has every committed frame.
 func TestStrictRecoveryResumesWithoutAFrameThatOnlyALearnerHad(t *testing.T) {
-	bug := knownbug.Expect(t, "L24")
 	for _, fate := range []string{"start", "damage"} {
 		c := &cluster{t: t}
 		c.run("cluster 4 strict; elect 1; wait 100ms; add 1 5; gap 5; start 5; wait 1s")
@@ -74,9 +72,19 @@ func TestStrictRecoveryResumesWithoutAFrameThatOnlyALearnerHad(t *testing.T) {
 		switch {
 		case c.machine("2").Accepting():
 		case fate == "damage":
-			bug.Errorf("all four voters are intact and connected, and nobody is elected")
+			c.requireWaitForLostDisk("1 2 3 4")
 		default:
 			t.Errorf("%s\nnobody is elected though the learner still has the frame", &c.output)
 		}
+	}
+}
+
+// requireWaitForLostDisk sees that 2 says why it waits, and leads once the operator has vouched for the intact voters.
+func (c *cluster) requireWaitForLostDisk(intact string) {
+	if wait, _ := c.machine("2").Wait(); wait.Cause != wire.LostDiskHeldMore {
+		c.t.Errorf("%s\n2 waits, and says %q", &c.output, wait)
+	}
+	if c.run("vouch " + intact + "; stand 2; wait 500ms"); !c.machine("2").Accepting() {
+		c.t.Errorf("%s\nnobody is elected on the operator's word", &c.output)
 	}
 }

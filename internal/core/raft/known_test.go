@@ -2,39 +2,51 @@ package raft
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
-// 2 missed the commit, and its frames never arrive. The others cannot tell it from a broken replica with a frame that nobody else had.
-func TestAHolderThatCannotDeliverInTimeLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "L12")
+// passesOverALateHolder has 2 miss the commit, and its frames never arrive. The others cannot tell it from a broken replica with
+// a frame that nobody else had.
+func passesOverALateHolder(t *testing.T, mode string) bool {
 	c := &cluster{t: t, forked: true}
-	c.run(missedCommit)
+	c.run(strings.Replace(missedCommit, "cluster 5", "cluster 5 "+mode, 1))
 	saved := c.committed[1]
 	c.run("lose Loan; start 2; rollback 3; wait 2s; stand 3; wait 5s; stand 3; wait 200ms")
-	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
-		bug.Errorf("the others resumed without a committed frame while its holder was in touch")
+	return c.machine("3").Accepting() && !c.machine("3").log.Passes(saved.Mark())
+}
+
+func TestAHolderThatCannotDeliverInTimeLosesNothing(t *testing.T) {
+	if passesOverALateHolder(t, "strict") {
+		t.Error("the others resumed without a committed frame while its holder was in touch")
+	}
+}
+
+func TestWithoutStrictRecoveryAHolderCanComeTooLate(t *testing.T) {
+	limit := knownbug.Limit(t)
+	if passesOverALateHolder(t, "") {
+		limit.Errorf("the others resumed without a committed frame while its holder was in touch")
 	}
 }
 
 // No trace of the frame is left anywhere, so this is a power cut at the moment of the images.
-func TestAFrameWhoseHoldersAreAllRolledBackIsNotLost(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
+func TestAFrameWhoseHoldersAreAllRolledBackIsLost(t *testing.T) {
+	limit := knownbug.Limit(t)
 	c := &cluster{t: t, forked: true}
 	c.run("cluster 3 strict; elect 1; wait 100ms; partition 1 2; image 1 2; propose 1; kill 1 2 3; heal")
 	saved := c.committed[1]
 	c.run("rollback 1 2; start 3; wait 2s; stand 3; wait 200ms")
 	if n3 := c.machine("3"); n3.Accepting() && !n3.log.Passes(saved.Mark()) {
-		bug.Errorf("the cluster resumed without a committed frame")
+		limit.Errorf("the cluster resumed without a committed frame")
 	}
 }
 
 // 4 and 5 take the places of 2 and 3. Those are then started from old images, beside an old image of 1, out of reach of 4 and 5.
-func TestOldMachinesOfAnEarlierMembershipDoNotForkTheLog(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
+func TestOldMachinesOfAWholeEarlierMembershipForkTheLog(t *testing.T) {
+	limit := knownbug.Limit(t)
 	c := &cluster{t: t, forked: true}
 	c.run("cluster 3 strict; elect 1; wait 100ms; image 1 2 3")
 	c.run("add 1 4 2; start 4; wait 1s; add 1 5 3; start 5; wait 1s; propose 1; wait 100ms")
@@ -43,7 +55,7 @@ func TestOldMachinesOfAnEarlierMembershipDoNotForkTheLog(t *testing.T) {
 	}
 	c.run("partition 1 2 3 | 4 5; rollback 1 2 3; wait 2s; stand 1; stand 4; wait 1s")
 	if c.machine("1").Accepting() && c.machine("4").Accepting() {
-		bug.Errorf("two logs accept appends")
+		limit.Errorf("two logs accept appends")
 	}
 }
 

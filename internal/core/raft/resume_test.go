@@ -3,6 +3,9 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,6 +97,31 @@ func TestAReplicaSaysWhyItWaitsAndForWhom(t *testing.T) {
 		}
 		if wait.Cause.Resumable() && !strings.Contains(c.output.String(), "n1: "+string(notice.Waiting)) {
 			t.Errorf("after %q it logs no wait", story)
+		}
+	}
+}
+
+// Each script that makes a bet has this twin. The cluster's own checks fail it if a committed frame is lost.
+func TestScriptsMakeNoBetUnderTheDefault(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/*.txt")
+	for _, path := range paths {
+		c := &cluster{t: t}
+		script, err := os.ReadFile(path)
+		if c.require(err); !strings.Contains(string(script), string(notice.ElectionUnconfirmed)) {
+			continue
+		}
+		for line := range strings.Lines(string(script)) {
+			switch words := strings.Fields(line); {
+			case strings.HasPrefix(line, indent), len(words) == 0, slices.Contains([]string{"#", "expect-loss", "lenient"}, words[0]):
+			case words[0] == "propose" && c.machine(words[1]).Role() != wire.Leader:
+			case words[0] == "cluster":
+				c.run(line + " strict")
+			default:
+				c.run(line)
+			}
+		}
+		if strings.Contains(c.output.String(), string(notice.ElectionUnconfirmed)) {
+			t.Errorf("%s\n%s resumes unconfirmed", &c.output, path)
 		}
 	}
 }

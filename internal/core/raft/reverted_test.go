@@ -92,8 +92,8 @@ func TestARevertedLeaderReusesNoMark(t *testing.T) {
 }
 
 // 4 and 5 have heard nothing from 3 since the snapshot, so to all three this is a pause and a partition.
-func TestAMachineRevertedWithItsMemoryAndNoWitnessLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
+func TestAMachineRevertedWithItsMemoryAndNoWitnessCanLoseAFrame(t *testing.T) {
+	limit := knownbug.Limit(t)
 	c := &cluster{t: t, forked: true}
 	revert := c.snapshot("cluster 5 strict; elect 1; wait 100ms; partition 1 2 3", "3")
 	c.run("propose 1; wait 200ms; kill 1 2 3; wait 1s")
@@ -101,7 +101,7 @@ func TestAMachineRevertedWithItsMemoryAndNoWitnessLosesNothing(t *testing.T) {
 	revert(false)
 	c.run("heal; wait 1s; stand 4; wait 1s")
 	if n4 := c.machine("4"); n4.Accepting() && !n4.log.Passes(saved.Mark()) {
-		bug.Errorf("the others resumed without a committed frame")
+		limit.Errorf("the others resumed without a committed frame")
 	}
 }
 

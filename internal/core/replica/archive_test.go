@@ -28,6 +28,7 @@ type trio struct {
 
 func newTrio(t *testing.T, archive *disk.Archive) *trio {
 	c := &trio{T: t}
+	c.Attended = isUnderTheDefault(t)
 	for i := range c.configs {
 		config := configFor(wire.NodeID(i + 1))
 		config.Limits.SegmentBytes, config.Limits.CacheBytes = tinySegment, tinySegment

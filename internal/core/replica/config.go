@@ -21,7 +21,7 @@ type Config struct {
 	// Relays is the last Effects.Relays of an earlier run, if the driver has kept that.
 	Relays []wire.RelaySeen
 	// StrictRecovery waits, instead of resuming, when the replicas in touch cannot rule out a rolled-back disk.
-	// config.Config says what it gains, why it is off, when to turn it on and where the journal has it. So it does for
+	// It is the default. config.Config says what turning it off gains, and where the journal has it. So it does for
 	// RetainBytes, DeleteOld and Format, which are RetainMB, DeleteOld and Prewarm there.
 	StrictRecovery bool
 	// Anchor is the latest that the driver has kept of earlier runs, and is zero if that is missing. It is nil only for

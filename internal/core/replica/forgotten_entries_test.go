@@ -9,7 +9,7 @@ import (
 	"tideline/internal/sim/lockstep"
 )
 
-// That alarm sends the operator to turn strict recovery off, while the holders may only be down.
+// That alarm sends the operator to resume, while the holders may only be down.
 func TestAnEmptiedReplicaThatHearsNobodyCallsNoEntriesForgotten(t *testing.T) {
 	c := newAnchored(t)
 	_, err := c.Write(lockstep.Append("", 0, "first", nil))

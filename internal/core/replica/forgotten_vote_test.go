@@ -38,7 +38,7 @@ func newAnchored(t *testing.T) *anchored {
 // restart stops every replica, and starts some.
 func (c *anchored) restart(ids ...wire.NodeID) {
 	now := c.Now()
-	c.Cluster = lockstep.Cluster{Transit: 5 * time.Millisecond} // Nothing is in flight.
+	c.Cluster = lockstep.Cluster{Transit: 5 * time.Millisecond, Attended: isUnderTheDefault(c.t)} // Nothing is in flight.
 	check(c.t, c.Wait(now))
 	c.start(ids...)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/replica"
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
@@ -215,15 +214,15 @@ func TestAFrameInDoubtIsNotBelievedAgainstAnother(t *testing.T) {
 // To the four that are up, this looks just as if the frame were the last copy of the committed one.
 func TestAFrameUnderAReusedMarkIsNotBelievedWithNoHolderInReach(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "L13")
 	c := newTail(t, "right")
 	c.stopAFollower()
 	c.moveOn()
 	c.damageRunningCopies()
 	c.revertLeader()
+	c.strict = true
 	c.start(c.leader)
 	check(t, c.Wait(10*time.Second))
 	if c.isWhole(c.leader) && c.holds(c.leader, "wrong") {
-		bug.Errorf("it has taken its own frame for the committed one")
+		t.Errorf("it has taken its own frame for the committed one")
 	}
 }

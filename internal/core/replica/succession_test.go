@@ -102,7 +102,7 @@ func TestARemovedReplicaGainsNothingBySpeakingFirst(t *testing.T) {
 		{"an intact disk that is needed for a majority", false, 200 * time.Millisecond, 2},
 	} {
 		t.Run(example.name, func(t *testing.T) {
-			s := &proofSite{Cluster: new(lockstep.Cluster), t: t}
+			s := &proofSite{Cluster: &lockstep.Cluster{Attended: isUnderTheDefault(t)}, t: t}
 			members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 			for _, member := range members {
 				s.disks = append(s.disks, disk.New(uint64(member.ID)))

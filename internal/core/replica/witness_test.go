@@ -20,7 +20,7 @@ type proofSite struct {
 }
 
 func newProofSite(t *testing.T) *proofSite {
-	s := &proofSite{Cluster: new(lockstep.Cluster), t: t}
+	s := &proofSite{Cluster: &lockstep.Cluster{Attended: isUnderTheDefault(t)}, t: t}
 	members := []wire.Member{{ID: 1}, {ID: 2}, {ID: 3}}
 	for _, member := range members {
 		directory := disk.New(uint64(member.ID))

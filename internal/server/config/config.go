@@ -35,10 +35,6 @@ type Config struct {
 	// site fetches the log once. The gain was not measured. See journal/relays.md.
 	Follow wire.NodeID `toml:"follow,omitempty"`
 
-	// StrictRecovery waits where a rolled-back machine could lose acknowledged entries: without it the audit of 5eae501 lost
-	// 5,379 (docs/audit.md). It is off because that wait breaks promise 5. Turn it on, on every replica, if machines may be
-	// restored whole and a loss is worse than an outage. See journal/L13-unwitnessed-rollback.md.
-	StrictRecovery bool `toml:"strict_recovery"`
 	// ProofKeyGeneration is raised, on every replica, to replace the key of the proofs that clients and relays hold.
 	ProofKeyGeneration uint32 `toml:"proof_key_generation,omitempty"`
 	// RoundTripMS is the least round trip that the timers allow for. Elections measure it too, and follow a longer one.
@@ -63,6 +59,12 @@ type Config struct {
 	CreateTopics bool `toml:"create_topics"`
 	// TopicPartitions is how many partitions a Kafka topic gets by default. Zero means one.
 	TopicPartitions int `toml:"topic_partitions,omitempty"`
+	// StrictRecovery waits where a machine that was restored from an image could lose acknowledged entries. Turned off, a majority
+	// resumes by itself 1.2 s after a power cut, though a voter is away. Do that, on every replica, only if no machine is ever
+	// restored: 43 of 6,000 simulated runs lost entries so. See journal/strict-by-default.md.
+	StrictRecovery bool `toml:"strict_recovery" comment:"false is your standing word that no machine is ever restored from an image."`
+	// HasOldDefault says that the file turns StrictRecovery off only because an earlier release wrote it so. See old_default.go.
+	HasOldDefault bool `toml:"-"`
 
 	// Insecure allows a replica without Security to listen beyond loopback.
 	// That saves making certificates, and the cost of TLS: about a fifth more processor time, on the former write path. It
@@ -148,7 +150,7 @@ const (
 
 // Default is a configuration in which only the keys that have no default are missing.
 func Default() Config {
-	return Config{DirectIO: true, CreateTopics: true, Limits: Limits{Connections: 20_000, IdleSeconds: 600}}
+	return Config{StrictRecovery: true, DirectIO: true, CreateTopics: true, Limits: Limits{Connections: 20_000, IdleSeconds: 600}}
 }
 
 // The ID of a cluster that starts from a seed begins with these four digits. That is how the found command knows to

@@ -21,6 +21,9 @@ func LoadAsWritten(path string) (Config, error) {
 	if err := Decode(text, &config); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
+	if config.HasOldDefault = oldDefault.Match(text); config.HasOldDefault {
+		config.StrictRecovery = true
+	}
 	if err := config.Check(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}

@@ -17,6 +17,8 @@ const (
 	roundTime = time.Millisecond
 	// patience is virtual, and only ends a wait that would never end.
 	patience = 10 * time.Minute
+
+	operator replica.Connection = 1 << 30
 )
 
 // Cluster is some running replicas. Its zero value has none.
@@ -24,6 +26,8 @@ type Cluster struct {
 	Members []*Member
 	// Transit is added to the time that a message takes between replicas.
 	Transit time.Duration
+	// Attended gives every replica strict recovery, and an operator who resumes as soon as they wait for one.
+	Attended bool
 	// Alter, if it is set, sees each envelope as it is sent.
 	Alter     func(*wire.Envelope)
 	inTransit []parcel
@@ -53,6 +57,7 @@ type Member struct {
 
 // Start recovers a replica and adds it.
 func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
+	config.StrictRecovery = config.StrictRecovery || c.Attended
 	opened, err := replica.Open(config, devices.Disk, [2]uint64{uint64(config.Node), uint64(c.now)})
 	if err != nil {
 		return err
@@ -104,6 +109,9 @@ func (c *Cluster) round() error {
 			m.Step(now, event)
 		}
 		m.inbox = nil
+		if c.Attended {
+			m.resumeIfWaiting(now)
+		}
 		effects := m.Flush(now)
 		if effects.Halt != nil {
 			return fmt.Errorf("replica %d: %w", m.id, effects.Halt)
@@ -127,10 +135,21 @@ func (c *Cluster) round() error {
 		}
 		c.deliver()
 		for _, reply := range effects.ToClients {
-			m.replies = append(m.replies, reply.Message)
+			if reply.Connection != operator {
+				m.replies = append(m.replies, reply.Message)
+			}
 		}
 	}
 	return nil
+}
+
+// resumeIfWaiting uses a connection of its own, whose replies are dropped.
+func (m *Member) resumeIfWaiting(now replica.Now) {
+	if wait := m.Status().Wait; wait.Cause.Resumable() && !wait.Vouched {
+		m.Step(now, replica.FromClient{Connection: operator, Message: &wire.Hello{Version: wire.ProtocolVersion}})
+		m.Step(now, replica.FromClient{Connection: operator, Message: &wire.ResumeRequest{Runs: wait.Runs}})
+		m.Step(now, replica.ClientGone{Connection: operator})
+	}
 }
 
 func (c *Cluster) deliver() {

@@ -190,6 +190,7 @@ func drawSettings(seed uint64) Settings {
 		Replica: replica.Config{StrictRecovery: r.OneIn(4), Limits: drawLimits(r), Timing: replica.DefaultTiming()},
 	}
 	// These come from a stream of their own, so that a seed which an older report names keeps its other settings.
+	s.Replica.StrictRecovery = s.Replica.StrictRecovery || chance.New(seed, "the default", 0).OneIn(2) // Five seeds in eight.
 	scarce := chance.New(seed, "scarcity", 0)
 	s.Replica.Limits.ServedFetches = chance.Pick(scarce, 1, 2, 8, 8)
 	s.Replica.Limits.MissingRanges = chance.Pick(scarce, 1, 2, 3, store.MaxRanges, store.MaxRanges, store.MaxRanges)

@@ -15,7 +15,7 @@ func DrawMistakes(seed uint64) *Plan {
 	d := &drawing{Plan: &Plan{Settings: drawSettings(seed)}, random: chance.New(seed, "mistakes", 0)}
 	d.ByOutcome, d.Rehearse = true, false
 	d.Replicas = chance.Pick(d.random, 3, 3, 5)
-	d.Replica.StrictRecovery = d.random.OneIn(2)
+	d.Replica.StrictRecovery = d.random.OneIn(2) || chance.New(seed, "the default", 0).OneIn(4) // Five seeds in eight.
 	d.Uneven, d.MirrorsAnchors = d.random.OneIn(2), d.random.OneIn(2)
 	if mixed := chance.New(seed, "strictness", 0); !d.Replica.StrictRecovery && mixed.OneIn(4) {
 		d.StrictReplicas = chance.Between(mixed, 1, d.Replicas-1)

@@ -193,19 +193,20 @@ const (
 
 // Expectations. A run fails if one is not met.
 const (
-	ExpectAppends     Verb = "expect N appends"             // New ones, each within 5 seconds.
-	ExpectSlowAppend  Verb = "expect an append within TIME" // A new one, where promise 5 does not apply.
-	ExpectResumption  Verb = "expect appends to resume"     // Within 5 seconds of the last rescue.
-	ExpectSteadiness  Verb = "expect steadiness over TIME"  // After a resumption: appends go on, and elections stop.
-	ExpectRecovery    Verb = "expect recovery"              // By outcome: an append is saved, if need be with the runbook's help.
-	ExpectNoElection  Verb = "expect no election in TIME"
-	ExpectNewLeader   Verb = "expect a new leader within TIME"
-	ExpectNoAppend    Verb = "expect no append in TIME"   // None that begins now is acknowledged.
-	ExpectNotice      Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds. Of a list with commas, any one.
-	ExpectState       Verb = "expect WHO to be WHAT"      // Within 5 seconds: a standing, a role, refused or forked.
-	ExpectUnconfirmed Verb = "expect an unconfirmed term" // So far in the run.
-	ExpectLoss        Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
-	ExpectConvergence Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
+	ExpectAppends       Verb = "expect N appends"             // New ones, each within 5 seconds.
+	ExpectAppendsOrWait Verb = "expect N appends or a wait"   // One that the replicas explain. The operator resumes, if that is honest.
+	ExpectSlowAppend    Verb = "expect an append within TIME" // A new one, where promise 5 does not apply.
+	ExpectResumption    Verb = "expect appends to resume"     // Within 5 seconds of the last rescue.
+	ExpectSteadiness    Verb = "expect steadiness over TIME"  // After a resumption: appends go on, and elections stop.
+	ExpectRecovery      Verb = "expect recovery"              // By outcome: an append is saved, if need be with the runbook's help.
+	ExpectNoElection    Verb = "expect no election in TIME"
+	ExpectNewLeader     Verb = "expect a new leader within TIME"
+	ExpectNoAppend      Verb = "expect no append in TIME"   // None that begins now is acknowledged.
+	ExpectNotice        Verb = "expect notice WHAT"         // So far in the run, or within 5 seconds. Of a list with commas, any one.
+	ExpectState         Verb = "expect WHO to be WHAT"      // Within 5 seconds: a standing, a role, refused or forked.
+	ExpectUnconfirmed   Verb = "expect an unconfirmed term" // So far in the run.
+	ExpectLoss          Verb = "expect an excused loss"     // So far in the run, or within 5 seconds.
+	ExpectConvergence   Verb = "expect convergence"         // Every member is proven, holds the log, and serves it.
 	// ExpectConvergenceAt reads the log back from only some members. All must still hold it.
 	ExpectConvergenceAt Verb = "expect convergence and read from WHO"
 	// ExpectDisposal mends the archive from removed disks if the leader lists damage. It also awaits a sound state.
@@ -250,7 +251,7 @@ func Verbs() []Verb {
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Resume, Heal, Rescue, RescueBehind,
 		ExpectAppends, ExpectSlowAppend, ExpectResumption, ExpectNoAppend, ExpectNotice, ExpectState, ExpectUnconfirmed, ExpectLoss,
 		ExpectConvergence, ExpectConvergenceAt, ExpectRestore, ExpectForce, ExpectMended, ExpectSetAside, ExpectRescue,
-		ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
+		ExpectAppendsOrWait, ExpectRecovery, ExpectSteadiness, ExpectNoElection, ExpectNewLeader,
 		ExpectRate, ExpectUncommitted, ExpectUnacknowledged, ExpectUnsynced, ExpectBehind, ExpectConflict, ExpectLate,
 		ExpectPrompt, ExpectSettled, ExpectDisposal,
 	}

@@ -23,7 +23,7 @@ func TestEveryFaultIsDrawn(t *testing.T) {
 	// These are for scenarios, which know what to expect.
 	seen := map[plan.Verb]bool{
 		plan.SwapDisk: true, plan.AlienDisk: true, plan.ExpectAppends: true, plan.ExpectNoAppend: true, plan.ExpectSlowAppend: true,
-		plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
+		plan.ExpectAppendsOrWait: true, plan.ExpectNotice: true, plan.ExpectState: true, plan.ExpectUnconfirmed: true, plan.ExpectLoss: true,
 		plan.ExpectConvergenceAt: true, plan.ExpectRate: true, plan.ExpectNoElection: true, plan.ExpectNewLeader: true,
 		plan.ExpectUncommitted: true, plan.ExpectUnacknowledged: true, plan.ExpectUnsynced: true, plan.ExpectBehind: true,
 		plan.ExpectConflict: true, plan.ExpectLate: true, plan.ExpectPrompt: true, plan.ExpectSettled: true,

@@ -87,7 +87,7 @@ func Defaults() Settings {
 	timing.ScrubPause = 10 * time.Millisecond
 	return Settings{
 		Replicas: 5,
-		Replica: replica.Config{Timing: timing, Limits: replica.Limits{
+		Replica: replica.Config{StrictRecovery: true, Timing: timing, Limits: replica.Limits{
 			SegmentBytes: 256 << 10, FrameBytes: 8 << 10, FramesInFlight: 3, UncommittedBytes: 128 << 10,
 			WindowBytes: 64 << 10, CacheBytes: 512 << 10, QueueBytes: 256 << 10, CheckpointBytes: 512 << 10,
 			ChunkBytes: 32 << 10, IndexFanout: 8, LoosePostings: 256, IssuedClients: 64,

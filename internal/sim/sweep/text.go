@@ -29,7 +29,7 @@ func (r *Report) Write(out io.Writer) {
 	}
 	fmt.Fprintf(out, "rollbacks    %d unconfirmed elections, %d losses excused\n", r.Unconfirmed, r.Excused)
 	if r.Excused > 0 {
-		fmt.Fprintf(out, "ENTRIES LOST in %d of the runs, by the one exception: a rollback of which nobody in reach knew\n", r.Excused)
+		fmt.Fprintf(out, "ENTRIES LOST in %d of the runs, by a rollback with strict recovery off, or a revert with memory\n", r.Excused)
 	}
 	r.writeStates(out)
 	for _, gap := range r.Gaps {

@@ -34,6 +34,8 @@ type node struct {
 
 	syncDelay time.Duration
 	counts    nodeCounts
+
+	mark replica.MemoryMark // No modelled fault is a reboot.
 }
 
 // nodeCounts only ever grow.
@@ -90,7 +92,9 @@ func (n *node) start() {
 	seed := [2]uint64{n.run.random.Uint64(), n.run.random.Uint64()}
 	var opened *replica.Replica
 	var err error
-	open := func(devices store.Devices) { opened, err = replica.Open(n.config, devices.Disk, seed) }
+	config := n.config
+	config.MemoryMark = new(n.mark)
+	open := func(devices store.Devices) { opened, err = replica.Open(config, devices.Disk, seed) }
 	p.startJob(open, func() {
 		if err != nil {
 			n.run.fail(fmt.Errorf("node %d did not start: %w", n.id, err))
@@ -222,6 +226,7 @@ func (p *process) endTurn() {
 		return
 	}
 	effects := p.effects
+	p.mark = effects.MemoryMark
 	for _, job := range effects.Jobs {
 		p.startJob(job.Run, func() { p.post(replica.JobDone{Job: job}, 0) })
 	}
