@@ -115,6 +115,7 @@ var reasons = map[wire.Code]error{
 	wire.Invalid:          ErrInvalid,
 	wire.NotIssued:        ErrInvalid,
 	wire.BeyondEnd:        ErrBeyondEnd,
+	wire.BadSetting:       ErrInvalid,
 	wire.NoTopic:          ErrNoTopic,
 	wire.Gone:             ErrGone,
 	wire.WrongCluster:     ErrWrongCluster,

@@ -34,6 +34,8 @@ func newRootCommand() *cobra.Command {
 		newStreamsCommand(),
 		newTopicsCommand(),
 		newGroupsCommand(),
+		newConfigureCommand(),
+		newTrimCommand(),
 		newStatusCommand(),
 		newVerifyCommand(),
 		newHandoverCommand(),

@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"maps"
+	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -93,4 +95,63 @@ func TestSettingsBindEveryProtocol(t *testing.T) {
 	if entries := c.entries("t"); len(entries) != 2 {
 		t.Errorf("the topic has %d records", len(entries))
 	}
+}
+
+func TestStreamsAreConfiguredAndTrimmedWithoutKafka(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("wide", 2)
+	for range 4 {
+		localtest.Get(c.native.Append(c.ctx, client.Record{Stream: "a/b"}, client.Record{Stream: "wide#1"}))(t)
+	}
+	overHTTP := func(method, path string, want int) {
+		request := localtest.Get(http.NewRequest(method, "http://"+c.follower().Config.HTTP+path, nil))(t)
+		response := localtest.Get(http.DefaultClient.Do(request))(t)
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s gave %s", path, response.Status)
+		}
+	}
+	byCommand := func(arguments ...string) {
+		localtest.Get(exec.Command(localtest.Binary(t), append(arguments, "--addr", c.Addrs()[0])...).Output())(t)
+	}
+	expectLeft := func(want int) {
+		t.Helper()
+		if left := len(c.entries("a/b")); left != want {
+			t.Errorf("%d entries are left", left)
+		}
+	}
+	localtest.Get(c.native.Trim(c.ctx, "a/b", 1))(t)
+	expectLeft(3)
+	overHTTP("POST", "/v1/trim/a%2Fb?before=2", http.StatusOK)
+	expectLeft(2)
+	byCommand("trim", "a/b", "--before", "3")
+	overHTTP("POST", "/v1/trim/a%2Fb?before=18446744073709551615", http.StatusRequestedRangeNotSatisfiable)
+	overHTTP("POST", "/v1/trim/a%2Fb", http.StatusBadRequest)
+	expectLeft(1)
+	_, err := c.native.Trim(c.ctx, "wide", 0)
+	requireError(t, err, client.ErrInvalid)
+	if start := localtest.Get(c.native.TrimPartition(c.ctx, "wide", 1, 2))(t); start != 2 {
+		t.Errorf("the partition starts at %d", start)
+	}
+
+	requireError(t, c.native.Configure(c.ctx, "wide", map[string]string{"flush.ms": "1", "retention": "1"}), client.ErrInvalid)
+	localtest.Must(t, c.native.Configure(c.ctx, "wide", map[string]string{"segment.ms": "1", "preallocate": "true"}))
+	overHTTP("PATCH", "/v1/topics/wide?set=retention.ms=soon", http.StatusBadRequest)
+	overHTTP("PATCH", "/v1/topics/wide?set=preallocate=", http.StatusOK)
+	byCommand("configure", "wide", "retention.ms=1")
+	c.expectOwnSettings("wide", map[string]string{"segment.ms": "1", "retention.ms": "1"})
+	c.eventually("the rest expires", func() bool { return len(c.entries("wide#1")) == 0 })
+}
+
+func TestToolsGetTrueAnswersAboutWhatTidelineLacks(t *testing.T) {
+	c := startCluster(t)
+	c.createTopic("t", 3)
+	broker := c.dial(c.leader())
+	some := []kmsg.DescribeLogDirsRequestTopic{{Topic: "t", Partitions: []int32{1, 7}}, {Topic: "absent", Partitions: []int32{0}}}
+	for want, topics := range map[int][]kmsg.DescribeLogDirsRequestTopic{3: nil, 1: some} {
+		dir := broker.ask(&kmsg.DescribeLogDirsRequest{Version: 1, Topics: topics}).(*kmsg.DescribeLogDirsResponse).Dirs[0]
+		if len(dir.Topics) != 1 || len(dir.Topics[0].Partitions) != want {
+			t.Errorf("the directory has %+v", dir.Topics)
+		}
+	}
+	requireError(t, kerr.ErrorForCode(broker.ask(new(kmsg.DescribeACLsRequest)).(*kmsg.DescribeACLsResponse).ErrorCode), kerr.SecurityDisabled)
 }

@@ -115,6 +115,9 @@ func (p *Planner) topic(name string) wire.Topic {
 
 // Topic decides a request about a topic.
 func (p *Planner) Topic(request *wire.TopicRequest, hasRoom bool) Decision {
+	if request.Action == wire.TrimStream {
+		return p.trimStream(request, hasRoom)
+	}
 	topic := p.topic(request.Name)
 	if refusal := checkTopicRequest(request, topic); refusal.Code != wire.OK {
 		return Decision{Result: refusal}

@@ -88,11 +88,26 @@ func (p *Planner) start(stream string) wire.Offset {
 	return start
 }
 
+func (p *Planner) trimStream(request *wire.TopicRequest, hasRoom bool) Decision {
+	if err := wire.CheckName(request.Name); err != nil {
+		return Decision{Result: refusal(wire.Invalid, "stream: %v", err)}
+	}
+	if partitions := int(p.topic(request.Name).Partitions); partitions > 1 {
+		return Decision{Result: *RefuseBareName(request.Name, partitions)}
+	}
+	if !hasRoom {
+		return RefuseFull()
+	}
+	return p.trim(request.Name, request)
+}
+
 // trim decides a user's request to trim a stream. The result has the new start.
 func (p *Planner) trim(stream string, request *wire.TopicRequest) Decision {
 	end, start := p.nextOffset(stream), p.start(stream)
 	if request.Before > end && request.Before != wire.ToEnd {
-		return Decision{Result: refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)}
+		beyond := refusal(wire.BeyondEnd, "stream %q ends at offset %d", stream, end)
+		beyond.Index = p.entries
+		return Decision{Result: beyond}
 	}
 	before := min(request.Before, end)
 	decision := Decision{Result: wire.Result{Offset: max(start, before)}}

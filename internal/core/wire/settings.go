@@ -1,5 +1,13 @@
 package wire
 
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
 // Setting is one of a topic's own settings. Package topicconfig says which there are.
 type Setting struct{ Name, Value string }
 
@@ -44,6 +52,35 @@ const (
 type SettingChange struct {
 	Op SettingOp
 	Setting
+}
+
+// ParseSettings reads settings that are each written as name=value.
+func ParseSettings(pairs []string) (map[string]string, error) {
+	if len(pairs) == 0 {
+		return nil, errors.New("give at least one setting, as name=value")
+	}
+	settings := make(map[string]string)
+	for _, pair := range pairs {
+		name, value, isPair := strings.Cut(pair, "=")
+		if _, repeated := settings[name]; !isPair || repeated {
+			return nil, fmt.Errorf("a setting is given once, as name=value, unlike %.80q", pair)
+		}
+		settings[name] = value
+	}
+	return settings, nil
+}
+
+// NewSettingsRequest asks to change some of a topic's settings. An empty value restores the default.
+func NewSettingsRequest(topic string, settings map[string]string) *TopicRequest {
+	request := &TopicRequest{Action: ChangeSettings, Name: topic}
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		change := SettingChange{SetValue, Setting{name, settings[name]}}
+		if change.Value == "" {
+			change.Op = ResetValue
+		}
+		request.Changes = append(request.Changes, change)
+	}
+	return request
 }
 
 func (s *Setting) Fields(c *Codec) {

@@ -93,6 +93,8 @@ const (
 	ChangeSettings
 	// ReplaceSettings first resets them all.
 	ReplaceSettings
+	// TrimStream is TrimTopic for the stream of any Name.
+	TrimStream
 )
 
 // ToEnd, as a TopicRequest's Before, removes all of a partition.
@@ -110,6 +112,9 @@ type TopicRequest struct {
 	DryRun     bool   // Answer as usual, but change nothing.
 	Owner      string // The user who asks, if there is security. The session sets it.
 }
+
+// SetBefore takes a user's offset. That never becomes ToEnd, which a retry would apply to newer entries.
+func (r *TopicRequest) SetBefore(offset uint64) { r.Before = min(Offset(offset), ToEnd-1) }
 
 // TextBytes is about how much memory the request's names and values take.
 func (r *TopicRequest) TextBytes() int {

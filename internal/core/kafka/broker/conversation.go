@@ -247,26 +247,14 @@ func (c *Conversation) begin(x *exchange) {
 		c.deleteBookmarks(x, request)
 	case *kmsg.OffsetCommitRequest:
 		c.commit(x, request)
-	case *kmsg.CreateTopicsRequest:
-		c.createTopics(x, request)
-	case *kmsg.CreatePartitionsRequest:
-		c.growTopics(x, request)
-	case *kmsg.DeleteTopicsRequest:
-		c.deleteTopics(x, request)
-	case *kmsg.DeleteRecordsRequest:
-		c.trimTopics(x, request)
-	case *kmsg.DescribeConfigsRequest:
-		c.describeConfigs(x, request)
-	case *kmsg.AlterConfigsRequest:
-		c.alterConfigs(x, request)
-	case *kmsg.IncrementalAlterConfigsRequest:
-		c.alterConfigsIncrementally(x, request)
 	case *kmsg.SASLHandshakeRequest: // A login is over before a conversation begins, if there is one at all.
 		x.response.(*kmsg.SASLHandshakeResponse).ErrorCode = protocol.IllegalSASLState
 	case *kmsg.SASLAuthenticateRequest:
 		x.response.(*kmsg.SASLAuthenticateResponse).ErrorCode = protocol.IllegalSASLState
 	default:
-		c.coordinate(x)
+		if !c.administer(x) {
+			c.coordinate(x)
+		}
 	}
 }
 

@@ -48,6 +48,7 @@ const (
 	DuplicateSequenceNumber            Code = 46
 	InvalidProducerEpoch               Code = 47
 	TransactionalIDAuthorizationFailed Code = 53
+	SecurityDisabled                   Code = 54
 	KafkaStorageError                  Code = 56
 	SASLAuthenticationFailed           Code = 58
 	UnknownProducerID                  Code = 59

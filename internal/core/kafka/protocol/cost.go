@@ -73,6 +73,8 @@ func countItems(request kmsg.Request) int {
 		return sumOf(r.Topics, func(t *kmsg.CreateTopicsRequestTopic) int { return len(t.Configs) + len(t.ReplicaAssignment) })
 	case *kmsg.CreatePartitionsRequest:
 		return sumOf(r.Topics, func(t *kmsg.CreatePartitionsRequestTopic) int { return len(t.Assignment) })
+	case *kmsg.DescribeLogDirsRequest:
+		return sumOf(r.Topics, func(t *kmsg.DescribeLogDirsRequestTopic) int { return len(t.Partitions) })
 	case *kmsg.AlterConfigsRequest:
 		return sumOf(r.Resources, func(t *kmsg.AlterConfigsRequestResource) int { return len(t.Configs) })
 	case *kmsg.IncrementalAlterConfigsRequest:

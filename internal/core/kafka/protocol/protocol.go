@@ -46,7 +46,8 @@ func served() []kmsg.ApiVersionsResponseApiKey {
 		api(kmsg.InitProducerID, 0, 5), api(kmsg.OffsetForLeaderEpoch, 0, 4), api(kmsg.DescribeConfigs, 0, 4),
 		api(kmsg.CreatePartitions, 0, 3), api(kmsg.DeleteGroups, 0, 2), api(kmsg.OffsetDelete, 0, 0),
 		api(kmsg.SASLHandshake, 0, 1), api(kmsg.SASLAuthenticate, 0, 2), api(kmsg.DescribeCluster, 0, 2),
-		api(kmsg.AlterConfigs, 0, 2), api(kmsg.IncrementalAlterConfigs, 0, 1),
+		api(kmsg.AlterConfigs, 0, 2), api(kmsg.IncrementalAlterConfigs, 0, 1), api(kmsg.DescribeLogDirs, 0, 4),
+		api(kmsg.DescribeACLs, 0, 3), api(kmsg.ListPartitionReassignments, 0, 0), api(kmsg.DescribeClientQuotas, 0, 1),
 	}
 }
 

@@ -75,7 +75,41 @@ paths:
           application/x-ndjson: {}
           "*/*": {}
       responses: *appendResponses
+  /v1/trim/{name}:
+    post:
+      operationId: trim
+      summary: Remove the oldest entries of a stream, or of a topic's partition, for good
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: partition, in: query, schema: {type: integer, minimum: 0}, description: "The partition, if the name is a topic's."}
+        - {name: before, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}, description: The first offset to keep.}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The stream now starts at first_offset.
+          content: {application/json: {schema: {type: object, required: [outcome, first_offset]}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/topics/{topic}:
+    patch:
+      operationId: configure
+      summary: Change a topic's settings, all together or not at all
+      parameters:
+        - {name: topic, in: path, required: true, schema: {type: string}}
+        - name: set
+          in: query
+          required: true
+          description: A setting, as name=value. An empty value restores the default.
+          schema: {type: array, items: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The settings are saved.
+          content: {application/json: {schema: {type: object, required: [outcome]}}}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Refused"}
     post:
       operationId: appendToTopic
       summary: Save the body in the partition that Kafka's Java client would choose for the key, or without a key in any
@@ -410,7 +444,7 @@ components:
           enum: [invalid, unauthenticated, denied, forbidden, over_quota,
                  sequence_gap, sequence_conflict, wrong_cluster, client_retired, gone, condition_failed, too_large,
                  not_issued, beyond_the_end, busy, unavailable, disk_full,
-                 no_topic, not_found, unsupported, idempotency_key_reused]
+                 no_topic, bad_setting, not_found, unsupported, idempotency_key_reused]
         detail: {type: string, description: For people.}
         stream: {type: string, description: With condition_failed.}
         next_offset: {$ref: "#/components/schemas/Number"}

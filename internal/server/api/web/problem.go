@@ -36,6 +36,7 @@ func (p *problem) Error() string { return p.Outcome + ": " + p.Detail }
 // refusalStatuses leaves out the refusals that pass, which are 503. None is 504, which is kept for unknown.
 var refusalStatuses = map[wire.Code]int{
 	wire.Invalid:          http.StatusBadRequest,
+	wire.BadSetting:       http.StatusBadRequest,
 	wire.NotIssued:        http.StatusBadRequest,
 	wire.Unauthenticated:  http.StatusUnauthorized,
 	wire.Denied:           http.StatusForbidden,

@@ -1,0 +1,79 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"tideline/internal/core/kafka/protocol"
+	"tideline/internal/core/wire"
+)
+
+// administer serves the requests that manage topics or describe the cluster to tools, and reports whether this was one.
+func (c *Conversation) administer(x *exchange) bool {
+	switch request := x.Body.(type) {
+	case *kmsg.CreateTopicsRequest:
+		c.createTopics(x, request)
+	case *kmsg.CreatePartitionsRequest:
+		c.growTopics(x, request)
+	case *kmsg.DeleteTopicsRequest:
+		c.deleteTopics(x, request)
+	case *kmsg.DeleteRecordsRequest:
+		c.trimTopics(x, request)
+	case *kmsg.DescribeConfigsRequest:
+		c.describeConfigs(x, request)
+	case *kmsg.AlterConfigsRequest:
+		c.alterConfigs(x, request)
+	case *kmsg.IncrementalAlterConfigsRequest:
+		c.alterConfigsIncrementally(x, request)
+	case *kmsg.DescribeLogDirsRequest:
+		c.describeLogDirs(x, request)
+	case *kmsg.DescribeACLsRequest: // MirrorMaker and consoles go on after this code, and after no other.
+		response := x.response.(*kmsg.DescribeACLsResponse)
+		response.ErrorCode, response.ErrorMessage = protocol.SecurityDisabled, new("Tideline has no ACLs: rights are given with 'tideline user'")
+	case *kmsg.ListPartitionReassignmentsRequest: // No partition ever moves.
+	case *kmsg.DescribeClientQuotasRequest: // No client has a limit on its rate. Java cannot read a null list.
+		x.response.(*kmsg.DescribeClientQuotasResponse).Entries = []kmsg.DescribeClientQuotasResponseEntry{}
+	default:
+		return false
+	}
+	return true
+}
+
+// unknownSize is every partition's. All share one log, and their bytes are not counted apart.
+const unknownSize = -1
+
+// describeLogDirs shows one directory, which has every partition.
+func (c *Conversation) describeLogDirs(x *exchange, request *kmsg.DescribeLogDirsRequest) {
+	response := x.response.(*kmsg.DescribeLogDirsResponse)
+	response.Dirs = []kmsg.DescribeLogDirsResponseDir{{Dir: "/tideline", TotalBytes: unknownSize, UsableBytes: unknownSize}}
+	first, wanted := current(nil), make(map[partition]bool)
+	first.ListTopics = request.Topics == nil
+	for _, topic := range request.Topics {
+		first.Topics = append(first.Topics, topic.Topic)
+		for _, number := range topic.Partitions {
+			wanted[partition{topic.Topic, int(number)}] = true
+		}
+	}
+	slices.Sort(first.Topics)
+	first.Topics = slices.Compact(first.Topics)
+	var add func(*wire.Catalog)
+	add = func(catalog *wire.Catalog) {
+		for _, view := range catalog.Topics {
+			topic := kmsg.DescribeLogDirsResponseDirTopic{Topic: view.Name}
+			for number := range int32(view.Partitions) {
+				if request.Topics == nil || wanted[partition{view.Name, int(number)}] {
+					topic.Partitions = append(topic.Partitions, kmsg.DescribeLogDirsResponseDirTopicPartition{Partition: number, Size: unknownSize})
+				}
+			}
+			if len(topic.Partitions) > 0 {
+				c.grow(x, partitionBytes*len(topic.Partitions))
+				response.Dirs[0].Topics = append(response.Dirs[0].Topics, topic)
+			}
+		}
+		if catalog.Next != 0 {
+			c.consult(x, &wire.CatalogRequest{ListTopics: true, From: catalog.Next}, add)
+		}
+	}
+	c.consult(x, first, add)
+}
