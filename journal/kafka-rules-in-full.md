@@ -10,6 +10,10 @@ and each guess widens W15. To delete them would bring back doubles, such as sara
 They now live in package `core/kafka/quirks`, behind `quirks.Client`: seven fields of the broker's conversation became one. The broker keeps the two parts that
 need the replica or the clock, reading batches back and waiting for a lull, and tests no library's name. The log hears only `wire.Persistence`.
 
+The first check of that move, an equal trace hash over 100 `--kafka` seeds, proved nothing. CreateTopics had just begun to refuse a replication factor of 0, which the
+simulated producers sent and retried for ever, so every seed passed with nothing produced. It showed only because the planted bug `gap-believed-at-once`, which 9 of 60 seeds
+used to catch, survived 650. A refusal that no retry can cure now fails the run.
+
 ## Retries
 
 A retry of one of a producer's last five batches is compared with the original. If it is the same, its success carries the

@@ -66,9 +66,15 @@ func (b *batch) String() string { return string(b.records[0].Key) }
 func (p *producer) create() {
 	request := &kmsg.CreateTopicsRequest{
 		Version: 4,
-		Topics:  []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: partitions}},
+		Topics:  []kmsg.CreateTopicsRequestTopic{{Topic: topic, NumPartitions: partitions, ReplicationFactor: -1}},
 	}
 	send(p.client, p.anyBroker(), request, p.timeout(), func(response *kmsg.CreateTopicsResponse) {
+		// To retry any other refusal for ever would let the run pass with nothing produced.
+		expected := []protocol.Code{protocol.None, protocol.TopicAlreadyExists, protocol.NotController, protocol.RequestTimedOut,
+			protocol.KafkaStorageError, protocol.PolicyViolation}
+		if response != nil && !slices.Contains(expected, response.Topics[0].ErrorCode) {
+			p.wrong("%s could not create its topic: code %d", p.name, response.Topics[0].ErrorCode)
+		}
 		if response == nil ||
 			!slices.Contains([]protocol.Code{protocol.None, protocol.TopicAlreadyExists}, response.Topics[0].ErrorCode) {
 			p.later(p.create)
