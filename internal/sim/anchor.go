@@ -6,6 +6,7 @@ import (
 	"tideline/internal/core/wire"
 	"tideline/internal/sim/failure"
 	"tideline/internal/sim/place"
+	"tideline/internal/sim/trace"
 )
 
 // checkAnchor sees that the anchor covers every acknowledgement that counts toward a commit. A Proven replica's must be
@@ -69,6 +70,13 @@ func (w *world) loseAnchor(n *node, a action) bool {
 	n.fate = ""
 	w.lasts(a.For, func() { w.start(n) })
 	return true
+}
+
+// deleteRetiredAnchor does what a replica asks of its operator when its only machine is told that it was replaced.
+func (w *world) deleteRetiredAnchor(n *node) {
+	w.recorder.Say(trace.Step, n.Place, "the operator deletes the anchor")
+	w.ledger.Impaired |= place.SetOf(n.Place)
+	n.SetAnchor(store.Anchor{})
 }
 
 // listedMembers are the [[members]] of a replica's config, which the operator keeps up to date. One whose disk may know

@@ -183,7 +183,11 @@ func (w outcomeWatcher) Exited(m *machine.Machine, reason error, deviceFailed bo
 	switch {
 	case w.ledger.Forked():
 		return
-	case errors.Is(reason, replica.ErrReplaced) && (w.outcome.Faults[plan.Double] > 0 || n.past.isReverted):
+	case errors.Is(reason, replica.ErrReplaced) && (w.outcome.Faults[plan.Double] > 0 || n.past.isReverted || m.HasFormerAnchor()):
+		if !w.doubled.Has(self) {
+			w.deleteRetiredAnchor(n)
+			break
+		}
 		if n.past.wasReplaced = true; w.plan.Seed%2 == 0 {
 			return // It stays stopped until the plan starts it.
 		}

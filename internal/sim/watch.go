@@ -259,6 +259,8 @@ func (w *world) Exited(m *machine.Machine, reason error, deviceFailed bool) {
 		n.fate = forked
 	case errors.Is(reason, replica.ErrShutDown):
 		n.bequeathed = n.parting
+	case errors.Is(reason, replica.ErrReplaced) && m.HasFormerAnchor():
+		w.deleteRetiredAnchor(n)
 	case deviceFailed:
 	case errors.Is(reason, store.ErrUnreadable) && w.ledger.Impaired.Has(m.Place):
 	case errors.Is(reason, store.ErrNoSpace) && (w.ledger.Impaired | w.newborn).Has(m.Place):

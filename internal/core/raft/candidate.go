@@ -31,7 +31,7 @@ func (n *Node) mayStand() bool { return n.mayLead() && !n.endsAtSnapshot() }
 
 func (n *Node) mayLead() bool {
 	return n.hard.Standing != wire.Lost && n.mayVote() && n.log.Membership().IsVoter(n.config.ID) &&
-		!n.stillLost && !n.Conditions.Leaving && !n.diskIsHung() && !n.lacksCommittedFrames()
+		!n.stillLost && !n.Conditions.Leaving && !n.diskIsHung() && !n.lacksCommittedFrames() && !n.claim().isOnOtherDiskIn(n.log)
 }
 
 func (n *Node) postpone() {

@@ -100,6 +100,8 @@ type machine struct {
 	checked      int  // Committed frames of this run that have been compared with the others'.
 	damaged      bool // It has been rolled back or emptied, and not admitted since.
 
+	predecessors wire.DiskID // How many machines have run as its replica before it.
+
 	reverted bool // Together with its memory.
 
 	founders *wire.Membership // If it was founded with others than the cluster was.
@@ -146,7 +148,7 @@ func (c *cluster) start(m *machine) {
 	c.boots++
 	m.checked, m.boot = 0, c.boots
 	m.Node, m.startAt, m.inbox, m.paused, m.ticket = New(Config{
-		Cluster: 1, ID: m.id, Boot: c.boots, StrictRecovery: m.strict, Anchored: m.anchor,
+		Cluster: 1, ID: m.id, Boot: c.boots, Disk: wire.DiskID(m.id)<<32 + m.predecessors, StrictRecovery: m.strict, Anchored: m.anchor,
 		SegmentBytes: 1 << 30, WindowBytes: 1 << 20, MessageBytes: wire.BlockBytes,
 		Timers: scriptTimers, LoadBytes: 1 << 20, FoundingLeap: c.leapPerBoot * wire.Term(c.boots),
 		ProofKey: m.key, FreshProofKey: wire.ProofKey{byte(c.boots), 1},

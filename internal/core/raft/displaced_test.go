@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -34,18 +33,13 @@ func TestALostElectionCastsNoDoubtOnALaterRun(t *testing.T) {
 
 // 2 hears an ended run of 5 just before it stands, lists that run, and dies with the votes of 3 and 4.
 func TestALateEnvelopeOfAnEndedRunStallsNoBareMajority(t *testing.T) {
-	bug := knownbug.Expect(t, "L39")
 	c := &cluster{t: t}
 	c.run("cluster 5; elect 1; partition 1 2 3 4; start 5")
 	late := c.machine("5").envelope(2, 0, &wire.Pulse{})
 	c.run("heal; start 5; wait 1s; kill 1; partition 2 3 4; wait 1s; lose Replicate Heartbeat")
 	c.machine("2").Receive(late)
 	c.run("stand 2; kill 2; heal; lose")
-	if c.resumes("3", "4", "5") {
-		return
-	}
-	bug.Errorf("three sound replicas elect nobody")
-	if c.run("start 5"); !c.resumes("3", "4", "5") {
-		t.Errorf("%s\na restart of the doubted replica does not end the stall", &c.output)
+	if !c.resumes("3", "4", "5") {
+		t.Errorf("%s\nthree sound replicas elect nobody", &c.output)
 	}
 }

@@ -59,20 +59,23 @@ type claim struct {
 	wire.Run
 	standing wire.Standing
 	heirOf   wire.Boot
+	disk     wire.DiskID
 }
 
 func claimIn(envelope *wire.Envelope) claim {
-	return claim{wire.Run{Node: envelope.From, Boot: envelope.FromBoot}, envelope.Standing, envelope.HeirOf}
+	return claim{wire.Run{Node: envelope.From, Boot: envelope.FromBoot}, envelope.Standing, envelope.HeirOf, envelope.Disk}
 }
 
 func (n *Node) claim() claim {
-	return claim{wire.Run{Node: n.config.ID, Boot: n.config.Boot}, n.hard.Standing, n.heirOf}
+	return claim{wire.Run{Node: n.config.ID, Boot: n.config.Boot}, n.hard.Standing, n.heirOf, n.config.Disk}
 }
 
-func (p *peer) claim() claim { return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf} }
+func (p *peer) claim() claim {
+	return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf, p.disk}
+}
 
 func (p *progress) claim() claim {
-	return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf}
+	return claim{wire.Run{Node: p.id, Boot: p.boot}, p.standing, p.heirOf, p.disk}
 }
 
 // isHeirIn reports whether a restarted run counts in the name of an earlier one.
@@ -83,6 +86,8 @@ func (c claim) isHeirIn(log *Log) bool {
 // standingIn is how far a run can be trusted by the holder of a log. One that has been replaced is no better than an empty disk.
 func (c claim) standingIn(log *Log) wire.Standing {
 	switch {
+	case c.isOnOtherDiskIn(log):
+		return wire.Lost
 	case c.isHeirIn(log):
 		return wire.Proven
 	case c.standing == wire.Proven && !log.runs.Has(c.Node, c.Boot):

@@ -61,12 +61,15 @@ func TestOldMachinesOfAWholeEarlierMembershipForkTheLog(t *testing.T) {
 
 // The old 3 restarts, and helps to elect 1. Only 2 could tell the new 3 of that, and it restarts before it has a frame of that term.
 func TestAReplacedMachineThatRestartsForksNoLogThoughAVoterRestartsToo(t *testing.T) {
-	bug := knownbug.Expect(t, "L13")
 	c := &cluster{t: t, forked: true}
-	c.run("cluster 3; elect 1; partition 1 2; rebuild 3; partition 1 2 3; wait 200ms")
+	c.run("cluster 3; elect 1; partition 1 2; replace 3; partition 1 2 3; wait 200ms")
 	c.run("partition 1 2 old3 | 3; start 1 old3; lose Replicate Heartbeat; wait 1s; stand 1")
-	c.run("partition 1 old3 | 2 3; lose; wait 500ms; propose 1; start 2; wait 4s; stand 2; wait 1s")
+	c.run("partition 1 old3 | 2 3; lose; wait 500ms")
+	if c.machine("1").Role() == wire.Leader {
+		c.run("propose 1")
+	}
+	c.run("start 2; wait 4s; stand 2; wait 1s")
 	if c.machine("1").Accepting() && c.machine("2").Accepting() {
-		bug.Errorf("two logs accept appends")
+		t.Errorf("two logs accept appends")
 	}
 }

@@ -69,7 +69,7 @@ func (n *Node) becomeLeader(won mandate, votes []vote) {
 	l.resumeFromPulses()
 	l.proposeNaming(opening, func(p *progress) bool {
 		voted := slices.ContainsFunc(votes, func(v vote) bool { return v.from == p.id && v.boot == p.boot })
-		return voted && p.standing != wire.Proven
+		return voted && p.standing != wire.Proven && !p.claim().isRetiredIn(l.log)
 	})
 }
 

@@ -16,6 +16,7 @@ type Base struct {
 	History    wire.History
 	Membership wire.Membership
 	Runs       wire.Runs
+	Disks      wire.Disks
 	// NewlyUnconfirmed says that a snapshot records an unconfirmed election of which its receiver did not know.
 	NewlyUnconfirmed bool
 }
@@ -37,6 +38,8 @@ type Log struct {
 
 	committedRuns wire.Runs
 	runs          wire.Runs // The latest, which are in force. See runs.go.
+
+	committedDisks, disks wire.Disks // Likewise. See disks.go.
 }
 
 type cached struct {
@@ -49,6 +52,7 @@ func NewLog(base Base, frames []wire.Frame, commit wire.Position) *Log {
 	l := &Log{
 		base: base.Mark, baseEntries: base.Entries, commit: base.Mark, history: slices.Clone(base.History),
 		committedMembership: base.Membership, baseDigest: base.Digest, committedRuns: base.Runs, runs: base.Runs,
+		committedDisks: base.Disks, disks: base.Disks,
 	}
 	l.setMembership(base.Membership, 0)
 	for _, frame := range frames {
@@ -217,6 +221,9 @@ func (l *Log) adopt(frame wire.Frame) {
 	if runs := frame.Runs(); runs != nil {
 		l.runs = *runs
 	}
+	if disks := frame.Disks(); disks != nil {
+		l.disks = *disks
+	}
 }
 
 func (l *Log) setMembership(membership wire.Membership, end wire.Position) {
@@ -231,7 +238,7 @@ func (l *Log) truncate(to wire.Mark) {
 	l.frames = l.frames[:keep]
 	l.history = l.history.Before(to.End)
 	l.setMembership(l.committedMembership, 0)
-	l.runs = l.committedRuns
+	l.runs, l.disks = l.committedRuns, l.committedDisks
 	for _, frame := range l.frames[l.search(l.commit.End):] {
 		l.adopt(frame.Frame)
 	}
@@ -247,6 +254,9 @@ func (l *Log) commitTo(end wire.Position) {
 		}
 		if runs := frame.Runs(); runs != nil {
 			l.committedRuns = *runs
+		}
+		if disks := frame.Disks(); disks != nil {
+			l.committedDisks = *disks
 		}
 		l.commit = frame.Mark()
 	}

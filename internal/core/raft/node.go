@@ -17,6 +17,7 @@ type Config struct {
 	Cluster        wire.ClusterID
 	ID             wire.NodeID
 	Boot           wire.Boot
+	Disk           wire.DiskID
 	Seeds          []wire.NodeID
 	StrictRecovery bool
 	// Self is how a relay says that it is found, and Follow the source that it prefers, if any.
@@ -373,6 +374,9 @@ func (n *Node) envelope(to wire.NodeID, boot wire.Boot, body wire.Body) *wire.En
 	envelope := &wire.Envelope{
 		From: n.config.ID, FromBoot: n.config.Boot, To: to, ToBoot: boot,
 		Term: n.hard.Term, Standing: standing, HeirOf: n.heirOf, Founding: n.Founding(), Body: body,
+	}
+	if standing != wire.Proven {
+		envelope.Disk = n.config.Disk
 	}
 	if p := n.find(to); p != nil {
 		if p.boot == boot {

@@ -119,8 +119,9 @@ func (p *poll) count(envelope *wire.Envelope, ballot *wire.Ballot) {
 		}
 		p.votes = append(p.votes, vote{
 			from: from, boot: envelope.FromBoot, standing: standing,
-			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot), remembers: ballot.Remembers,
-			vouched: ballot.Vouched,
+			granted: granted, waited: ballot.Waited, waitedAt: p.waitedAt(from, ballot),
+			remembers: ballot.Remembers && !claimIn(envelope).isOnOtherDiskIn(p.log),
+			vouched:   ballot.Vouched,
 		})
 		p.addBackers(ballot.Backers)
 		if granted && standing != wire.Lost {

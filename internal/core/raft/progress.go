@@ -14,6 +14,7 @@ type progress struct {
 	voter    bool
 	standing wire.Standing
 	heirOf   wire.Boot
+	disk     wire.DiskID
 	// greetedAt is where the log ended when this run was first seen.
 	greetedAt wire.Position
 	seenAt    time.Duration
@@ -68,7 +69,7 @@ func (l *leader) reviseMembers() {
 		}
 		if last := l.log.Last(); p.boot != run.Boot {
 			*p = progress{
-				id: p.id, boot: run.Boot, heirOf: run.heirOf, greetedAt: last.End, next: last, windowStart: last.End,
+				id: p.id, boot: run.Boot, heirOf: run.heirOf, disk: run.disk, greetedAt: last.End, next: last, windowStart: last.End,
 				seenAt: l.now, attempt: p.attempt + 1, repliedAt: p.repliedAt,
 			}
 			l.awaitNextRound(p)

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"tideline/internal/check/knownbug"
 	"tideline/internal/core/wire"
 )
 
@@ -20,15 +19,14 @@ func TestAReplacedMachineIsNotToldOnlyThatItWasReverted(t *testing.T) {
 
 // The old 3 is told that it was replaced, and stops. A reboot starts it again, while the address leads to it.
 func TestAReplacedMachineThatRebootsDoesNotDisplaceItsSuccessor(t *testing.T) {
-	bug := knownbug.Expect(t, "H61")
 	c := &cluster{t: t}
-	c.run("cluster 3; elect 1; wait 100ms; partition 1 2; rebuild 3; partition 1 2 3; wait 300ms; propose 1; wait 100ms")
+	c.run("cluster 3; elect 1; wait 100ms; partition 1 2; replace 3; partition 1 2 3; wait 300ms; propose 1; wait 100ms")
 	c.run("partition 1 2 old3 | 3; wait 1s")
 	if c.machine("old3").disk.saved.hard.Standing != wire.Lost || c.machine("3").disk.saved.hard.Standing != wire.Proven {
 		t.Fatalf("the new machine has not replaced the old one:\n%s", &c.output)
 	}
 	c.run("start old3; wait 1s; partition 1 2 3 | old3; propose 1; wait 1s")
 	if c.machine("3").disk.saved.hard.Standing != wire.Proven {
-		bug.Errorf("the new machine was displaced, and its sound disk counts as lost")
+		t.Errorf("the new machine was displaced, and its sound disk counts as lost")
 	}
 }

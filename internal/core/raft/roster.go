@@ -27,12 +27,16 @@ type peer struct {
 	id       wire.NodeID
 	boot     wire.Boot // 0 until it is first heard.
 	standing wire.Standing
-	heirOf   wire.Boot // See heir.go.
+	heirOf   wire.Boot   // See heir.go.
+	disk     wire.DiskID // 0 if it was Proven when it was first heard.
 	// replacedBoot is another run, which is known to have been replaced.
 	replacedBoot wire.Boot
 	heardAt      time.Duration
 	// namedWhenHeard is the run that this log named for it at that time.
 	namedWhenHeard wire.Boot
+	// provenBoot is the last run of this replica that was heard to be Proven, and provenAt when that was first heard.
+	provenBoot wire.Boot
+	provenAt   time.Duration
 	// touchUntil is how long it may be assumed that messages pass both ways.
 	touchUntil time.Duration
 	// countsUntil is the same for any of its runs that was not Lost.
@@ -102,8 +106,9 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		// Boot numbers have no order, so a late envelope can bring back an ended run. That costs only a moment, so long as
 		// the replica goes on counting toward a majority in touch: a break in that would begin the grace period again.
 		*p = peer{
-			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, heirOf: envelope.HeirOf, owedPulse: true,
+			id: p.id, boot: envelope.FromBoot, standing: envelope.Standing, heirOf: envelope.HeirOf, disk: envelope.Disk, owedPulse: true,
 			awaitedAt: p.awaitedAt, countsUntil: p.countsUntil, replacedBoot: p.replacedBoot, acquaintances: p.acquaintances,
+			provenAt: p.provenAt, provenBoot: p.provenBoot,
 		}
 	}
 	// Within a run Unproven is never regained and Proven is never lost, whatever order envelopes arrive in.
@@ -111,6 +116,9 @@ func (n *Node) meet(envelope *wire.Envelope) *peer {
 		p.standing = envelope.Standing
 	}
 	n.keepStamp(p, envelope)
+	if p.standing == wire.Proven && p.provenBoot != p.boot {
+		p.provenBoot, p.provenAt = p.boot, n.now
+	}
 	n.noteSilence(p)
 	p.heardAt, p.namedWhenHeard = n.now, n.namedRun(p.id)
 	return p

@@ -25,7 +25,7 @@ func (l *leader) isProven(p *progress) bool {
 
 // awaitsName reports whether a member is ready for the frame that will admit it.
 func (l *leader) awaitsName(p *progress) bool {
-	return p.standing != wire.Proven && p.namedAt == 0 && p.match > p.greetedAt
+	return p.standing != wire.Proven && p.namedAt == 0 && p.match > p.greetedAt && !p.claim().isRetiredIn(l.log)
 }
 
 // nameRuns proposes the frame that admits the members that are ready for it.
@@ -51,6 +51,9 @@ func (l *leader) proposeNaming(commands []wire.Command, test func(*progress) boo
 	}
 	if len(named) > 0 {
 		commands = append(commands, &runs)
+		if disks := l.disksNaming(named); disks != nil {
+			commands = append(commands, disks)
+		}
 	}
 	frame := l.Propose(commands, 0)
 	for _, p := range named {
@@ -79,19 +82,21 @@ func (n *Node) restartedVoters() (runs wire.Runs) {
 			}
 			run = known.claim()
 		}
-		if run.standing != wire.Proven && run.Boot != 0 && !run.isHeirIn(n.log) {
+		if run.standing != wire.Proven && run.Boot != 0 && !run.isHeirIn(n.log) && !run.isOnOtherDiskIn(n.log) {
 			runs = append(runs, run.Run)
 		}
 	}
 	return runs
 }
 
-// isOutlived reports whether a restarted run has fallen silent, and the log has since named another. Such a run is not asked for
-// its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
+// isOutlived reports whether a restarted run may have ended before the one that counts began. It has fallen silent and the log has
+// since named another, or it has echoed nothing since a Proven one was heard, so its envelopes may only be late. Such a run is not
+// asked for its vote. If it were, it would have to be listed, and the voters would then doubt the living one.
 func (n *Node) isOutlived(p *peer) bool {
 	isSilent := p.boot != 0 && !n.heardWithin(p, n.timers.ElectionTimeout)
 	named := n.namedRun(p.id)
-	return isSilent && p.standing != wire.Proven && named != p.namedWhenHeard && named != p.boot
+	mayBeLate := named != 0 && (!p.knewThisRun || p.pulseSentAfter < p.provenAt)
+	return p.standing != wire.Proven && named != p.boot && (isSilent && named != p.namedWhenHeard || mayBeLate)
 }
 
 func (n *Node) namedRun(id wire.NodeID) wire.Boot {
@@ -192,9 +197,11 @@ func (n *Node) turnsAwayReplaced(from *peer, envelope *wire.Envelope) bool {
 	pulse, isPulse := envelope.Body.(*wire.Pulse)
 	if isPulse && n.hasReplaced(from.id, envelope.FromBoot, pulse.AdmittedAt) {
 		from.replacedBoot = envelope.FromBoot
+	}
+	isReplaced := envelope.FromBoot == from.replacedBoot || from.mustStop(n, envelope)
+	if isReplaced && isPulse {
 		n.SendTo(from.id, envelope.FromBoot, &wire.Expel{Replaced: true, MembershipAge: n.log.committedMembership.Age()})
 	}
-	isReplaced := envelope.FromBoot == from.replacedBoot
 	// What it heard of this run, and saw of this disk, is still true, and it may be the only one that knows.
 	if isReplaced && n.echoesForgottenPulse(envelope) {
 		n.endRevertedRun(from.id)

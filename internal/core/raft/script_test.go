@@ -195,15 +195,17 @@ func (c *cluster) commandNode(verb string, m *machine) {
 		m.disk.saved, m.damaged = platter{}, true
 		m.key = wire.ProofKey{}
 		c.start(m)
-	case "rebuild", "clone": // An empty machine or a copy takes its address, while the old one runs on under a name such as old3.
+	case "rebuild", "clone", "replace": // An empty machine or a copy takes its address, while the old one runs on under a name such as old3.
 		ghost := *m
 		c.ghosts = append(c.ghosts, &ghost)
 		if ghost.Node != nil {
 			ghost.board = &ghost.notices
 		}
-		*m = machine{id: m.id, disk: new(fakeStorage), strict: m.strict, side: m.side}
+		*m = machine{id: m.id, disk: new(fakeStorage), strict: m.strict, side: m.side, predecessors: m.predecessors}
 		if verb == "clone" {
 			m.image, m.key = ghost.disk.saved, ghost.key
+		} else if verb == "replace" { // The other two keep the old anchor's ID, so only their runs tell them apart.
+			m.predecessors++
 		}
 		c.commandNode("rollback", m)
 	case "found": // Restarts empty, as a founder.

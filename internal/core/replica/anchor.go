@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+
 	"tideline/internal/core/storage/store"
 	"tideline/internal/core/wire"
 )
@@ -34,3 +37,12 @@ func (r *Replica) savedProofKey() wire.ProofKey {
 
 // freshAnchorID is never 0.
 func freshAnchorID(seed [2]uint64) uint64 { return seed[0] ^ seed[1] | 1 }
+
+// diskIDOf hashes the anchor's ID, which must stay out of the log: it signs the archive's copy of the anchor.
+func diskIDOf(anchor store.Anchor) wire.DiskID {
+	if anchor.ID == 0 {
+		return 0
+	}
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64([]byte("tideline disk"), anchor.ID))
+	return wire.DiskID(binary.LittleEndian.Uint64(digest[:]) | 1)
+}

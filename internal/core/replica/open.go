@@ -87,7 +87,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 		StrictRecovery: config.StrictRecovery, Self: config.Self, Follow: config.Follow, Relays: config.Relays,
 		SegmentBytes: limits.SegmentBytes, FileBytes: fileBytes, WindowBytes: limits.WindowBytes, MessageBytes: limits.ChunkBytes,
 		Anchored: r.anchor.Furthest(), MayBeOld: manifest.MayBeOld,
-		Legacy:   config.MemoryMark.legacyFor(manifest),
+		Legacy: config.MemoryMark.legacyFor(manifest), Disk: diskIDOf(r.anchor),
 		JoinedAt: manifest.JoinedAt, ProofKey: r.savedProofKey(), Proof: manifest.Proof,
 		FreshProofKey: freshProofKey(config.Secret, seed), KeyGeneration: config.ProofKeyGeneration,
 		Sponsor:      r.state.Sponsor,

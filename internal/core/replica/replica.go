@@ -264,8 +264,8 @@ func (r *Replica) checkHalt() {
 	case expelled != nil && expelled.Removed:
 		r.halt = ErrRemoved
 	case expelled != nil && expelled.Replaced:
-		r.halt = fmt.Errorf("%w: two machines are running as replica %d, and this one no longer counts. Keep one of them "+
-			"stopped for good", ErrReplaced, r.config.Node)
+		r.halt = fmt.Errorf("%w: two machines have run as replica %d, and this one no longer counts. Keep one of them "+
+			"stopped for good. To go on with this one, delete its anchor file first", ErrReplaced, r.config.Node)
 	case expelled != nil && r.node.Rival() != nil:
 		r.halt = explainRival(r.node.Rival(), r.node.Log().Commit())
 	case expelled != nil:

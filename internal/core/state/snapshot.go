@@ -143,6 +143,7 @@ func (s *Summary) fieldsOfVersion5(c *wire.Codec) {
 	s.Scrub.Fields(c)
 	s.Succession.code(c)
 	wire.List(c, (*[]wire.Milestone)(&s.Milestones))
+	s.Disks.Fields(c)
 }
 
 func (cl *client) Fields(c *wire.Codec) {

@@ -26,6 +26,7 @@ type Summary struct {
 	History    wire.History
 	Membership wire.Membership
 	Runs       wire.Runs
+	Disks      wire.Disks
 	Whole      index.Tree // The index of frames.
 
 	Issued      uint64       // Client IDs handed out so far.
@@ -244,6 +245,8 @@ func (s *State) applyHousekeeping(frame wire.Frame, command wire.Command) {
 		s.Consents = s.Consents.without(command.Removed)
 	case *wire.Runs:
 		s.Runs = *command
+	case *wire.Disks:
+		s.Disks = *command
 	case *wire.OpenClient:
 		s.Issued++
 		s.editClient(issuedID(s.Issued, command.Owner), command.Owner).usedAt = s.clock.age

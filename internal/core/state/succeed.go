@@ -34,7 +34,7 @@ func (s *State) Succeed(cluster wire.ClusterID, membership wire.Membership) {
 		}
 	}
 	s.Issued += leapOf(cluster)
-	s.Membership, s.Sponsor = membership, 0
+	s.Membership, s.Sponsor, s.Disks = membership, 0, nil
 	// The new replicas have settings of their own, and may have been given a copy of the archive.
 	s.ArchiveID, s.Consents = 0, nil
 	s.Scrub = wire.Scrub{}

@@ -51,6 +51,8 @@ func codeCommand(c *Codec, command *Command) {
 			return new(Membership)
 		case tagRuns:
 			return new(Runs)
+		case tagDisks:
+			return new(Disks)
 		case tagOpenClient:
 			return new(OpenClient)
 		case tagRetireClient:

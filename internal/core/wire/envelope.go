@@ -22,6 +22,7 @@ type Envelope struct {
 	Term     Term
 	Standing Standing // The sender's.
 	HeirOf   Boot     // The run whose memory mark an Unproven sender started with, or 0.
+	Disk     DiskID   // The sender's, until it is Proven.
 	Founding Founding // Of the sender's log.
 	// Echo is the SentAt of a pulse from the run ToBoot, or 0. A receiver that does not remember that pulse has been reverted.
 	Echo     uint64
@@ -103,6 +104,7 @@ func (e *Envelope) codeHead(c *Codec) {
 	Uint(c, &e.Term)
 	Uint(c, &e.Standing)
 	Uint(c, &e.HeirOf)
+	Uint(c, &e.Disk)
 	Uint(c, &e.Founding)
 	Uint(c, &e.Echo)
 	e.Reminder.Fields(c)

@@ -22,16 +22,19 @@ func (r Runs) With(run Run) Runs {
 }
 
 // Runs is the list that the frame announces, or nil.
-func (f Frame) Runs() (runs *Runs) {
+func (f Frame) Runs() *Runs { return besideRuns[*Runs](f) }
+
+// besideRuns finds a command of a frame that has Runs. It decodes no other frame.
+func besideRuns[C Command](f Frame) (found C) {
 	if f[frameFlagsAt]&flagRuns == 0 {
-		return nil
+		return found
 	}
 	_ = f.Commands(func(command Command) { // The frame has passed its checksum.
-		if announced, ok := command.(*Runs); ok {
-			runs = announced
+		if announced, ok := command.(C); ok {
+			found = announced
 		}
 	})
-	return runs
+	return found
 }
 
 func (*Runs) commandTag() uint8 { return tagRuns }

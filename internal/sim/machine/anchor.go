@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"slices"
 
 	"tideline/internal/core/base/timing"
 	"tideline/internal/core/storage/store"
@@ -14,6 +15,7 @@ type anchorFile struct {
 	syncing         bool
 	flushed         wire.Mark // By the present process.
 	voted           wire.Term // The same.
+	used            []uint64  // The IDs of all that have been here, in the order in which they first came.
 }
 
 // Anchor is what a replica that started now would find.
@@ -36,6 +38,14 @@ func (m *Machine) holdAnchor(frame wire.Mark, voted wire.Term) (wait func() erro
 // SetAnchor replaces the anchor, durably. The zero one is missing.
 func (m *Machine) SetAnchor(anchor store.Anchor) {
 	m.anchor.written, m.anchor.synced, m.anchor.flushed, m.anchor.voted = anchor, anchor, wire.Mark{}, 0
+	if anchor.ID != 0 && !slices.Contains(m.anchor.used, anchor.ID) {
+		m.anchor.used = append(m.anchor.used, anchor.ID)
+	}
+}
+
+// HasFormerAnchor reports whether the anchor was put back from before the machine had another, so that it may be retired.
+func (m *Machine) HasFormerAnchor() bool {
+	return slices.Index(m.anchor.used, m.Anchor().ID) < len(m.anchor.used)-1
 }
 
 // writeAnchor writes at once and syncs as late as a host would. So a killed process leaves the anchor that is likeliest to

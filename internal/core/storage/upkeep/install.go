@@ -125,6 +125,6 @@ func (u *Upkeep) join(snapshot installed, r *receiving) {
 // Base is the state as the start of a Raft log.
 func Base(s *state.State) raft.Base {
 	return raft.Base{
-		Mark: s.Mark, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership, Runs: s.Runs,
+		Mark: s.Mark, Digest: s.Digest, Entries: s.Entries(), History: s.History, Membership: s.Membership, Runs: s.Runs, Disks: s.Disks,
 	}
 }
