@@ -2,10 +2,13 @@ package test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"tideline/internal/core/base/notice"
 	"tideline/internal/core/wire"
+	"tideline/internal/server/config"
+	"tideline/internal/tools/local"
 )
 
 // The first three have since restarted twice, and the last three include two that missed a whole term.
@@ -62,4 +65,49 @@ func TestTheMarkGivesAwayARollbackUnderARunningKernel(t *testing.T) {
 		t.Fatalf("the disk is behind its memory mark, and is %v", standing)
 	}
 	c.notices(victim, notice.DiskRolledBack)
+}
+
+// Nothing is really reverted, so only the sign can give these machines away.
+func TestAHypervisorsSignOfARevertMakesAReplicaLost(t *testing.T) {
+	page := make([]byte, 4096)
+	copy(page, "VCLK\x00\x10\x00\x00\x01\x00")
+	page[25] = 1 // The flag of the counter.
+	c := startCluster(t, func(settings *config.Config) {
+		settings.Testing.VMClockFile = t.TempDir() + "/vmclock"
+		must(t, os.WriteFile(settings.Testing.VMClockFile, page, 0o600))
+	})
+	signal := func(node *local.Node) {
+		file, err := os.OpenFile(node.Config.Testing.VMClockFile, os.O_WRONLY, 0)
+		must(t, err)
+		defer file.Close()
+		_, err = file.WriteAt([]byte{1}, 104)
+		must(t, err)
+	}
+	relay, err := c.AddRelay()
+	must(t, err)
+	c.start(relay)
+	c.whole(c.Nodes()...)
+	c.command("first\n", "append", "--stream", "s").done()
+	nodes := c.roles()
+	must(t, nodes[1].Stop())
+	signal(nodes[1])
+	for _, running := range []*local.Node{nodes[0], relay} {
+		signal(running)
+		if err := running.Wait(patient(t)); err == nil || !strings.Contains(err.Error(), "exit status 3") {
+			t.Fatalf("%v should stop with code 3, but: %v", running, err)
+		}
+	}
+
+	c.Kill()
+	must(t, nodes[0].PowerOff()) // Its disk must know by now.
+	for _, node := range nodes[:2] {
+		if c.start(node); c.status(node).Standing != wire.Lost {
+			t.Errorf("%v is %v", node, c.status(node).Standing)
+		}
+	}
+	c.start(nodes...)
+	c.whole(nodes...)
+	if got := c.command("", "read", "--stream", "s", "--linearizable").done(); got != "first\n" {
+		t.Errorf("read %q", got)
+	}
 }

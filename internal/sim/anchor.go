@@ -47,13 +47,13 @@ func (n *node) checkVoteAnchored(envelope *wire.Envelope) {
 	}
 }
 
-// isBehindAnchor reports whether a stopped replica's disk has less than its anchor says. Nothing excuses it if that goes unnoticed.
-func (n *node) isBehindAnchor() bool {
+// isBehind reports whether a stopped replica's disk has less than an anchor says. Nothing excuses it if that goes unnoticed.
+func (n *node) isBehind(anchor store.Anchor) bool {
 	survey, err := store.TakeSurvey(n.synced())
 	if err != nil || survey == nil {
 		return false
 	}
-	anchor, hard := n.Anchor(), survey.Manifest.Hard.Restarted(survey.Last)
+	hard := survey.Manifest.Hard.Restarted(survey.Last)
 	lacksFrame := hard.Term <= anchor.Held.Term && anchor.Held.Compare(survey.Last) > 0
 	return lacksFrame || anchor.Reached.Compare(hard.Reached) > 0
 }

@@ -56,7 +56,7 @@ func (w *world) harmDisks(a action) (done bool) {
 	}
 	var harm func(*node) bool
 	switch a.Verb {
-	case plan.Wipe, plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.SwapDisk, plan.AlienDisk:
+	case plan.Wipe, plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.RollBackVolumes, plan.SwapDisk, plan.AlienDisk:
 		harm = func(n *node) bool { return w.replaceDirectory(n, a) }
 	case plan.FlipBit, plan.Stale, plan.Misdirect, plan.Spoil:
 		harm = func(n *node) bool { return w.damageBlock(n, a) }
@@ -78,16 +78,23 @@ func (w *world) harmDisks(a action) (done bool) {
 }
 
 func (w *world) replaceDirectory(n *node, a action) bool {
-	needsBackup := slices.Contains([]plan.Verb{plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk}, a.Verb)
+	needsBackup := slices.Contains([]plan.Verb{plan.CopyBack, plan.CopyOver, plan.RollBack, plan.RollBackDisk, plan.RollBackVolumes}, a.Verb)
 	if needsBackup && n.backup == nil {
 		return false
 	}
-	if a.Verb == plan.CopyOver {
+	if a.Verb == plan.RollBackVolumes && (n.HasRebooted() || n.Mark().AnchorID != n.backupAnchor.ID) {
+		a.Verb = plan.RollBackDisk
+	}
+	switch a.Verb {
+	case plan.RollBackVolumes:
+		n.wanted = false
+		n.Crash()
+	case plan.CopyOver:
 		// A power loss might take the generation file's name back to the backup's, which is then a rollback.
 		n.wanted = false
 		n.Crash()
 		n.DropMark()
-	} else {
+	default:
 		w.cutPower(n)
 	}
 	w.ledger.Harm(n.Place, func() {
@@ -109,6 +116,9 @@ func (w *world) replaceDirectory(n *node, a action) bool {
 			w.ledger.RolledBack |= place.SetOf(n.Place)
 		case plan.RollBackDisk:
 			n.Disk.RollBack(*n.backup) // With its anchor left as it is, this excuses nothing.
+		case plan.RollBackVolumes:
+			n.Disk.RollBack(*n.backup) // Nor does this, with its memory mark.
+			n.SetAnchor(n.backupAnchor)
 		case plan.SwapDisk:
 			w.each(a.whom, func(source *node) { n.Disk.RollBack(source.Disk.Image()) })
 		case plan.AlienDisk:

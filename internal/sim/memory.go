@@ -123,6 +123,20 @@ func (n *node) checkRevertNoticed(envelope *wire.Envelope) {
 	}
 }
 
+// checkSignHeeded sees that a run sends nothing once its hypervisor has signalled a revert, and that the next one is Lost. A reboot
+// may come before the disk knows. That is a machine rolled back whole, and is judged as one.
+func (n *node) checkSignHeeded(before *wire.Status, effects *replica.Effects) {
+	switch {
+	case !n.past.wasSignalled:
+	case before == nil:
+		if n.past.wasSignalled = false; n.Status.Standing != wire.Lost && !n.HasRebooted() {
+			failure.Raise(failure.RevertNoticed, "replica %v starts %v after its hypervisor's sign", n.Place, n.Status.Standing)
+		}
+	case len(effects.ToPeers)+len(effects.ToClients) > 0 || n.Status.Standing != wire.Lost:
+		failure.Raise(failure.RevertNoticed, "replica %v goes on after its hypervisor's sign", n.Place)
+	}
+}
+
 // confirmation is a follower's answer to a heartbeat of a reverted leader.
 type confirmation struct {
 	from      wire.NodeID

@@ -136,7 +136,8 @@ func (w *world) revert(n *node, a action) bool {
 	if !image.Listening() {
 		return false
 	}
-	n.RevertTo(image.Machine, a.N%2 == 1)
+	isSignalled := a.N&plan.Signalled != 0
+	n.RevertTo(image.Machine, a.N%2 == 1, isSignalled)
 	n.Machine, n.wanted, n.fate, n.damage = image.Machine, true, "", image.damage
 	w.ledger.Watch(n.Place, n.Disk)
 	w.ledger.Impaired |= place.SetOf(n.Place)
@@ -149,6 +150,7 @@ func (w *world) revert(n *node, a action) bool {
 	}
 	n.past = past{boot: image.past.boot, checked: image.past.checked, owed: w.furthest, isReverted: true, forgotten: n.past.since}
 	n.past.wasProven, n.past.spokeAt = image.past.wasProven, image.past.spokeAt
+	n.past.wasSignalled, n.past.wasTold = isSignalled, isSignalled // So it has no excuse.
 	return true
 }
 

@@ -52,6 +52,7 @@ type past struct {
 	isReverted bool
 	// hasRevertedMark says that it started with the memory mark of a reverted run that nobody had told, or of an heir of that.
 	hasRevertedMark bool
+	wasSignalled    bool       // Its hypervisor has told this run of the revert.
 	forgotten       *aftermath // What the revert took from this run.
 	wasTold         bool       // It has had an envelope that one of those hearers made afterwards.
 
@@ -79,6 +80,7 @@ func (w outcomeWatcher) Flushed(m *machine.Machine, before *wire.Status, events 
 	if w.relays.Has(n.Place) || w.ledger.Forked() {
 		return
 	}
+	n.checkSignHeeded(before, effects)
 	if before == nil {
 		n.past.hasRevertedMark = !m.HasRebooted() && (n.past.hasRevertedMark || n.past.isReverted && !n.past.wasTold)
 		n.past.isReverted, n.past.checked, n.past.spokeAt = false, 0, 0

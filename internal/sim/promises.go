@@ -40,7 +40,9 @@ func (w *world) replaced(n *node, how plan.Verb) {
 		n.overwritten = nil // Or a blank block of the new disk could pass for one that damage had blanked.
 	}
 	if how == plan.RollBackDisk {
-		n.forgetful = n.isBehindAnchor()
+		n.forgetful = n.isBehind(n.Anchor())
+	} else if how == plan.RollBackVolumes {
+		n.forgetful = n.isBehind(store.Anchor{Reached: n.Mark().Reached, Held: n.Mark().Held})
 	}
 	if (how == plan.RollBack || how == plan.RollBackDisk) && !n.scarred {
 		if recovered, err := w.recoverFrom(n.Disk.AfterPowerLoss(0), n); err == nil {

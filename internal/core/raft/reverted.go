@@ -213,11 +213,15 @@ func (l *leader) settleReusedMark(p *progress, reused wire.Mark, answer wire.Bod
 	}
 }
 
-// endRevertedRun also takes back the frames that it has sealed under marks which may have been used.
 func (n *Node) endRevertedRun(witness wire.NodeID) {
 	// A sighting names no run, so that of a machine which has replaced this one looks the same as a forgotten one.
 	n.board.Warn(notice.DiskRolledBack, "this machine was reverted together with its memory, or another process has been admitted "+
 		"as this replica: replica %d has had a message in its name that it does not remember sending. It will stop", witness)
+	n.StopAsReverted()
+}
+
+// StopAsReverted makes the disk Lost and ends the run. It takes back the frames that it has sealed under marks which may have been used.
+func (n *Node) StopAsReverted() {
 	n.isReverted = true
 	n.stopAsLost(&wire.Expel{})
 	// What it has sealed since would pass for the frames that it had sealed before.

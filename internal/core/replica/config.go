@@ -32,6 +32,8 @@ type Config struct {
 	// MemoryMark is the last that an earlier run left under this kernel, and is zero if there is none. It is nil if the driver
 	// keeps none. A driver that keeps one must keep the Anchor too.
 	MemoryMark *MemoryMark
+	// VMGeneration was read before the disk, the anchor and the mark were.
+	VMGeneration VMGeneration
 	// AnchorSharesDevice is only passed on to the operator.
 	AnchorSharesDevice bool
 	// Secret is random text from the driver, fresh for each run, from which the key of the proofs of commits may be made.

@@ -15,6 +15,8 @@ type Now struct {
 	Steady time.Duration
 	// Wall is milliseconds since 1970. It may be wrong in any way: it dates frames, and retention goes by a majority's.
 	Wall int64
+	// VMGeneration must be read again after Flush. If it has changed meanwhile, the driver drops that round's messages, and flushes again.
+	VMGeneration VMGeneration
 }
 
 // Connection names a client's connection. The driver numbers them from 1 and never reuses a number.

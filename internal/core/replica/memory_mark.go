@@ -12,10 +12,13 @@ import (
 // it, so a disk that has all that it records is current, and was not restored. The zero one is missing. See raft/heir.go.
 type MemoryMark struct {
 	Legacy raft.Legacy
-	// These three are the anchor's, as of this round. The anchor's own file may be rolled back together with the disk.
+	// These four are the anchor's, as of this round. The anchor's own file may be rolled back together with the disk.
 	AnchorID      uint64
 	Reached, Held wire.Mark
-	Term          wire.Term // The latest that is on disk.
+	Removed       bool
+
+	Term         wire.Term // The latest that is on disk.
+	VMGeneration VMGeneration
 }
 
 // Fields lists the mark's fields for a codec.
@@ -24,12 +27,20 @@ func (m *MemoryMark) Fields(c *wire.Codec) {
 	wire.Uint(c, &m.AnchorID)
 	m.Reached.Fields(c)
 	m.Held.Fields(c)
+	c.Bool(&m.Removed)
 	wire.Uint(c, &m.Term)
+	wire.Uint(c, &m.VMGeneration)
 }
 
 // memoryMarkOf follows advanceAnchor. A run that halts for a fault leaves no heir, since its disk or its log is in doubt.
 func memoryMarkOf(r *Replica) MemoryMark {
-	mark := MemoryMark{AnchorID: r.anchor.ID, Reached: r.anchor.Reached, Held: r.anchor.Held, Term: r.store.Saved().Hard.Term}
+	mark := MemoryMark{
+		AnchorID: r.anchor.ID, Reached: r.anchor.Reached, Held: r.anchor.Held, Removed: r.anchor.Removed,
+		Term: r.store.Saved().Hard.Term, VMGeneration: r.config.VMGeneration,
+	}
+	if found := r.config.MemoryMark; found.isFromSnapshot(mark.VMGeneration) && r.node.Standing() == wire.Lost {
+		mark.VMGeneration = found.VMGeneration // The verdict may not be on disk yet, so the next run must reach it too.
+	}
 	if r.halt == nil || errors.Is(r.halt, ErrShutDown) {
 		mark.Legacy = r.node.Legacy()
 	}
@@ -42,7 +53,7 @@ func (m *MemoryMark) raise(anchor store.Anchor) store.Anchor {
 		return anchor
 	}
 	anchor.Voted = max(anchor.Voted, m.Term)
-	return anchor.Recalling(store.Anchor{Reached: m.Reached}).Holding(m.Held).Holding(m.Legacy.Acknowledged)
+	return anchor.Recalling(store.Anchor{Reached: m.Reached, Removed: m.Removed}).Holding(m.Held).Holding(m.Legacy.Acknowledged)
 }
 
 // legacyFor is zero unless the directory is the mark's own and has reached its term. The directory must have been checked

@@ -45,7 +45,7 @@ func CheckFounders(node wire.NodeID, members []wire.Member) error {
 // Open recovers a replica from its directory, blocking on the disk as a job does. The seed must be fresh entropy:
 // all of the replica's randomness, its boot number included, comes from it.
 func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
-	if config.Anchor != nil && config.Anchor.Removed {
+	if config.Anchor != nil && config.MemoryMark.raise(*config.Anchor).Removed {
 		return nil, ErrRemoved
 	}
 	r := &Replica{config: config, state: state.New(wire.Membership{}), sessions: make(map[Connection]*session)}
@@ -57,6 +57,7 @@ func Open(config Config, disk store.Disk, seed [2]uint64) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.MemoryMark.accuseIfReverted(config.VMGeneration, &recovered.Manifest, &r.board)
 	if config.Anchor != nil {
 		r.anchor = recovered.CheckAnchor(config.MemoryMark.raise(*config.Anchor), freshAnchorID(seed), &r.board)
 		recovered.CheckOtherAnchor(config.OtherAnchor, &r.board)

@@ -88,6 +88,8 @@ type Replica struct {
 	effects Effects
 	replies []ToClient
 	halt    error
+
+	isReverted bool // By its hypervisor's word.
 }
 
 // Step takes in one event. A driver should step all the events it has at hand, and then call Flush.
@@ -209,6 +211,9 @@ func (r *Replica) Flush(now Now) *Effects {
 		r.effects.ToPeers, r.effects.Jobs = r.emit(), r.jobs.Take()
 		r.effects.WakeAt = r.origin + r.wakeAt()
 	}
+	if r.isReverted {
+		r.effects.ToPeers, r.effects.ToClients = nil, nil
+	}
 	r.effects.Relays = r.node.RelaysToSave()
 	r.effects.Withheld, r.effects.Released = r.vetting.withheld, r.vetting.released
 	r.vetting.withheld, r.vetting.released = nil, nil
@@ -243,6 +248,7 @@ func (r *Replica) setTime(now Now) {
 	r.node.SetTime(r.now)
 	r.feed.SetTime(r.now)
 	r.upkeep.SetTime(r.now)
+	checkVMGeneration(r, now.VMGeneration)
 }
 
 func (r *Replica) reportConditions(wall int64) {

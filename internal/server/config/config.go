@@ -140,6 +140,8 @@ type Testing struct {
 	// SlowNetwork lets those faults slow the network too. Every connection then has goroutines in place of a poller.
 	// That costs speed, so turn it on only in a test of slow links. The gain was not measured. No journal entry covers it.
 	SlowNetwork bool `toml:"slow_network,omitempty"`
+	// VMClockFile is read in place of the hypervisor's device, so that a test can signal a revert.
+	VMClockFile string `toml:"vmclock_file,omitempty"`
 }
 
 const (

@@ -25,6 +25,7 @@ func (m *machine) openReplica(settings config.Config, config replica.Config, log
 		config.Anchor, config.OtherAnchor = &m.anchor.Found, m.anchor.Other
 		config.AnchorSharesDevice = anchor.SharesDevice(m.anchor.Name(), settings.DataDir)
 	}
+	config.VMGeneration = m.vmGeneration
 	if m.mark != nil {
 		config.MemoryMark = &m.mark.Found
 	}

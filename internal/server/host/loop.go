@@ -16,6 +16,7 @@ import (
 	"tideline/internal/server/monitor"
 	"tideline/internal/server/peer"
 	"tideline/internal/server/session"
+	"tideline/internal/server/vmclock"
 	"tideline/internal/server/watchdog"
 )
 
@@ -52,6 +53,7 @@ type loop struct {
 	devices   devices
 	anchor    *anchor.File
 	mark      *mark.File
+	vmclock   *vmclock.Counter
 	relays    *relayFile
 	mesh      *peer.Mesh
 	fallbacks *watchdog.Fallbacks
@@ -72,7 +74,8 @@ type loop struct {
 func newLoop(core *replica.Replica, machine *machine) (*loop, error) {
 	l := &loop{
 		replica: core, inbox: newInbox(), devices: machine.devices, fallbacks: machine.fallbacks, monitor: monitor.New(),
-		anchor: machine.anchor, mark: machine.mark, relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
+		anchor: machine.anchor, mark: machine.mark, vmclock: machine.vmclock,
+		relays: machine.relays, began: time.Now(), halted: make(chan error, 1),
 	}
 	l.turns.turn = l.turn
 	l.turns.bell = l.inbox.bell
@@ -103,7 +106,7 @@ func (l *loop) run(ctx context.Context) error {
 
 func (l *loop) now() replica.Now {
 	now := time.Now()
-	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli()}
+	return replica.Now{Steady: now.Sub(l.began), Wall: now.UnixMilli(), VMGeneration: l.vmclock.Read()}
 }
 
 func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
@@ -117,7 +120,11 @@ func (l *loop) turn() (unflushed peer.Unflushed, hasWorkLeft bool) {
 	l.step(l.urgent)
 	l.step(l.data)
 	l.replica.NoteUnsent(l.mesh.EvictedBytes(l.replica.Log().CacheStart()))
-	effects := l.replica.Flush(l.now())
+	flushedAt := l.now()
+	effects := l.replica.Flush(flushedAt)
+	if l.vmclock.Read() != flushedAt.VMGeneration { // The snapshot was taken during Flush.
+		effects.ToPeers, effects.ToClients, effects.WakeAt = nil, nil, 0
+	}
 	unflushed = l.carryOut(effects)
 	if effects.Halt != nil {
 		l.hasHalted = true

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"tideline/internal/core/replica"
 	"tideline/internal/net/gate"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
@@ -17,6 +18,7 @@ import (
 	"tideline/internal/server/fault"
 	"tideline/internal/server/mark"
 	"tideline/internal/server/security"
+	"tideline/internal/server/vmclock"
 	"tideline/internal/server/watchdog"
 )
 
@@ -28,6 +30,8 @@ type machine struct {
 	devices        devices
 	anchor         *anchor.File // Nil on a relay.
 	mark           *mark.File   // The same, and where there is no place for one.
+	vmclock        *vmclock.Counter
+	vmGeneration   replica.VMGeneration // At the start.
 	relays         *relayFile
 	network        socket.Network
 	crowds         socket.Network // The same network, for the port that has thousands of connections.
@@ -43,6 +47,7 @@ func openMachine(settings config.Config, log *slog.Logger) (*machine, error) {
 	polled := socket.TCP{Pollers: pollers}
 	m := &machine{network: socket.TCP{Direct: true}, crowds: polled, fallbacks: watchdog.NewFallbacks(settings), relays: newRelayFile(settings)}
 	m.kafkaCrowds = watchdog.Network{TCP: polled, Log: log, Fallbacks: m.fallbacks}
+	m.watchHypervisor(settings, log)
 	if err := m.acquire(settings, log); err != nil {
 		m.close()
 		return nil, err

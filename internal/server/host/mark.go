@@ -1,11 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"log/slog"
 
 	"tideline/internal/server/config"
 	"tideline/internal/server/mark"
+	"tideline/internal/server/vmclock"
 )
 
 // openMark follows the locking of the data directory.
@@ -19,4 +22,17 @@ func (m *machine) openMark(settings config.Config, log *slog.Logger) (err error)
 	}
 	m.undo = append(m.undo, m.mark.Close)
 	return nil
+}
+
+// watchHypervisor comes before anything is read that a revert could make stale.
+func (m *machine) watchHypervisor(settings config.Config, log *slog.Logger) {
+	counter, err := vmclock.Open(cmp.Or(settings.Testing.VMClockFile, vmclock.Device))
+	switch {
+	case err == nil:
+		m.vmclock, m.vmGeneration = counter, counter.Read()
+		m.undo = append(m.undo, counter.Close)
+		log.Info("the hypervisor will signal a revert to a snapshot of memory")
+	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errors.ErrUnsupported):
+		log.Warn("the hypervisor's sign of a revert cannot be read: see 'Reverted machines' in docs/recovery.md", "error", err)
+	}
 }

@@ -195,3 +195,12 @@ func BenchmarkRecord(b *testing.B) {
 		f.Record(&mark)
 	}
 }
+
+// An upgrade restarts the process, which must read its predecessor's mark rightly or not at all.
+func TestTheFormatChangesWithTheFields(t *testing.T) {
+	mark := markOf(7)
+	want := []byte{9, 1, 2, 5, 7, 7, 128, 32, 3, 7, 128, 32, 7, 128, 32, 0, 7, 0}
+	if got := wire.Marshal(nil, &mark); format != "TIDEMRK1" || !bytes.Equal(got, want) {
+		t.Errorf("%s encodes %v", format, got)
+	}
+}

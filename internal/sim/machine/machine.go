@@ -87,6 +87,7 @@ type Machine struct {
 	lastConnection replica.Connection
 	anchor         anchorFile
 	mark           replica.MemoryMark // It outlives a process, and is lost with the power.
+	vmGeneration   replica.VMGeneration
 	hasMark        bool
 	trouble        diskTrouble
 	beneathMount   *disk.Archive
@@ -98,7 +99,7 @@ type Machine struct {
 func (s *Site) New(where place.Place, config replica.Config) *Machine {
 	number := int(where.Node())
 	m := &Machine{
-		Place: where, site: s, config: config, powered: true,
+		Place: where, site: s, config: config, powered: true, vmGeneration: 1,
 		random: chance.New(s.Seed, "machine", number), diskRandom: chance.New(s.Seed, "disk", number),
 	}
 	m.Clock = Clock{timeline: s.Timeline, steady: chance.Between(m.random, 0, time.Hour)}
@@ -150,6 +151,9 @@ func (m *Machine) CutPower() {
 	m.Disk.PowerLoss()
 	m.anchor.written = m.anchor.synced
 }
+
+// Mark is the memory mark of the last round that was carried out. It means nothing if the machine HasRebooted.
+func (m *Machine) Mark() replica.MemoryMark { return m.mark }
 
 // HasRebooted reports whether no round has been carried out since the machine last lost its memory mark.
 func (m *Machine) HasRebooted() bool { return !m.hasMark }

@@ -57,6 +57,7 @@ func (m *Machine) newProcess() *process {
 	var err error
 	seed := [2]uint64{m.random.Uint64(), m.random.Uint64()}
 	config := m.config
+	config.VMGeneration = m.vmGeneration
 	if !config.Node.IsRelay() {
 		config.Anchor, p.devices.Anchor = new(m.Anchor()), m.holdAnchor
 		if m.site.MemoryMarks {
@@ -97,6 +98,7 @@ func (p *process) round() {
 		return
 	}
 	m, now := p.machine, p.machine.Clock.now()
+	now.VMGeneration = m.vmGeneration
 	m.site.Recorder.Acting = m.Place
 	for _, event := range p.inbox {
 		p.replica.Step(now, event)

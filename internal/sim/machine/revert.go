@@ -11,7 +11,7 @@ import (
 // the same machine in a replay of this run, which was stopped at the snapshot and must not go on.
 //
 // The image loses its connections. Its steady clock goes on from the snapshot, or else leaps by the time since.
-func (m *Machine) RevertTo(image *Machine, leaps bool) {
+func (m *Machine) RevertTo(image *Machine, leaps, isSignalled bool) {
 	m.end("reverted", (*network.Stream).Abort)
 	site, snapshotAt, steady := m.site, image.site.Timeline.Now(), image.Clock.Steady()
 	image.site, image.Disk.Scratch = site, site.scratch
@@ -20,6 +20,9 @@ func (m *Machine) RevertTo(image *Machine, leaps bool) {
 	image.Clock = Clock{timeline: site.Timeline, since: site.Timeline.Now(), steady: steady}
 	if leaps {
 		image.Clock.Leap(site.Timeline.Now() - snapshotAt)
+	}
+	if isSignalled {
+		image.vmGeneration = m.vmGeneration + 1
 	}
 	// Real timers never ring at the same nanosecond twice.
 	image.lateness += chance.Between(m.random, time.Nanosecond, time.Microsecond)

@@ -292,5 +292,8 @@ func (d *drawing) replaceDirectory() {
 		d.wait(chance.Pick(d.random, d.pace, d.pace/20))
 	}
 	verb := chance.Pick(d.random, Wipe, CopyBack, RollBack, RollBack, RollBackDisk, LoseAnchor)
+	if verb == RollBackDisk && chance.New(d.Seed, "volumes", len(d.Steps)).OneIn(2) {
+		verb = RollBackVolumes
+	}
 	d.add(Step{Verb: verb, Who: d.victim, For: d.length()})
 }

@@ -169,7 +169,8 @@ func (d *drawing) revertWithMemory() {
 	if d.random.OneIn(3) { // The others forget its pulses.
 		d.add(Step{Verb: chance.Pick(d.random, Crash, CutPower), Who: d.side(victim), For: 10 * time.Millisecond})
 	}
-	d.add(Step{Verb: Revert, Who: victim, N: d.random.Below(2)})
+	sign := chance.Pick(chance.New(d.Seed, "hypervisor", len(d.Steps)), 0, 0, Signalled)
+	d.add(Step{Verb: Revert, Who: victim, N: d.random.Below(2) + sign})
 	if d.random.OneIn(3) { // It takes appends, and may restart before it hears anyone.
 		length := d.phase()
 		d.add(Step{Verb: Cut, Who: victim, Whom: Others, For: length}, Step{Verb: Wait, Time: length - time.Millisecond})

@@ -144,6 +144,8 @@ const (
 	FlipBit      Verb = "flip a bit in the WHAT of WHO at N"
 	Stale        Verb = "make a block stale in the WHAT of WHO at N"
 	Misdirect    Verb = "misdirect a block into the WHAT of WHO at N"
+	// RollBackVolumes takes back the disk and the anchor under a running kernel. Where no memory mark could tell, it is RollBackDisk.
+	RollBackVolumes Verb = "roll back the volumes of WHO"
 	// CopyOver leaves the files their identities. With an odd N it deletes those that the backup lacks.
 	CopyOver Verb = "copy the backup of WHO over its files at N"
 	// Spoil makes reads of a block fail. Given a length the fault passes, and otherwise what the block held is gone.
@@ -167,9 +169,12 @@ const (
 	Refound Verb = "found WHO again at N"
 	// Snapshot takes an image of every machine, with its memory.
 	Snapshot Verb = "snapshot the machines"
-	// Revert has a machine go on from the last snapshot. With an odd N its steady clock leaps to the present.
+	// Revert has a machine go on from the last snapshot. With an odd N its steady clock leaps to the present. See Signalled.
 	Revert Verb = "revert WHO at N"
 )
+
+// Signalled is added to the N of a Revert to have the hypervisor tell the machine of it.
+const Signalled = 2
 
 // What an operator does.
 const (
@@ -245,7 +250,7 @@ func Verbs() []Verb {
 		Cut, Mute, Stall, Flap, Filter, Hold, Forge, Lose, Garble, Duplicate, Reorder, Echo, Delay, Throttle, BreakConnections,
 		SlowDisk, HangDisk, FailDisk, Cramp, FillDisk, FailArchive, SlowArchive, WrongArchive, DamageArchive,
 		SpoilArchive, Rot, RotStates, Unmount,
-		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, LoseAnchor, SwapDisk, AlienDisk,
+		BackUp, Wipe, CopyBack, CopyOver, RollBack, RollBackDisk, RollBackVolumes, LoseAnchor, SwapDisk, AlienDisk,
 		FlipBit, Stale, Misdirect, Spoil, DamageIndex, Scatter,
 		Double, Route, Retire, Refound, Snapshot, Revert,
 		Replay, HandOver, Add, Outgrow, Remove, Replace, Resume, Heal, Rescue, RescueBehind,
