@@ -15,7 +15,7 @@ import (
 func (m *machine) openMark(settings config.Config, log *slog.Logger) (err error) {
 	m.mark, err = mark.DefaultPlaces.Open(settings)
 	if errors.Is(err, mark.ErrNoPlace) {
-		log.Warn("every restart of this replica will count as a reboot: see 'The memory mark' in docs/recovery.md", "reason", err)
+		log.Warn("every restart of this replica will count as a reboot: see 'The memory mark' in docs/configuration.md", "reason", err)
 		return nil
 	} else if err != nil {
 		return err
@@ -33,6 +33,6 @@ func (m *machine) watchHypervisor(settings config.Config, log *slog.Logger) {
 		m.undo = append(m.undo, counter.Close)
 		log.Info("the hypervisor will signal a revert to a snapshot of memory")
 	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errors.ErrUnsupported):
-		log.Warn("the hypervisor's sign of a revert cannot be read: see 'Reverted machines' in docs/recovery.md", "error", err)
+		log.Warn("the hypervisor's sign of a revert cannot be read: see 'Reverts with memory' in docs/recovery.md", "error", err)
 	}
 }

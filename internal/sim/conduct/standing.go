@@ -1,6 +1,7 @@
 package conduct
 
 import (
+	"cmp"
 	"slices"
 
 	"tideline/internal/core/wire"
@@ -76,6 +77,9 @@ func (m *Monitor) checkSightings(r *run, envelope *wire.Envelope, pulse *wire.Pu
 	}
 }
 
+// unheardRun stands for the boot number of a sole voter that has had nobody to send it to. Real ones are odd.
+const unheardRun wire.Boot = 2
+
 // checkHeir sees that a run claims only the name of the last one that was admitted on its machine, with no reboot or verdict of
 // Lost since.
 func (r *run) checkHeir(round Round) {
@@ -83,13 +87,13 @@ func (r *run) checkHeir(round Round) {
 		if envelope.HeirOf == 0 || r.isHeir {
 			continue
 		}
-		if r.isHeir = true; envelope.HeirOf != r.name {
+		if r.isHeir = true; envelope.HeirOf != r.name && r.name != unheardRun {
 			failure.Raise(failure.Mandated, "replica %v counts as run %x, and may count only as %x", r.place, envelope.HeirOf, r.name)
 		}
 	}
 	switch round.After.Standing {
 	case wire.Proven:
-		r.name = r.boot
+		r.name = cmp.Or(r.boot, unheardRun)
 	case wire.Lost:
 		r.name = 0
 	}

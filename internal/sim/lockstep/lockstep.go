@@ -31,6 +31,7 @@ type Cluster struct {
 	// Alter, if it is set, sees each envelope as it is sent.
 	Alter     func(*wire.Envelope)
 	inTransit []parcel
+	reverts   replica.VMGeneration // How many the hypervisor has signalled.
 	now       time.Duration
 }
 
@@ -58,6 +59,7 @@ type Member struct {
 // Start recovers a replica and adds it.
 func (c *Cluster) Start(config replica.Config, devices store.Devices) error {
 	config.StrictRecovery = config.StrictRecovery || c.Attended
+	config.VMGeneration = 1 + c.reverts
 	opened, err := replica.Open(config, devices.Disk, [2]uint64{uint64(config.Node), uint64(c.now)})
 	if err != nil {
 		return err
@@ -104,7 +106,7 @@ func (m *Member) Results() (results []*wire.Result) {
 func (c *Cluster) round() error {
 	c.now += roundTime
 	for _, m := range c.Members {
-		now := replica.Now{Steady: c.now, Wall: (c.now + m.Skew).Milliseconds()}
+		now := replica.Now{Steady: c.now, Wall: (c.now + m.Skew).Milliseconds(), VMGeneration: 1 + c.reverts}
 		for _, event := range m.inbox {
 			m.Step(now, event)
 		}

@@ -1,6 +1,7 @@
 package lockstep
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -101,5 +102,18 @@ func TestARevertedRelayRefusesNoAppendThatItHadForwarded(t *testing.T) {
 	}))
 	if code := results[0].Code; len(batches) == 2 && code != wire.Unknown {
 		bug.Errorf("an append that is in the log was answered %v", code)
+	}
+}
+
+// The append may have been forwarded in the life that is forgotten. A closed connection leaves its outcome unknown.
+func TestARelayThatIsToldOfItsRevertAnswersNothing(t *testing.T) {
+	c := withRelay(t, wire.FirstRelay)
+	reverted := c.Members[3]
+	reverted.submitValue("twice")
+	c.Members, c.inTransit = nil, nil
+	require(t, c.Wait(10*time.Second))
+	c.Members, c.reverts = []*Member{reverted}, 1
+	if err := c.Until(func() bool { return len(reverted.Results()) > 0 }); !errors.Is(err, replica.ErrReverted) {
+		t.Errorf("it should stop without an answer, but: %v", err)
 	}
 }

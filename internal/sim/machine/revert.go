@@ -26,7 +26,7 @@ func (m *Machine) RevertTo(image *Machine, leaps, isSignalled bool) {
 	}
 	// Real timers never ring at the same nanosecond twice.
 	image.lateness += chance.Between(m.random, time.Nanosecond, time.Microsecond)
-	image.anchor.syncing = false
+	image.anchor.syncing, image.anchor.used = false, m.anchor.used
 	site.Network.Attach(m.Place, image, site.Speeds.NetworkBytes)
 	if image.process != nil {
 		image.process.resumeFromImage()
