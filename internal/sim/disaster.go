@@ -70,7 +70,10 @@ func (w *world) rehearseWhatIsOwed() error {
 	if w.ledger.Forked() {
 		return nil // The outcome counts this run as excused.
 	}
-	err := w.imagineDisaster(0).restore()
+	var err error
+	if w.site.Archive != nil {
+		err = w.imagineDisaster(0).restore()
+	}
 	if errors.Is(err, rescue.ErrNothingArchived) && w.ledger.Archived() == 0 {
 		err = nil
 	}

@@ -45,6 +45,9 @@ func DrawMistakes(seed uint64) *Plan {
 		d.add(Step{Verb: Wait, Time: 500 * time.Millisecond}, Step{Verb: BackUp, Who: All})
 	}
 	d.add(Step{Verb: Heal}, Step{Verb: ExpectRecovery}, Step{Verb: ExpectConvergence})
+	if !d.Replica.DeleteOld && chance.New(seed, "disaster", 0).OneIn(4) { // It also uses a seed twice, and a stale one.
+		d.add(Step{Verb: ExpectRescue})
+	}
 	return d.Plan
 }
 
