@@ -52,6 +52,6 @@ and it drops nothing meanwhile. A sole voter that is *founded* beside an empty m
 | `TestPlantingASeedAgainDoesNotOverwriteTheArchive` | Likewise. It deletes the disks' claims first. |
 | The three tests of notes | `succession_test.go` asks the same of records, and more. |
 | `TestAYoungForebearThatLeftNoNoteIsFound` | It was about a founder running e42393b, which left nothing to go by. `TestEveryReplicaKnowsOfAPredecessorThatLeftNoFrame` replaces it. |
-| `TestASeedOfVersion4IsStillPlanted`, and the promises' round `seeds` | Old seeds, and recorded ones without their archive, must now be refused. |
+| `TestASeedOfVersion4IsStillPlanted`, and the promises' round `seeds` | Old seeds, and recorded ones without their archive, must now be refused. The round makes no old seed, since no old program reads its directory. |
 | `TestAnUnmountedArchiveTakesNoSegments` | It allowed a marker beneath the mount point, and now allows nothing. |
 | Those in `test/releases` | They take the two new steps of an upgrade: `mark-archive`, and `--trust-unsigned` for an archive that only an old release wrote. |

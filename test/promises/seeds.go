@@ -18,12 +18,11 @@ func seeds(c *cluster) {
 	segments := archived("archive", c.id, 4)
 	c.kill(c.everyone()...)
 	sh("sync -f %s", n.disk.mount)
-	seedBy := func(program, name string) (id string) {
-		c.program = program
+	seedBy := func(name string) (id string) {
 		out := c.mustCommand("force-restart", "--config", n.config(), "--seed", name, "--may-lose-acknowledged-appends")
 		return newClusterID.FindStringSubmatch(out)[1]
 	}
-	ids := map[string]string{"4.seed": seedBy(earlierProgram(thirdRelease), "4.seed"), "stale.seed": seedBy(present, "stale.seed"), "6.seed": seedBy(present, "6.seed")}
+	ids := map[string]string{"stale.seed": seedBy("stale.seed"), "6.seed": seedBy("6.seed")}
 	founds := func(want int, what, program, seed string, flags ...string) {
 		defer images(n)()
 		c.program, c.id = program, ids[seed]
@@ -34,8 +33,6 @@ func seeds(c *cluster) {
 		sh("rm -rf %s.used-* archive/.foundings/%s", seed, c.id)
 	}
 	founds(1, "as ae7ce19, with version 6", earlierProgram(thirdRelease), "6.seed")
-	founds(1, "with version 4", present, "4.seed")
-	founds(1, "with version 4, on trust", present, "4.seed", "--trust-unchecked")
 	founds(1, "with an overtaken seed", present, "stale.seed")
 	founds(0, "with version 6", present, "6.seed")
 	c.plan.archive = false

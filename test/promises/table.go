@@ -131,7 +131,7 @@ var rounds = withTwins([]*round{
 	{name: "anchored-votes", about: "an election needs two voters whose anchors hang", play: anchoredVotes, settings: small, markApart: true, light: true},
 	{name: "reverted-gateway", about: "a gateway forgets an append whose answer is on its way", play: revertedGateway, settings: small, light: true},
 	{name: "reverted-client", about: "so does a Go client", play: revertedClient, settings: small, light: true},
-	{name: "seeds", about: "found with old, overtaken and present seeds, and without the archive; a restore beside a hole", play: func(c *cluster) { largeEntries(c); largeEntries(c) }, after: seeds, settings: small, archive: true, light: true},
+	{name: "seeds", about: "found with an overtaken seed, and without the archive; a restore beside a hole", play: func(c *cluster) { largeEntries(c); largeEntries(c) }, after: seeds, settings: small, archive: true, light: true},
 	{name: "last-copy", about: "a frame is given up, of which an unrecorded object has the last copy", play: func(c *cluster) { loneFrame(c); largeEntries(c) }, after: lastCopy, settings: small, light: true},
 	{name: "both-states", about: "after an upgrade from a6f969f, the archive has two versions of one state", play: upgrade, after: bothStates, settings: retaining, archive: true, earlier: firstRelease, light: true},
 	{name: "authority", about: "the authority is replaced under load, by the steps of security.md", play: newAuthority, settings: small, secure: true, nextAuthority: true},
