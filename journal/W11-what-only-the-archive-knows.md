@@ -105,3 +105,4 @@ write the file warns and signs nothing, since to archive nothing would be worse.
 
 `TestRestoreNoticesThatTheNewestSegmentsWereDeleted` now passes, with one segment deleted where it had four. `TestRestoreNoticesARewrittenArchiveWithoutSecurity` replaces the other expected failure.
 `TestARestoreWithoutSecurityChecksSignaturesAndAnchors` has both on real processes.
+The edit from before a hash is a limit in docs/guarantees.md, and its test is now `TestAnEditFromBeforeASegmentHadAHashIsServed`.

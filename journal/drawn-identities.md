@@ -54,4 +54,4 @@ and it drops nothing meanwhile. A sole voter that is *founded* beside an empty m
 | `TestAYoungForebearThatLeftNoNoteIsFound` | It was about a founder running e42393b, which left nothing to go by. `TestEveryReplicaKnowsOfAPredecessorThatLeftNoFrame` replaces it. |
 | `TestASeedOfVersion4IsStillPlanted`, and the promises' round `seeds` | Old seeds, and recorded ones without their archive, must now be refused. The round makes no old seed, since no old program reads its directory. |
 | `TestAnUnmountedArchiveTakesNoSegments` | It allowed a marker beneath the mount point, and now allows nothing. |
-| Those in `test/releases` | They take the two new steps of an upgrade: `mark-archive`, and `--trust-unsigned` for an archive that only an old release wrote. |
+| Those in `test/releases`, and the promises' upgrades and `last-copy` | They take the two new steps of an upgrade: `mark-archive`, and `--trust-unsigned` for an archive that only an old release wrote. |

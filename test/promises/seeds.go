@@ -69,6 +69,9 @@ func (c *cluster) startWithArchive(has bool) {
 	for _, n := range c.replicas() {
 		c.configure(n, c.plan.settings)
 	}
+	if has {
+		c.mustCommand("mark-archive", "--config", c.replicas()[0].config())
+	}
 	c.start(c.replicas()...)
 }
 

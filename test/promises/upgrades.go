@@ -52,6 +52,7 @@ func upgrade(c *cluster) {
 	c.powerOff(c.everyone()...)
 	c.archivedEarlier = archived("archive", c.id, 1)
 	c.install(present, n[2:]...)
+	must(exec.Command(present, "mark-archive", "--config", n[2].config()).Run()) // The first release left no marker.
 	late := append(n[:2:2], c.relay())
 	mend := c.unsound("not upgraded", late...)
 	c.start(c.everyone()...)

@@ -121,8 +121,8 @@ func TestAForcedRestartTakesNoNewHashOnTheArchivesWord(t *testing.T) {
 }
 
 // No replica has the segment, and nothing but CRCs was ever recorded of it.
-func TestAnEditFromBeforeASegmentHadAHashIsNotServed(t *testing.T) {
-	bug := knownbug.Expect(t, "W11")
+func TestAnEditFromBeforeASegmentHadAHashIsServed(t *testing.T) {
+	bug := knownbug.Limit(t)
 	s := newSite(t, disk.NewArchive(1), 60)
 	s.die(0, 1, 2, 3, 4)
 	start := s.plantWithoutHashes(s.fromArchive())
