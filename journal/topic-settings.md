@@ -19,4 +19,8 @@ The state counts the topics that screen appends. With none, an append pays one c
 
 **Wrong guess.** `strconv.ParseFloat` for `min.cleanable.dirty.ratio`: the core allows no floats, so it is checked as text.
 
+**A mistake.** The simulator's producers asked for a replication factor of 0, which Kafka refuses too. Once it was refused here they produced nothing, and every `--kafka` seed still passed.
+
+**Result.** Kafka 4.4's distributed Connect, MirrorMaker 2, and Streams' count and window jobs each ran once against three replicas, without faults.
+
 **Changed test.** The test of deleting a topic used `cleanup.policy=compact` as its example of a refused setting. It now uses `LogAppendTime`.

@@ -33,9 +33,13 @@ whatever range is hashed. So a reply stands for the removed indexes in its own r
 **Found by the simulator** (`--kafka` seed 38 at the time). A leap knows its first removed entry and the first kept one, and nothing between. A job that split its pull into several messages
 reported the range's tail in the second, though no entry lay there. Such a pull now ends with the message that cuts the range.
 
+**Found with kafkajs.** Where `_all` ends in a gap, a fetch gets an empty batch that spans it, which lets `kcat -e` finish. kafkajs ignores that batch. While it was sent at once,
+kafkajs made 4,021 fetches in three seconds. It is now sent when the fetch's wait ends.
+
 **For the step that frees bytes.** Telling whether a read at an index has missed anything reads the index block there, and a whole-log read reads the frames.
 Once those can be freed, `Trim` needs the index of the last removed entry, and thinned segments their own ranges.
 
 **Changed tests.** The test of deleting a topic required the old record to stay readable natively. The requirement is now the opposite.
+Likewise the test of rights to topics: it now checks that the record is there after the refused deletion, and gone after the allowed one.
 The simulator's check of a rescued log now allows a missing batch only if some frame trimmed it, and fails if one comes back that an owed frame had trimmed.
 Its check of where a read from the oldest starts allows only committed removals before that. Its followers ask to skip. With no trims all three are as before.

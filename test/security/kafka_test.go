@@ -137,8 +137,15 @@ func TestKafkaDoorEnforcesRightsToTopics(t *testing.T) {
 		return kerr.ErrorForCode(response.Topics[0].ErrorCode)
 	}
 	c.expect("her deleting a topic", remove(alice), kerr.TopicAuthorizationFailed)
-	c.expect("the admin deleting it", remove(admin), nil)
 	c.holds("b.1=his a.1=hers shared=hers")
+	purge := &kmsg.AlterConfigsRequest{Resources: []kmsg.AlterConfigsRequestResource{{
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "a.1",
+		Configs: []kmsg.AlterConfigsRequestResourceConfig{{Name: "retention.ms", Value: new("0")}},
+	}}}
+	purged := direct[*kmsg.AlterConfigsResponse](c, alice, purge).Resources[0].ErrorCode
+	c.expect("her setting its retention", kerr.ErrorForCode(purged), kerr.TopicAuthorizationFailed)
+	c.expect("the admin deleting it", remove(admin), nil)
+	c.holds("b.1=his shared=hers")
 }
 
 func TestKafkaGroupsNeedTheirRight(t *testing.T) {

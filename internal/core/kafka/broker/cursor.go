@@ -62,7 +62,8 @@ type cursor struct {
 	// endBefore is the partition's end from before that search. It is the start if nothing is left: a later end could pass new records.
 	endBefore wire.Offset
 
-	removedUntil wire.Offset // Where the last entries that were reported as removed from the whole log end.
+	removedUntil      wire.Offset // Where the last entries that were reported as removed from the whole log end.
+	gapFrom, gapUntil wire.Offset // What the last empty batch spanned.
 
 	waiting      []wire.Delivery
 	waitingBytes int
@@ -153,14 +154,22 @@ func (r *cursor) take(room int, must bool) (batches []wire.Batch, size int) {
 
 // facesGap reports whether all that has arrived from next on was removed. As in a compacted topic, a consumer passes a gap by
 // the offset of the batch behind it. Where there is none yet, it needs an empty one, or it would never reach the end.
+// That does not end a fetch's wait, since kafkajs ignores it and would ask again without pause.
 func (r *cursor) facesGap() bool { return len(r.waiting) == 0 && r.next < r.removedUntil }
 
 func (r *cursor) crossGap() wire.Batch {
 	offsets := min(r.removedUntil-r.next, math.MaxInt32)
 	batch := wire.NewGapBatch(r.next, int32(offsets))
-	r.next += offsets
+	r.gapFrom, r.gapUntil, r.next = r.next, r.next+offsets, r.next+offsets
 	r.end = max(r.end, r.removedUntil)
 	return batch
+}
+
+// reenterGap keeps the read of a consumer that has ignored an empty batch. To begin again each time, it might never get through a long gap.
+func (r *cursor) reenterGap(offset wire.Offset) {
+	if r.next == r.gapUntil && offset == r.gapFrom {
+		r.next = offset
+	}
 }
 
 // keep copies what arrived in this turn and was not taken, since a few bytes could keep a whole frame in memory.

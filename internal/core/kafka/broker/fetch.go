@@ -232,6 +232,9 @@ func (f *fetcher) steer(request *kmsg.FetchRequest) int32 {
 // has confirmed where that is, so a consumer that is ahead of this replica waits.
 func (f *fetcher) seek(at partition, offset wire.Offset, allowed int) *cursor {
 	r := f.byPartition[at]
+	if r != nil {
+		r.reenterGap(offset)
+	}
 	if r == nil || r.next != offset {
 		f.close(r)
 		window := max(1, min(openingBytes, allowed, shareBytes-f.credit))
@@ -329,7 +332,7 @@ func (f *fetcher) advance(holdingUp bool) (wakeAt time.Duration) {
 	for _, part := range p.parts {
 		r := part.cursor
 		bytes += r.waitingBytes
-		ready = ready || r.failure != protocol.None || r.spent >= r.window || r.facesGap()
+		ready = ready || r.failure != protocol.None || r.spent >= r.window
 		if !r.answered {
 			until = max(until, p.began+openingWait)
 		}
