@@ -21,6 +21,8 @@ The state counts the topics that screen appends. With none, an append pays one c
 
 **A mistake.** The simulator's producers asked for a replication factor of 0, which Kafka refuses too. Once it was refused here they produced nothing, and every `--kafka` seed still passed.
 
+`tideline bench` asked for `max.message.bytes` of 20 MiB, for the sake of Apache Kafka. That is now in the settings of the comparison.
+
 **Result.** Kafka 4.4's distributed Connect, MirrorMaker 2, and Streams' count and window jobs each ran once against three replicas, without faults.
 
 **Changed test.** The test of deleting a topic used `cleanup.policy=compact` as its example of a refused setting. It now uses `LogAppendTime`.

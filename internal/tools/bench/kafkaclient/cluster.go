@@ -23,7 +23,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	"tideline/internal/core/wire"
 	"tideline/internal/net/poll"
 	"tideline/internal/net/socket"
 )
@@ -61,7 +60,6 @@ func (c *Cluster) CreateTopics(ctx context.Context, topics []string) error {
 			Topic: topic, NumPartitions: 1, ReplicationFactor: int16(copies),
 			Configs: []kmsg.CreateTopicsRequestTopicConfig{
 				{Name: "min.insync.replicas", Value: new(strconv.Itoa(copies/2 + 1))},
-				{Name: "max.message.bytes", Value: new(strconv.Itoa(2 * wire.MaxEncodedAppendBytes))},
 			},
 		})
 	}
